@@ -1,0 +1,249 @@
+//! What an agent and the controllers say to each other.
+//!
+//! Reports and orders are soft state, and go through the leading controller. Swaps and look-ups
+//! go to the registry through any controller, so a handoff never waits for an election.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tidewater_ownership::{
+    Change, CopyId, DiskId, DiskName, Epoch, HostName, Memory, MoveId, Position, Record, Tally,
+};
+
+/// Agents and controllers that disagree on this refuse each other.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+/// Where a host keeps a copy, and the image's name in there unless it was imported.
+pub fn copy_directory(data_directory: &Path, copy: CopyId) -> PathBuf {
+    data_directory.join("copies").join(copy.to_string())
+}
+
+pub const IMAGE_FILE: &str = "image.raw";
+
+/// What an agent was started with.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registration {
+    pub rack: String,
+    /// `NAME:PORT`, for peers.
+    pub peer_address: String,
+    /// `NAME:PORT`, for guests.
+    pub nbd_address: String,
+    pub data_directory: PathBuf,
+    pub uplink_bytes_per_second: Option<u64>,
+}
+
+/// A host's heartbeat: all its soft state. Sent every second, more often while it owns a disk
+/// with a standby or a move, and at once when a move changes phase or an errand ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub protocol_version: u32,
+    pub registration: Registration,
+    /// Random, for each start of the agent.
+    pub incarnation: u64,
+    /// Rises within an incarnation. A report that was overtaken is ignored.
+    pub number: u64,
+    /// The last receipt's stamp, and how long after its arrival this report was measured. That
+    /// bounds the report's age on the controller's own clock, however long it was delayed.
+    pub echo: Option<(Stamp, u64)>,
+    /// The newest state of the registry that this host has ever seen, remembered through
+    /// restarts. A registry that is behind it was restored from a backup.
+    pub seen: RegistryMark,
+    pub certificate_expires_at: Option<u64>,
+    pub capacity_bytes: u64,
+    pub free_bytes: u64,
+    /// Guest connections to this host, by disk.
+    pub guests: BTreeMap<DiskName, u32>,
+    /// Guests' traffic to and from other hosts.
+    pub forwarded_bytes_per_second: u64,
+    pub copies: Vec<CopyReport>,
+    /// The moves that leave this host, and those that were completed in the last few seconds.
+    pub moves: Vec<MoveReport>,
+    /// The standbys of the disks that this host owns.
+    pub standbys: Vec<StandbyReport>,
+    /// Repeated for as long as the orders list the errand.
+    pub errands: Vec<(u64, Result<Verified, String>)>,
+}
+
+/// A moment on one controller's monotonic clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub clock: u64,
+    pub micros: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RegistryMark {
+    /// Rises each time the registry is found to have been restored.
+    pub generation: u64,
+    pub revision: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    pub stamp: Stamp,
+}
+
+/// One for each copy on the host, and one for each that the orders expect and the host lacks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CopyReport {
+    pub disk: DiskId,
+    pub name: DiskName,
+    pub copy: CopyId,
+    pub size_bytes: u64,
+    pub imported_path: Option<PathBuf>,
+    pub state: CopyState,
+    pub memory: Memory,
+    /// Survives power loss. Controllers keep the highest that they hear of, as its witness.
+    pub durable: Position,
+    pub allocated_bytes: u64,
+    /// What the guest writes.
+    pub write_bytes_per_second: u64,
+    pub writes_per_second: u64,
+    /// A standby's newest point, as milliseconds of Unix time on the owner's clock.
+    pub point_taken_at: Option<u64>,
+    /// Why the copy can't do its part. For an unborn disk this is final: creation has failed.
+    pub error: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopyState {
+    Serving,
+    /// An owner that has yet to win its epoch, or is handing over.
+    Closed,
+    /// Incoming, or a standby.
+    Replica,
+    Stale,
+    Quarantined,
+    /// The directory is gone, or can't be read.
+    Missing,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MoveReport {
+    pub disk: DiskId,
+    pub id: MoveId,
+    /// Tells this try from one that went to another destination.
+    pub to: CopyId,
+    pub phase: Phase,
+    pub tally: Tally,
+    pub bytes_remaining: u64,
+    pub copy_bytes_per_second: u64,
+    pub dirty_bytes_per_second: u64,
+    /// The share of the last second in which the guest was held back, from 0 to 1.
+    pub throttled: f64,
+    /// How long the destination has been unreachable or unable to take data.
+    pub peer_silent_seconds: f64,
+    /// The disk in equal slices, and how much of each is left to send, from 0 to 255.
+    pub dirty_map: Vec<u8>,
+    pub error: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    Copying,
+    Mirroring,
+    Ready,
+    Switching,
+    /// The tally is final, and has the pause as the source measured it.
+    HandedOver,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StandbyReport {
+    pub disk: DiskId,
+    pub copy: CopyId,
+    /// The owner's.
+    pub epoch: Epoch,
+    /// Whether it has a point, if it has been reached since this owner started.
+    pub seeded: Option<bool>,
+    /// Connected, with no backlog. A sync standby is current only if the record lists it too.
+    pub caught_up: bool,
+    /// At the time of the report. `None` until this owner has had a point acknowledged.
+    pub lag_seconds: Option<f64>,
+    /// What the standby has said it holds durably: the owner is its witness too.
+    pub durable: Position,
+    pub bytes_per_second: u64,
+    pub bytes_remaining: u64,
+    pub error: Option<String>,
+}
+
+/// All that a host should be doing. An agent asks with the last `token` that it has, and is
+/// answered once the orders differ from those, or after about 20 seconds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Orders {
+    pub token: u64,
+    pub mark: RegistryMark,
+    /// Every record that names a copy on this host.
+    pub records: Vec<Record>,
+    /// The peer addresses of the hosts that those records name.
+    pub peers: BTreeMap<HostName, String>,
+    /// For each copy on this host, the highest position at which anyone has seen it; for an
+    /// owner that includes its standbys' positions. A rise alone does not change the token.
+    pub witnessed: BTreeMap<CopyId, Position>,
+    /// This host's share of its rack's uplink, and the peers that are behind it.
+    pub rack_grant: Option<RackGrant>,
+    pub errands: Vec<(u64, Errand)>,
+    pub revoked: Vec<Revocation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RackGrant {
+    pub bytes_per_second: u64,
+    pub other_racks: Vec<HostName>,
+}
+
+/// Certificates of this role and name that were issued until then are refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    pub role: String,
+    pub name: String,
+    pub at_unix_seconds: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Errand {
+    /// For the owner: compare each replica with what it should hold.
+    Verify(DiskId),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verified {
+    pub compared: Vec<Comparison>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Comparison {
+    pub host: HostName,
+    pub bytes_compared: u64,
+    /// These are sent again.
+    pub bytes_different: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SwapRequest {
+    pub disk: DiskId,
+    pub change: Change,
+    /// As in [`Report::seen`].
+    pub seen: RegistryMark,
+    /// Hosts that this copy has mirrored to, and that may therefore have won an epoch which a
+    /// restored registry knows nothing of.
+    pub rivals: Vec<HostName>,
+}
+
+/// A verdict. When there is none to give (the registry is out of reach, or frozen after a
+/// restore), the request fails instead, and the agent asks again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SwapAnswer {
+    pub won: bool,
+    /// The record that the swap made, or the one that refused it.
+    pub located: Located,
+}
+
+/// A record as the registry has it now, and how to reach the hosts in it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Located {
+    pub mark: RegistryMark,
+    pub record: Record,
+    pub peers: BTreeMap<HostName, String>,
+}

@@ -1,0 +1,270 @@
+//! One copy's side of ownership.
+//!
+//! Invariant: the gate opens only on winning a swap to the next epoch. Reading the record is never
+//! enough, since a paused peer may be about to swap, and a swap that timed out may still land.
+
+use serde::{Deserialize, Serialize};
+
+use crate::change::Change;
+use crate::ids::{CopyId, Epoch, MoveId, Position};
+use crate::record::{Record, Role, Tally};
+
+/// What a copy must remember through a crash. Nothing in it goes backwards.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Memory {
+    /// The highest epoch that this copy knows it has won.
+    pub won: Epoch,
+    /// The highest epoch that it may have asked for. A record that gives it a higher one proves
+    /// that its directory was rolled back.
+    pub asked: Epoch,
+    /// It acknowledges nothing to an owner of a lower epoch.
+    pub fence: Epoch,
+    pub standing: Standing,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Standing {
+    #[default]
+    Live,
+    /// Has come back older than it was seen to be. It doesn't serve, and repairs nobody.
+    Quarantined,
+    /// For good.
+    Stale,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Event {
+    /// A record arrived. It may be old news.
+    Saw(Record),
+    /// A witness saw this copy at a later position than it has now.
+    RolledBack,
+    /// The controller's verdict on a swap, and the record as it then stood.
+    Answered { change: Change, won: bool, record: Record },
+
+    /// Source: the destination has nearly everything, and a controller is in reach.
+    Switch,
+    /// Source: the gate is closed, and every write is on its way.
+    Drained,
+    /// Source: the handoff is taking too long, or the stream broke.
+    GaveUp,
+
+    /// Destination: "go" is coming.
+    Prepare(Epoch),
+    /// Destination: all that "go" named is applied and durable.
+    Go { from: Epoch, id: MoveId, tally: Tally },
+
+    /// Owner: guests wait for this standby, and it has all that was acknowledged.
+    StandbyCaughtUp { standby: CopyId, at: Position },
+    /// Owner: guests must not wait for the standby any longer.
+    StandbyLost,
+    /// Standby: the record asks for a promotion, this copy is current, and the owner is silent.
+    OwnerSilent { from: Epoch, id: MoveId },
+}
+
+/// Actions are carried out in order, each finished before the next.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Action {
+    /// Make this durable. If its fence rose, stop the stream and make all it brought durable.
+    Remember(Memory),
+    /// Ask until a controller answers, and report that with [`Event::Answered`].
+    Swap(Change),
+    /// Serve at this epoch, waiting for no standby.
+    Open(Epoch),
+    /// Close the gate, and report with [`Event::Drained`].
+    Drain,
+    SayGo(Epoch),
+    /// Open the gate again. "Go" was never said.
+    Resume,
+    /// Refuse all guests' requests, those that wait included.
+    Refuse,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Gate {
+    Closed,
+    Open,
+    Draining,
+    SaidGo,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Custody {
+    copy: CopyId,
+    size_bytes: u64,
+    memory: Memory,
+    gate: Gate,
+    /// The swap whose answer counts. Earlier ones may still land, but can win nothing from it.
+    asking: Option<Change>,
+    /// Whether acknowledged writes may have been lost, and no swap has said so yet.
+    lost_writes: bool,
+}
+
+impl Custody {
+    /// A copy as it is after a start: closed, whatever it was before.
+    pub fn new(copy: CopyId, size_bytes: u64, memory: Memory, lost_writes: bool) -> Self {
+        Self { copy, size_bytes, memory, gate: Gate::Closed, asking: None, lost_writes }
+    }
+
+    pub fn memory(&self) -> Memory {
+        self.memory
+    }
+
+    /// The epoch at which the gate is open.
+    pub fn serving(&self) -> Option<Epoch> {
+        (self.gate == Gate::Open).then_some(self.memory.won)
+    }
+
+    /// Whether this copy may let an owner at `epoch` write to it.
+    pub fn accepts_stream(&self, epoch: Epoch) -> bool {
+        let is_replica = self.memory.won == Epoch::UNBORN && self.memory.standing == Standing::Live;
+        is_replica && self.asking.is_none() && epoch >= self.memory.fence
+    }
+
+    #[must_use]
+    pub fn step(&mut self, event: Event) -> Vec<Action> {
+        if self.memory.standing != Standing::Live {
+            return match event {
+                Event::Saw(record) => self.retire_if_replaced(&record),
+                _ => Vec::new(),
+            };
+        }
+        let idle = self.asking.is_none();
+        let copy = self.copy;
+        match (self.gate, event) {
+            (_, Event::Saw(record)) => self.saw(&record),
+            (_, Event::RolledBack) => self.stand_down(Standing::Quarantined),
+            (_, Event::Answered { change, won, record }) => self.answered(&change, won, &record),
+
+            (Gate::Open, Event::Switch) if idle => {
+                // Remembered now, so that taking the disk back costs the guest no sync.
+                let mut actions = self.will_ask(self.memory.won.next());
+                self.gate = Gate::Draining;
+                actions.push(Action::Drain);
+                actions
+            }
+            (Gate::Draining, Event::Drained) => {
+                self.gate = Gate::SaidGo;
+                vec![Action::SayGo(self.memory.won)]
+            }
+            (Gate::Draining, Event::GaveUp) => {
+                self.gate = Gate::Open;
+                vec![Action::Resume]
+            }
+            // Silence proves nothing: the destination may own the disk by now. Only a swap decides.
+            (Gate::SaidGo, Event::GaveUp) if idle => self.claim(self.memory.won),
+
+            (Gate::Closed, Event::Prepare(from)) if self.accepts_stream(from) => {
+                self.will_ask(from.next())
+            }
+            (Gate::Closed, Event::Go { from, id, tally }) if self.accepts_stream(from) => {
+                self.ask(Change::Commit { copy, from, id, tally })
+            }
+
+            (Gate::Open, Event::StandbyCaughtUp { standby, at })
+                if idle && at.epoch == self.memory.won =>
+            {
+                self.ask(Change::Enrol { copy, standby, from: at })
+            }
+            // A new epoch unlists the standby, and outruns any enrolment or seizure under way.
+            (Gate::Open, Event::StandbyLost) if !self.is_asking_for_epoch() => {
+                self.claim(self.memory.won)
+            }
+            (Gate::Closed, Event::OwnerSilent { from, id })
+                if idle && self.memory.won == Epoch::UNBORN =>
+            {
+                self.memory.fence = self.memory.fence.max(from.next());
+                self.memory.asked = self.memory.asked.max(from.next());
+                let seize = Change::Seize { copy, from, id, lost_writes: self.lost_writes };
+                [vec![Action::Remember(self.memory)], self.ask(seize)].concat()
+            }
+
+            // Late or repeated. No wildcard: a new event must be handled to compile.
+            (
+                _,
+                Event::Switch
+                | Event::Drained
+                | Event::GaveUp
+                | Event::Prepare(_)
+                | Event::Go { .. }
+                | Event::StandbyCaughtUp { .. }
+                | Event::StandbyLost
+                | Event::OwnerSilent { .. },
+            ) => Vec::new(),
+        }
+    }
+
+    fn saw(&mut self, record: &Record) -> Vec<Action> {
+        if record.role(self.copy) != Some(Role::Owner) {
+            return self.retire_if_replaced(record);
+        }
+        if record.epoch > self.memory.asked {
+            return self.stand_down(Standing::Quarantined);
+        }
+        // An epoch below `won` is old news, or a restored backup that has yet to catch up.
+        let must_claim = self.gate == Gate::Closed || record.epoch > self.memory.won;
+        if must_claim && record.epoch >= self.memory.won && !self.is_asking_for_epoch() {
+            return self.claim(record.epoch);
+        }
+        Vec::new()
+    }
+
+    fn answered(&mut self, change: &Change, won: bool, record: &Record) -> Vec<Action> {
+        if self.asking.take_if(|asked| asked == change).is_none() {
+            return Vec::new();
+        }
+        match change.prize() {
+            Some(epoch) if won => {
+                self.memory.won = epoch;
+                self.gate = Gate::Open;
+                self.lost_writes = false;
+                vec![Action::Remember(self.memory), Action::Open(epoch)]
+            }
+            // An earlier try may have landed. If so the record names this copy, which claims anew.
+            _ => self.saw(record),
+        }
+    }
+
+    fn retire_if_replaced(&mut self, record: &Record) -> Vec<Action> {
+        let replaced = match record.role(self.copy) {
+            Some(Role::Retired | Role::Discarded) => true,
+            Some(Role::Owner | Role::Incoming | Role::Standby) => false,
+            None => self.memory.won > Epoch::UNBORN && record.epoch > self.memory.won,
+        };
+        if replaced && record.epoch >= self.memory.won && self.memory.standing != Standing::Stale {
+            self.stand_down(Standing::Stale)
+        } else {
+            Vec::new()
+        }
+    }
+
+    fn stand_down(&mut self, standing: Standing) -> Vec<Action> {
+        self.memory.standing = standing;
+        self.gate = Gate::Closed;
+        self.asking = None;
+        vec![Action::Refuse, Action::Remember(self.memory)]
+    }
+
+    fn claim(&mut self, from: Epoch) -> Vec<Action> {
+        let Self { copy, lost_writes, size_bytes, .. } = *self;
+        self.ask(Change::Claim { copy, from, lost_writes, size_bytes })
+    }
+
+    fn ask(&mut self, change: Change) -> Vec<Action> {
+        let mut actions = change.prize().map(|epoch| self.will_ask(epoch)).unwrap_or_default();
+        self.asking = Some(change.clone());
+        actions.push(Action::Swap(change));
+        actions
+    }
+
+    fn will_ask(&mut self, epoch: Epoch) -> Vec<Action> {
+        if self.memory.asked >= epoch {
+            return Vec::new();
+        }
+        self.memory.asked = epoch;
+        vec![Action::Remember(self.memory)]
+    }
+
+    fn is_asking_for_epoch(&self) -> bool {
+        self.asking.as_ref().is_some_and(|change| change.prize().is_some())
+    }
+}

@@ -1,0 +1,17 @@
+//! Who may write to a disk. Nothing here does I/O or reads a clock.
+//!
+//! The registry holds one [`Record`] for each disk. It changes only through [`Record::apply`],
+//! under a compare-and-swap, so changes cannot race. Each copy of the disk runs a [`Custody`],
+//! which opens that copy's write gate only on winning a swap to the next [`Epoch`].
+
+mod change;
+mod custody;
+mod ids;
+mod record;
+
+pub use change::{Applied, Change, Refusal};
+pub use custody::{Action, Custody, Event, Memory, Standing};
+pub use ids::{BadName, CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
+pub use record::{
+    Holder, Mode, Move, Origin, Outcome, Record, Retired, Role, Standby, Tally, UnixSeconds,
+};

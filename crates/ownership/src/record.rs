@@ -1,0 +1,189 @@
+//! All that must be decided once about a disk.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
+
+/// For people and for retention. No promise rests on it.
+pub type UnixSeconds = u64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Record {
+    pub id: DiskId,
+    pub name: DiskName,
+    /// Disks with the same label move to one host, and hand over together.
+    pub vm: Option<String>,
+    /// Rises with every change, so that old news can be told from new.
+    pub version: u64,
+    /// For an import, 0 until the first claim.
+    pub size_bytes: u64,
+    /// What the first copy is made from.
+    pub origin: Origin,
+    pub epoch: Epoch,
+    /// The epoch since which no acknowledged write can have been lost.
+    pub unbroken_since: Epoch,
+    pub owner: Holder,
+    /// The one move under way.
+    pub moving: Option<Move>,
+    pub standby: Option<Standby>,
+    pub retired: Vec<Retired>,
+    /// The tombstone. The record stays until every holder has released its copy.
+    pub deleted: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Origin {
+    Zeroes,
+    /// The copy that adopts this file in place. The file is never deleted.
+    Import {
+        copy: CopyId,
+        path: PathBuf,
+    },
+    /// A standby's point or a stale copy of another disk, on the same host.
+    Recovery {
+        from: CopyId,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Holder {
+    pub host: HostName,
+    pub copy: CopyId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Move {
+    pub id: MoveId,
+    /// The standby's own holder, if the move goes to the standby's host.
+    pub to: Holder,
+    /// What the old owner's bytes will be called, if they become the standby.
+    pub successor: CopyId,
+    /// Until it is admitted, the move is queued.
+    pub admitted: bool,
+    /// Set by `--hold`, and cleared for good when the move is let go.
+    pub held: bool,
+    /// A promotion: an in-sync standby may take the disk from an owner that is silent.
+    pub may_seize: bool,
+    pub limit_bytes_per_second: Option<u64>,
+    pub give_up_seconds: u64,
+    pub evacuation: Option<String>,
+    /// Among the moves that share a link, the lowest goes first.
+    pub rank: u64,
+    pub started_at: UnixSeconds,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Outcome {
+    Completed(Tally),
+    Aborted,
+    Failed(String),
+}
+
+/// What a move cost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Tally {
+    pub passes: u64,
+    pub bytes_sent: u64,
+    pub pause_micros: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Standby {
+    pub holder: Holder,
+    pub mode: Mode,
+    /// While this is set, the standby holds every acknowledged write, and has this position at
+    /// least. Every change of epoch clears it.
+    pub in_sync_from: Option<Position>,
+    /// Takes the holder's place once it has a point.
+    pub replacement: Option<Holder>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Mode {
+    Async,
+    Sync,
+}
+
+/// A copy that will never serve again.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Retired {
+    pub holder: Holder,
+    /// The last epoch that it owned. An abandoned replica has none, and its bytes match no
+    /// point of the disk.
+    pub owned: Option<Epoch>,
+    pub since: UnixSeconds,
+    /// The tombstone for this copy: its host may now delete it.
+    pub discard: bool,
+}
+
+/// The part that a record gives a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Role {
+    Owner,
+    Incoming,
+    /// Also a replacement, and a standby that is being promoted.
+    Standby,
+    Retired,
+    Discarded,
+}
+
+impl Record {
+    pub fn new(id: DiskId, name: DiskName, size_bytes: u64, origin: Origin, owner: Holder) -> Self {
+        Self {
+            id,
+            name,
+            vm: None,
+            version: 0,
+            size_bytes,
+            origin,
+            epoch: Epoch::UNBORN,
+            unbroken_since: Epoch::UNBORN,
+            owner,
+            moving: None,
+            standby: None,
+            retired: Vec::new(),
+            deleted: false,
+        }
+    }
+
+    /// Every copy, once. A queued move's destination holds none yet.
+    pub fn copies(&self) -> impl Iterator<Item = (&Holder, Role)> {
+        let owner = (!self.deleted).then_some((&self.owner, Role::Owner));
+        let standbys = self.standby_holders().map(|holder| (holder, Role::Standby));
+        let incoming = self.moving.iter().filter(|job| job.admitted && !self.is_promotion(job));
+        let retired = self.retired.iter().map(|retired| {
+            (&retired.holder, if retired.discard { Role::Discarded } else { Role::Retired })
+        });
+        let incoming = incoming.map(|job| (&job.to, Role::Incoming));
+        owner.into_iter().chain(standbys).chain(incoming).chain(retired)
+    }
+
+    pub fn role(&self, copy: CopyId) -> Option<Role> {
+        self.copies().find(|(holder, _)| holder.copy == copy).map(|(_, role)| role)
+    }
+
+    pub fn standby_holders(&self) -> impl Iterator<Item = &Holder> {
+        self.standby.iter().flat_map(|it| std::iter::once(&it.holder).chain(&it.replacement))
+    }
+
+    /// Whether `job` goes to the standby, so that the two copies will swap roles.
+    pub fn is_promotion(&self, job: &Move) -> bool {
+        self.standby.as_ref().is_some_and(|standby| standby.holder == job.to)
+    }
+
+    /// The image's path, if `copy` adopted a file of the operator's.
+    pub fn imported_path(&self, copy: CopyId) -> Option<&PathBuf> {
+        match &self.origin {
+            Origin::Import { copy: adopter, path } if *adopter == copy => Some(path),
+            _ => None,
+        }
+    }
+
+    /// Whether nothing is left of a deleted disk, so that its record can go.
+    pub fn is_gone(&self) -> bool {
+        self.deleted && self.retired.is_empty()
+    }
+}
