@@ -1,0 +1,138 @@
+//! The cluster's certificate authority.
+
+use std::fs::{self, Permissions};
+use std::io::{self, Write};
+use std::net::IpAddr;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use jiff::Timestamp;
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose,
+};
+use rustls::pki_types::DnsName;
+use tempfile::NamedTempFile;
+
+use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
+use crate::error::Error;
+use crate::identity::{ISSUED_AT_OID, Role};
+
+pub const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
+
+const YEAR: Duration = Duration::from_hours(365 * 24);
+pub const DEFAULT_VALIDITY: Duration = YEAR;
+const AUTHORITY_VALIDITY: Duration = YEAR.saturating_mul(20);
+/// A new certificate must work at once on a host whose clock is behind.
+const BACKDATING: Duration = Duration::from_hours(1);
+
+const SECRET_MODE: u32 = 0o600;
+const PUBLIC_MODE: u32 = 0o644;
+
+/// Makes a new authority, but never over an old one.
+pub fn init(directory: &Path) -> Result<(), Error> {
+    if [AUTHORITY_FILE, AUTHORITY_KEY_FILE].iter().any(|file| directory.join(file).exists()) {
+        return Err(Error::AuthorityExists(directory.to_owned()));
+    }
+    let name = "Tidewater cluster authority";
+    let failed = |error: rcgen::Error| unissuable(name, error);
+    let mut request = CertificateParams::default();
+    describe(&mut request, name, AUTHORITY_VALIDITY);
+    request.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    request.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    let key = KeyPair::generate().map_err(failed)?;
+    let certificate = request.self_signed(&key).map_err(failed)?;
+    replace(directory, AUTHORITY_KEY_FILE, &key.serialize_pem(), SECRET_MODE)?;
+    replace(directory, AUTHORITY_FILE, &certificate.pem(), PUBLIC_MODE)
+}
+
+/// Fills `out` for use with `--tls`, QEMU or libnbd. Issuing into it again is a renewal.
+///
+/// `addresses` matter only to other software that connects to a host or a controller. They
+/// default to the loopback's.
+pub fn issue(
+    authority: &Path,
+    role: Role,
+    name: &str,
+    addresses: &[String],
+    validity: Duration,
+    out: &Path,
+) -> Result<(), Error> {
+    let request = request(role, name, addresses, validity)?;
+    let read = |path| fs::read_to_string(path).map_err(|error| Error::unusable(path, error));
+    let (trusted_path, key_path) =
+        (authority.join(AUTHORITY_FILE), authority.join(AUTHORITY_KEY_FILE));
+    let trusted = read(&trusted_path)?;
+    let signing_key =
+        KeyPair::from_pem(&read(&key_path)?).map_err(|error| Error::unusable(&key_path, error))?;
+    let issuer = Issuer::from_ca_cert_pem(&trusted, signing_key)
+        .map_err(|error| Error::unusable(&trusted_path, error))?;
+
+    let key = KeyPair::generate().map_err(|error| unissuable(name, error))?;
+    let certificate = request.signed_by(&key, &issuer).map_err(|error| unissuable(name, error))?;
+    replace(out, AUTHORITY_FILE, &trusted, PUBLIC_MODE)?;
+    replace(out, KEY_FILE, &key.serialize_pem(), SECRET_MODE)?;
+    replace(out, CERTIFICATE_FILE, &certificate.pem(), PUBLIC_MODE)
+}
+
+fn request(
+    role: Role,
+    name: &str,
+    addresses: &[String],
+    validity: Duration,
+) -> Result<CertificateParams, Error> {
+    if name.is_empty() || name.contains(char::is_control) {
+        return Err(unissuable(name, "give a name of printable characters"));
+    }
+    if validity > AUTHORITY_VALIDITY {
+        return Err(unissuable(name, "it would outlive any authority: ask for 20 years at most"));
+    }
+    let is_address = |text: &str| text.parse::<IpAddr>().is_ok() || DnsName::try_from(text).is_ok();
+    if let Some(bad) = addresses.iter().find(|address| !is_address(address)) {
+        let reason = format!("{bad:?} is not an address: give an IP or a DNS name, with no port");
+        return Err(unissuable(name, reason));
+    }
+    let serves = matches!(role, Role::Controller | Role::Host);
+    let addresses = match addresses {
+        [] if serves => ["localhost", "127.0.0.1", "::1"].map(String::from).into(),
+        given => given.to_vec(),
+    };
+    let mut request = CertificateParams::new(addresses).map_err(|error| unissuable(name, error))?;
+    describe(&mut request, name, validity);
+    request.distinguished_name.push(DnType::OrganizationalUnitName, role.as_str());
+    request.is_ca = IsCa::ExplicitNoCa;
+    request.use_authority_key_identifier_extension = true;
+    // No plain key usage: given one, QEMU demands key encipherment, which an ECDSA key cannot do.
+    request.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+    request.extended_key_usages.extend(serves.then_some(ExtendedKeyUsagePurpose::ServerAuth));
+    Ok(request)
+}
+
+fn describe(request: &mut CertificateParams, name: &str, validity: Duration) {
+    let (now, issued_at) = (SystemTime::now(), Timestamp::now());
+    request.not_before = (now - BACKDATING).into();
+    request.not_after = (now + validity).into();
+    request.distinguished_name = DistinguishedName::new();
+    request.distinguished_name.push(DnType::CommonName, name);
+    request.distinguished_name.push(DnType::from_oid(&ISSUED_AT_OID), issued_at.to_string());
+}
+
+fn unissuable(name: &str, reason: impl ToString) -> Error {
+    Error::Unissuable { name: name.to_owned(), reason: reason.to_string() }
+}
+
+/// A process that is reading the directory sees the old file or the new one, never a part.
+fn replace(directory: &Path, name: &str, contents: &str, mode: u32) -> Result<(), Error> {
+    let path = directory.join(name);
+    let write = || -> io::Result<()> {
+        fs::create_dir_all(directory)?;
+        let mut file = NamedTempFile::new_in(directory)?;
+        file.as_file().set_permissions(Permissions::from_mode(mode))?;
+        file.write_all(contents.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        fs::File::open(directory)?.sync_all()
+    };
+    write().map_err(|reason| Error::Unwritable { path, reason })
+}

@@ -1,0 +1,136 @@
+//! One type for every kind of byte stream, and the listener that yields it.
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
+
+use tokio::io::BufReader;
+use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
+use tokio_rustls::TlsStream;
+
+use crate::identity::Identity;
+use crate::socket::{Socket, forward_io};
+
+/// Left alone, rustls makes a system call for every 4 KiB that it reads.
+const TLS_READ_BUFFER_BYTES: usize = 64 << 10;
+const TLS_WRITE_BUFFER_BYTES: usize = 256 << 10;
+
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// What TLS runs over.
+pub(crate) type Carrier = BufReader<Socket>;
+
+/// A stream over TCP, a Unix socket or TLS. TLS holds written bytes back, so always flush.
+#[derive(Debug)]
+pub struct Connection {
+    stream: Stream,
+    peer: Option<Identity>,
+}
+
+#[derive(Debug)]
+enum Stream {
+    Plain(Socket),
+    Tls(Box<TlsStream<Carrier>>),
+}
+
+impl Connection {
+    /// Who the other end proved to be. Always known under TLS, and never otherwise.
+    pub fn peer(&self) -> Option<&Identity> {
+        self.peer.as_ref()
+    }
+
+    pub fn is_unix(&self) -> bool {
+        matches!(self.socket(), Socket::Unix(_))
+    }
+
+    pub(crate) fn secured(mut stream: TlsStream<Carrier>) -> Self {
+        match &mut stream {
+            TlsStream::Client(tls) => {
+                tls.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_BYTES))
+            }
+            TlsStream::Server(tls) => {
+                tls.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_BYTES))
+            }
+        }
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let peer = certificate.and_then(|der| Identity::from_certificate(der));
+        assert!(peer.is_some(), "the handshake admitted a peer with no identity");
+        Self { stream: Stream::Tls(Box::new(stream)), peer }
+    }
+
+    pub(crate) fn into_carrier(self) -> io::Result<Carrier> {
+        match self.stream {
+            Stream::Plain(socket) => Ok(BufReader::with_capacity(TLS_READ_BUFFER_BYTES, socket)),
+            Stream::Tls(_) => Err(io::Error::other("the connection already uses TLS")),
+        }
+    }
+
+    pub(crate) fn reregister(&mut self) -> io::Result<()> {
+        match &mut self.stream {
+            Stream::Plain(socket) => socket.reregister(),
+            Stream::Tls(tls) => tls.get_mut().0.get_mut().reregister(),
+        }
+    }
+
+    fn socket(&self) -> &Socket {
+        match &self.stream {
+            Stream::Plain(socket) => socket,
+            Stream::Tls(tls) => tls.get_ref().0.get_ref(),
+        }
+    }
+}
+
+forward_io!(Connection, |connection| &mut connection.stream, Stream::Plain, Stream::Tls);
+
+impl From<TcpStream> for Connection {
+    fn from(stream: TcpStream) -> Self {
+        Self { stream: Stream::Plain(Socket::tcp(stream)), peer: None }
+    }
+}
+
+impl From<UnixStream> for Connection {
+    fn from(stream: UnixStream) -> Self {
+        Self { stream: Stream::Plain(Socket::Unix(stream)), peer: None }
+    }
+}
+
+impl AsFd for Connection {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket().as_fd()
+    }
+}
+
+#[derive(Debug)]
+pub enum Listener {
+    Tcp(TcpListener),
+    Unix(UnixListener),
+}
+
+impl Listener {
+    /// Waits out errors, such as a lack of file descriptors: a flood must not end the service.
+    pub async fn accept(&self) -> Connection {
+        loop {
+            let accepted = match self {
+                Self::Tcp(listener) => listener.accept().await.map(|(stream, _)| stream.into()),
+                Self::Unix(listener) => listener.accept().await.map(|(stream, _)| stream.into()),
+            };
+            match accepted {
+                Ok(connection) => return connection,
+                Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+            }
+            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+        }
+    }
+}
+
+impl From<TcpListener> for Listener {
+    fn from(listener: TcpListener) -> Self {
+        Self::Tcp(listener)
+    }
+}
+
+impl From<UnixListener> for Listener {
+    fn from(listener: UnixListener) -> Self {
+        Self::Unix(listener)
+    }
+}

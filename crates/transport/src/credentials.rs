@@ -1,0 +1,121 @@
+//! The files in a `--tls` directory, read again whenever they change.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, LazyLock};
+
+use jiff::Timestamp;
+use parking_lot::Mutex;
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
+use rustls::sign::CertifiedKey;
+use rustls::{CipherSuite, RootCertStore};
+
+use crate::error::Error;
+use crate::identity::{Identity, expiry};
+
+// QEMU and libnbd insist on these names, and one layout serves every role.
+/// The authorities to trust: more than one while an authority is being replaced.
+pub const AUTHORITY_FILE: &str = "ca-cert.pem";
+/// The holder's certificate, followed by any intermediates.
+pub const CERTIFICATE_FILE: &str = "client-cert.pem";
+pub const KEY_FILE: &str = "client-key.pem";
+
+pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with cc alone")]
+    let mut provider = ring::default_provider();
+    // Every block of every disk passes through the cipher: prefer the one with the fewest rounds.
+    provider
+        .cipher_suites
+        .sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
+});
+
+/// One consistent reading of the directory.
+#[derive(Debug)]
+pub(crate) struct Credentials {
+    pub identity: Identity,
+    pub expires_at: Timestamp,
+    pub key: Arc<CertifiedKey>,
+    pub authorities: Arc<RootCertStore>,
+    pub client_verifier: Arc<dyn ClientCertVerifier>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Directory {
+    path: PathBuf,
+    latest: Mutex<(Fingerprint, Arc<Credentials>)>,
+}
+
+/// Each file's inode, size and change time.
+type Fingerprint = [Option<(u64, u64, i64, i64)>; 3];
+
+impl Directory {
+    pub(crate) fn open(path: &Path) -> Result<Self, Error> {
+        let latest = (fingerprint(path), Arc::new(read(path)?));
+        Ok(Self { path: path.to_owned(), latest: Mutex::new(latest) })
+    }
+
+    /// A renewal replaces the files one by one, so for a moment they disagree. Until they make
+    /// sense again, the last good reading stands.
+    pub(crate) fn current(&self) -> Arc<Credentials> {
+        let mut latest = self.latest.lock();
+        // Taken before reading, so that a change during the read is seen next time.
+        let fingerprint = fingerprint(&self.path);
+        if fingerprint != latest.0 {
+            match read(&self.path) {
+                Ok(renewed) => {
+                    tracing::info!(expires_at = %renewed.expires_at, "loaded renewed certificates");
+                    *latest = (fingerprint, Arc::new(renewed));
+                }
+                Err(error) => tracing::warn!(%error, "keeping the certificates loaded earlier"),
+            }
+        }
+        latest.1.clone()
+    }
+}
+
+fn fingerprint(directory: &Path) -> Fingerprint {
+    [AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE].map(|name| {
+        let file = directory.join(name).metadata().ok()?;
+        Some((file.ino(), file.size(), file.ctime(), file.ctime_nsec()))
+    })
+}
+
+fn read(directory: &Path) -> Result<Credentials, Error> {
+    let path = directory.join(AUTHORITY_FILE);
+    let mut authorities = RootCertStore::empty();
+    let mut trusted_until = None;
+    for authority in read_certificates(&path)? {
+        trusted_until = trusted_until.max(expiry(&authority));
+        authorities.add(authority).map_err(|error| Error::unusable(&path, error))?;
+    }
+    let authorities = Arc::new(authorities);
+    let client_verifier =
+        WebPkiClientVerifier::builder_with_provider(authorities.clone(), PROVIDER.clone())
+            .build()
+            .map_err(|error| Error::unusable(&path, error))?;
+
+    let path = directory.join(CERTIFICATE_FILE);
+    let chain = read_certificates(&path)?;
+    let identity = chain.first().and_then(|own| Identity::from_certificate(own));
+    let expires_at = chain.iter().filter_map(|link| expiry(link)).chain(trusted_until).min();
+    let (identity, expires_at) = identity.zip(expires_at).ok_or_else(|| {
+        Error::unusable(&path, "its subject needs one OU (the role) and one CN (the name)")
+    })?;
+
+    let path = directory.join(KEY_FILE);
+    let key = PrivateKeyDer::from_pem_file(&path).map_err(|error| Error::unusable(&path, error))?;
+    let key = CertifiedKey::from_der(chain, key, &PROVIDER)
+        .map_err(|error| Error::unusable(&path, error))?;
+    Ok(Credentials { identity, expires_at, key: Arc::new(key), authorities, client_verifier })
+}
+
+fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
+    CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect)
+        .map_err(|error| Error::unusable(path, error))
+}

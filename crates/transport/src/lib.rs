@@ -1,0 +1,25 @@
+//! Sockets, mutual TLS, and who is at the other end.
+//!
+//! A server accepts on a [`Listener`], runs each handshake in a [`Lobby`] on its shared runtime,
+//! and then gives the [`Connection`] a thread with [`on_own_thread`]. [`Security`] proves an
+//! [`Identity`]; what that identity may do is for the caller to decide.
+
+pub mod authority;
+mod connection;
+mod credentials;
+mod error;
+mod identity;
+mod lobby;
+mod security;
+mod socket;
+mod thread;
+mod trust;
+
+pub use connection::{Connection, Listener};
+pub use credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
+pub use error::Error;
+pub use identity::{Identity, Revocation, Role, UnknownRole};
+pub use lobby::Lobby;
+pub use rustls;
+pub use security::Security;
+pub use thread::on_own_thread;

@@ -1,0 +1,125 @@
+//! What `--tls DIR` or `--insecure` means for a process.
+
+use std::io;
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use jiff::Timestamp;
+use rustls::{ClientConfig, ServerConfig};
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::connection::Connection;
+use crate::credentials::Directory;
+use crate::error::Error;
+use crate::identity::{Identity, Revocation};
+use crate::trust::{Expected, Trust};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A process's credentials, and whom it trusts. Clones share renewals and revocations.
+#[derive(Clone, Debug)]
+pub struct Security(Option<Arc<Trust>>);
+
+impl Security {
+    /// No TLS, and no authentication.
+    pub fn insecure() -> Self {
+        Self(None)
+    }
+
+    /// Every later use looks at the directory again, so a renewal needs no restart.
+    pub fn load(directory: impl AsRef<Path>) -> Result<Self, Error> {
+        let directory = Directory::open(directory.as_ref())?;
+        Ok(Self(Some(Arc::new(Trust { directory, revocations: watch::Sender::default() }))))
+    }
+
+    pub fn is_tls(&self) -> bool {
+        self.0.is_some()
+    }
+
+    pub fn identity(&self) -> Option<Identity> {
+        Some(self.0.as_ref()?.directory.current().identity.clone())
+    }
+
+    /// When this process's certificate runs out, or its authority if that is sooner.
+    pub fn expires_at(&self) -> Option<Timestamp> {
+        Some(self.0.as_ref()?.directory.current().expires_at)
+    }
+
+    /// For clients of the API. Only a controller passes as the server, at whatever address.
+    pub fn client_config(&self) -> Option<ClientConfig> {
+        Some(self.0.as_ref()?.client_config(Expected::Controller))
+    }
+
+    /// For clients of etcd, which may show a controller's certificate, or one from the same
+    /// authority that has no role and names the address dialled.
+    pub fn store_client_config(&self) -> Option<ClientConfig> {
+        Some(self.0.as_ref()?.client_config(Expected::Store))
+    }
+
+    /// Admits any client with an identity that is not revoked.
+    pub fn server_config(&self) -> Option<ServerConfig> {
+        Some(self.0.as_ref()?.server_config())
+    }
+
+    /// Replaces the whole set of revocations.
+    pub fn set_revoked(&self, revocations: impl IntoIterator<Item = Revocation>) {
+        let Some(trust) = &self.0 else { return };
+        let revocations = Vec::from_iter(revocations);
+        trust.revocations.send_if_modified(|current| {
+            let changed = *current != revocations;
+            *current = revocations;
+            changed
+        });
+    }
+
+    pub fn is_revoked(&self, identity: &Identity) -> bool {
+        self.0.as_ref().is_some_and(|trust| trust.is_revoked(identity))
+    }
+
+    /// Ends once a connection's peer is revoked: never, if it has no identity.
+    pub fn revoked(&self, peer: Option<&Identity>) -> impl Future<Output = ()> + Send + use<> {
+        let watched = self.0.clone().zip(peer.cloned());
+        async move {
+            let Some((trust, peer)) = watched else { return std::future::pending().await };
+            let mut revocations = trust.revocations.subscribe();
+            // `trust` holds the sender, so this cannot fail.
+            let _ = revocations.wait_for(|all| all.iter().any(|one| one.covers(&peer))).await;
+        }
+    }
+
+    /// The server's side of mutual TLS. When insecure, returns the connection as it is.
+    pub async fn accept(&self, connection: Connection) -> io::Result<Connection> {
+        let Some(config) = self.server_config() else { return Ok(connection) };
+        let handshake = TlsAcceptor::from(Arc::new(config)).accept(connection.into_carrier()?);
+        Ok(Connection::secured(in_time(handshake).await?.into()))
+    }
+
+    /// Dials `address`, where under TLS only the host of that name may answer.
+    pub async fn connect(&self, address: &str, host_name: &str) -> io::Result<Connection> {
+        let connection = in_time(TcpStream::connect(address)).await?.into();
+        self.secure(connection, Expected::Host(host_name.to_owned())).await
+    }
+
+    /// The client's side of mutual TLS on an open connection, for a guest: any host will do.
+    pub async fn start_tls(&self, connection: Connection) -> io::Result<Connection> {
+        self.secure(connection, Expected::AnyHost).await
+    }
+
+    async fn secure(&self, connection: Connection, expected: Expected) -> io::Result<Connection> {
+        let Some(trust) = &self.0 else { return Ok(connection) };
+        let connector = TlsConnector::from(Arc::new(trust.client_config(expected)));
+        // Hosts are not known by address, so none is named.
+        let handshake = connector.connect(Ipv4Addr::UNSPECIFIED.into(), connection.into_carrier()?);
+        Ok(Connection::secured(in_time(handshake).await?.into()))
+    }
+}
+
+async fn in_time<T>(step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, step).await.map_err(|_| {
+        io::Error::new(io::ErrorKind::TimedOut, format!("no answer in {HANDSHAKE_TIMEOUT:?}"))
+    })?
+}

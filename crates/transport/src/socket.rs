@@ -1,0 +1,117 @@
+//! A TCP or Unix socket that can move from one runtime to another.
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
+
+use rustix::net::sockopt;
+use tokio::net::{TcpStream, UnixStream};
+
+#[derive(Debug)]
+pub(crate) enum Socket {
+    Tcp(TcpStream),
+    Unix(UnixStream),
+}
+
+impl Socket {
+    /// Keepalive only reclaims what a vanished peer left behind, after two minutes. It is slow on
+    /// purpose: to a guest, a dropped connection is a failed disk.
+    pub(crate) fn tcp(stream: TcpStream) -> Self {
+        let tune = || -> io::Result<()> {
+            stream.set_nodelay(true)?;
+            sockopt::set_socket_keepalive(&stream, true)?;
+            sockopt::set_tcp_keepidle(&stream, Duration::from_secs(60))?;
+            sockopt::set_tcp_keepintvl(&stream, Duration::from_secs(10))?;
+            Ok(sockopt::set_tcp_keepcnt(&stream, 6)?)
+        };
+        if let Err(error) = tune() {
+            tracing::debug!(%error, "cannot tune a socket");
+        }
+        Self::Tcp(stream)
+    }
+
+    /// Registers with the calling thread's reactor, and leaves the previous one.
+    pub(crate) fn reregister(&mut self) -> io::Result<()> {
+        let duplicate = self.as_fd().try_clone_to_owned()?;
+        *self = match self {
+            Self::Tcp(_) => Self::Tcp(TcpStream::from_std(duplicate.into())?),
+            Self::Unix(_) => Self::Unix(UnixStream::from_std(duplicate.into())?),
+        };
+        Ok(())
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        match self {
+            Self::Tcp(stream) => stream.as_fd(),
+            Self::Unix(stream) => stream.as_fd(),
+        }
+    }
+}
+
+/// Implements `AsyncRead` and `AsyncWrite` for a type that holds one of several streams.
+macro_rules! forward_io {
+    ($type:ty, |$this:ident| $held:expr, $($variant:path),+) => {
+        const _: () = {
+            use std::io::{IoSlice, Result};
+            use std::pin::Pin;
+            use std::task::{Context, Poll};
+
+            use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+            impl AsyncRead for $type {
+                fn poll_read(
+                    self: Pin<&mut Self>,
+                    context: &mut Context<'_>,
+                    buffer: &mut ReadBuf<'_>,
+                ) -> Poll<Result<()>> {
+                    let $this = self.get_mut();
+                    match $held { $($variant(io) => Pin::new(io).poll_read(context, buffer)),+ }
+                }
+            }
+
+            impl AsyncWrite for $type {
+                fn poll_write(
+                    self: Pin<&mut Self>,
+                    context: &mut Context<'_>,
+                    bytes: &[u8],
+                ) -> Poll<Result<usize>> {
+                    let $this = self.get_mut();
+                    match $held { $($variant(io) => Pin::new(io).poll_write(context, bytes)),+ }
+                }
+
+                fn poll_write_vectored(
+                    self: Pin<&mut Self>,
+                    context: &mut Context<'_>,
+                    slices: &[IoSlice<'_>],
+                ) -> Poll<Result<usize>> {
+                    let $this = self.get_mut();
+                    match $held {
+                        $($variant(io) => Pin::new(io).poll_write_vectored(context, slices)),+
+                    }
+                }
+
+                fn is_write_vectored(&self) -> bool {
+                    true
+                }
+
+                fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<()>> {
+                    let $this = self.get_mut();
+                    match $held { $($variant(io) => Pin::new(io).poll_flush(context)),+ }
+                }
+
+                fn poll_shutdown(
+                    self: Pin<&mut Self>,
+                    context: &mut Context<'_>,
+                ) -> Poll<Result<()>> {
+                    let $this = self.get_mut();
+                    match $held { $($variant(io) => Pin::new(io).poll_shutdown(context)),+ }
+                }
+            }
+        };
+    };
+}
+pub(crate) use forward_io;
+
+forward_io!(Socket, |socket| socket, Socket::Tcp, Socket::Unix);

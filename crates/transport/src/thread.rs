@@ -1,0 +1,40 @@
+//! A thread for each long-lived connection.
+
+use std::io;
+
+use tokio::sync::oneshot;
+
+use crate::connection::Connection;
+
+/// Starts `work` at once, on a new thread with a runtime of its own. The socket wakes that thread
+/// directly, and whatever blocks there delays no other connection.
+///
+/// Dropping the returned future leaves the thread running. Tasks that `work` spawns, and sockets
+/// that it opens, last only as long as `work` does.
+pub fn on_own_thread<Start, Work>(
+    name: &str,
+    mut connection: Connection,
+    work: Start,
+) -> impl Future<Output = io::Result<Work::Output>> + Send + use<Start, Work>
+where
+    Start: FnOnce(Connection) -> Work + Send + 'static,
+    Work: Future<Output: Send + 'static>,
+{
+    let (finish, finished) = oneshot::channel();
+    let span = tracing::Span::current();
+    let spawned = std::thread::Builder::new().name(name.replace('\0', "")).spawn(move || {
+        let _entered = span.enter();
+        // The outcome is sent before the runtime is dropped, which waits for blocking tasks.
+        let _ = match tokio::runtime::Builder::new_current_thread().enable_all().build() {
+            Ok(runtime) => finish.send(runtime.block_on(async {
+                connection.reregister()?;
+                Ok(work(connection).await)
+            })),
+            Err(error) => finish.send(Err(error)),
+        };
+    });
+    async move {
+        spawned?;
+        finished.await.map_err(|_| io::Error::other("the connection's thread panicked"))?
+    }
+}

@@ -1,0 +1,184 @@
+//! Whom a handshake accepts.
+//!
+//! Our own servers are known by role and name, never by address: addresses change, and any host's
+//! certificate may well say `localhost`.
+
+use std::sync::Arc;
+
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{
+    ResolvesClientCert, Resumption, verify_server_cert_signed_by_trust_anchor, verify_server_name,
+};
+use rustls::crypto::{verify_tls12_signature, verify_tls13_signature};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{ClientHello, NoServerSessionStorage, ParsedCertificate, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
+    SignatureScheme,
+};
+use tokio::sync::watch;
+
+use crate::credentials::{Directory, PROVIDER};
+use crate::identity::{Identity, Revocation, Role};
+
+#[derive(Debug)]
+pub(crate) struct Trust {
+    pub directory: Directory,
+    pub revocations: watch::Sender<Vec<Revocation>>,
+}
+
+/// The server that a client means to reach.
+#[derive(Debug)]
+pub(crate) enum Expected {
+    Controller,
+    Host(String),
+    AnyHost,
+    /// A controller, or a certificate with no role that names the address dialled.
+    Store,
+}
+
+#[derive(Debug)]
+struct ServerCheck {
+    trust: Arc<Trust>,
+    expected: Expected,
+}
+
+const HAS_VERSIONS: &str = "ring supports the default TLS versions";
+
+// Neither side resumes sessions: a resumed one shows no certificate, so it would outlive a
+// revocation or a change of authority.
+impl Trust {
+    pub(crate) fn client_config(self: &Arc<Self>, expected: Expected) -> ClientConfig {
+        let check = ServerCheck { trust: self.clone(), expected };
+        let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
+            .with_safe_default_protocol_versions()
+            .expect(HAS_VERSIONS)
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(check))
+            .with_client_cert_resolver(self.clone());
+        config.resumption = Resumption::disabled();
+        config
+    }
+
+    pub(crate) fn server_config(self: &Arc<Self>) -> ServerConfig {
+        let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
+            .with_safe_default_protocol_versions()
+            .expect(HAS_VERSIONS)
+            .with_client_cert_verifier(self.clone())
+            .with_cert_resolver(self.clone());
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        config
+    }
+
+    pub(crate) fn is_revoked(&self, identity: &Identity) -> bool {
+        self.revocations.borrow().iter().any(|revocation| revocation.covers(identity))
+    }
+
+    fn identify(&self, certificate: &CertificateDer<'_>) -> Result<Identity, Error> {
+        let identity = Identity::from_certificate(certificate)
+            .ok_or(CertificateError::ApplicationVerificationFailure)?;
+        if self.is_revoked(&identity) {
+            return Err(CertificateError::Revoked.into());
+        }
+        Ok(identity)
+    }
+}
+
+/// rustls asks both kinds of verifier the same three questions.
+macro_rules! signature_checks {
+    () => {
+        signature_checks!(verify_tls12_signature);
+        signature_checks!(verify_tls13_signature);
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            PROVIDER.signature_verification_algorithms.supported_schemes()
+        }
+    };
+    ($verify:ident) => {
+        fn $verify(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            $verify(message, certificate, signature, &PROVIDER.signature_verification_algorithms)
+        }
+    };
+}
+
+impl ServerCertVerifier for ServerCheck {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        address: &ServerName<'_>,
+        _ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        let parsed = ParsedCertificate::try_from(certificate)?;
+        let authorities = &self.trust.directory.current().authorities;
+        let algorithms = PROVIDER.signature_verification_algorithms.all;
+        verify_server_cert_signed_by_trust_anchor(
+            &parsed,
+            authorities,
+            intermediates,
+            now,
+            algorithms,
+        )?;
+        if matches!(self.expected, Expected::Store)
+            && Identity::from_certificate(certificate).is_none()
+        {
+            return verify_server_name(&parsed, address).map(|()| ServerCertVerified::assertion());
+        }
+        let server = self.trust.identify(certificate)?;
+        let wanted = match &self.expected {
+            Expected::Controller | Expected::Store if server.role != Role::Controller => {
+                "a controller".to_owned()
+            }
+            Expected::AnyHost if server.role != Role::Host => "a host".to_owned(),
+            Expected::Host(name) if !server.is(Role::Host, name) => format!("host {name}"),
+            _ => return Ok(ServerCertVerified::assertion()),
+        };
+        Err(Error::General(format!("{server} answered, not {wanted}: check the address")))
+    }
+
+    signature_checks!();
+}
+
+impl ClientCertVerifier for Trust {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        let verifier = &self.directory.current().client_verifier;
+        let verified = verifier.verify_client_cert(certificate, intermediates, now)?;
+        self.identify(certificate).map(|_| verified)
+    }
+
+    signature_checks!();
+}
+
+impl ResolvesServerCert for Trust {
+    fn resolve(&self, _hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.directory.current().key.clone())
+    }
+}
+
+impl ResolvesClientCert for Trust {
+    fn resolve(&self, _hints: &[&[u8]], _schemes: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        Some(self.directory.current().key.clone())
+    }
+
+    fn has_certs(&self) -> bool {
+        true
+    }
+}
