@@ -1,0 +1,231 @@
+//! The embedded store's file: its tables, and blocking reads and writes of them.
+
+use std::{
+    fs::{self, File},
+    os::unix::fs::MetadataExt,
+    path::Path,
+    time::UNIX_EPOCH,
+};
+
+use bytes::Bytes;
+use redb::{Database, ReadableDatabase, ReadableTable, Table, TableDefinition};
+
+use crate::{
+    error::OpenError,
+    registry::{Change, Changes, Entry, Listing, Status},
+    transaction::{Outcome, Revision, Transaction},
+};
+
+const FILE_NAME: &str = "registry.redb";
+const FORMAT_SUPPORTED: u64 = 1;
+
+/// A key's version and value.
+type Record = (u64, &'static [u8]);
+const ENTRIES: TableDefinition<&str, Record> = TableDefinition::new("entries");
+const META: TableDefinition<&str, u64> = TableDefinition::new("meta");
+const FORMAT: &str = "format";
+const REVISION: &str = "revision";
+/// Drawn afresh for every backup, so that one copied over the original file is told from it.
+const NONCE: &str = "nonce";
+
+#[derive(Debug)]
+pub(super) struct StoreFile {
+    database: Database,
+    identity: String,
+}
+
+impl StoreFile {
+    pub(super) fn open(directory: &Path) -> Result<Self, OpenError> {
+        let failed = |error| open_error(directory, error);
+        let path = directory.join(FILE_NAME);
+        fs::create_dir_all(directory).map_err(|error| failed(error.into()))?;
+        let database = Database::create(&path).map_err(|error| failed(error.into()))?;
+        match format(&database).map_err(failed)? {
+            Some(FORMAT_SUPPORTED) => {}
+            Some(found) => {
+                let directory = directory.to_owned();
+                return Err(OpenError::Format { directory, found, supported: FORMAT_SUPPORTED });
+            }
+            None => {
+                let empty = Listing { entries: Vec::new(), revision: Revision(1) };
+                initialise(&database, &empty).map_err(failed)?;
+            }
+        }
+        sync_names(directory).map_err(failed)?;
+        let identity = identity(&database, &path).map_err(failed)?;
+        Ok(Self { database, identity })
+    }
+
+    /// Makes a store that holds `listing`. It gets its name only once it is whole.
+    pub(super) fn create(directory: &Path, listing: &Listing) -> Result<(), OpenError> {
+        let path = directory.join(FILE_NAME);
+        if path.exists() {
+            return Err(OpenError::Occupied(directory.to_owned()));
+        }
+        let write = || {
+            fs::create_dir_all(directory)?;
+            let partial = path.with_extension("partial");
+            File::create(&partial)?;
+            initialise(&Database::create(&partial)?, listing)?;
+            fs::rename(&partial, &path)?;
+            sync_names(directory)
+        };
+        write().map_err(|error| open_error(directory, error))
+    }
+
+    pub(super) fn status(&self) -> Result<Status, redb::Error> {
+        let meta = self.database.begin_read()?.open_table(META)?;
+        Ok(Status { revision: Revision(number(&meta, REVISION)?), identity: self.identity.clone() })
+    }
+
+    pub(super) fn get(&self, key: &str) -> Result<Option<Entry>, redb::Error> {
+        let entries = self.database.begin_read()?.open_table(ENTRIES)?;
+        Ok(entries.get(key)?.map(|record| entry(key, record.value())))
+    }
+
+    pub(super) fn list(&self, prefix: &str) -> Result<Listing, redb::Error> {
+        let snapshot = self.database.begin_read()?;
+        let revision = Revision(number(&snapshot.open_table(META)?, REVISION)?);
+        let mut entries = Vec::new();
+        for row in snapshot.open_table(ENTRIES)?.range(prefix..)? {
+            let (key, record) = row?;
+            if !key.value().starts_with(prefix) {
+                break;
+            }
+            entries.push(entry(key.value(), record.value()));
+        }
+        Ok(Listing { entries, revision })
+    }
+
+    /// Decides the transactions in order, and makes them all durable with one sync.
+    pub(super) fn commit(
+        &self,
+        group: &[Transaction],
+    ) -> Result<(Vec<Outcome>, Changes), redb::Error> {
+        let write = self.database.begin_write()?;
+        let mut outcomes = Vec::with_capacity(group.len());
+        let mut changes = Vec::new();
+        {
+            let mut entries = write.open_table(ENTRIES)?;
+            let mut meta = write.open_table(META)?;
+            let mut revision = Revision(number(&meta, REVISION)?);
+            for transaction in group {
+                outcomes.push(if holds(&entries, transaction)? {
+                    changes.extend(apply(&mut entries, transaction, Revision(revision.0 + 1))?);
+                    revision = changes.last().map_or(revision, |change| change.revision);
+                    Outcome::Committed(revision)
+                } else {
+                    Outcome::Conflict
+                });
+            }
+            meta.insert(REVISION, revision.0)?;
+        }
+        if changes.is_empty() {
+            write.abort()?;
+        } else {
+            write.commit()?;
+        }
+        Ok((outcomes, changes))
+    }
+}
+
+fn holds(entries: &Table<&str, Record>, transaction: &Transaction) -> Result<bool, redb::Error> {
+    for (key, expected) in &transaction.conditions {
+        if entries.get(key.as_str())?.map(|record| Revision(record.value().0)) != *expected {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+fn apply(
+    entries: &mut Table<&str, Record>,
+    transaction: &Transaction,
+    revision: Revision,
+) -> Result<Changes, redb::Error> {
+    let mut changes = Vec::new();
+    for (key, value) in &transaction.writes {
+        let previous = match value {
+            Some(value) => entries.insert(key.as_str(), (revision.0, value.as_ref()))?,
+            None => entries.remove(key.as_str())?,
+        };
+        // As in etcd, deleting what is absent is no change.
+        if value.is_some() || previous.is_some() {
+            changes.push(Change { key: key.clone(), value: value.clone(), revision });
+        }
+    }
+    Ok(changes)
+}
+
+fn entry(key: &str, (version, value): (u64, &[u8])) -> Entry {
+    Entry { key: key.to_owned(), value: Bytes::copy_from_slice(value), version: Revision(version) }
+}
+
+fn number(meta: &impl ReadableTable<&'static str, u64>, name: &str) -> Result<u64, redb::Error> {
+    let found = meta.get(name)?.map(|number| number.value());
+    found.ok_or_else(|| redb::Error::Corrupted(format!("the store's {name} is missing")))
+}
+
+/// `None` if the file was never initialised.
+fn format(database: &Database) -> Result<Option<u64>, redb::Error> {
+    match database.begin_read()?.open_table(META) {
+        Err(redb::TableError::TableDoesNotExist(_)) => Ok(None),
+        meta => number(&meta?, FORMAT).map(Some),
+    }
+}
+
+fn initialise(database: &Database, listing: &Listing) -> Result<(), redb::Error> {
+    let write = database.begin_write()?;
+    {
+        let mut meta = write.open_table(META)?;
+        meta.insert(FORMAT, FORMAT_SUPPORTED)?;
+        meta.insert(REVISION, listing.revision.0)?;
+        meta.insert(NONCE, fastrand::u64(..))?;
+        let mut entries = write.open_table(ENTRIES)?;
+        for entry in &listing.entries {
+            entries.insert(entry.key.as_str(), (entry.version.0, entry.value.as_ref()))?;
+        }
+    }
+    Ok(write.commit()?)
+}
+
+/// Leaves out the device number, which can change at a reboot.
+fn identity(database: &Database, path: &Path) -> Result<String, redb::Error> {
+    let nonce = number(&database.begin_read()?.open_table(META)?, NONCE)?;
+    let metadata = fs::metadata(path)?;
+    // Some file systems keep no birth time.
+    let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(format!("embedded-{nonce:x}-{:x}-{:x}", metadata.ino(), born.unwrap_or_default().as_nanos()))
+}
+
+/// Makes the file's name durable, and the name of its directory, which may be as new.
+fn sync_names(directory: &Path) -> Result<(), redb::Error> {
+    File::open(directory)?.sync_all()?;
+    Ok(File::open(directory.join(".."))?.sync_all()?)
+}
+
+fn open_error(directory: &Path, error: redb::Error) -> OpenError {
+    let directory = directory.to_owned();
+    match error {
+        redb::Error::DatabaseAlreadyOpen => OpenError::InUse(directory),
+        cause => OpenError::Storage { directory, cause: cause.into() },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_store_of_another_format_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = StoreFile::open(directory.path()).unwrap();
+        let write = store.database.begin_write().unwrap();
+        write.open_table(META).unwrap().insert(FORMAT, 2).unwrap();
+        write.commit().unwrap();
+        drop(store);
+
+        let error = StoreFile::open(directory.path()).unwrap_err();
+        assert!(matches!(error, OpenError::Format { found: 2, .. }), "{error}");
+    }
+}

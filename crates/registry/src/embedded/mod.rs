@@ -1,0 +1,171 @@
+//! The registry in one local file, for a single controller.
+//!
+//! One thread writes. Transactions that arrive during its sync share the next one.
+
+mod file;
+mod history;
+
+use std::{
+    path::Path,
+    sync::Arc,
+    thread::{self, JoinHandle},
+};
+
+use async_trait::async_trait;
+use futures_util::stream;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use self::{file::StoreFile, history::History};
+use crate::{
+    error::{Error, OpenError},
+    registry::{Campaign, Entry, Listing, Registry, Status, Watch},
+    transaction::{Outcome, Revision, Transaction},
+};
+
+/// The most transactions that wait for the writer, and so the most that share a sync.
+const GROUP_MAX: usize = 1024;
+
+type Request = (Transaction, oneshot::Sender<Outcome>);
+
+/// Writes a listing of everything (the empty prefix), from either kind of store, as an embedded
+/// store in `directory`. It keeps the versions and has a new identity. To restore it, open it.
+pub async fn backup(listing: Listing, directory: &Path) -> Result<(), OpenError> {
+    let directory = directory.to_owned();
+    blocking(move || StoreFile::create(&directory, &listing)).await
+}
+
+#[derive(Debug)]
+pub(crate) struct Embedded {
+    file: Arc<StoreFile>,
+    history: watch::Receiver<History>,
+    leader: Mutex<Option<(String, watch::Sender<bool>)>>,
+    // Dropped in this order: closing the queue is what ends the writer.
+    requests: mpsc::Sender<Request>,
+    _writer: JoinOnDrop,
+}
+
+impl Embedded {
+    pub(crate) async fn open(directory: &Path) -> Result<Self, OpenError> {
+        let directory = directory.to_owned();
+        blocking(move || {
+            let file = Arc::new(StoreFile::open(&directory)?);
+            Self::start(file).map_err(|cause| OpenError::Storage { directory, cause: cause.into() })
+        })
+        .await
+    }
+
+    fn start(file: Arc<StoreFile>) -> Result<Self, redb::Error> {
+        let (publisher, history) = watch::channel(History::new(file.status()?.revision));
+        let (requests, queue) = mpsc::channel(GROUP_MAX);
+        let writer = thread::Builder::new().name("registry".into()).spawn({
+            let file = file.clone();
+            move || write(&file, queue, &publisher)
+        })?;
+        let _writer = JoinOnDrop(Some(writer));
+        Ok(Self { file, history, leader: Mutex::default(), requests, _writer })
+    }
+
+    async fn read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&StoreFile) -> Result<T, redb::Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let file = self.file.clone();
+        blocking(move || read(&file)).await.map_err(|error| Error::Unavailable(error.to_string()))
+    }
+}
+
+#[async_trait]
+impl Registry for Embedded {
+    async fn get(&self, key: &str) -> Result<Option<Entry>, Error> {
+        let key = key.to_owned();
+        self.read(move |file| file.get(&key)).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Listing, Error> {
+        let prefix = prefix.to_owned();
+        self.read(move |file| file.list(&prefix)).await
+    }
+
+    async fn commit(&self, transaction: Transaction) -> Result<Outcome, Error> {
+        const STOPPED: &str = "its disk failed a write; repair that, and restart the controller";
+        transaction.validate()?;
+        let (reply, outcome) = oneshot::channel();
+        let queued = self.requests.send((transaction, reply)).await;
+        queued.map_err(|_| Error::Unavailable(STOPPED.into()))?;
+        outcome.await.map_err(|_| Error::OutcomeUnknown(STOPPED.into()))
+    }
+
+    fn watch(&self, prefix: &str, after: Revision) -> Watch {
+        let (file, history) = (Arc::downgrade(&self.file), self.history.clone());
+        let state = (Some(file), history, prefix.to_owned(), after);
+        Watch::new(stream::unfold(state, |(file, mut history, prefix, mut seen)| async move {
+            // A revision that the store has not reached comes from before a restore.
+            if let Some(file) = file {
+                let status = blocking(move || file.upgrade()?.status().ok()).await;
+                status.filter(|status| status.revision >= seen)?;
+            }
+            loop {
+                let changes = history.borrow_and_update().catch_up(&prefix, &mut seen).ok()?;
+                if !changes.is_empty() {
+                    return Some((changes, (None, history, prefix, seen)));
+                }
+                history.changed().await.ok()?;
+            }
+        }))
+    }
+
+    /// The file's lock has already kept every rival out.
+    fn campaign(&self, advertised: &str) -> Campaign {
+        let (office, leading) = watch::channel(true);
+        *self.leader.lock() = Some((advertised.to_owned(), office));
+        Campaign(leading)
+    }
+
+    async fn leader(&self) -> Result<Option<String>, Error> {
+        let leader = self.leader.lock();
+        let standing = leader.as_ref().filter(|(_, office)| !office.is_closed());
+        Ok(standing.map(|(advertised, _)| advertised.clone()))
+    }
+
+    async fn status(&self) -> Result<Status, Error> {
+        self.read(StoreFile::status).await
+    }
+}
+
+/// Stops at the first failure: after a failed sync, only reopening tells what the file holds.
+fn write(file: &StoreFile, mut queue: mpsc::Receiver<Request>, history: &watch::Sender<History>) {
+    let mut requests = Vec::new();
+    while queue.blocking_recv_many(&mut requests, GROUP_MAX) > 0 {
+        let (group, replies): (Vec<_>, Vec<_>) = requests.drain(..).unzip();
+        let (outcomes, changes) = match file.commit(&group) {
+            Ok(committed) => committed,
+            Err(error) => return tracing::error!(%error, "the registry takes no more writes"),
+        };
+        history.send_modify(|history| history.extend(changes));
+        for (reply, outcome) in replies.into_iter().zip(outcomes) {
+            // The caller may have stopped waiting.
+            let _ = reply.send(outcome);
+        }
+    }
+}
+
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(result) => result,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and will drop this task.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}
+
+/// Lets the directory be opened again as soon as the store is dropped.
+#[derive(Debug)]
+struct JoinOnDrop(Option<JoinHandle<()>>);
+
+impl Drop for JoinOnDrop {
+    fn drop(&mut self) {
+        // A panic in the writer has been printed, and its callers told.
+        let _ = self.0.take().map(JoinHandle::join);
+    }
+}

@@ -1,0 +1,95 @@
+use std::{collections::BTreeMap, fmt};
+
+use bytes::Bytes;
+
+use crate::error::Error;
+
+/// A point in the store's history. Each transaction that changes something gets the next one,
+/// and a key's version is the revision that last wrote it, so no version is ever reused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Revision(pub u64);
+
+impl fmt::Display for Revision {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// What became of a transaction that the store answered.
+#[must_use]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// Durable. The revision is the new version of every key that was put.
+    Committed(Revision),
+    /// A condition did not hold. Nothing was written, and nothing will be.
+    Conflict,
+}
+
+/// Writes that happen together, and only if every condition holds.
+#[must_use]
+#[derive(Clone, Debug, Default)]
+pub struct Transaction {
+    /// A key, and its version or `None` for "absent".
+    pub(crate) conditions: Vec<(String, Option<Revision>)>,
+    /// A key, and its new value or `None` for "delete". A later write replaces an earlier one.
+    pub(crate) writes: BTreeMap<String, Option<Bytes>>,
+}
+
+impl Transaction {
+    /// The most conditions, and the most writes, in one transaction: etcd's default limit.
+    pub const OPERATIONS_MAX: usize = 128;
+    /// The most key and value bytes in one transaction: safely under etcd's default limit.
+    pub const BYTES_MAX: usize = 1 << 20;
+
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Requires that `key` has this version.
+    pub fn if_version(self, key: impl Into<String>, version: Revision) -> Self {
+        self.if_unchanged(key, Some(version))
+    }
+
+    /// Requires that `key` does not exist.
+    pub fn if_absent(self, key: impl Into<String>) -> Self {
+        self.if_unchanged(key, None)
+    }
+
+    /// Requires that `key` is as it was read: at this version, or absent.
+    pub fn if_unchanged(mut self, key: impl Into<String>, version: Option<Revision>) -> Self {
+        self.conditions.push((key.into(), version));
+        self
+    }
+
+    pub fn put(mut self, key: impl Into<String>, value: impl Into<Bytes>) -> Self {
+        self.writes.insert(key.into(), Some(value.into()));
+        self
+    }
+
+    pub fn delete(mut self, key: impl Into<String>) -> Self {
+        self.writes.insert(key.into(), None);
+        self
+    }
+
+    /// Both stores apply the same checks, so that what works embedded also works on etcd.
+    pub(crate) fn validate(&self) -> Result<(), Error> {
+        let operations = self.conditions.len().max(self.writes.len());
+        let condition_bytes = self.conditions.iter().map(|(key, _)| key.len());
+        let write_bytes =
+            self.writes.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len));
+        let bytes: usize = condition_bytes.chain(write_bytes).sum();
+        if operations > Self::OPERATIONS_MAX || bytes > Self::BYTES_MAX {
+            return Err(Error::Refused(format!(
+                "a transaction of {operations} operations and {bytes} bytes is over the limit \
+                 of {} operations and {} bytes, and must be split",
+                Self::OPERATIONS_MAX,
+                Self::BYTES_MAX,
+            )));
+        }
+        // etcd would take this for "absent".
+        match self.conditions.iter().find(|(_, version)| *version == Some(Revision(0))) {
+            Some((key, _)) => Err(Error::Refused(format!("{key} cannot have version 0"))),
+            None => Ok(()),
+        }
+    }
+}
