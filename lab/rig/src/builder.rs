@@ -1,0 +1,263 @@
+//! Describing a cluster, and starting it.
+
+use std::{env, ffi::OsString, path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+
+use crate::{
+    cli::Cli,
+    cluster::Cluster,
+    file_system::FileSystem,
+    network::Network,
+    node::{Launch, Node, Role},
+    sandbox::Sandbox,
+    security::{Authority, security_args},
+    wait::{PATIENCE, wait_for},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Store {
+    Embedded,
+    Etcd { members: usize },
+}
+
+/// The nodes that an option is for: pass a `Role`, or a node's name.
+#[derive(Clone, Debug)]
+pub enum Which {
+    All(Role),
+    Named(String),
+}
+
+impl From<Role> for Which {
+    fn from(role: Role) -> Self {
+        Self::All(role)
+    }
+}
+
+impl From<&str> for Which {
+    fn from(name: &str) -> Self {
+        Self::Named(name.into())
+    }
+}
+
+impl Which {
+    fn includes(&self, node: &Node) -> bool {
+        match self {
+            Self::All(role) => *role == node.role(),
+            Self::Named(name) => name == node.name(),
+        }
+    }
+}
+
+/// Unless told otherwise: one controller with an embedded store, insecure, on loopback.
+#[derive(Clone, Debug)]
+#[must_use]
+pub struct Builder {
+    binary: PathBuf,
+    parent: PathBuf,
+    /// (name, rack)
+    hosts: Vec<(String, String)>,
+    controllers: usize,
+    store: Store,
+    tls: bool,
+    namespaces: bool,
+    egress_mbit: u64,
+    file_systems: Option<(FileSystem, u64)>,
+    args: Vec<(Which, OsString)>,
+    env: Vec<(Which, (String, String))>,
+}
+
+impl Cluster {
+    pub fn builder(binary: impl Into<PathBuf>) -> Builder {
+        Builder {
+            binary: binary.into(),
+            parent: env::temp_dir(),
+            hosts: Vec::new(),
+            controllers: 1,
+            store: Store::Embedded,
+            tls: false,
+            namespaces: false,
+            egress_mbit: 0,
+            file_systems: None,
+            args: Vec::new(),
+            env: Vec::new(),
+        }
+    }
+}
+
+impl Builder {
+    pub fn host(mut self, name: impl Into<String>, rack: impl Into<String>) -> Self {
+        self.hosts.push((name.into(), rack.into()));
+        self
+    }
+
+    /// Hosts in the rack `rack-0`.
+    pub fn hosts(self, names: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        names.into_iter().fold(self, |builder, name| builder.host(name, "rack-0"))
+    }
+
+    /// More than one need etcd.
+    pub fn controllers(self, controllers: usize) -> Self {
+        Self { controllers, ..self }
+    }
+
+    pub fn store(self, store: Store) -> Self {
+        Self { store, ..self }
+    }
+
+    pub fn tls(self, tls: bool) -> Self {
+        Self { tls, ..self }
+    }
+
+    /// Keeps the cluster's files under `parent` rather than the temporary directory.
+    pub fn under(self, parent: impl Into<PathBuf>) -> Self {
+        Self { parent: parent.into(), ..self }
+    }
+
+    /// Gives each node a network namespace, for partitions and counters. Ask `have_root` first.
+    pub fn namespaces(self) -> Self {
+        Self { namespaces: true, ..self }
+    }
+
+    /// Namespaces, with each agent's egress capped (0: not). It doesn't tell the agents.
+    pub fn egress_mbit(self, egress_mbit: u64) -> Self {
+        Self { egress_mbit, ..self.namespaces() }
+    }
+
+    /// Namespaces, and for each node a sparse loop-mounted file system: what power cuts need.
+    pub fn file_systems(self, kind: FileSystem, size_bytes: u64) -> Self {
+        Self { file_systems: Some((kind, size_bytes)), ..self.namespaces() }
+    }
+
+    pub fn args(mut self, which: impl Into<Which>, args: &[&str]) -> Self {
+        let which = which.into();
+        self.args.extend(args.iter().map(|arg| (which.clone(), arg.into())));
+        self
+    }
+
+    pub fn env(mut self, which: impl Into<Which>, name: &str, value: &str) -> Self {
+        self.env.push((which.into(), (name.into(), value.into())));
+        self
+    }
+
+    /// Starts every node, and waits until the hosts are up.
+    pub fn start(self) -> Result<Cluster> {
+        let cluster = self.build()?;
+        cluster.sandbox.explain(boot(&cluster))?;
+        Ok(cluster)
+    }
+
+    /// Lays the cluster out, and leaves starting its nodes to the caller.
+    pub fn build(self) -> Result<Cluster> {
+        let members = match self.store {
+            Store::Embedded => 0,
+            Store::Etcd { members } => members,
+        };
+        ensure!(self.controllers == 1 || members > 0, "several controllers need `Store::Etcd`");
+        let sandbox = Arc::new(Sandbox::new(&self.parent)?);
+        let network = if self.namespaces { Network::bridged() } else { Network::loopback() };
+        let network = Arc::new(network?);
+        let create = || Authority::create(&self.binary, sandbox.path("certificates"));
+        let authority = self.tls.then(create).transpose()?;
+
+        let add = |(name, role): (String, Role)| {
+            let place = network.add(if role == Role::Agent { self.egress_mbit } else { 0 })?;
+            Node::new((&name, role), place, self.file_systems, network.clone(), sandbox.clone())
+        };
+        let nodes: Vec<_> = (0..members)
+            .map(|index| (format!("etcd-{index}"), Role::Etcd))
+            .chain((0..self.controllers).map(|i| (format!("controller-{i}"), Role::Controller)))
+            .chain(self.hosts.iter().map(|(name, _)| (name.clone(), Role::Agent)))
+            .map(add)
+            .collect::<Result<_>>()?;
+        for node in &nodes {
+            node.set_launch(self.launch(node, &nodes, authority.as_ref())?);
+        }
+        let cli = Cli {
+            binary: self.binary,
+            place: network.add(0)?,
+            controllers: list(&nodes, Role::Controller, |node| node.listen_address().to_string()),
+            security: security_args(authority.as_ref(), "operator", "rig", None)?,
+            timeout: 2 * PATIENCE,
+        };
+        Ok(Cluster { nodes, cli, authority, network, sandbox })
+    }
+
+    fn launch(&self, node: &Node, nodes: &[Node], authority: Option<&Authority>) -> Result<Launch> {
+        let addresses = |role| list(nodes, role, |node| node.listen_address().to_string());
+        let security =
+            |role| security_args(authority, role, node.name(), Some(node.place().address()));
+        let listen = ("--listen", node.listen_address().to_string());
+        let data = node.data_dir().display().to_string();
+        let (program, mut args) = match node.role() {
+            Role::Etcd => ("etcd".into(), etcd_args(node, nodes)),
+            Role::Controller => {
+                let store = match self.store {
+                    Store::Embedded => data,
+                    Store::Etcd { .. } => format!("etcd://{}", addresses(Role::Etcd)),
+                };
+                let options = options([listen, ("--store", store)]);
+                let args = [vec!["controller".into()], options, security("controller")?];
+                (self.binary.clone(), args.concat())
+            }
+            Role::Agent => {
+                let racks = self.hosts.iter().filter(|(name, _)| name == node.name());
+                let options = options([
+                    ("--name", node.name().into()),
+                    ("--rack", racks.map(|(_, rack)| rack.as_str()).collect()),
+                    ("--data", data),
+                    ("--controller", addresses(Role::Controller)),
+                    listen,
+                    ("--nbd", node.nbd_address().to_string()),
+                    ("--allow-import", node.import_dir().display().to_string()),
+                ]);
+                (self.binary.clone(), [vec!["agent".into()], options, security("host")?].concat())
+            }
+        };
+        args.extend(chosen(&self.args, node));
+        Ok(Launch { program, args, env: chosen(&self.env, node) })
+    }
+}
+
+fn boot(cluster: &Cluster) -> Result<()> {
+    for role in [Role::Etcd, Role::Controller, Role::Agent] {
+        cluster.with_role(role).try_for_each(Node::start)?;
+        for node in cluster.with_role(role) {
+            let knock = || cluster.client().connect(node.listen_address(), Duration::from_secs(1));
+            wait_for(&format!("{} to listen", node.name()), PATIENCE, || {
+                if node.is_running() { knock().map(drop) } else { Ok(()) }
+            })?;
+        }
+        cluster.ensure_no_crash()?;
+    }
+    cluster.wait_until_up()?;
+    cluster.ensure_no_crash()
+}
+
+fn etcd_args(node: &Node, nodes: &[Node]) -> Vec<OsString> {
+    let peer_url = |node: &Node| format!("http://{}:17403", node.place().address());
+    let members = list(nodes, Role::Etcd, |node| format!("{}={}", node.name(), peer_url(node)));
+    let client_url = format!("http://{}", node.listen_address());
+    options([
+        ("--name", node.name().into()),
+        ("--data-dir", node.data_dir().display().to_string()),
+        ("--listen-client-urls", client_url.clone()),
+        ("--advertise-client-urls", client_url),
+        ("--listen-peer-urls", peer_url(node)),
+        ("--initial-advertise-peer-urls", peer_url(node)),
+        ("--initial-cluster", members),
+    ])
+}
+
+fn options<const N: usize>(pairs: [(&str, String); N]) -> Vec<OsString> {
+    pairs.into_iter().flat_map(|(flag, value)| [flag.into(), value.into()]).collect()
+}
+
+fn list(nodes: &[Node], role: Role, describe: impl Fn(&Node) -> String) -> String {
+    nodes.iter().filter(|node| node.role() == role).map(describe).collect::<Vec<_>>().join(",")
+}
+
+fn chosen<T: Clone>(options: &[(Which, T)], node: &Node) -> Vec<T> {
+    let mine = options.iter().filter(|(which, _)| which.includes(node));
+    mine.map(|(_, option)| option.clone()).collect()
+}

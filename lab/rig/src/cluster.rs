@@ -1,0 +1,126 @@
+//! A running cluster.
+
+use std::{collections::HashSet, path::PathBuf, sync::Arc};
+
+use anyhow::{Context, Result, bail, ensure};
+
+use crate::{
+    cli::Cli,
+    network::Network,
+    node::{Node, Role},
+    place::Place,
+    sandbox::Sandbox,
+    security::Authority,
+    wait::{PATIENCE, wait_for},
+};
+
+/// Dropping it ends every process and removes every file. If that happens in a panic, or after
+/// `sandbox().report_failure()`, the logs are kept and their tails printed.
+#[derive(Debug)]
+pub struct Cluster {
+    pub(crate) nodes: Vec<Node>,
+    pub(crate) cli: Cli,
+    pub(crate) authority: Option<Authority>,
+    pub(crate) network: Arc<Network>,
+    pub(crate) sandbox: Arc<Sandbox>,
+}
+
+impl Cluster {
+    /// The operator, at the client's place.
+    pub fn cli(&self) -> &Cli {
+        &self.cli
+    }
+
+    /// A place for operators and guests that reaches every node, and that no fault touches.
+    pub fn client(&self) -> &Place {
+        &self.cli.place
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    pub fn sandbox(&self) -> &Sandbox {
+        &self.sandbox
+    }
+
+    /// A host by its name, or `controller-N` or `etcd-N`, counting from 0.
+    ///
+    /// # Panics
+    /// If there is none.
+    pub fn node(&self, name: &str) -> &Node {
+        let found = self.nodes.iter().find(|node| node.name() == name);
+        found.unwrap_or_else(|| panic!("the cluster has no node named {name}"))
+    }
+
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(move |node| node.role() == role)
+    }
+
+    /// A directory of certificates; a guest's `name` is its disk.
+    pub fn issue(&self, role: &str, name: &str) -> Result<PathBuf> {
+        self.authority.as_ref().context("the cluster is insecure")?.issue(role, name, None)
+    }
+
+    /// An `nbd://` URI of `disk` as libnbd needs it in this cluster: with certificates, under TLS.
+    pub fn guest_uri(&self, uri: &str, disk: &str) -> Result<String> {
+        if self.authority.is_none() {
+            return Ok(uri.into());
+        }
+        let (_, rest) = uri.split_once("://").with_context(|| format!("{uri} is no URI"))?;
+        Ok(format!("nbds://{rest}?tls-certificates={}", self.issue("guest", disk)?.display()))
+    }
+
+    /// Drops what `senders` send to `receivers`, but not the reverse. Faults add up until `heal`.
+    pub fn block(&self, senders: &[&str], receivers: &[&str]) -> Result<()> {
+        let places = |names: &[&str]| -> Vec<_> {
+            names.iter().map(|name| self.node(name).place()).collect()
+        };
+        self.network.block(&places(senders), &places(receivers))
+    }
+
+    pub fn partition(&self, left: &[&str], right: &[&str]) -> Result<()> {
+        self.block(left, right)?;
+        self.block(right, left)
+    }
+
+    /// Cuts a node off from all others. The client still reaches it.
+    pub fn isolate(&self, name: &str) -> Result<()> {
+        self.partition(&[name], &self.nodes.iter().map(Node::name).collect::<Vec<_>>())
+    }
+
+    pub fn heal(&self) -> Result<()> {
+        self.network.heal()
+    }
+
+    /// Fails if any process has ended without being told to.
+    pub fn ensure_no_crash(&self) -> Result<()> {
+        match self.nodes.iter().find_map(|node| Some((node.name(), node.exit_status()?))) {
+            Some((name, status)) => bail!("{name} ended by itself: {status}"),
+            None => Ok(()),
+        }
+    }
+
+    /// Waits until every running controller answers, and lists every running agent as up.
+    pub fn wait_until_up(&self) -> Result<()> {
+        let running = |role| self.with_role(role).filter(|node| node.is_running());
+        for controller in running(Role::Controller) {
+            let cli = self.cli.through(controller.listen_address());
+            wait_for("the hosts to be up", PATIENCE, || {
+                if controller.is_running() {
+                    let hosts = cli.hosts()?.into_iter();
+                    let up: HashSet<_> = hosts.filter(|h| h.up).map(|host| host.name).collect();
+                    for agent in running(Role::Agent) {
+                        ensure!(up.contains(agent.name()), "{} is down", agent.name());
+                    }
+                }
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+}

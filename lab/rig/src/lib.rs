@@ -1,0 +1,47 @@
+//! Clusters of real Tidewater processes, and the faults to put them through.
+//!
+//! The rig reaches the product as a user does: it starts the binary and reads its `--json`
+//! output, and shares no code with it.
+//!
+//! ```no_run
+//! use tidewater_rig::{Cluster, MoveState, built_binary};
+//!
+//! # fn main() -> anyhow::Result<()> {
+//! let cluster = Cluster::builder(built_binary()?).hosts(["ash", "birch"]).start()?;
+//! let cli = cluster.cli();
+//! cli.disk_create("db", 1 << 30, "ash")?;
+//! let job = cli.move_start("db", &["--to", "birch", "--hold"])?;
+//! cluster.node("birch").restart()?;
+//! cli.wait_for_move(&job.id, MoveState::Ready)?;
+//! # Ok(()) }
+//! ```
+
+mod binary;
+mod builder;
+mod cli;
+mod cluster;
+mod file_system;
+pub mod image;
+mod network;
+mod node;
+mod place;
+mod process;
+mod sandbox;
+mod security;
+mod types;
+mod usage;
+mod wait;
+
+pub use binary::built_binary;
+pub use builder::{Builder, Store, Which};
+pub use cli::{Cli, CliError};
+pub use cluster::Cluster;
+pub use file_system::{FileSystem, PowerLoss};
+pub use network::{Network, have_root};
+pub use node::{Node, Role, Snapshot};
+pub use place::{Place, Traffic};
+pub use process::{Process, Run};
+pub use sandbox::Sandbox;
+pub use types::*;
+pub use usage::Usage;
+pub use wait::{PATIENCE, wait_for, wait_until};

@@ -1,0 +1,211 @@
+//! The network between places: plain loopback, or namespaces on a bridge.
+
+use std::{
+    collections::BTreeSet,
+    env,
+    io::{Write, stderr},
+    net::{Ipv4Addr, TcpListener},
+};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+
+use crate::{place::Place, process::Run};
+
+/// Addresses in one network: a /20.
+const ADDRESSES: u32 = 1 << 12;
+/// Below the ephemeral range, like every port of the rig's, so no outgoing connection takes it.
+const CLAIM_PORT: u16 = 17400;
+
+/// Whether namespaces and mounts can be made. A test that gets `false` should return at once.
+///
+/// # Panics
+/// Under `CI=true`, where a skipped test would pass for one that ran.
+#[must_use]
+pub fn have_root() -> bool {
+    let Err(error) = Place::in_new_namespace(Ipv4Addr::UNSPECIFIED) else { return true };
+    let thread = std::thread::current();
+    let name = thread.name().unwrap_or("this");
+    assert!(env::var("CI").as_deref() != Ok("true"), "{name} must run in CI, but {error:#}");
+    // Written directly, because the test harness hides what a passing test prints.
+    let _ = writeln!(stderr(), "\n*** SKIPPED, NOT PASSED: {name}: {error:#} ***");
+    false
+}
+
+#[derive(Debug)]
+pub struct Network {
+    base: Ipv4Addr,
+    fabric: Fabric,
+    wiring: Mutex<Wiring>,
+}
+
+#[derive(Debug)]
+enum Fabric {
+    /// Holding a port on a block's first address keeps other runs out of the block.
+    Loopback {
+        _claim: TcpListener,
+    },
+    Bridge {
+        switch: Place,
+    },
+}
+
+#[derive(Debug, Default)]
+struct Wiring {
+    ports: Vec<Port>,
+    /// (sender, receiver)
+    blocked: BTreeSet<(Ipv4Addr, Ipv4Addr)>,
+}
+
+#[derive(Debug)]
+struct Port {
+    place: Place,
+    egress_mbit: u64,
+}
+
+impl Network {
+    /// A block of 127/8 that no other run has. It needs no root, and has no caps or partitions.
+    pub fn loopback() -> Result<Self> {
+        // Not the thread's generator, which a test may have seeded.
+        let mut random = fastrand::Rng::with_seed(std::process::id().into());
+        let claim = |_| {
+            let base = Ipv4Addr::from((127 << 24) + random.u32(16..4095) * ADDRESSES);
+            Some((base, TcpListener::bind((base, CLAIM_PORT)).ok()?))
+        };
+        let (base, _claim) = (0..4096).find_map(claim).context("no loopback block is free")?;
+        Ok(Self { base, fabric: Fabric::Loopback { _claim }, wiring: Mutex::default() })
+    }
+
+    /// A bridge in a namespace of its own. It needs root.
+    pub fn bridged() -> Result<Self> {
+        let base = Ipv4Addr::new(10, 77, 0, 0);
+        let switch = Place::in_new_namespace(base)?;
+        shell(&switch, "ip link add switch up type bridge")?;
+        Ok(Self { base, fabric: Fabric::Bridge { switch }, wiring: Mutex::default() })
+    }
+
+    /// A new place, whose egress is capped at `egress_mbit` unless that is 0.
+    pub fn add(&self, egress_mbit: u64) -> Result<Place> {
+        let mut wiring = self.wiring.lock();
+        let number = u32::try_from(wiring.ports.len())? + 1;
+        ensure!(number < ADDRESSES - 1, "a network has room for {} places", ADDRESSES - 2);
+        let address = Ipv4Addr::from(self.base.to_bits() + number);
+        let port = if matches!(self.fabric, Fabric::Loopback { .. }) && egress_mbit == 0 {
+            Port { place: Place::on_loopback(address), egress_mbit }
+        } else {
+            let port = Port { place: Place::in_new_namespace(address)?, egress_mbit };
+            self.plug(&port)?;
+            port
+        };
+        let place = port.place.clone();
+        wiring.ports.push(port);
+        Ok(place)
+    }
+
+    /// Changes a place's egress cap; 0 lifts it.
+    pub fn set_egress(&self, place: &Place, egress_mbit: u64) -> Result<()> {
+        self.switch()?;
+        let mut wiring = self.wiring.lock();
+        let port = wiring.port(place)?;
+        port.egress_mbit = egress_mbit;
+        port.shape()
+    }
+
+    /// Silently drops all that `senders` send to `receivers`, on top of earlier blocks.
+    pub fn block(&self, senders: &[&Place], receivers: &[&Place]) -> Result<()> {
+        self.switch()?;
+        let mut wiring = self.wiring.lock();
+        for receiver in receivers {
+            let others = senders.iter().filter(|sender| sender.address() != receiver.address());
+            wiring.blocked.extend(others.map(|sender| (sender.address(), receiver.address())));
+            wiring.filter(receiver)?;
+        }
+        Ok(())
+    }
+
+    /// Ends every block.
+    pub fn heal(&self) -> Result<()> {
+        let mut wiring = self.wiring.lock();
+        let blocked = std::mem::take(&mut wiring.blocked);
+        let mut deaf = wiring
+            .ports
+            .iter()
+            .map(|port| &port.place)
+            .filter(|place| blocked.iter().any(|(_, receiver)| *receiver == place.address()));
+        deaf.try_for_each(|place| wiring.filter(place))
+    }
+
+    /// Pulls the cable, so that peers get no reset when the place's programs die.
+    pub(crate) fn unplug(&self, place: &Place) -> Result<()> {
+        shell(self.switch()?, &format!("ip link delete {}", port_name(place)))
+    }
+
+    /// Plugs in a fresh namespace: what the old sockets still held is never delivered.
+    pub(crate) fn reboot(&self, place: &Place) -> Result<()> {
+        let mut wiring = self.wiring.lock();
+        place.renew_namespace()?;
+        wiring.filter(place)?;
+        self.plug(wiring.port(place)?)
+    }
+
+    fn switch(&self) -> Result<&Place> {
+        match &self.fabric {
+            Fabric::Bridge { switch } => Ok(switch),
+            Fabric::Loopback { .. } => {
+                anyhow::bail!("caps, partitions and power cuts need namespaces, not loopback")
+            }
+        }
+    }
+
+    fn plug(&self, port: &Port) -> Result<()> {
+        let (switch, place) = (self.switch()?, &port.place);
+        let (name, address) = (port_name(place), place.address());
+        let namespace = place.namespace_path().context("the place has no namespace")?;
+        // A fixed hardware address keeps the peers' neighbour tables right across a reboot.
+        let [.., high, low] = address.octets();
+        let peer =
+            format!("name uplink address 02:00:00:00:{high:02x}:{low:02x} netns {namespace}");
+        shell(switch, &format!("ip link add {name} up master switch type veth peer {peer}"))?;
+        let up = "ip link set lo up; ip link set uplink up";
+        shell(place, &format!("ip address add {address}/20 dev uplink; {up}"))?;
+        if port.egress_mbit > 0 { port.shape() } else { Ok(()) }
+    }
+}
+
+impl Wiring {
+    fn port(&mut self, place: &Place) -> Result<&mut Port> {
+        let found = self.ports.iter_mut().find(|port| port.place.address() == place.address());
+        found.context("the place is on another network")
+    }
+
+    /// Packets are dropped on arrival: dropping them on the way out would tell the sender.
+    fn filter(&self, receiver: &Place) -> Result<()> {
+        let senders = self.blocked.iter().filter(|(_, to)| *to == receiver.address());
+        let rules: String = senders.map(|(from, _)| format!("ip saddr {from} drop; ")).collect();
+        let chain = format!("chain input {{ type filter hook input priority 0; {rules}}}");
+        let ruleset = format!("flush ruleset; table ip faults {{ {chain}; }}");
+        receiver.command("nft").arg(ruleset).run().map(drop)
+    }
+}
+
+impl Port {
+    fn shape(&self) -> Result<()> {
+        let discipline = match self.egress_mbit {
+            0 => "pfifo".to_owned(),
+            mbit => {
+                // 2 ms of traffic, so a late timer costs no rate, and never under two GSO packets.
+                let burst_bytes = (mbit * 250).max(128 << 10);
+                format!("tbf rate {mbit}mbit burst {burst_bytes} latency 20ms")
+            }
+        };
+        shell(&self.place, &format!("tc qdisc replace dev uplink root {discipline}"))
+    }
+}
+
+fn port_name(place: &Place) -> String {
+    format!("port{}", place.address().to_bits() % ADDRESSES)
+}
+
+fn shell(place: &Place, script: &str) -> Result<()> {
+    place.command("sh").args(["-ec", script]).run().map(drop)
+}

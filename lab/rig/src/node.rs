@@ -1,0 +1,268 @@
+//! One machine of a cluster: its process, directory and link, and what can go wrong with them.
+
+use std::{
+    ffi::OsString,
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    process::{Command, ExitStatus},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use rustix::fs::syncfs;
+
+use crate::{
+    file_system::{FileSystem, LoopMount, PowerLoss},
+    network::Network,
+    place::Place,
+    process::{Process, Run},
+    sandbox::Sandbox,
+    usage::Usage,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Etcd,
+    Controller,
+    Agent,
+}
+
+/// How a node's process is started.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Launch {
+    pub(crate) program: PathBuf,
+    pub(crate) args: Vec<OsString>,
+    pub(crate) env: Vec<(String, String)>,
+}
+
+/// A node's files as they once were.
+#[derive(Debug)]
+pub struct Snapshot(tempfile::TempDir);
+
+/// Every method takes `&self`, so that faults can come from any thread.
+#[derive(Debug)]
+pub struct Node {
+    name: String,
+    role: Role,
+    place: Place,
+    directory: PathBuf,
+    mount: Option<LoopMount>,
+    // Declared before the sandbox, so that the process is gone before its directory.
+    state: Mutex<State>,
+    network: Arc<Network>,
+    sandbox: Arc<Sandbox>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    launch: Launch,
+    process: Option<Process>,
+    powered_off: bool,
+}
+
+impl Node {
+    pub(crate) fn new(
+        (name, role): (&str, Role),
+        place: Place,
+        file_system: Option<(FileSystem, u64)>,
+        network: Arc<Network>,
+        sandbox: Arc<Sandbox>,
+    ) -> Result<Self> {
+        let directory = sandbox.path(name);
+        fs::create_dir(&directory).with_context(|| format!("is {name} named twice?"))?;
+        let create = |(kind, size_bytes)| LoopMount::create(kind, size_bytes, &directory);
+        let mount = file_system.map(create).transpose()?;
+        let (name, state) = (name.into(), Mutex::default());
+        let node = Self { name, role, place, directory, mount, state, network, sandbox };
+        fs::create_dir(node.data_dir())?;
+        fs::create_dir(node.import_dir())?;
+        node.settle()?;
+        Ok(node)
+    }
+
+    pub(crate) fn set_launch(&self, launch: Launch) {
+        self.state.lock().launch = launch;
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn role(&self) -> Role {
+        self.role
+    }
+
+    pub fn place(&self) -> &Place {
+        &self.place
+    }
+
+    /// An agent's `--data`, a controller's embedded `--store`, or an etcd member's data.
+    pub fn data_dir(&self) -> PathBuf {
+        self.directory.join("data")
+    }
+
+    /// Where an agent may import images from. It is on the same file system as its data.
+    pub fn import_dir(&self) -> PathBuf {
+        self.directory.join("import")
+    }
+
+    /// Its `--listen`; for etcd, where clients connect.
+    pub fn listen_address(&self) -> SocketAddr {
+        (self.place.address(), 17401).into()
+    }
+
+    pub fn nbd_address(&self) -> SocketAddr {
+        (self.place.address(), 17402).into()
+    }
+
+    /// This host's own copy of `disk`, without TLS.
+    pub fn copy_uri(&self, disk: &str) -> String {
+        format!("nbd://{}/{disk}", self.nbd_address())
+    }
+
+    /// `disk` wherever it is, through this host, without TLS.
+    pub fn follow_uri(&self, disk: &str) -> String {
+        self.copy_uri(&format!("follow/{disk}"))
+    }
+
+    /// All that it has logged, across restarts.
+    pub fn log(&self) -> Result<String> {
+        Ok(String::from_utf8_lossy(&fs::read(self.sandbox.log_path(&self.name))?).into_owned())
+    }
+
+    /// `None` unless it is running or paused.
+    pub fn process_id(&self) -> Option<u32> {
+        let mut state = self.state.lock();
+        let process = state.process.as_mut()?;
+        matches!(process.exit_status(), Ok(None)).then(|| process.id())
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process_id().is_some()
+    }
+
+    /// How it ended, if it has ended by itself since it was last started.
+    pub fn exit_status(&self) -> Option<ExitStatus> {
+        self.state.lock().process.as_mut()?.exit_status().ok()?
+    }
+
+    /// Since it was last started.
+    pub fn usage(&self) -> Result<Usage> {
+        Usage::of(self.process_id().with_context(|| format!("{} is not running", self.name))?)
+    }
+
+    /// Starts it unless it runs, restoring power if need be. Doesn't wait for it to answer.
+    pub fn start(&self) -> Result<()> {
+        self.start_with(|_| {})
+    }
+
+    /// As `start`, with arguments or environment added for this one life of the process.
+    pub fn start_with(&self, adjust: impl FnOnce(&mut Command)) -> Result<()> {
+        self.restore_power()?;
+        let mut state = self.state.lock();
+        if let Some(process) = &mut state.process
+            && process.exit_status()?.is_none()
+        {
+            return Ok(());
+        }
+        let mut command = self.place.command(&state.launch.program);
+        adjust(command.args(&state.launch.args).envs(state.launch.env.iter().cloned()));
+        state.process = Some(self.sandbox.spawn(&self.name, &mut command)?);
+        Ok(())
+    }
+
+    /// `kill -9`, which keeps the page cache. Returns once the process is gone.
+    pub fn kill(&self) {
+        self.state.lock().process = None;
+    }
+
+    /// SIGTERM. Returns how the process ended.
+    pub fn stop(&self) -> Result<ExitStatus> {
+        let mut process = self.state.lock().process.take().context("it was not started")?;
+        process.terminate()?;
+        process.resume()?;
+        process.wait()
+    }
+
+    pub fn restart(&self) -> Result<()> {
+        self.kill();
+        self.start()
+    }
+
+    pub fn pause(&self) -> Result<()> {
+        self.state.lock().process.as_mut().map_or(Ok(()), Process::pause)
+    }
+
+    pub fn resume(&self) -> Result<()> {
+        self.state.lock().process.as_mut().map_or(Ok(()), Process::resume)
+    }
+
+    /// The process sees no I/O error, its peers get no reset, and unsynced writes are lost.
+    /// It stays off until `start` or `restore_power`. Needs namespaces and a file system.
+    pub fn cut_power(&self, loss: PowerLoss) -> Result<()> {
+        let mount = self.mount.as_ref().context("power cuts need `Builder::file_systems`")?;
+        let mut state = self.state.lock();
+        if state.powered_off {
+            return Ok(());
+        }
+        state.process.as_mut().map_or(Ok(()), Process::pause)?;
+        self.network.unplug(&self.place)?;
+        mount.shut_down(loss)?;
+        state.process = None;
+        state.powered_off = true;
+        mount.unmount()
+    }
+
+    /// Brings back its files and its link after a power cut, but not its process.
+    pub fn restore_power(&self) -> Result<()> {
+        let mut state = self.state.lock();
+        if let (true, Some(mount)) = (state.powered_off, &self.mount) {
+            mount.mount()?;
+            self.network.reboot(&self.place)?;
+            state.powered_off = false;
+        }
+        Ok(())
+    }
+
+    /// Kills it and empties its data directory.
+    pub fn wipe(&self) -> Result<()> {
+        self.kill();
+        self.restore_power()?;
+        fs::remove_dir_all(self.data_dir())?;
+        fs::create_dir(self.data_dir())?;
+        self.settle()
+    }
+
+    /// Copies its data and imported images, holes kept. It must be paused or down.
+    pub fn snapshot(&self) -> Result<Snapshot> {
+        self.restore_power()?;
+        let snapshot = tempfile::tempdir_in(self.sandbox.path(""))?;
+        copy_files(&self.directory, snapshot.path())?;
+        Ok(Snapshot(snapshot))
+    }
+
+    /// Kills it and puts its files back as they were.
+    pub fn roll_back(&self, snapshot: &Snapshot) -> Result<()> {
+        ensure!(snapshot.0.path().exists(), "the snapshot is of a cluster that has ended");
+        self.wipe()?;
+        fs::remove_dir_all(self.import_dir())?;
+        copy_files(snapshot.0.path(), &self.directory)?;
+        self.settle()
+    }
+
+    /// What the rig did to the files must not be undone by the next power cut.
+    fn settle(&self) -> Result<()> {
+        if self.mount.is_some() {
+            syncfs(fs::File::open(&self.directory)?)?;
+        }
+        Ok(())
+    }
+}
+
+fn copy_files(from: &Path, to: &Path) -> Result<()> {
+    let mut copy = Command::new("cp");
+    copy.args(["--archive", "--sparse=auto"]).args([from.join("data"), from.join("import")]);
+    copy.arg(to).run().map(drop)
+}

@@ -1,0 +1,111 @@
+//! One address on a network, and the namespace behind it.
+
+use std::{
+    ffi::OsStr,
+    fs::{self, File},
+    net::{Ipv4Addr, SocketAddr, TcpStream},
+    os::fd::{AsFd, AsRawFd, OwnedFd},
+    panic,
+    process::{self, Command},
+    sync::Arc,
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use parking_lot::RwLock;
+use rustix::{
+    io::{DupFlags, dup3},
+    thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe},
+};
+
+/// Where programs, threads and sockets can be put. On loopback, all places share one namespace.
+#[derive(Clone, Debug)]
+pub struct Place {
+    address: Ipv4Addr,
+    /// Nameless, so that it can't clash with another run's or be left behind.
+    namespace: Option<Arc<RwLock<OwnedFd>>>,
+}
+
+/// A place's interface counters. They restart after a power cut.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
+impl Place {
+    pub(crate) fn on_loopback(address: Ipv4Addr) -> Self {
+        Self { address, namespace: None }
+    }
+
+    pub(crate) fn in_new_namespace(address: Ipv4Addr) -> Result<Self> {
+        Ok(Self { address, namespace: Some(Arc::new(RwLock::new(new_namespace()?))) })
+    }
+
+    /// Leaves every socket behind in the old namespace. The path stays the same.
+    pub(crate) fn renew_namespace(&self) -> Result<()> {
+        let namespace = self.namespace.as_ref().context("loopback has no namespaces")?;
+        Ok(dup3(new_namespace()?, &mut namespace.write(), DupFlags::CLOEXEC)?)
+    }
+
+    pub(crate) fn namespace_path(&self) -> Option<String> {
+        let descriptor = self.namespace.as_ref()?.read().as_raw_fd();
+        Some(format!("/proc/{}/fd/{descriptor}", process::id()))
+    }
+
+    pub fn address(&self) -> Ipv4Addr {
+        self.address
+    }
+
+    /// A command that runs here. The child's id is the program's own.
+    pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
+        let Some(path) = self.namespace_path() else { return Command::new(program) };
+        let mut command = Command::new("nsenter");
+        command.arg(format!("--net={path}")).arg(program);
+        command
+    }
+
+    /// Moves the calling thread here for good. Threads that it starts afterwards are here too.
+    pub fn enter(&self) -> Result<()> {
+        if let Some(namespace) = &self.namespace {
+            move_into_link_name_space(namespace.read().as_fd(), Some(LinkNameSpaceType::Network))?;
+        }
+        Ok(())
+    }
+
+    /// Does `work` on a thread here. Sockets that it opens stay here, whoever uses them later.
+    pub fn within<T: Send>(&self, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+        on_another_thread(|| self.enter().and_then(|()| work()))
+    }
+
+    pub fn connect(&self, to: SocketAddr, timeout: Duration) -> Result<TcpStream> {
+        self.within(|| {
+            let stream = TcpStream::connect_timeout(&to, timeout);
+            let stream = stream.with_context(|| format!("cannot connect to {to}"))?;
+            stream.set_nodelay(true)?;
+            Ok(stream)
+        })
+    }
+
+    pub fn traffic(&self) -> Result<Traffic> {
+        let table = self.within(|| Ok(fs::read_to_string("/proc/thread-self/net/dev")?))?;
+        let row = table.lines().find_map(|line| line.trim_start().strip_prefix("uplink:"));
+        let row = row.context("only a namespace that is plugged in has counters")?;
+        let counters: Vec<u64> =
+            row.split_whitespace().map(str::parse).collect::<Result<_, _>>()?;
+        Ok(Traffic { received_bytes: counters[0], sent_bytes: counters[8] })
+    }
+}
+
+fn new_namespace() -> Result<OwnedFd> {
+    on_another_thread(|| {
+        // SAFETY: only unsharing the descriptor table is unsound, and this unshares the network.
+        unsafe { unshare_unsafe(UnshareFlags::NEWNET) }.context("network namespaces need root")?;
+        Ok(File::open("/proc/thread-self/ns/net")?.into())
+    })
+}
+
+fn on_another_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    thread::scope(|scope| scope.spawn(work).join()).unwrap_or_else(|why| panic::resume_unwind(why))
+}

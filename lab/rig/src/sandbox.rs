@@ -1,0 +1,122 @@
+//! A directory and a process group that don't outlive the run, however it ends.
+
+use std::{
+    env,
+    fs::{self, File},
+    io::{Read, Seek, SeekFrom, Write},
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    sync::atomic::{AtomicBool, Ordering},
+};
+
+use anyhow::{Context, Result};
+
+use crate::process::Process;
+
+/// Waits for its stdin to close, which the kernel does even if the rig is aborted or killed.
+/// Namespaces have no names and loop devices clear themselves, so both go with their last user.
+/// The logs stay unless the rig said that all went well.
+const JANITOR: &str = r#"
+trap '' INT TERM HUP
+read -r verdict
+kill -s KILL -- "-$2"
+for mount in "$1"/work/*; do
+  if mountpoint -q "$mount"; then umount --lazy "$mount"; fi
+done
+if [ "$verdict" = passed ]; then doomed=$1; else doomed=$1/work; fi
+rm -rf "$doomed" || { sleep 1; rm -rf "$doomed"; }
+"#;
+
+#[derive(Debug)]
+pub struct Sandbox {
+    root: PathBuf,
+    /// Leads the process group, and so keeps its id from being reused.
+    anchor: Child,
+    janitor: Child,
+    keep_logs: AtomicBool,
+}
+
+impl Sandbox {
+    /// Makes a directory of its own under `parent`.
+    pub fn new(parent: &Path) -> Result<Self> {
+        let root = tempfile::Builder::new().prefix("tidewater-").tempdir_in(parent);
+        let root = root.with_context(|| format!("cannot work in {}", parent.display()))?;
+        let root = root.keep().canonicalize()?;
+        fs::create_dir(root.join("work"))?;
+        fs::create_dir(root.join("logs"))?;
+        let detached = |command: &mut Command| {
+            command.process_group(0).stdout(Stdio::null()).stderr(Stdio::null()).spawn()
+        };
+        let anchor = detached(Command::new("sleep").arg("infinity").stdin(Stdio::null()))?;
+        let mut janitor = Command::new("sh");
+        janitor.args(["-c", JANITOR, "janitor"]).arg(&root).arg(anchor.id().to_string());
+        let janitor = detached(janitor.stdin(Stdio::piped()))?;
+        let keep_logs = env::var_os("TIDEWATER_KEEP_LOGS").is_some().into();
+        Ok(Self { root, anchor, janitor, keep_logs })
+    }
+
+    /// A path that is removed at the end, and unmounted first if need be.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.root.join("work").join(name)
+    }
+
+    /// A path that is kept after a failure.
+    pub fn log_path(&self, name: &str) -> PathBuf {
+        self.root.join("logs").join(format!("{name}.log"))
+    }
+
+    /// Starts a program that logs under `name`, and that ends with the sandbox at the latest.
+    pub fn spawn(&self, name: &str, command: &mut Command) -> Result<Process> {
+        Process::spawn(command.process_group(self.anchor.id().cast_signed()), &self.log_path(name))
+    }
+
+    /// Keeps the logs and prints their tails, as dropping the sandbox in a panic does.
+    pub fn report_failure(&self) {
+        if self.keep_logs.swap(true, Ordering::Relaxed) {
+            return;
+        }
+        let logs = fs::read_dir(self.root.join("logs")).into_iter().flatten().flatten();
+        let mut logs: Vec<_> = logs.map(|entry| entry.path()).collect();
+        logs.sort();
+        for log in logs.iter().take(LOGS_SHOWN_MAX) {
+            match tail(log) {
+                Ok(text) if !text.is_empty() => eprintln!("==> {} <==\n{text}", log.display()),
+                _ => {}
+            }
+        }
+    }
+
+    /// Passes `result` on, after reporting it if it is a failure.
+    pub fn explain<T>(&self, result: Result<T>) -> Result<T> {
+        result.inspect_err(|_| self.report_failure())
+    }
+}
+
+impl Drop for Sandbox {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.report_failure();
+        }
+        if *self.keep_logs.get_mut() {
+            eprintln!("logs are kept in {}", self.root.join("logs").display());
+        } else if let Some(orders) = &mut self.janitor.stdin {
+            let _ = orders.write_all(b"passed\n");
+        }
+        let _ = self.janitor.wait();
+        let _ = self.anchor.kill();
+        let _ = self.anchor.wait();
+    }
+}
+
+const LOGS_SHOWN_MAX: usize = 16;
+
+fn tail(log: &Path) -> Result<String> {
+    let mut file = File::open(log)?;
+    file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(16 << 10)))?;
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    let text = String::from_utf8_lossy(&bytes);
+    let lines: Vec<_> = text.lines().collect();
+    Ok(lines[lines.len().saturating_sub(25)..].join("\n"))
+}

@@ -1,0 +1,54 @@
+//! Certificates, made with `tidewater tls` as an operator would.
+
+use std::{
+    ffi::OsString,
+    net::Ipv4Addr,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+
+use crate::process::Run;
+
+#[derive(Debug)]
+pub(crate) struct Authority {
+    binary: PathBuf,
+    /// Locked while issuing, so that nobody is given a half-written directory.
+    directory: Mutex<PathBuf>,
+}
+
+impl Authority {
+    pub(crate) fn create(binary: &Path, directory: PathBuf) -> Result<Self> {
+        std::fs::create_dir(&directory)?;
+        Command::new(binary).args(["tls", "init"]).arg(directory.join("ca")).run()?;
+        Ok(Self { binary: binary.into(), directory: Mutex::new(directory) })
+    }
+
+    /// The directory for `--tls`. Asking again gives the same one.
+    pub(crate) fn issue(&self, role: &str, name: &str, at: Option<Ipv4Addr>) -> Result<PathBuf> {
+        let directory = self.directory.lock();
+        let out = directory.join(format!("{role}-{name}"));
+        if !out.exists() {
+            let mut issue = Command::new(&self.binary);
+            issue.args(["tls", "issue"]).arg(directory.join("ca"));
+            issue.args(["--role", role, "--name", name, "--out"]).arg(&out);
+            issue.args(at.iter().flat_map(|at| ["--address".into(), at.to_string()])).run()?;
+        }
+        Ok(out)
+    }
+}
+
+/// `--tls DIR`, or without an authority `--insecure`.
+pub(crate) fn security_args(
+    authority: Option<&Authority>,
+    role: &str,
+    name: &str,
+    at: Option<Ipv4Addr>,
+) -> Result<Vec<OsString>> {
+    Ok(match authority {
+        Some(authority) => vec!["--tls".into(), authority.issue(role, name, at)?.into()],
+        None => vec!["--insecure".into()],
+    })
+}
