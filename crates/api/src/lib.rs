@@ -1,3 +1,11 @@
 //! The types and the client that controller, agent and CLI share.
 
 pub mod agent;
+mod client;
+mod failover;
+mod operator;
+pub mod wire;
+
+pub use client::Client;
+pub use operator::*;
+pub use wire::{ClientError, Problem, ProblemKind};

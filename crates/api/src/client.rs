@@ -1,0 +1,258 @@
+//! One method for each call of the HTTP API.
+
+use std::sync::Arc;
+
+use reqwest::{Method, RequestBuilder};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidewater_ownership::{DiskName, HostName, MoveId};
+use tidewater_transport::Security;
+
+use crate::agent::{Located, Orders, Receipt, Report, SwapAnswer, SwapRequest};
+use crate::failover::{Controllers, Pace};
+use crate::operator::*;
+use crate::wire::{ClientError, ProblemKind};
+
+type Answer<T> = Result<T, ClientError>;
+
+/// Sticks to a controller that works. Clones share connections, and that knowledge.
+#[derive(Clone, Debug)]
+pub struct Client(Arc<Controllers>);
+
+/// For agents. Each makes one pass over the controllers, and leaves trying again to the caller.
+impl Client {
+    pub async fn report(&self, host: &HostName, report: &Report) -> Answer<Receipt> {
+        let path = format!("/v1/agents/{host}/report");
+        self.call(Pace::Brief, Method::POST, &path, |request| request.json(report)).await
+    }
+
+    /// Waits up to about 20 seconds for orders that differ from those with `token`.
+    pub async fn orders(&self, host: &HostName, token: Option<u64>) -> Answer<Orders> {
+        let path = format!("/v1/agents/{host}/orders");
+        self.call(Pace::Poll, Method::GET, &path, |request| request.query(&[("token", token)]))
+            .await
+    }
+
+    pub async fn swap(&self, host: &HostName, swap: &SwapRequest) -> Answer<SwapAnswer> {
+        let path = format!("/v1/agents/{host}/swap");
+        self.call(Pace::Brief, Method::POST, &path, |request| request.json(swap)).await
+    }
+
+    pub async fn locate(&self, disk: &DiskName) -> Answer<Located> {
+        let path = format!("/v1/disks/{disk}/location");
+        self.call(Pace::Brief, Method::GET, &path, |request| request).await
+    }
+}
+
+/// For operators. Each waits out an election, and makes its change at most once.
+impl Client {
+    /// `controllers` are `NAME:PORT`.
+    pub fn new(controllers: Vec<String>, security: &Security) -> Self {
+        Self(Arc::new(Controllers::new(&controllers, security)))
+    }
+
+    pub async fn status(&self) -> Answer<Status> {
+        self.bare(Method::GET, "/v1/status").await
+    }
+
+    pub async fn hosts(&self, filter: &HostFilter) -> Answer<Vec<Host>> {
+        self.list("/v1/hosts", filter).await
+    }
+
+    pub async fn cordon_host(&self, host: &HostName) -> Answer<Host> {
+        self.bare(Method::POST, &format!("/v1/hosts/{host}/cordon")).await
+    }
+
+    pub async fn uncordon_host(&self, host: &HostName) -> Answer<Host> {
+        self.bare(Method::POST, &format!("/v1/hosts/{host}/uncordon")).await
+    }
+
+    /// Forgets a host that is down and owns no disk, with the copies that it held.
+    pub async fn remove_host(&self, host: &HostName) -> Answer<Host> {
+        self.bare(Method::DELETE, &format!("/v1/hosts/{host}")).await
+    }
+
+    /// Voids every certificate issued to the host until now.
+    pub async fn revoke_host(&self, host: &HostName) -> Answer<()> {
+        self.bare(Method::POST, &format!("/v1/hosts/{host}/revoke")).await
+    }
+
+    pub async fn racks(&self) -> Answer<Vec<Rack>> {
+        self.bare(Method::GET, "/v1/racks").await
+    }
+
+    pub async fn set_rack_uplink(&self, rack: &str, bytes_per_second: Option<u64>) -> Answer<Rack> {
+        let path = format!("/v1/racks/{}/uplink", segment(rack)?);
+        self.send(Method::PUT, &path, &SetRate { bytes_per_second }).await
+    }
+
+    pub async fn disks(&self, filter: &DiskFilter) -> Answer<Vec<Disk>> {
+        self.list("/v1/disks", filter).await
+    }
+
+    pub async fn disk(&self, disk: &DiskName) -> Answer<Disk> {
+        self.bare(Method::GET, &format!("/v1/disks/{disk}")).await
+    }
+
+    pub async fn create_disk(&self, request: &CreateDisk) -> Answer<Disk> {
+        self.send(Method::POST, "/v1/disks", request).await
+    }
+
+    pub async fn import_disk(&self, request: &ImportDisk) -> Answer<Disk> {
+        self.send(Method::POST, "/v1/imports", request).await
+    }
+
+    pub async fn recover_disk(&self, disk: &DiskName, request: &RecoverDisk) -> Answer<Disk> {
+        self.send(Method::POST, &format!("/v1/disks/{disk}/recover"), request).await
+    }
+
+    pub async fn resize_disk(&self, disk: &DiskName, size_bytes: u64) -> Answer<Disk> {
+        self.send(Method::PUT, &format!("/v1/disks/{disk}/size"), &ResizeDisk { size_bytes }).await
+    }
+
+    /// Returns the disk as it last was.
+    pub async fn delete_disk(&self, disk: &DiskName) -> Answer<Disk> {
+        self.bare(Method::DELETE, &format!("/v1/disks/{disk}")).await
+    }
+
+    /// Copies that differ are an answer, not an error.
+    pub async fn verify_disk(&self, disk: &DiskName) -> Answer<Verification> {
+        self.bare(Method::POST, &format!("/v1/disks/{disk}/verify")).await
+    }
+
+    pub async fn add_standby(&self, disk: &DiskName, request: &AddStandby) -> Answer<Disk> {
+        self.send(Method::POST, &format!("/v1/disks/{disk}/standby"), request).await
+    }
+
+    pub async fn remove_standby(&self, disk: &DiskName) -> Answer<Disk> {
+        self.bare(Method::DELETE, &format!("/v1/disks/{disk}/standby")).await
+    }
+
+    pub async fn promote_standby(&self, disk: &DiskName) -> Answer<Disk> {
+        self.bare(Method::POST, &format!("/v1/disks/{disk}/standby/promote")).await
+    }
+
+    /// Oldest first.
+    pub async fn moves(&self, filter: &MoveFilter) -> Answer<Vec<Move>> {
+        self.list("/v1/moves", filter).await
+    }
+
+    pub async fn show_move(&self, id: MoveId) -> Answer<Move> {
+        self.bare(Method::GET, &format!("/v1/moves/{id}")).await
+    }
+
+    pub async fn start_move(&self, request: &StartMove) -> Answer<Move> {
+        self.send(Method::POST, "/v1/moves", request).await
+    }
+
+    pub async fn complete_move(&self, id: MoveId) -> Answer<Move> {
+        self.bare(Method::POST, &format!("/v1/moves/{id}/complete")).await
+    }
+
+    pub async fn abort_move(&self, id: MoveId) -> Answer<Move> {
+        self.bare(Method::POST, &format!("/v1/moves/{id}/abort")).await
+    }
+
+    pub async fn limit_move(&self, id: MoveId, bytes_per_second: Option<u64>) -> Answer<Move> {
+        let path = format!("/v1/moves/{id}/limit");
+        self.send(Method::PUT, &path, &SetRate { bytes_per_second }).await
+    }
+
+    pub async fn evacuations(&self) -> Answer<Vec<Evacuation>> {
+        self.bare(Method::GET, "/v1/evacuations").await
+    }
+
+    pub async fn evacuation(&self, id: &str) -> Answer<Evacuation> {
+        self.bare(Method::GET, &format!("/v1/evacuations/{}", segment(id)?)).await
+    }
+
+    pub async fn evacuate(&self, request: &StartEvacuation) -> Answer<Evacuation> {
+        self.send(Method::POST, "/v1/evacuations", request).await
+    }
+
+    pub async fn pause_evacuation(&self, id: &str) -> Answer<Evacuation> {
+        self.bare(Method::POST, &format!("/v1/evacuations/{}/pause", segment(id)?)).await
+    }
+
+    pub async fn resume_evacuation(&self, id: &str) -> Answer<Evacuation> {
+        self.bare(Method::POST, &format!("/v1/evacuations/{}/resume", segment(id)?)).await
+    }
+
+    /// Aborts its moves. Its hosts stay cordoned.
+    pub async fn cancel_evacuation(&self, id: &str) -> Answer<Evacuation> {
+        self.bare(Method::POST, &format!("/v1/evacuations/{}/cancel", segment(id)?)).await
+    }
+
+    pub async fn alerts(&self) -> Answer<Vec<Alert>> {
+        self.bare(Method::GET, "/v1/alerts").await
+    }
+
+    /// Waits up to about 20 seconds for events later than the cursor `after`.
+    pub async fn events(&self, after: Option<&str>) -> Answer<Events> {
+        let query = |request: RequestBuilder| request.query(&[("after", after)]);
+        self.call(Pace::Patient, Method::GET, "/v1/events", query).await
+    }
+
+    /// The whole registry at one revision.
+    pub async fn backup_registry(&self) -> Answer<serde_json::Value> {
+        self.bare(Method::GET, "/v1/registry/backup").await
+    }
+
+    /// Says that the registry was restored: each disk is frozen until its hosts have reported.
+    pub async fn new_generation(&self) -> Answer<Status> {
+        self.bare(Method::POST, "/v1/registry/generation").await
+    }
+
+    async fn list<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        filter: &impl Serialize,
+    ) -> Answer<Vec<T>> {
+        let (mut all, mut paging) = (Vec::new(), Paging::default());
+        loop {
+            let query = |request: RequestBuilder| request.query(filter).query(&paging);
+            let page: Page<T> = self.call(Pace::Patient, Method::GET, path, query).await?;
+            all.extend(page.items);
+            paging.after = page.next;
+            if paging.after.is_none() {
+                return Ok(all);
+            }
+        }
+    }
+
+    async fn bare<T: DeserializeOwned>(&self, method: Method, path: &str) -> Answer<T> {
+        self.call(Pace::Patient, method, path, |request| request).await
+    }
+
+    async fn send<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Answer<T> {
+        self.call(Pace::Patient, method, path, |request| request.json(body)).await
+    }
+
+    async fn call<T: DeserializeOwned>(
+        &self,
+        pace: Pace,
+        method: Method,
+        path: &str,
+        fill: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Answer<T> {
+        let body = self.0.call(pace, method, path, fill).await?;
+        serde_json::from_slice(&body).map_err(|error| {
+            ClientError::Unknown(format!(
+                "cannot read the controller's answer ({error}). Check that both run one version"
+            ))
+        })
+    }
+}
+
+/// Free text may go in a path only if it follows the rule for names.
+fn segment(text: &str) -> Answer<HostName> {
+    text.parse().map_err(|error: tidewater_ownership::BadName| ClientError::Refused {
+        kind: ProblemKind::Invalid,
+        message: error.to_string(),
+    })
+}

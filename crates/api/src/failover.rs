@@ -1,0 +1,225 @@
+//! Getting one verdict from a list of controllers, of which any may be dead, paused or cut off.
+//!
+//! A controller that seems unwell is not given up on: the next is asked as well, and the first
+//! verdict counts. So a slow registry costs time, but never starves a request. That is safe
+//! because every request may be repeated.
+
+use std::error::Error;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use reqwest::{Method, RequestBuilder};
+use tidewater_transport::{Security, rustls};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::wire::{self, ClientError, Problem, ProblemKind, REQUEST_ID_HEADER, RETRY_HEADER};
+
+/// How long a controller has to itself, before the next is asked too.
+const HEAD_START: Duration = Duration::from_secs(1);
+const BRIEF_TIMEOUT: Duration = Duration::from_millis(2500);
+const POLL_TIMEOUT: Duration = Duration::from_secs(30);
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(5);
+/// Long enough for an election, or if nothing listens, for a restart.
+const PATIENCE: Duration = Duration::from_secs(12);
+const PATIENCE_WHEN_ABSENT: Duration = Duration::from_secs(2);
+const PASS_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Pace {
+    /// One pass over the list, for callers that try again anyway.
+    Brief,
+    /// One pass, and the answer may be held back until there is news.
+    Poll,
+    /// Takes as long as the controller stays healthy, and waits out an election.
+    Patient,
+}
+
+#[derive(Debug)]
+pub(crate) struct Controllers {
+    http: reqwest::Client,
+    urls: Vec<String>,
+    /// The one to ask first. Touched whenever it proves unwell, which ends the polls on it.
+    preferred: watch::Sender<usize>,
+}
+
+enum Failure {
+    Refused(ClientError),
+    /// The request cannot have arrived.
+    Absent(String),
+    Unsure(String),
+}
+
+impl Controllers {
+    pub(crate) fn new(addresses: &[String], security: &Security) -> Self {
+        let urls = addresses.iter().map(|address| wire::base_url(address, security)).collect();
+        Self { http: wire::http_client(security), urls, preferred: watch::Sender::new(0) }
+    }
+
+    pub(crate) async fn call(
+        &self,
+        pace: Pace,
+        method: Method,
+        path: &str,
+        fill: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Bytes, ClientError> {
+        let id = (pace == Pace::Patient && method != Method::GET).then(uuid::Uuid::new_v4);
+        let build = |url: &str, is_retry: bool| {
+            let mut request = fill(self.http.request(method.clone(), format!("{url}{path}")));
+            if let Some(id) = id {
+                request = request.header(REQUEST_ID_HEADER, id.to_string());
+            }
+            if is_retry { request.header(RETRY_HEADER, "1") } else { request }
+        };
+        let (started, mut delivered) = (Instant::now(), false);
+        let mut first_failure = None;
+        loop {
+            let reasons = match self.pass(pace, &build, &mut delivered).await {
+                Ok(verdict) => return verdict,
+                Err(reasons) => reasons.join("; "),
+            };
+            // A request that ran long before it failed still gets its full share of retries.
+            let ran_long = started.elapsed() > PATIENCE;
+            let since =
+                *first_failure.get_or_insert(if ran_long { Instant::now() } else { started });
+            let patience = if delivered { PATIENCE } else { PATIENCE_WHEN_ABSENT };
+            if pace != Pace::Patient || since.elapsed() > patience {
+                let effect = if delivered && id.is_some() {
+                    "The change may still take effect: look before trying again"
+                } else {
+                    "Check that the controllers run, and that the addresses and --tls are right"
+                };
+                let message = format!("no controller gave an answer ({reasons}). {effect}");
+                return Err(ClientError::Unknown(message));
+            }
+            sleep(PASS_DELAY).await;
+        }
+    }
+
+    /// Asks each controller at most once. Without a verdict, says what each one did.
+    async fn pass(
+        &self,
+        pace: Pace,
+        build: impl Fn(&str, bool) -> RequestBuilder,
+        delivered: &mut bool,
+    ) -> Result<Result<Bytes, ClientError>, Vec<String>> {
+        let first = *self.preferred.borrow();
+        let mut untried = (0..self.urls.len()).map(|step| (first + step) % self.urls.len());
+        let mut attempts = FuturesUnordered::new();
+        let mut reasons = Vec::new();
+        loop {
+            let newest = untried.next();
+            if let Some(index) = newest {
+                let request = build(&self.urls[index], *delivered || !attempts.is_empty());
+                attempts.push(async move { (index, self.attempt(pace, index, request).await) });
+            }
+            let (index, outcome) = tokio::select! {
+                biased;
+                ended = attempts.next() => match ended {
+                    Some(ended) => ended,
+                    None => return Err(reasons),
+                },
+                () = self.suspect(pace, newest) => continue,
+            };
+            let verdict = match outcome {
+                Ok(body) => Ok(body),
+                Err(Failure::Refused(refusal)) => Err(refusal),
+                Err(Failure::Absent(reason)) => {
+                    reasons.push(format!("{}: {reason}", self.urls[index]));
+                    continue;
+                }
+                Err(Failure::Unsure(reason)) => {
+                    *delivered = true;
+                    reasons.push(format!("{}: {reason}", self.urls[index]));
+                    continue;
+                }
+            };
+            if index != first {
+                self.preferred.send_if_modified(|now| std::mem::replace(now, index) != index);
+            }
+            return Ok(verdict);
+        }
+    }
+
+    /// Ends when it is time to ask the next controller as well.
+    async fn suspect(&self, pace: Pace, index: Option<usize>) {
+        match (pace, index) {
+            (Pace::Brief, Some(_)) => sleep(HEAD_START).await,
+            (Pace::Patient, Some(index)) => self.unwell(index, HEAD_START).await,
+            (Pace::Poll, _) | (_, None) => std::future::pending().await,
+        }
+    }
+
+    async fn unwell(&self, index: usize, patience: Duration) {
+        loop {
+            sleep(HEAD_START / 2).await;
+            let probe = self.http.get(format!("{}/healthz", self.urls[index])).send();
+            if !matches!(timeout(patience, probe).await, Ok(Ok(_))) {
+                return;
+            }
+        }
+    }
+
+    async fn attempt(
+        &self,
+        pace: Pace,
+        index: usize,
+        request: RequestBuilder,
+    ) -> Result<Bytes, Failure> {
+        let mut preferred = self.preferred.subscribe();
+        let gave_up = async {
+            match pace {
+                Pace::Brief => {
+                    sleep(BRIEF_TIMEOUT).await;
+                    self.preferred.send_modify(|_| ());
+                }
+                Pace::Poll => drop(timeout(POLL_TIMEOUT, preferred.changed()).await),
+                Pace::Patient => self.unwell(index, HEALTH_TIMEOUT).await,
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = exchange(request) => outcome,
+            () = gave_up => Err(Failure::Unsure("it does not answer".to_owned())),
+        }
+    }
+}
+
+async fn exchange(request: RequestBuilder) -> Result<Bytes, Failure> {
+    let response = request.send().await.map_err(|error| classify(&error))?;
+    let status = response.status();
+    let body = response.bytes().await.map_err(|error| classify(&error))?;
+    if status.is_success() {
+        return Ok(body);
+    }
+    Err(match serde_json::from_slice::<Problem>(&body).map(ClientError::from) {
+        Ok(ClientError::Unknown(reason)) => Failure::Unsure(reason),
+        Ok(refusal) => Failure::Refused(refusal),
+        Err(_) => Failure::Unsure(format!("it answered {status}, unlike a controller")),
+    })
+}
+
+fn classify(error: &reqwest::Error) -> Failure {
+    let mut cause: &(dyn Error + 'static) = error;
+    // An `io::Error` leaves what it wraps out of its chain of sources.
+    while let Some(deeper) = match cause.downcast_ref::<std::io::Error>() {
+        Some(wrapper) => wrapper.get_ref().map(|inner| inner as _),
+        None => cause.source(),
+    } {
+        cause = deeper;
+    }
+    if let Some(rustls::Error::AlertReceived(alert)) = cause.downcast_ref() {
+        let message = format!(
+            "the controller turned this certificate down ({alert:?}). Check that it is from the \
+             cluster's authority, and neither expired nor revoked"
+        );
+        return Failure::Refused(ClientError::Refused { kind: ProblemKind::Forbidden, message });
+    }
+    if error.is_connect() || error.is_builder() {
+        Failure::Absent(cause.to_string())
+    } else {
+        Failure::Unsure(cause.to_string())
+    }
+}

@@ -1,0 +1,167 @@
+use std::path::PathBuf;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use tidewater_ownership::{DiskId, DiskName, Epoch, HostName, Mode, MoveId};
+use utoipa::{IntoParams, ToSchema};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Disk {
+    #[schema(value_type = String)]
+    pub name: DiskName,
+    #[schema(value_type = String)]
+    pub id: DiskId,
+    pub size_bytes: u64,
+    #[schema(value_type = u64)]
+    pub epoch: Epoch,
+    #[schema(value_type = String)]
+    pub owner: HostName,
+    /// The disk wherever it is, as its owner exports it.
+    pub attach_uri: String,
+    pub copies: Vec<DiskCopy>,
+    pub standby: Option<Standby>,
+    pub vm: Option<String>,
+    /// The move under way.
+    #[schema(value_type = Option<String>)]
+    pub moving: Option<MoveId>,
+    /// Whether the owner's latest report has it serving.
+    pub serving: bool,
+    pub allocated_bytes: u64,
+    pub write_bytes_per_second: u64,
+    /// Only in the answer to a recovery.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovered_from: Option<RecoveredFrom>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(as = Copy)]
+pub struct DiskCopy {
+    #[schema(value_type = String)]
+    pub host: HostName,
+    pub role: CopyRole,
+    /// For a stale copy, the last epoch that it owned.
+    #[schema(value_type = u64)]
+    pub epoch: Epoch,
+    pub uri: String,
+    /// The raw image, on its host.
+    #[schema(value_type = String)]
+    pub path: PathBuf,
+    /// Why it can't do its part.
+    pub problem: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum CopyRole {
+    Owner,
+    Incoming,
+    Standby,
+    Stale,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Standby {
+    #[schema(value_type = String)]
+    pub host: HostName,
+    /// `async` or `sync`.
+    #[schema(value_type = String)]
+    pub mode: Mode,
+    pub state: StandbyState,
+    /// An upper bound on the age of the oldest acknowledged write that it lacks.
+    pub lag_seconds: f64,
+    pub bytes_remaining: u64,
+    pub bytes_per_second: u64,
+    /// Where its replacement is being seeded.
+    #[schema(value_type = Option<String>)]
+    pub moving_to: Option<HostName>,
+    pub error: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum StandbyState {
+    Seeding,
+    Current,
+    Behind,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RecoveredFrom {
+    #[schema(value_type = String)]
+    pub host: HostName,
+    pub role: CopyRole,
+    /// When the old disk had these contents.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub point_taken_at: Option<Timestamp>,
+    pub age_seconds: Option<f64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct DiskFilter {
+    /// Only disks with a copy on this host.
+    #[param(value_type = Option<String>)]
+    pub host: Option<HostName>,
+    pub vm: Option<String>,
+    /// Only disks with a standby, or only those without.
+    pub standby: Option<bool>,
+    /// Only names that start with this.
+    pub prefix: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CreateDisk {
+    #[schema(value_type = String)]
+    pub name: DiskName,
+    /// A multiple of 512, up to 64 TiB.
+    pub size_bytes: u64,
+    #[schema(value_type = String)]
+    pub host: HostName,
+    /// Disks with one label are evacuated to one host, and hand over together.
+    pub vm: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ImportDisk {
+    #[schema(value_type = String)]
+    pub name: DiskName,
+    /// A raw image on the host, by its absolute path.
+    #[schema(value_type = String)]
+    pub path: PathBuf,
+    #[schema(value_type = String)]
+    pub host: HostName,
+    pub vm: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RecoverDisk {
+    #[schema(value_type = String)]
+    pub new_name: DiskName,
+    /// The host whose stale copy to use, instead of the standby's point.
+    #[schema(value_type = Option<String>)]
+    pub from: Option<HostName>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ResizeDisk {
+    pub size_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct AddStandby {
+    #[schema(value_type = Option<String>)]
+    pub to: Option<HostName>,
+    #[serde(default)]
+    pub sync: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Verification {
+    #[schema(value_type = String)]
+    pub disk: DiskName,
+    /// Also true if there was no replica to compare.
+    pub equal: bool,
+    /// `host`, `bytes_compared` and `bytes_different`, for each replica.
+    #[schema(value_type = Vec<Object>)]
+    pub compared: Vec<crate::agent::Comparison>,
+}
