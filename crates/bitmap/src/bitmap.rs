@@ -1,0 +1,252 @@
+//! A bitmap whose memory and search time follow what is set, not its length.
+//!
+//! ```text
+//!            covers, of a disk     summary bit, one level up, means    memory
+//! branch     8 GiB                 "some leaf here has a set bit"      1.5 KiB, from first use
+//!   leaf     128 MiB               "this leaf has a set bit"           4 KiB, while mixed
+//!     word   256 KiB               "this word is not zero"
+//! ```
+//!
+//! Invariant: whenever a leaf is unlocked and has a set bit, the summary bits above it are set.
+//! Each has one guardian: a leaf's bit changes under the leaf's lock, and a branch's bit under the
+//! branch's, which is taken second and only when a leaf becomes or stops being empty. Searches
+//! read summaries without a lock, and yet never miss a bit that stays set while they run.
+
+use std::{
+    fmt, iter,
+    ops::Range,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst},
+    },
+};
+
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::leaf::{LEAF_BITS, Leaf, WORD_BITS, first_one};
+
+const LEAVES_PER_BRANCH: usize = WORD_BITS;
+
+/// A set of block numbers below a fixed length, shared between threads.
+///
+/// An operation is atomic for each bit, not for a whole range. What a thread did before it set a
+/// bit is visible to the thread that finds or takes that bit, even if it was set already.
+pub struct Bitmap {
+    len: usize,
+    count: AtomicU64,
+    heap_bytes: AtomicUsize,
+    summary: Box<[AtomicU64]>,
+    branches: Box<[OnceLock<Box<Branch>>]>,
+}
+
+struct Branch {
+    summary: AtomicU64,
+    summary_writer: Mutex<()>,
+    leaves: [Mutex<Leaf>; LEAVES_PER_BRANCH],
+}
+
+impl Bitmap {
+    /// All clear. It takes 4 KiB for 2^29 bits.
+    pub fn new(len: u64) -> Self {
+        let len = usize::try_from(len).expect("a bitmap's length fits the address size");
+        let branches = len.div_ceil(LEAF_BITS * LEAVES_PER_BRANCH);
+        let summary = (0..branches.div_ceil(WORD_BITS)).map(|_| AtomicU64::new(0)).collect();
+        let branches = (0..branches).map(|_| OnceLock::new()).collect();
+        Self { len, count: AtomicU64::new(0), heap_bytes: AtomicUsize::new(0), summary, branches }
+    }
+
+    /// The number of bits, set or not.
+    pub fn len(&self) -> u64 {
+        self.len as u64
+    }
+
+    /// The number of set bits.
+    pub fn count(&self) -> u64 {
+        self.count.load(SeqCst)
+    }
+
+    /// Whether no bit is set.
+    pub fn is_empty(&self) -> bool {
+        self.count() == 0
+    }
+
+    /// Leaves are freed as they become all clear or all set. Branches stay.
+    pub fn memory_bytes(&self) -> usize {
+        let fixed = size_of::<Self>() + size_of_val(&*self.summary) + size_of_val(&*self.branches);
+        fixed + self.heap_bytes.load(SeqCst)
+    }
+
+    /// # Panics
+    /// If `bits` reaches past the end: a mark that is dropped is a write that is lost.
+    pub fn set(&self, bits: Range<u64>) {
+        assert!(bits.is_empty() || bits.end <= self.len(), "{bits:?} is outside {self:?}");
+        let mut rest = self.clip(bits);
+        while !rest.is_empty() {
+            let mut leaf = self.lock(rest.start / LEAF_BITS);
+            leaf.assign(&rest, true);
+            rest.start = leaf.end();
+        }
+    }
+
+    pub fn clear(&self, bits: Range<u64>) {
+        let mut rest = self.clip(bits);
+        while let Some(mut leaf) = self.next_leaf(&rest) {
+            leaf.assign(&rest, false);
+            rest.start = leaf.end();
+        }
+    }
+
+    pub fn contains(&self, bit: u64) -> bool {
+        self.next_run(bit..bit.saturating_add(1)).is_some()
+    }
+
+    /// The first run of set bits, clipped to `within`. It costs time for the run's own length,
+    /// and one word's load for every 2^27 clear bits skipped.
+    pub fn next_run(&self, within: Range<u64>) -> Option<Range<u64>> {
+        self.find_run(self.clip(within), usize::MAX, |_, _| {})
+    }
+
+    /// The runs of set bits in order, clipped to `within`. No lock is held between them.
+    pub fn runs(&self, mut within: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        iter::from_fn(move || self.next_run(within.clone()).inspect(|run| within.start = run.end))
+    }
+
+    /// Clears and returns the first run in `within`, or its first `len_max` bits. A racing `set`
+    /// is either returned or stays set, and racing takers never get the same mark.
+    pub fn take_run(&self, within: Range<u64>, len_max: u64) -> Option<Range<u64>> {
+        assert!(len_max > 0, "a run has at least one bit");
+        let len_max = usize::try_from(len_max).unwrap_or(usize::MAX);
+        self.find_run(self.clip(within), len_max, |leaf, part| leaf.assign(part, false))
+    }
+
+    /// Calls `visit` on each leaf's part of the run, under the lock that it was found under.
+    fn find_run(
+        &self,
+        mut within: Range<usize>,
+        len_max: usize,
+        visit: impl Fn(&mut LockedLeaf, &Range<usize>),
+    ) -> Option<Range<u64>> {
+        let mut run = loop {
+            let mut leaf = self.next_leaf(&within)?;
+            if let Some(part) = leaf.next_run(&within, len_max) {
+                visit(&mut leaf, &part);
+                break part;
+            }
+            within.start = leaf.end();
+        };
+        let limit = within.end.min(run.start.saturating_add(len_max));
+        while run.end % LEAF_BITS == 0
+            && run.end < limit
+            && let Some(mut leaf) = self.next_leaf(&(run.end..run.end + 1))
+            && let Some(part) = leaf.next_run(&(run.end..limit), len_max)
+            && part.start == run.end
+        {
+            visit(&mut leaf, &part);
+            run.end = part.end;
+        }
+        Some(run.start as u64..run.end as u64)
+    }
+
+    /// Locks the first leaf that overlaps `within` and, by the summaries, has a set bit.
+    fn next_leaf(&self, within: &Range<usize>) -> Option<LockedLeaf<'_>> {
+        if within.is_empty() {
+            return None;
+        }
+        let mut leaves = within.start / LEAF_BITS..within.end.div_ceil(LEAF_BITS);
+        loop {
+            let branches = leaves.start / LEAVES_PER_BRANCH..leaves.end.div_ceil(LEAVES_PER_BRANCH);
+            let index = first_one(branches, |word| self.summary[word].load(SeqCst))?;
+            let first = leaves.start.max(index * LEAVES_PER_BRANCH);
+            leaves.start = (index + 1) * LEAVES_PER_BRANCH;
+            let summary = self.branch(index).summary.load(SeqCst);
+            if let Some(leaf) = first_one(first..leaves.start.min(leaves.end), |_| summary) {
+                return Some(self.lock(leaf));
+            }
+        }
+    }
+
+    fn lock(&self, index: usize) -> LockedLeaf<'_> {
+        let leaf = self.branch(index / LEAVES_PER_BRANCH).leaves[index % LEAVES_PER_BRANCH].lock();
+        LockedLeaf { bitmap: self, index, leaf }
+    }
+
+    fn branch(&self, index: usize) -> &Branch {
+        self.branches[index].get_or_init(|| {
+            self.heap_bytes.fetch_add(size_of::<Branch>(), SeqCst);
+            let leaves = std::array::from_fn(|_| Mutex::default());
+            Box::new(Branch { summary: AtomicU64::new(0), summary_writer: Mutex::new(()), leaves })
+        })
+    }
+
+    /// Records that a leaf, which the caller has locked, became or stopped being empty.
+    fn flip_summaries(&self, leaf_index: usize) {
+        let index = leaf_index / LEAVES_PER_BRANCH;
+        let branch = self.branch(index);
+        // Without it, a mark in a sibling leaf could return before the branch's bit was set.
+        let _writer = branch.summary_writer.lock();
+        let leaf_bit = 1 << (leaf_index % LEAVES_PER_BRANCH);
+        let other_leaves = branch.summary.fetch_xor(leaf_bit, SeqCst) & !leaf_bit;
+        if other_leaves == 0 {
+            self.summary[index / WORD_BITS].fetch_xor(1 << (index % WORD_BITS), SeqCst);
+        }
+    }
+
+    fn clip(&self, bits: Range<u64>) -> Range<usize> {
+        let clip = |bit| usize::try_from(bit).unwrap_or(usize::MAX).min(self.len);
+        clip(bits.start)..clip(bits.end)
+    }
+}
+
+impl fmt::Debug for Bitmap {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Bitmap")
+            .field("len", &self.len)
+            .field("count", &self.count())
+            .finish()
+    }
+}
+
+/// Takes the bitmap's bit numbers, and keeps its totals and summaries in step with the leaf.
+/// Ranges must overlap the leaf, and are clipped to it.
+struct LockedLeaf<'a> {
+    bitmap: &'a Bitmap,
+    index: usize,
+    leaf: MutexGuard<'a, Leaf>,
+}
+
+impl LockedLeaf<'_> {
+    fn start(&self) -> usize {
+        self.index * LEAF_BITS
+    }
+
+    fn end(&self) -> usize {
+        self.start() + LEAF_BITS
+    }
+
+    fn local(&self, bits: &Range<usize>) -> Range<usize> {
+        bits.start.saturating_sub(self.start())..bits.end.min(self.end()) - self.start()
+    }
+
+    fn next_run(&self, within: &Range<usize>, len_max: usize) -> Option<Range<usize>> {
+        let run = self.leaf.next_run(self.local(within), len_max)?;
+        Some(self.start() + run.start..self.start() + run.end)
+    }
+
+    fn assign(&mut self, bits: &Range<usize>, value: bool) {
+        let (old_count, old_bytes) = (self.leaf.count(), self.leaf.heap_bytes());
+        let bits = self.local(bits);
+        self.leaf.assign(bits, value);
+        let (count, bytes) = (self.leaf.count(), self.leaf.heap_bytes());
+        // Adding a wrapped difference subtracts.
+        if count != old_count {
+            self.bitmap.count.fetch_add((count as u64).wrapping_sub(old_count as u64), SeqCst);
+        }
+        if bytes != old_bytes {
+            self.bitmap.heap_bytes.fetch_add(bytes.wrapping_sub(old_bytes), SeqCst);
+        }
+        if (count == 0) != (old_count == 0) {
+            self.bitmap.flip_summaries(self.index);
+        }
+    }
+}
