@@ -1,7 +1,8 @@
 //! Every way in which a record can change.
 //!
-//! A change may be delayed for any time, and may arrive twice. So each names what it expects to
-//! find, in terms that never recur: an epoch, a move or a copy.
+//! A change may be delayed for any time, and may arrive twice. So each that a copy asks for names
+//! what it expects to find, in terms that never recur: an epoch, a move or a copy. A controller's
+//! order that arrives twice may be obeyed twice, but never gives one copy two parts.
 
 use serde::{Deserialize, Serialize};
 
@@ -199,14 +200,14 @@ impl Record {
             Change::StartMove(job) => {
                 self.expect_at_rest()?;
                 if !self.is_promotion(job) {
-                    self.expect_vacant(&job.to.host)?;
+                    self.expect_room_for(&job.to)?;
                 }
                 self.moving = Some(job.clone());
             }
             Change::Admit(id) => self.job(*id)?.admitted = true,
             Change::Redirect { id, to } => {
                 let (job, _) = self.end_move(*id, Outcome::Aborted, now)?;
-                self.expect_vacant(&to.host)?;
+                self.expect_room_for(to)?;
                 self.moving = Some(Move { to: to.clone(), admitted: false, ..job });
             }
             Change::LetGo(id) => self.job(*id)?.held = false,
@@ -222,7 +223,7 @@ impl Record {
                 if let Some(standby) = &self.standby {
                     return Err(Refusal::HasStandby(standby.holder.host.clone()));
                 }
-                self.expect_vacant(&holder.host)?;
+                self.expect_room_for(holder)?;
                 let (holder, mode) = (holder.clone(), *mode);
                 self.standby =
                     Some(Standby { holder, mode, in_sync_from: None, replacement: None });
@@ -237,7 +238,7 @@ impl Record {
                     self.retire(old, None, now).discard = true;
                 }
                 if let Some(to) = to {
-                    self.expect_vacant(&to.host)?;
+                    self.expect_room_for(to)?;
                 }
                 self.standby_mut()?.replacement.clone_from(to);
             }
@@ -388,11 +389,13 @@ impl Record {
         promotion.map_or(Ok(()), |job| Err(Refusal::Moving(job.id)))
     }
 
-    /// A host has at most one live copy of a disk.
-    fn expect_vacant(&self, host: &HostName) -> Result<(), Refusal> {
+    /// A host has at most one live copy of a disk, and a retired copy never lives again: its
+    /// tombstone would fall on live data.
+    fn expect_room_for(&self, new: &Holder) -> Result<(), Refusal> {
         let mut live = std::iter::once(&self.owner)
             .chain(self.standby_holders())
             .chain(self.moving.iter().map(|job| &job.to));
-        require(live.all(|holder| holder.host != *host), Refusal::Occupied(host.clone()))
+        let is_vacant = live.all(|holder| holder.host != new.host);
+        require(is_vacant && self.role(new.copy).is_none(), Refusal::Occupied(new.host.clone()))
     }
 }

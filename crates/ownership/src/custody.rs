@@ -36,10 +36,15 @@ pub enum Standing {
 pub enum Event {
     /// A record arrived. It may be old news.
     Saw(Record),
-    /// A witness saw this copy at a later position than it has now.
+    /// A witness saw this copy at a later position than it has now. Look for that at start-up, and
+    /// again before showing a closed copy a record that calls it owner: a swap from before the
+    /// rollback may have landed since.
     RolledBack,
     /// The controller's verdict on a swap, and the record as it then stood.
     Answered { change: Change, won: bool, record: Record },
+
+    /// Replica: an owner at this epoch opens a stream. Nothing may be taken from it before this.
+    Connected(Epoch),
 
     /// Source: the destination has nearly everything, and a controller is in reach.
     Switch,
@@ -53,7 +58,8 @@ pub enum Event {
     /// Destination: all that "go" named is applied and durable.
     Go { from: Epoch, id: MoveId, tally: Tally },
 
-    /// Owner: guests wait for this standby, and it has all that was acknowledged.
+    /// Owner: guests wait for this standby, and it has all that was acknowledged. `at` bears the
+    /// epoch at which they began to wait.
     StandbyCaughtUp { standby: CopyId, at: Position },
     /// Owner: guests must not wait for the standby any longer.
     StandbyLost,
@@ -64,7 +70,8 @@ pub enum Event {
 /// Actions are carried out in order, each finished before the next.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Action {
-    /// Make this durable. If its fence rose, stop the stream and make all it brought durable.
+    /// Make this durable. If its fence rose, first stop any stream of a lower epoch, and make all
+    /// that it brought durable.
     Remember(Memory),
     /// Ask until a controller answers, and report that with [`Event::Answered`].
     Swap(Change),
@@ -135,6 +142,14 @@ impl Custody {
             (_, Event::RolledBack) => self.stand_down(Standing::Quarantined),
             (_, Event::Answered { change, won, record }) => self.answered(&change, won, &record),
 
+            // A former owner may not know it yet, and would put its old bytes over newer ones.
+            (Gate::Closed, Event::Connected(epoch))
+                if self.accepts_stream(epoch) && epoch > self.memory.fence =>
+            {
+                self.memory.fence = epoch;
+                vec![Action::Remember(self.memory)]
+            }
+
             (Gate::Open, Event::Switch) if idle => {
                 // Remembered now, so that taking the disk back costs the guest no sync.
                 let mut actions = self.will_ask(self.memory.won.next());
@@ -151,7 +166,10 @@ impl Custody {
                 vec![Action::Resume]
             }
             // Silence proves nothing: the destination may own the disk by now. Only a swap decides.
-            (Gate::SaidGo, Event::GaveUp) if idle => self.claim(self.memory.won),
+            (Gate::SaidGo, Event::GaveUp) if idle => {
+                self.gate = Gate::Closed;
+                self.claim(self.memory.won)
+            }
 
             (Gate::Closed, Event::Prepare(from)) if self.accepts_stream(from) => {
                 self.will_ask(from.next())
@@ -181,7 +199,8 @@ impl Custody {
             // Late or repeated. No wildcard: a new event must be handled to compile.
             (
                 _,
-                Event::Switch
+                Event::Connected(_)
+                | Event::Switch
                 | Event::Drained
                 | Event::GaveUp
                 | Event::Prepare(_)
