@@ -1,0 +1,129 @@
+//! The task that owns a client's connection. When it ends, so does every call that is waiting.
+
+use std::collections::HashMap;
+use std::future::poll_fn;
+use std::io;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewater_device::{Error, PAYLOAD_BYTES_MAX, Reply, Request};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+
+use super::replies;
+use crate::outbox::{Frame, Outbox};
+use crate::protocol::{
+    Command, RECEIVE_BUFFER_BYTES, REQUESTS_IN_FLIGHT_MAX, command, command_flag, violation,
+};
+
+/// The longest range of whole blocks that a command can name.
+const RANGE_BYTES_MAX: u64 = (1 << 32) - 4096;
+
+type Answer = oneshot::Sender<Result<Reply, Error>>;
+
+#[derive(Debug)]
+pub(super) struct Call {
+    command: Command,
+    payload: Bytes,
+    answer: Answer,
+}
+
+/// The calls that have been sent, by cookie.
+struct InFlight {
+    calls: Mutex<HashMap<u64, (Command, Answer)>>,
+    places: Semaphore,
+}
+
+impl Call {
+    /// Refuses only what the protocol cannot carry. The rest is for the server to judge.
+    pub(super) fn new(request: Request, answer: Answer) -> Result<Self, Error> {
+        let fua_flag = |fua| if fua { command_flag::FUA } else { 0 };
+        let mut payload = Bytes::new();
+        let (kind, flags, offset, length) = match request {
+            Request::Read { offset, length } => {
+                (command::READ, command_flag::DO_NOT_FRAGMENT, offset, length.into())
+            }
+            Request::Write { offset, data, fua } => {
+                payload = data;
+                (command::WRITE, fua_flag(fua), offset, payload.len() as u64)
+            }
+            Request::Zero { offset, length, fua } => {
+                (command::WRITE_ZEROES, fua_flag(fua), offset, length)
+            }
+            Request::Flush => (command::FLUSH, 0, 0, 0),
+            Request::Extents { offset, length } => {
+                (command::BLOCK_STATUS, 0, offset, length.min(RANGE_BYTES_MAX))
+            }
+        };
+        let carries_data = matches!(kind, command::READ | command::WRITE);
+        let length = u32::try_from(length)
+            .ok()
+            .filter(|&length| !carries_data || length <= PAYLOAD_BYTES_MAX)
+            .ok_or(Error::Invalid { offset, length })?;
+        Ok(Self { command: Command { flags, kind, cookie: 0, offset, length }, payload, answer })
+    }
+}
+
+pub(super) async fn drive(
+    stream: impl AsyncRead + AsyncWrite,
+    mut queue: mpsc::Receiver<Call>,
+    allocation_id: Option<u32>,
+) {
+    let (reader, writer) = tokio::io::split(stream);
+    let reader = BufReader::with_capacity(RECEIVE_BUFFER_BYTES, reader);
+    let in_flight =
+        InFlight { calls: Mutex::default(), places: Semaphore::new(REQUESTS_IN_FLIGHT_MAX) };
+    let outcome = tokio::select! {
+        biased;
+        outcome = receive(reader, &in_flight, allocation_id) => outcome,
+        outcome = send(writer, &mut queue, &in_flight) => outcome,
+    };
+    if let Err(error) = outcome {
+        tracing::debug!(%error, "an NBD client lost its connection");
+    }
+}
+
+async fn send(
+    mut writer: impl AsyncWrite + Unpin,
+    queue: &mut mpsc::Receiver<Call>,
+    in_flight: &InFlight,
+) -> io::Result<()> {
+    let mut outbox = Outbox::default();
+    let mut cookie = 0;
+    loop {
+        // Only this loop takes places, so the one that it waited for stays free.
+        drop(in_flight.places.acquire().await);
+        let Some(first) = queue.recv().await else { return Ok(()) };
+        let others = std::iter::from_fn(|| queue.try_recv().ok());
+        let batch = [first].into_iter().chain(others).take(in_flight.places.available_permits());
+        for Call { command, payload, answer } in batch {
+            if answer.is_closed() {
+                continue;
+            }
+            cookie += 1;
+            let command = Command { cookie, ..command };
+            in_flight.places.forget_permits(1);
+            in_flight.calls.lock().insert(cookie, (command, answer));
+            outbox.push(Frame::new(|header| command.encode(header), payload));
+        }
+        poll_fn(|context| outbox.poll_send(context, &mut writer)).await?;
+    }
+}
+
+async fn receive(
+    mut reader: impl AsyncRead + Unpin,
+    in_flight: &InFlight,
+    allocation_id: Option<u32>,
+) -> io::Result<()> {
+    loop {
+        let header = replies::read_header(&mut reader).await?;
+        let sent = in_flight.calls.lock().get(&header.cookie).map(|(command, _)| *command);
+        let command = sent.ok_or_else(|| violation("a reply answers no request"))?;
+        let outcome = replies::read_body(&mut reader, header, &command, allocation_id).await?;
+        if let Some((_, answer)) = in_flight.calls.lock().remove(&header.cookie) {
+            // The caller may have given up.
+            let _ = answer.send(outcome);
+        }
+        in_flight.places.add_permits(1);
+    }
+}

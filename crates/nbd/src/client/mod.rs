@@ -1,0 +1,97 @@
+//! The client: many requests in flight on one connection, to a server that it does not trust.
+
+mod driver;
+mod handshake;
+mod replies;
+
+use std::io;
+
+use tidewater_device::{Error, Reply, Request};
+use tidewater_transport::Security;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
+
+use self::driver::Call;
+use self::handshake::Export;
+use crate::protocol::{REQUESTS_IN_FLIGHT_MAX, allocation};
+
+/// A task on the runtime that made the client drives its connection. Dropping the client ends
+/// that task, which closes the socket.
+#[derive(Debug)]
+pub struct Client {
+    calls: mpsc::Sender<Call>,
+    driver: JoinHandle<()>,
+    export: Export,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClientError {
+    /// The server's answer. `EPERM` arrives as [`Error::NotOwner`].
+    #[error(transparent)]
+    Device(#[from] Error),
+    /// The request may have taken effect, and may yet.
+    #[error("the NBD connection was lost before the answer came")]
+    Disconnected,
+}
+
+impl Client {
+    /// Opens `nbd://HOST[:PORT]/EXPORT`, `nbds://...` or `nbd+unix:///EXPORT?socket=PATH`.
+    /// Over TCP it uses TLS whenever `security` has it, whatever the scheme.
+    pub async fn connect(uri: &str, security: &Security) -> io::Result<Self> {
+        let (connection, export) = handshake::open(uri, security)
+            .await
+            .map_err(|error| io::Error::new(error.kind(), format!("cannot open {uri}: {error}")))?;
+        Ok(Self::start(connection, export))
+    }
+
+    /// Talks to [`crate::transmit`], with no handshake.
+    pub fn over(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> Self {
+        let export =
+            Export { size_bytes: 0, read_only: false, allocation_id: Some(allocation::ID) };
+        Self::start(stream, export)
+    }
+
+    fn start(stream: impl AsyncRead + AsyncWrite + Send + 'static, export: Export) -> Self {
+        let (calls, queue) = mpsc::channel(REQUESTS_IN_FLIGHT_MAX);
+        let driver = tokio::spawn(driver::drive(stream, queue, export.allocation_id));
+        Self { calls, driver, export }
+    }
+
+    /// As told in the handshake: zero, after [`Client::over`].
+    pub fn size_bytes(&self) -> u64 {
+        self.export.size_bytes
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.export.read_only
+    }
+
+    /// Dropping the future leaves the connection usable, but may not stop the request.
+    pub async fn execute(&self, request: Request) -> Result<Reply, ClientError> {
+        let (answer, answered) = oneshot::channel();
+        let call = Call::new(request, answer)?;
+        self.calls.send(call).await.map_err(|_| ClientError::Disconnected)?;
+        tokio::select! {
+            biased;
+            Ok(outcome) = answered => Ok(outcome?),
+            // A call queued just as the driver ends is never dropped, so watch the queue itself.
+            () = self.disconnected() => Err(ClientError::Disconnected),
+        }
+    }
+
+    pub fn is_connected(&self) -> bool {
+        !self.calls.is_closed()
+    }
+
+    /// Ends once the connection is lost, even while it is idle.
+    pub async fn disconnected(&self) {
+        self.calls.closed().await;
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.driver.abort();
+    }
+}

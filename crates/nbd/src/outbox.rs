@@ -1,0 +1,93 @@
+//! Messages on their way to a socket: many to a system call, and payloads never copied.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, Bytes};
+use tokio::io::AsyncWrite;
+
+const HEADER_BYTES_MAX: usize = 28;
+const SLICES_PER_WRITE: usize = 64;
+
+#[derive(Debug)]
+pub(crate) struct Frame {
+    header: [u8; HEADER_BYTES_MAX],
+    unsent_header: std::ops::Range<usize>,
+    body: Bytes,
+    body_bytes: usize,
+}
+
+impl Frame {
+    pub(crate) fn new(write_header: impl FnOnce(&mut &mut [u8]), body: Bytes) -> Self {
+        let mut header = [0; HEADER_BYTES_MAX];
+        let mut unused = &mut header[..];
+        write_header(&mut unused);
+        let unsent_header = 0..HEADER_BYTES_MAX - unused.len();
+        Self { header, unsent_header, body_bytes: body.len(), body }
+    }
+
+    fn unsent(&self) -> [&[u8]; 2] {
+        [&self.header[self.unsent_header.clone()], &self.body]
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Outbox {
+    frames: VecDeque<Frame>,
+    held_bytes: usize,
+}
+
+impl Outbox {
+    pub(crate) fn push(&mut self, frame: Frame) {
+        self.held_bytes += frame.body_bytes;
+        self.frames.push_back(frame);
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.frames.len()
+    }
+
+    /// A body is held in full until its last byte has gone.
+    pub(crate) fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
+    /// Ready once everything is written and flushed.
+    pub(crate) fn poll_send(
+        &mut self,
+        context: &mut Context<'_>,
+        stream: &mut (impl AsyncWrite + Unpin),
+    ) -> Poll<io::Result<()>> {
+        while !self.frames.is_empty() {
+            let mut slices = [IoSlice::new(&[]); SLICES_PER_WRITE];
+            let parts = self.frames.iter().flat_map(Frame::unsent).filter(|part| !part.is_empty());
+            let mut count = 0;
+            for (slice, part) in slices.iter_mut().zip(parts) {
+                *slice = IoSlice::new(part);
+                count += 1;
+            }
+            match ready!(Pin::new(&mut *stream).poll_write_vectored(context, &slices[..count]))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                sent_bytes => self.advance(sent_bytes),
+            }
+        }
+        Pin::new(stream).poll_flush(context)
+    }
+
+    fn advance(&mut self, mut sent_bytes: usize) {
+        while let Some(frame) = self.frames.front_mut() {
+            let of_header = sent_bytes.min(frame.unsent_header.len());
+            let of_body = (sent_bytes - of_header).min(frame.body.len());
+            frame.unsent_header.start += of_header;
+            frame.body.advance(of_body);
+            sent_bytes -= of_header + of_body;
+            if !frame.unsent_header.is_empty() || !frame.body.is_empty() {
+                return;
+            }
+            self.held_bytes -= frame.body_bytes;
+            self.frames.pop_front();
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! The protocol's numbers, and the request header. Everything on the wire is big-endian.
+
+use std::io;
+
+use bytes::{Buf, BufMut};
+use tidewater_device::Error;
+
+pub(crate) mod magic {
+    pub(crate) const GREETING: u64 = u64::from_be_bytes(*b"NBDMAGIC");
+    pub(crate) const OPTION: u64 = u64::from_be_bytes(*b"IHAVEOPT");
+    pub(crate) const OPTION_REPLY: u64 = 0x0003_e889_0455_65a9;
+    pub(crate) const REQUEST: u32 = 0x2560_9513;
+    pub(crate) const SIMPLE_REPLY: u32 = 0x6744_6698;
+    pub(crate) const STRUCTURED_REPLY: u32 = 0x668e_33ef;
+}
+
+pub(crate) mod handshake_flag {
+    pub(crate) const FIXED_NEWSTYLE: u16 = 1 << 0;
+    pub(crate) const NO_ZEROES: u16 = 1 << 1;
+    pub(crate) const ALL: u16 = FIXED_NEWSTYLE | NO_ZEROES;
+}
+
+pub(crate) mod option {
+    pub(crate) const EXPORT_NAME: u32 = 1;
+    pub(crate) const ABORT: u32 = 2;
+    pub(crate) const LIST: u32 = 3;
+    pub(crate) const STARTTLS: u32 = 5;
+    pub(crate) const INFO: u32 = 6;
+    pub(crate) const GO: u32 = 7;
+    pub(crate) const STRUCTURED_REPLY: u32 = 8;
+    pub(crate) const LIST_META_CONTEXT: u32 = 9;
+    pub(crate) const SET_META_CONTEXT: u32 = 10;
+}
+
+pub(crate) mod option_reply {
+    pub(crate) const ACK: u32 = 1;
+    pub(crate) const SERVER: u32 = 2;
+    pub(crate) const INFO: u32 = 3;
+    pub(crate) const META_CONTEXT: u32 = 4;
+    pub(crate) const ERROR: u32 = 1 << 31;
+    pub(crate) const UNSUPPORTED: u32 = ERROR | 1;
+    pub(crate) const POLICY: u32 = ERROR | 2;
+    pub(crate) const INVALID: u32 = ERROR | 3;
+    pub(crate) const TLS_REQUIRED: u32 = ERROR | 5;
+    pub(crate) const UNKNOWN: u32 = ERROR | 6;
+}
+
+pub(crate) mod info {
+    pub(crate) const EXPORT: u16 = 0;
+    pub(crate) const BLOCK_SIZE: u16 = 3;
+}
+
+pub(crate) mod export_flag {
+    pub(crate) const HAS_FLAGS: u16 = 1 << 0;
+    pub(crate) const READ_ONLY: u16 = 1 << 1;
+    pub(crate) const FLUSH: u16 = 1 << 2;
+    pub(crate) const FUA: u16 = 1 << 3;
+    pub(crate) const TRIM: u16 = 1 << 5;
+    pub(crate) const WRITE_ZEROES: u16 = 1 << 6;
+    pub(crate) const DO_NOT_FRAGMENT: u16 = 1 << 7;
+    pub(crate) const MULTI_CONN: u16 = 1 << 8;
+}
+
+pub(crate) mod command {
+    pub(crate) const READ: u16 = 0;
+    pub(crate) const WRITE: u16 = 1;
+    pub(crate) const DISCONNECT: u16 = 2;
+    pub(crate) const FLUSH: u16 = 3;
+    pub(crate) const TRIM: u16 = 4;
+    pub(crate) const WRITE_ZEROES: u16 = 6;
+    pub(crate) const BLOCK_STATUS: u16 = 7;
+}
+
+pub(crate) mod command_flag {
+    pub(crate) const FUA: u16 = 1 << 0;
+    pub(crate) const NO_HOLE: u16 = 1 << 1;
+    pub(crate) const DO_NOT_FRAGMENT: u16 = 1 << 2;
+    pub(crate) const ONE_EXTENT: u16 = 1 << 3;
+}
+
+/// The parts of a structured reply.
+pub(crate) mod chunk {
+    /// The flag on a reply's last chunk.
+    pub(crate) const DONE: u16 = 1 << 0;
+
+    pub(crate) const NONE: u16 = 0;
+    pub(crate) const DATA: u16 = 1;
+    pub(crate) const BLOCK_STATUS: u16 = 5;
+    pub(crate) const ERROR: u16 = 1 << 15 | 1;
+}
+
+/// The one metadata context: which ranges are holes.
+pub(crate) mod allocation {
+    pub(crate) const NAME: &[u8] = b"base:allocation";
+    pub(crate) const ID: u32 = 1;
+    /// Unallocated, and reads as zeroes.
+    pub(crate) const HOLE: u32 = 0b11;
+    pub(crate) const EXTENT_BYTES: usize = 8;
+}
+
+/// The protocol's longest string.
+pub(crate) const STRING_BYTES_MAX: usize = 4096;
+/// Enough for any option or option reply that we understand.
+pub(crate) const OPTION_BYTES_MAX: usize = 4 * STRING_BYTES_MAX;
+
+/// One system call takes in this much: 15 writes of 4 KiB, or any realistic number of reads.
+/// Larger payloads bypass the buffer.
+pub(crate) const RECEIVE_BUFFER_BYTES: usize = 64 << 10;
+pub(crate) const REQUESTS_IN_FLIGHT_MAX: usize = 256;
+
+/// A request's header. A write's payload follows it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Command {
+    pub flags: u16,
+    pub kind: u16,
+    pub cookie: u64,
+    pub offset: u64,
+    pub length: u32,
+}
+
+impl Command {
+    pub(crate) const BYTES: usize = 28;
+
+    pub(crate) fn decode(mut header: &[u8]) -> io::Result<Self> {
+        if header.try_get_u32()? != magic::REQUEST {
+            return Err(violation("a request has the wrong magic number"));
+        }
+        Ok(Self {
+            flags: header.try_get_u16()?,
+            kind: header.try_get_u16()?,
+            cookie: header.try_get_u64()?,
+            offset: header.try_get_u64()?,
+            length: header.try_get_u32()?,
+        })
+    }
+
+    pub(crate) fn encode(&self, header: &mut impl BufMut) {
+        header.put_u32(magic::REQUEST);
+        header.put_u16(self.flags);
+        header.put_u16(self.kind);
+        header.put_u64(self.cookie);
+        header.put_u64(self.offset);
+        header.put_u32(self.length);
+    }
+
+    pub(crate) fn has(&self, flag: u16) -> bool {
+        self.flags & flag != 0
+    }
+
+    pub(crate) fn invalid(&self) -> Error {
+        Error::Invalid { offset: self.offset, length: self.length.into() }
+    }
+
+    /// What an error number in the reply to this command means.
+    pub(crate) fn error(&self, number: u32, message: &str) -> Error {
+        match number {
+            EPERM => Error::NotOwner,
+            EINVAL => self.invalid(),
+            ENOSPC => Error::NoSpace,
+            _ if message.is_empty() => Error::Io(format!("the server answered error {number}")),
+            _ => Error::Io(message.to_owned()),
+        }
+    }
+}
+
+const EPERM: u32 = 1;
+const EIO: u32 = 5;
+const EINVAL: u32 = 22;
+const ENOSPC: u32 = 28;
+
+pub(crate) fn error_number(error: &Error) -> u32 {
+    match error {
+        Error::NotOwner | Error::ReadOnly => EPERM,
+        Error::Invalid { .. } => EINVAL,
+        Error::NoSpace => ENOSPC,
+        Error::Io(_) | Error::Severed(_) => EIO,
+    }
+}
+
+/// The other side broke the protocol, so nothing that follows on the connection can be trusted.
+pub(crate) fn violation(what: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what.into())
+}
+
+/// The length field for something that we built, and have bounded.
+pub(crate) fn length_field(bytes: usize) -> u32 {
+    u32::try_from(bytes).expect("no message is near 4 GiB")
+}
+
+/// `bytes` after their length.
+pub(crate) fn prefixed(bytes: &[u8]) -> Vec<u8> {
+    [&length_field(bytes.len()).to_be_bytes(), bytes].concat()
+}
+
+/// As much of a message for people as the protocol allows.
+pub(crate) fn abridged(message: &str) -> &[u8] {
+    &message.as_bytes()[..message.floor_char_boundary(STRING_BYTES_MAX)]
+}

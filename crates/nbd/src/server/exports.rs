@@ -1,0 +1,147 @@
+//! What a server offers, to whom, and how many times over.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_device::BlockDevice;
+use tidewater_transport::Identity;
+
+/// For each identity, so that one guest cannot take the places of the others.
+pub const CONNECTIONS_PER_EXPORT_MAX: usize = 128;
+/// For each listener.
+const CONNECTIONS_MAX: usize = 2048;
+
+pub trait Exports: Send + Sync + 'static {
+    type Device: BlockDevice;
+
+    /// The names that `peer` may know of.
+    fn list(&self, peer: &Peer) -> Vec<String>;
+
+    /// Makes the device for one connection, or for one question about the export's size.
+    ///
+    /// This runs on the listener's runtime, and is cancelled if the handshake times out. The
+    /// device is then used on another thread.
+    fn open(
+        &self,
+        name: &str,
+        peer: &Peer,
+    ) -> impl Future<Output = Result<Self::Device, Refusal>> + Send;
+}
+
+/// What is known about a client.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Peer {
+    /// It was allowed to open the socket's file.
+    Unix,
+    /// It came over TCP, to a server that runs without TLS.
+    Anonymous,
+    Authenticated(Identity),
+}
+
+impl Peer {
+    pub fn identity(&self) -> Option<&Identity> {
+        match self {
+            Self::Unix | Self::Anonymous => None,
+            Self::Authenticated(identity) => Some(identity),
+        }
+    }
+}
+
+/// Why an export was not opened. The client is shown the message.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
+    Forbidden(String),
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+/// The exports behind one listener, and the connections open to them.
+pub(super) struct Catalogue<E> {
+    exports: Arc<E>,
+    census: Arc<Mutex<Census>>,
+}
+
+#[derive(Default)]
+struct Census {
+    total: usize,
+    by_user: HashMap<User, usize>,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct User {
+    export: String,
+    identity: Option<String>,
+}
+
+pub(super) struct Opened<Device> {
+    pub device: Device,
+    place: Place,
+}
+
+/// One connection's entry in the census.
+struct Place {
+    user: User,
+    census: Arc<Mutex<Census>>,
+}
+
+impl<E: Exports> Catalogue<E> {
+    pub(super) fn new(exports: Arc<E>) -> Self {
+        Self { exports, census: Arc::default() }
+    }
+
+    pub(super) fn list(&self, peer: &Peer) -> Vec<String> {
+        self.exports.list(peer)
+    }
+
+    pub(super) async fn open(&self, name: &str, peer: &Peer) -> Result<Opened<E::Device>, Refusal> {
+        let user =
+            User { export: name.to_owned(), identity: peer.identity().map(Identity::to_string) };
+        let place = self.take_place(user)?;
+        Ok(Opened { device: self.exports.open(name, peer).await?, place })
+    }
+
+    fn take_place(&self, user: User) -> Result<Place, Refusal> {
+        let full = |what: &str, count: usize| {
+            Err(Refusal::Unavailable(format!("{what} already has {count} connections: close some")))
+        };
+        let mut census = self.census.lock();
+        if census.total == CONNECTIONS_MAX {
+            return full("this host", CONNECTIONS_MAX);
+        }
+        let count = census.by_user.entry(user.clone()).or_default();
+        if *count == CONNECTIONS_PER_EXPORT_MAX {
+            return full(&user.export, CONNECTIONS_PER_EXPORT_MAX);
+        }
+        *count += 1;
+        census.total += 1;
+        Ok(Place { user, census: self.census.clone() })
+    }
+}
+
+impl<E> Clone for Catalogue<E> {
+    fn clone(&self) -> Self {
+        Self { exports: self.exports.clone(), census: self.census.clone() }
+    }
+}
+
+impl<Device> Opened<Device> {
+    pub(super) fn name(&self) -> &str {
+        &self.place.user.export
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let mut census = self.census.lock();
+        census.total -= 1;
+        let count = census.by_user.get_mut(&self.user).expect("every place is counted");
+        *count -= 1;
+        if *count == 0 {
+            census.by_user.remove(&self.user);
+        }
+    }
+}

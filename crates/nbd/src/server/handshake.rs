@@ -1,0 +1,299 @@
+//! The fixed newstyle handshake.
+//!
+//! Nothing is read ahead, so bytes sent in the clear behind `STARTTLS` reach the TLS layer, which
+//! rejects them, and are never taken for options sent under it.
+
+use std::io;
+
+use bytes::{Buf, BufMut};
+use tidewater_device::{BlockDevice, PAYLOAD_BYTES_MAX, SECTOR_BYTES};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use super::exports::{Catalogue, Exports, Opened, Peer, Refusal};
+use super::reply::Dialect;
+use crate::protocol::{
+    OPTION_BYTES_MAX, STRING_BYTES_MAX, abridged, allocation, export_flag, handshake_flag, info,
+    magic, option, option_reply, prefixed, violation,
+};
+
+const PREFERRED_BLOCK_BYTES: u32 = 4096;
+/// What old clients expect after the answer to `EXPORT_NAME`.
+const PADDING_BYTES: usize = 124;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Tls {
+    Refused,
+    Required,
+    Established,
+}
+
+pub(super) enum Outcome<Device> {
+    /// Haggling starts afresh under TLS.
+    StartTls,
+    Agreed(Agreement<Device>),
+    Aborted,
+}
+
+pub(super) struct Agreement<Device> {
+    pub export: Opened<Device>,
+    pub dialect: Dialect,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct ClientFlags {
+    wants_padding: bool,
+}
+
+pub(super) async fn greet(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+) -> io::Result<ClientFlags> {
+    let mut greeting = Vec::new();
+    greeting.put_u64(magic::GREETING);
+    greeting.put_u64(magic::OPTION);
+    greeting.put_u16(handshake_flag::ALL);
+    stream.write_all(&greeting).await?;
+    stream.flush().await?;
+    let flags = stream.read_u32().await?;
+    if flags & !u32::from(handshake_flag::ALL) != 0 {
+        return Err(violation(format!("unknown client flags {flags:#x}")));
+    }
+    Ok(ClientFlags { wants_padding: flags & u32::from(handshake_flag::NO_ZEROES) == 0 })
+}
+
+/// Answers options until one of them ends the handshake.
+pub(super) async fn haggle<E: Exports>(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    client_flags: ClientFlags,
+    tls: Tls,
+    peer: &Peer,
+    catalogue: &Catalogue<E>,
+) -> io::Result<Outcome<E::Device>> {
+    let mut haggling =
+        Haggling { client_flags, tls, peer, catalogue, structured: false, allocation_for: None };
+    loop {
+        let (option, payload) = read_option(stream).await?;
+        let mut answer = Answer { option, bytes: Vec::new() };
+        let outcome = match haggling.consider(&payload, &mut answer).await {
+            Ok(outcome) => outcome,
+            // This option has no way to say no.
+            Err(Denial(_, why)) if option == option::EXPORT_NAME => {
+                return Err(io::Error::other(why));
+            }
+            Err(Denial(kind, why)) => {
+                answer.reply(kind, abridged(&why));
+                None
+            }
+        };
+        stream.write_all(&answer.bytes).await?;
+        stream.flush().await?;
+        if let Some(outcome) = outcome {
+            return Ok(outcome);
+        }
+    }
+}
+
+async fn read_option(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<(u32, Vec<u8>)> {
+    if stream.read_u64().await? != magic::OPTION {
+        return Err(violation("an option has the wrong magic number"));
+    }
+    let (option, length) = (stream.read_u32().await?, stream.read_u32().await? as usize);
+    if length > OPTION_BYTES_MAX {
+        return Err(violation(format!("option {option} claims {length} bytes")));
+    }
+    let mut payload = vec![0; length];
+    stream.read_exact(&mut payload).await?;
+    Ok((option, payload))
+}
+
+struct Haggling<'a, E> {
+    client_flags: ClientFlags,
+    tls: Tls,
+    peer: &'a Peer,
+    catalogue: &'a Catalogue<E>,
+    structured: bool,
+    /// The export for which the client selected `base:allocation`.
+    allocation_for: Option<String>,
+}
+
+/// All the replies to one option.
+struct Answer {
+    option: u32,
+    bytes: Vec<u8>,
+}
+
+/// An error reply: its kind and its message.
+struct Denial(u32, String);
+
+impl<E: Exports> Haggling<'_, E> {
+    async fn consider(
+        &mut self,
+        payload: &[u8],
+        answer: &mut Answer,
+    ) -> Result<Option<Outcome<E::Device>>, Denial> {
+        let outcome = match answer.option {
+            option::ABORT => Some(Outcome::Aborted),
+            option::STARTTLS => Some(self.start_tls(payload)?),
+            _ if self.tls == Tls::Required => {
+                let why = "TLS is required: use nbds:// with a guest's certificate";
+                return Err(Denial(option_reply::TLS_REQUIRED, why.into()));
+            }
+            option::EXPORT_NAME => {
+                let agreement = self.open(payload).await?;
+                answer.bytes = size_and_flags(&agreement);
+                if self.client_flags.wants_padding {
+                    answer.bytes.put_bytes(0, PADDING_BYTES);
+                }
+                return Ok(Some(Outcome::Agreed(agreement)));
+            }
+            option::INFO | option::GO => {
+                let agreement = self.describe(payload, answer).await?;
+                (answer.option == option::GO).then_some(Outcome::Agreed(agreement))
+            }
+            option::LIST => {
+                expect_end(payload)?;
+                for name in self.catalogue.list(self.peer) {
+                    answer.reply(option_reply::SERVER, &prefixed(name.as_bytes()));
+                }
+                None
+            }
+            option::STRUCTURED_REPLY => {
+                expect_end(payload)?;
+                self.structured = true;
+                None
+            }
+            option::LIST_META_CONTEXT | option::SET_META_CONTEXT => {
+                self.match_contexts(payload, answer)?;
+                None
+            }
+            other => {
+                return Err(Denial(option_reply::UNSUPPORTED, format!("unknown option {other}")));
+            }
+        };
+        answer.reply(option_reply::ACK, &[]);
+        Ok(outcome)
+    }
+
+    fn start_tls(&self, payload: &[u8]) -> Result<Outcome<E::Device>, Denial> {
+        expect_end(payload)?;
+        match self.tls {
+            Tls::Required => Ok(Outcome::StartTls),
+            Tls::Established => Err(invalid("TLS has already started")),
+            Tls::Refused => {
+                Err(Denial(option_reply::POLICY, "this socket has no TLS: use nbd://".into()))
+            }
+        }
+    }
+
+    async fn open(&self, name: &[u8]) -> Result<Agreement<E::Device>, Denial> {
+        let name = export_name(name)?;
+        let export = self.catalogue.open(name, self.peer).await.inspect_err(|refusal| {
+            tracing::debug!(export = ?name, peer = ?self.peer, %refusal, "refused an export");
+        })?;
+        let allocation = self.allocation_for.as_deref() == Some(name);
+        Ok(Agreement { export, dialect: Dialect { structured: self.structured, allocation } })
+    }
+
+    /// Every client is told the same, whatever it asked to know.
+    async fn describe(
+        &self,
+        mut payload: &[u8],
+        answer: &mut Answer,
+    ) -> Result<Agreement<E::Device>, Denial> {
+        let name = take_string(&mut payload)?;
+        let questions = usize::from(payload.try_get_u16().map_err(|_| malformed())?);
+        if payload.len() != questions * size_of::<u16>() {
+            return Err(malformed());
+        }
+        let agreement = self.open(name).await?;
+        let export = [&info::EXPORT.to_be_bytes()[..], &size_and_flags(&agreement)].concat();
+        answer.reply(option_reply::INFO, &export);
+
+        let mut block_sizes = info::BLOCK_SIZE.to_be_bytes().to_vec();
+        block_sizes.put_uint(SECTOR_BYTES, size_of::<u32>());
+        block_sizes.put_u32(PREFERRED_BLOCK_BYTES);
+        block_sizes.put_u32(PAYLOAD_BYTES_MAX);
+        answer.reply(option_reply::INFO, &block_sizes);
+        Ok(agreement)
+    }
+
+    fn match_contexts(&mut self, mut payload: &[u8], answer: &mut Answer) -> Result<(), Denial> {
+        let selecting = answer.option == option::SET_META_CONTEXT;
+        if selecting {
+            self.allocation_for = None;
+            if !self.structured {
+                return Err(invalid("ask for structured replies first"));
+            }
+        }
+        let name = export_name(take_string(&mut payload)?)?;
+        let queries = payload.try_get_u32().map_err(|_| malformed())?;
+        let mut matched = !selecting && queries == 0;
+        for _ in 0..queries {
+            let query = take_string(&mut payload)?;
+            matched |= query == allocation::NAME || (!selecting && query == b"base:");
+        }
+        expect_end(payload)?;
+        if matched {
+            let id = if selecting { allocation::ID } else { 0 };
+            answer
+                .reply(option_reply::META_CONTEXT, &[&id.to_be_bytes(), allocation::NAME].concat());
+            if selecting {
+                self.allocation_for = Some(name.to_owned());
+            }
+        }
+        Ok(())
+    }
+}
+
+fn size_and_flags(agreement: &Agreement<impl BlockDevice>) -> Vec<u8> {
+    use export_flag::*;
+    let device = &agreement.export.device;
+    // A read-only device may be a snapshot taken for this connection. A client that spread its
+    // reads over several would mix different points in time.
+    let access =
+        if device.is_read_only() { READ_ONLY } else { FUA | TRIM | WRITE_ZEROES | MULTI_CONN };
+    let whole_reads = if agreement.dialect.structured { DO_NOT_FRAGMENT } else { 0 };
+    let mut bytes = device.size_bytes().to_be_bytes().to_vec();
+    bytes.put_u16(HAS_FLAGS | FLUSH | access | whole_reads);
+    bytes
+}
+
+impl Answer {
+    fn reply(&mut self, kind: u32, payload: &[u8]) {
+        self.bytes.put_u64(magic::OPTION_REPLY);
+        self.bytes.put_u32(self.option);
+        self.bytes.put_u32(kind);
+        self.bytes.extend(prefixed(payload));
+    }
+}
+
+impl From<Refusal> for Denial {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Forbidden(why) => Self(option_reply::POLICY, why),
+            Refusal::NotFound(why) | Refusal::Unavailable(why) => Self(option_reply::UNKNOWN, why),
+        }
+    }
+}
+
+fn take_string<'a>(payload: &mut &'a [u8]) -> Result<&'a [u8], Denial> {
+    let length = payload.try_get_u32().map_err(|_| malformed())?;
+    payload.split_off(..length as usize).ok_or_else(malformed)
+}
+
+fn export_name(bytes: &[u8]) -> Result<&str, Denial> {
+    let name = str::from_utf8(bytes).ok();
+    name.filter(|name| name.len() <= STRING_BYTES_MAX && !name.contains(char::is_control))
+        .ok_or_else(|| invalid("an export's name is printable UTF-8, of 4096 bytes at most"))
+}
+
+fn expect_end(payload: &[u8]) -> Result<(), Denial> {
+    if payload.is_empty() { Ok(()) } else { Err(malformed()) }
+}
+
+fn malformed() -> Denial {
+    invalid("the option's length does not match its contents")
+}
+
+fn invalid(why: &str) -> Denial {
+    Denial(option_reply::INVALID, why.to_owned())
+}

@@ -1,0 +1,104 @@
+//! The server: from an accepted socket, through the handshake, to a thread of its own.
+
+mod budget;
+mod exports;
+mod handshake;
+mod intake;
+mod reply;
+mod transmission;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_transport::{Connection, Listener, Lobby, Security, on_own_thread};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tracing::Instrument;
+
+pub use self::budget::SHARED_BUFFER_BYTES;
+use self::exports::Catalogue;
+pub use self::exports::{CONNECTIONS_PER_EXPORT_MAX, Exports, Peer, Refusal};
+use self::handshake::{Agreement, Outcome, Tls};
+pub use self::transmission::transmit;
+
+const HANDSHAKES_MAX: usize = 512;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Accepts guests for ever. Dropping the future closes the listener, but no open connection.
+///
+/// Under TLS, a TCP client learns nothing until it has shown a certificate, and is cut off if that
+/// is revoked. A Unix socket relies on its file's permissions.
+pub async fn serve(listener: impl Into<Listener>, security: Security, exports: Arc<impl Exports>) {
+    let listener = listener.into();
+    let catalogue = Catalogue::new(exports);
+    let lobby = Lobby::new(HANDSHAKES_MAX, HANDSHAKE_TIMEOUT);
+    loop {
+        let connection = listener.accept().await;
+        let handshake = lobby.admit(agree(connection, security.clone(), catalogue.clone()));
+        let security = security.clone();
+        tokio::spawn(async move {
+            match handshake.await {
+                Ok(Some((connection, agreement))) => attend(connection, agreement, &security).await,
+                Ok(None) => {}
+                Err(error) => tracing::debug!(%error, "an NBD handshake failed"),
+            }
+        });
+    }
+}
+
+/// Serves one anonymous client on the calling task, over any stream: a fuzzer's input, say.
+pub async fn serve_stream(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    exports: Arc<impl Exports>,
+) -> io::Result<()> {
+    let client_flags = handshake::greet(&mut stream).await?;
+    let (catalogue, peer) = (Catalogue::new(exports), Peer::Anonymous);
+    match handshake::haggle(&mut stream, client_flags, Tls::Refused, &peer, &catalogue).await? {
+        Outcome::Agreed(Agreement { export, dialect }) => {
+            transmission::run(stream, &export.device, dialect, std::future::pending()).await
+        }
+        Outcome::StartTls | Outcome::Aborted => Ok(()),
+    }
+}
+
+async fn agree<E: Exports>(
+    mut connection: Connection,
+    security: Security,
+    catalogue: Catalogue<E>,
+) -> io::Result<Option<(Connection, Agreement<E::Device>)>> {
+    let client_flags = handshake::greet(&mut connection).await?;
+    loop {
+        let (peer, tls) = match connection.peer() {
+            Some(identity) => (Peer::Authenticated(identity.clone()), Tls::Established),
+            None if connection.is_unix() => (Peer::Unix, Tls::Refused),
+            None if security.is_tls() => (Peer::Anonymous, Tls::Required),
+            None => (Peer::Anonymous, Tls::Refused),
+        };
+        match handshake::haggle(&mut connection, client_flags, tls, &peer, &catalogue).await? {
+            Outcome::StartTls => connection = security.accept(connection).await?,
+            Outcome::Agreed(agreement) => return Ok(Some((connection, agreement))),
+            Outcome::Aborted => return Ok(None),
+        }
+    }
+}
+
+async fn attend(
+    connection: Connection,
+    Agreement { export, dialect }: Agreement<impl tidewater_device::BlockDevice>,
+    security: &Security,
+) {
+    let span = tracing::info_span!("nbd", export = export.name());
+    let thread_name = format!("nbd {}", export.name());
+    let revoked = security.revoked(connection.peer());
+    let served = async move {
+        let outcome = on_own_thread(&thread_name, connection, async move |connection| {
+            // All of `export` moves here, so that it is counted for as long as the thread lives.
+            let export = export;
+            transmission::run(connection, &export.device, dialect, revoked).await
+        });
+        if let Err(error) = outcome.await.flatten() {
+            tracing::info!(%error, "a guest's connection ended");
+        }
+    };
+    served.instrument(span).await;
+}

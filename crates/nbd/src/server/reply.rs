@@ -1,0 +1,94 @@
+//! Replies, as they go on the wire.
+
+use bytes::{BufMut, Bytes};
+use tidewater_device::{Error, Extent};
+
+use crate::outbox::Frame;
+use crate::protocol::{
+    Command, abridged, allocation, chunk, command_flag, error_number, length_field, magic,
+};
+
+/// A client that wants more asks again from where the reply ended.
+const EXTENTS_MAX: usize = 2048;
+pub(super) const EXTENTS_BYTES_MAX: usize = EXTENTS_MAX * allocation::EXTENT_BYTES;
+
+/// What the handshake agreed.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Dialect {
+    pub structured: bool,
+    pub allocation: bool,
+}
+
+pub(super) fn done(command: &Command) -> Frame {
+    simple(command, 0, Bytes::new())
+}
+
+/// The header announces all that `command` asked for, of which `data` may be just the start.
+pub(super) fn data(command: &Command, dialect: Dialect, data: Bytes) -> Frame {
+    if !dialect.structured {
+        return simple(command, 0, data);
+    }
+    let length = size_of::<u64>() + command.length as usize;
+    let header = |header: &mut &mut [u8]| {
+        put_only_chunk(header, command, chunk::DATA, length);
+        header.put_u64(command.offset);
+    };
+    Frame::new(header, data)
+}
+
+pub(super) fn more_data(data: Bytes) -> Frame {
+    Frame::new(|_| {}, data)
+}
+
+pub(super) fn extents(command: &Command, extents: &[Extent]) -> Frame {
+    let count = if command.has(command_flag::ONE_EXTENT) { 1 } else { EXTENTS_MAX };
+    let mut body = Vec::with_capacity(extents.len().min(count) * allocation::EXTENT_BYTES);
+    let mut uncovered = command.length;
+    for extent in extents.iter().take(count) {
+        let length = u32::try_from(extent.length).unwrap_or(u32::MAX).min(uncovered);
+        if length > 0 {
+            body.put_u32(length);
+            body.put_u32(if extent.hole { allocation::HOLE } else { 0 });
+            uncovered -= length;
+        }
+    }
+    let length = size_of::<u32>() + body.len();
+    let header = |header: &mut &mut [u8]| {
+        put_only_chunk(header, command, chunk::BLOCK_STATUS, length);
+        header.put_u32(allocation::ID);
+    };
+    Frame::new(header, body.into())
+}
+
+pub(super) fn error(command: &Command, dialect: Dialect, error: &Error) -> Frame {
+    if !dialect.structured {
+        return simple(command, error_number(error), Bytes::new());
+    }
+    let message = Bytes::copy_from_slice(abridged(&error.to_string()));
+    let message_bytes = message.len();
+    let length = size_of::<u32>() + size_of::<u16>() + message_bytes;
+    let header = |header: &mut &mut [u8]| {
+        put_only_chunk(header, command, chunk::ERROR, length);
+        header.put_u32(error_number(error));
+        header.put_uint(message_bytes as u64, size_of::<u16>());
+    };
+    Frame::new(header, message)
+}
+
+fn simple(command: &Command, error_number: u32, body: Bytes) -> Frame {
+    let header = |header: &mut &mut [u8]| {
+        header.put_u32(magic::SIMPLE_REPLY);
+        header.put_u32(error_number);
+        header.put_u64(command.cookie);
+    };
+    Frame::new(header, body)
+}
+
+/// Every structured reply of ours is a single chunk.
+fn put_only_chunk(header: &mut impl BufMut, command: &Command, kind: u16, length: usize) {
+    header.put_u32(magic::STRUCTURED_REPLY);
+    header.put_u16(chunk::DONE);
+    header.put_u16(kind);
+    header.put_u64(command.cookie);
+    header.put_u32(length_field(length));
+}

@@ -1,0 +1,228 @@
+//! The transmission phase: one task reads requests, runs them and writes their replies.
+//!
+//! Each request is polled as soon as it is read. Most finish there and then, and their replies
+//! leave together.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll};
+
+use futures_util::future::FusedFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use tidewater_device::{BlockDevice, Error, Reply, Request};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+
+use super::intake::{Arrival, Intake, Load, Piece};
+use super::reply::{self, Dialect};
+use crate::outbox::{Frame, Outbox};
+use crate::protocol::{Command, RECEIVE_BUFFER_BYTES, command};
+
+/// Replies are sent after this many requests or bytes, even if more requests are waiting, so that
+/// the client works on one batch while we work on the next.
+const BATCH_REQUESTS: usize = 16;
+const BATCH_BYTES: usize = 256 << 10;
+
+/// Serves `device` to a client that expects structured replies and `base:allocation`.
+///
+/// No request is started after `stop` has ended or the stream has failed. Every request that was
+/// started has finished by the time this returns, so poll it to its end. Once stopped, it sends
+/// only the replies that the stream takes without waiting.
+pub async fn transmit(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    device: &impl BlockDevice,
+    stop: impl Future<Output = ()>,
+) -> io::Result<()> {
+    run(stream, device, Dialect { structured: true, allocation: true }, stop).await
+}
+
+pub(super) async fn run(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    device: &impl BlockDevice,
+    dialect: Dialect,
+    stop: impl Future<Output = ()>,
+) -> io::Result<()> {
+    // Without `unconstrained`, a task that has used up its turn would be told "not yet".
+    let mut stop = pin!(tokio::task::unconstrained(stop).fuse());
+    let start = |piece, request| async move { (piece, device.execute(request).await) };
+    let mut session = Session {
+        stream: Ok(BufReader::with_capacity(RECEIVE_BUFFER_BYTES, stream)),
+        dialect,
+        intake: Intake::new(device, dialect),
+        client_finished: false,
+        running: FuturesUnordered::new(),
+        running_bytes: 0,
+        outbox: Outbox::default(),
+    };
+    poll_fn(|context| session.poll(context, stop.as_mut(), start)).await;
+    session.stream.map(drop)
+}
+
+struct Session<'a, Stream, Device, Running> {
+    /// Closed at the first failure, which takes its place.
+    stream: io::Result<BufReader<Stream>>,
+    dialect: Dialect,
+    intake: Intake<'a, Device>,
+    client_finished: bool,
+    running: FuturesUnordered<Running>,
+    running_bytes: usize,
+    outbox: Outbox,
+}
+
+impl<Stream, Device, Running> Session<'_, Stream, Device, Running>
+where
+    Stream: AsyncRead + AsyncWrite + Unpin,
+    Device: BlockDevice,
+    Running: Future<Output = (Piece, Result<Reply, Error>)>,
+{
+    fn poll(
+        &mut self,
+        context: &mut Context<'_>,
+        mut stop: Pin<&mut impl FusedFuture>,
+        start: impl Fn(Piece, Request) -> Running,
+    ) -> Poll<()> {
+        loop {
+            let mut progressed = self.collect(context);
+            let mut stopped = false;
+            for _ in 0..BATCH_REQUESTS {
+                stopped = stop.is_terminated() || stop.as_mut().poll(context).is_ready();
+                if stopped || !self.take_in(context, &start) {
+                    break;
+                }
+                progressed = true;
+                if self.outbox.held_bytes() >= BATCH_BYTES {
+                    break;
+                }
+            }
+            let unsent = self.outbox.len();
+            let all_sent = self.send(context);
+            self.intake.settle(self.load());
+
+            let over = stopped || self.stream.is_err() || (self.client_finished && all_sent);
+            if over && self.running.is_empty() {
+                return Poll::Ready(());
+            }
+            // Whatever made room may have let the intake go on, and nothing else would wake it.
+            if !progressed && self.outbox.len() == unsent {
+                return Poll::Pending;
+            }
+        }
+    }
+
+    fn load(&self) -> Load {
+        Load {
+            requests: self.running.len() + self.outbox.len(),
+            bytes: self.running_bytes + self.outbox.held_bytes(),
+        }
+    }
+
+    /// Starts or refuses the next request. Returns whether there was one.
+    fn take_in(
+        &mut self,
+        context: &mut Context<'_>,
+        start: impl Fn(Piece, Request) -> Running,
+    ) -> bool {
+        let load = self.load();
+        let (Ok(stream), false) = (&mut self.stream, self.client_finished) else { return false };
+        let Poll::Ready(arrival) = self.intake.poll_next(context, stream, load) else {
+            return false;
+        };
+        match arrival {
+            Ok(Arrival::Request(piece, request)) => {
+                self.running_bytes += piece.buffer_bytes();
+                self.running.push(start(piece, request));
+                self.collect(context);
+            }
+            Ok(Arrival::Refused(command, error)) => self.refuse(&command, &error),
+            Ok(Arrival::End) => self.client_finished = true,
+            Err(error) => self.fail(error),
+        }
+        true
+    }
+
+    /// Queues the replies of the requests that have finished. Returns whether there were any.
+    fn collect(&mut self, context: &mut Context<'_>) -> bool {
+        let before = self.running.len();
+        while !self.running.is_empty()
+            && let Poll::Ready(Some((piece, outcome))) = self.running.poll_next_unpin(context)
+        {
+            self.running_bytes -= piece.buffer_bytes();
+            if self.stream.is_ok() {
+                self.answer(&piece, outcome);
+            }
+        }
+        self.running.len() < before
+    }
+
+    fn answer(&mut self, piece: &Piece, outcome: Result<Reply, Error>) {
+        match outcome.and_then(|reply| encode(piece, self.dialect, reply)) {
+            Ok(frame) => {
+                self.intake.succeeded(piece);
+                if let Some(frame) = frame {
+                    self.outbox.push(frame);
+                }
+            }
+            Err(error) if would_mislead(piece, &error) => self.fail(io::Error::other(error)),
+            Err(error) => {
+                if let Some(error) = self.intake.failed(piece, error) {
+                    self.refuse(&piece.command, &error);
+                }
+            }
+        }
+    }
+
+    fn refuse(&mut self, command: &Command, error: &Error) {
+        tracing::debug!(?command, %error, "a request failed");
+        self.outbox.push(reply::error(command, self.dialect, error));
+    }
+
+    /// Returns whether nothing is left to send.
+    fn send(&mut self, context: &mut Context<'_>) -> bool {
+        let Ok(stream) = &mut self.stream else { return true };
+        match self.outbox.poll_send(context, stream) {
+            Poll::Pending => return false,
+            Poll::Ready(Ok(())) => {}
+            Poll::Ready(Err(error)) => self.fail(error),
+        }
+        true
+    }
+
+    fn fail(&mut self, error: io::Error) {
+        self.stream = Err(error);
+        self.outbox = Outbox::default();
+    }
+}
+
+fn encode(piece: &Piece, dialect: Dialect, reply: Reply) -> Result<Option<Frame>, Error> {
+    let command = &piece.command;
+    match (command.kind, reply) {
+        (command::READ, Reply::Data(data)) if data.len() == piece.buffer_bytes() => {
+            let first = piece.start == 0;
+            Ok(Some(if first {
+                reply::data(command, dialect, data)
+            } else {
+                reply::more_data(data)
+            }))
+        }
+        (command::BLOCK_STATUS, Reply::Extents(extents))
+            if extents.first().is_some_and(|first| first.length > 0) =>
+        {
+            Ok(Some(reply::extents(command, &extents)))
+        }
+        (command::READ | command::BLOCK_STATUS, _) | (_, Reply::Data(_) | Reply::Extents(_)) => {
+            Err(Error::Io("the device's reply does not fit the request".into()))
+        }
+        (_, Reply::Done) => Ok(piece.is_last().then(|| reply::done(command))),
+    }
+}
+
+/// Whether the connection must be dropped instead of reporting `error`. After a command's first
+/// piece, a read's reply has already announced success, and "refused" would be untrue of a write.
+fn would_mislead(piece: &Piece, error: &Error) -> bool {
+    match error {
+        Error::Severed(_) => true,
+        Error::NotOwner | Error::ReadOnly | Error::Invalid { .. } => piece.start > 0,
+        Error::NoSpace | Error::Io(_) => piece.start > 0 && piece.command.kind == command::READ,
+    }
+}
