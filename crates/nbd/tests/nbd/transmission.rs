@@ -1,0 +1,133 @@
+//! What `transmit` promises to an agent that serves forwarded I/O.
+
+use std::future::pending;
+use std::io;
+
+use futures_util::FutureExt;
+use tidewater_device::{Error, Reply, Request};
+use tidewater_nbd::{Client, transmit};
+use tokio::io::{AsyncWriteExt, DuplexStream, duplex};
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+
+use crate::raw::{DISCONNECT, FLUSH, READ, TRIM, remainder, request};
+use crate::rig::{Disk, assert_usable, until};
+
+struct Link {
+    stream: DuplexStream,
+    /// Dropping it stops the server.
+    stop: oneshot::Sender<()>,
+    server: JoinHandle<io::Result<()>>,
+}
+
+fn link(disk: &Disk) -> Link {
+    let ((stream, far), (stop, stopped), disk) =
+        (duplex(64 << 10), oneshot::channel(), disk.clone());
+    let server = tokio::spawn(async move { transmit(far, &disk, stopped.map(drop)).await });
+    Link { stream, stop, server }
+}
+
+/// A link with one flush stuck in the disk.
+async fn stalled_link(disk: &Disk) -> Link {
+    let mut link = link(disk);
+    disk.stalled.send_replace(true);
+    link.stream.write_all(&request(FLUSH, 0, 0)).await.unwrap();
+    until("the flush", async || disk.started.get() == 1).await;
+    link
+}
+
+/// On this single-threaded runtime, lets the server do all that it can.
+async fn settle() {
+    for _ in 0..100 {
+        tokio::task::yield_now().await;
+    }
+}
+
+#[tokio::test]
+async fn a_slow_request_holds_up_no_other() {
+    let disk = Disk::default();
+    let Link { stream, stop: _stop, .. } = link(&disk);
+    let client = Client::over(stream);
+    disk.stalled.send_replace(true);
+    let others = async {
+        assert_usable(&client, 1 << 20).await;
+        assert_eq!((disk.started.get(), disk.flushes.get()), (3, 0));
+        disk.stalled.send_replace(false);
+    };
+    let (flushed, ()) = tokio::join!(client.execute(Request::Flush), others);
+    assert_eq!(flushed, Ok(Reply::Done));
+}
+
+#[tokio::test]
+async fn once_stopped_it_finishes_what_it_started_and_starts_nothing() {
+    let disk = Disk::default();
+    let Link { mut stream, stop, server } = stalled_link(&disk).await;
+    stream.write_all(&request(TRIM, 0, 512)).await.unwrap();
+    drop(stop);
+    settle().await;
+    assert!(!server.is_finished());
+
+    disk.stalled.send_replace(false);
+    server.await.unwrap().unwrap();
+    assert_eq!((disk.started.get(), disk.finished.get()), (1, 1));
+}
+
+#[tokio::test]
+async fn a_request_runs_to_its_end_though_its_client_has_gone() {
+    let disk = Disk::default();
+    let Link { stream, stop: _stop, server } = stalled_link(&disk).await;
+    drop(stream);
+    settle().await;
+    assert!(!server.is_finished());
+
+    disk.stalled.send_replace(false);
+    server.await.unwrap().unwrap_err();
+    assert_eq!(disk.flushes.get(), 1);
+}
+
+#[tokio::test]
+async fn a_goodbye_waits_for_the_replies_that_are_owed() {
+    let disk = Disk::default();
+    let Link { mut stream, stop: _stop, server } = stalled_link(&disk).await;
+    stream.write_all(&request(DISCONNECT, 0, 0)).await.unwrap();
+    settle().await;
+    disk.stalled.send_replace(false);
+    assert_eq!(remainder(stream).await.len(), 16);
+    server.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_severed_connection_closes_at_once_without_an_answer() {
+    let disk = Disk::default();
+    disk.faults.lock().insert(0, Error::Severed("writes may have been lost".into()));
+    let Link { mut stream, stop: _stop, server } = stalled_link(&disk).await;
+    stream.write_all(&[request(READ, 0, 512), request(TRIM, 0, 512)].concat()).await.unwrap();
+    assert_eq!(remainder(stream).await, b"");
+
+    disk.stalled.send_replace(false);
+    server.await.unwrap().unwrap_err();
+    assert_eq!((disk.started.get(), disk.finished.get()), (2, 2));
+}
+
+#[tokio::test]
+async fn a_client_that_never_reads_stops_being_read_and_cannot_delay_a_stop() {
+    for (length, started_max) in [(512, 512), (1 << 20, 32)] {
+        let disk = Disk::default();
+        let Link { mut stream, stop, server } = link(&disk);
+        stream.write_all(&request(READ, 0, length).repeat(2000)).await.unwrap();
+        settle().await;
+        assert!((1..=started_max).contains(&disk.started.get()), "{}", disk.started.get());
+        assert_eq!(disk.finished.get(), disk.started.get());
+
+        drop(stop);
+        server.await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn requests_survive_arriving_and_leaving_a_byte_at_a_time() {
+    let ((near, far), disk) = (duplex(1), Disk::default());
+    let guest = async { assert_usable(&Client::over(near), 1024).await };
+    let (served, ()) = tokio::join!(transmit(far, &disk, pending()), guest);
+    served.unwrap();
+}

@@ -1,0 +1,267 @@
+//! Who gets through a handshake, and what becomes of the connection.
+
+use std::future::pending;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use jiff::{SignedDuration, Timestamp};
+use tempfile::TempDir;
+use tidewater_transport::authority::{self, AUTHORITY_KEY_FILE, DEFAULT_VALIDITY};
+use tidewater_transport::rustls::ClientConfig;
+use tidewater_transport::{
+    AUTHORITY_FILE, CERTIFICATE_FILE, Connection, Error, KEY_FILE, Lobby, Revocation, Role,
+    Security, on_own_thread,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, UnixStream};
+use tokio_rustls::TlsConnector;
+
+struct Cluster(TempDir);
+
+impl Cluster {
+    fn new() -> Self {
+        let cluster = Self(TempDir::new().unwrap());
+        authority::init(&cluster.path("authority")).unwrap();
+        cluster
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn issue(&self, role: Role, name: &str, validity: Duration) -> Security {
+        authority::issue(&self.path("authority"), role, name, &[], validity, &self.path(name))
+            .unwrap();
+        Security::load(self.path(name)).unwrap()
+    }
+
+    fn member(&self, role: Role, name: &str) -> Security {
+        self.issue(role, name, DEFAULT_VALIDITY)
+    }
+
+    /// Issues as an operator would, with openssl.
+    fn issue_by_hand(&self, directory: &str, subject: &str) -> Result<Security, Error> {
+        let out = self.path(directory);
+        std::fs::create_dir(&out).unwrap();
+        std::fs::copy(self.path("authority").join(AUTHORITY_FILE), out.join(AUTHORITY_FILE))
+            .unwrap();
+        self.openssl(&format!(
+            "-subj {subject} -keyout {directory}/{KEY_FILE} -out {directory}/{CERTIFICATE_FILE} \
+             -CA authority/{AUTHORITY_FILE} -CAkey authority/{AUTHORITY_KEY_FILE} \
+             -addext basicConstraints=CA:FALSE"
+        ));
+        Security::load(out)
+    }
+
+    fn openssl(&self, arguments: &str) {
+        let arguments = format!("req -x509 -newkey rsa:2048 -nodes {arguments}");
+        let mut openssl = Command::new("openssl");
+        let output = openssl.args(arguments.split(' ')).current_dir(&self.0).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+}
+
+/// Both ends, if both accept the other: the client's, then the server's.
+async fn meet(
+    client: &Security,
+    server: &Security,
+    host_name: &str,
+) -> io::Result<(Connection, Connection)> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let address = listener.local_addr()?.to_string();
+    let accept = async { server.accept(listener.accept().await?.0.into()).await };
+    tokio::try_join!(client.connect(&address, host_name), accept)
+}
+
+/// As an HTTP client does it.
+async fn call(config: &ClientConfig, server: &Security) -> io::Result<()> {
+    let (near, far) = UnixStream::pair()?;
+    let connector = TlsConnector::from(Arc::new(config.clone()));
+    let connect = connector.connect("anywhere.example".try_into().unwrap(), near);
+    tokio::try_join!(connect, server.accept(far.into())).map(drop)
+}
+
+#[tokio::test]
+async fn each_side_learns_who_the_other_is() {
+    let cluster = Cluster::new();
+    let (ash, birch) = (cluster.member(Role::Host, "ash"), cluster.member(Role::Host, "birch"));
+    let (near, far) = meet(&ash, &birch, "birch").await.unwrap();
+    assert_eq!((near.peer().cloned(), far.peer().cloned()), (birch.identity(), ash.identity()));
+    assert!(near.peer().unwrap().is(Role::Host, "birch"));
+
+    let insecure = Security::insecure();
+    let (near, far) = meet(&insecure, &insecure, "birch").await.unwrap();
+    assert_eq!((near.peer(), far.peer()), (None, None));
+}
+
+#[tokio::test]
+async fn only_the_named_host_passes_as_a_peer() {
+    let cluster = Cluster::new();
+    let ash = cluster.member(Role::Host, "ash");
+    let error = meet(&ash, &cluster.member(Role::Host, "cedar"), "birch").await.unwrap_err();
+    assert!(error.to_string().contains("host cedar answered, not host birch"), "{error}");
+    for role in Role::ALL {
+        let met = meet(&ash, &cluster.member(role, "birch"), "birch").await;
+        assert_eq!(met.is_ok(), role == Role::Host, "{role}");
+    }
+}
+
+#[tokio::test]
+async fn only_a_controller_passes_as_the_api_or_the_store() {
+    let cluster = Cluster::new();
+    let operator = cluster.member(Role::Operator, "olive");
+    for config in [operator.client_config().unwrap(), operator.store_client_config().unwrap()] {
+        for role in Role::ALL {
+            let called = call(&config, &cluster.member(role, "server")).await;
+            assert_eq!(called.is_ok(), role == Role::Controller, "{role}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_stranger_passes_in_neither_direction() {
+    let (ours, theirs) = (Cluster::new(), Cluster::new());
+    let (ash, stranger) = (ours.member(Role::Host, "ash"), theirs.member(Role::Host, "birch"));
+    // The stranger trusts us, so every refusal is ours.
+    let trusted = |cluster: &Cluster, name| cluster.path(name).join(AUTHORITY_FILE);
+    std::fs::copy(trusted(&ours, "ash"), trusted(&theirs, "birch")).unwrap();
+    meet(&ash, &stranger, "birch").await.unwrap_err();
+    meet(&stranger, &ash, "ash").await.unwrap_err();
+
+    // Until its authority is added to ours, which takes no restart.
+    let both = [trusted(&ours, "authority"), trusted(&theirs, "authority")];
+    std::fs::write(trusted(&ours, "ash"), both.map(|path| std::fs::read(path).unwrap()).concat())
+        .unwrap();
+    meet(&ash, &stranger, "birch").await.unwrap();
+    meet(&stranger, &ash, "ash").await.unwrap();
+}
+
+#[tokio::test]
+async fn an_expired_certificate_is_refused_until_it_is_renewed_in_place() {
+    let cluster = Cluster::new();
+    let controller = cluster.member(Role::Controller, "main");
+    let ash = cluster.issue(Role::Host, "ash", Duration::ZERO);
+    let config = ash.client_config().unwrap();
+    while Timestamp::now() <= ash.expires_at().unwrap() + SignedDuration::from_secs(1) {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    call(&config, &controller).await.unwrap_err();
+    meet(&controller, &ash, "ash").await.unwrap_err();
+
+    cluster.member(Role::Host, "ash");
+    call(&config, &controller).await.unwrap();
+    meet(&controller, &ash, "ash").await.unwrap();
+    assert!(ash.expires_at().unwrap() > Timestamp::now() + DEFAULT_VALIDITY / 2);
+}
+
+#[tokio::test]
+async fn a_half_finished_renewal_leaves_the_old_certificate_in_use() {
+    let cluster = Cluster::new();
+    let (ash, birch) = (cluster.member(Role::Host, "ash"), cluster.member(Role::Host, "birch"));
+    std::fs::copy(cluster.path("birch").join(KEY_FILE), cluster.path("ash").join(KEY_FILE))
+        .unwrap();
+    meet(&birch, &ash, "ash").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_revoked_host_is_out_until_it_is_issued_a_new_certificate() {
+    let cluster = Cluster::new();
+    let (ash, birch) = (cluster.member(Role::Host, "ash"), cluster.member(Role::Host, "birch"));
+    let (_near, far) = meet(&birch, &ash, "ash").await.unwrap();
+    let cut_off = tokio::spawn(ash.revoked(far.peer()));
+
+    let revoked_at = Timestamp::now();
+    ash.set_revoked([Revocation { role: Role::Host, name: "birch".into(), revoked_at }]);
+    cut_off.await.unwrap();
+    meet(&birch, &ash, "ash").await.unwrap_err();
+    meet(&ash, &birch, "birch").await.unwrap_err();
+    meet(&cluster.member(Role::Host, "cedar"), &ash, "ash").await.unwrap();
+
+    cluster.member(Role::Host, "birch");
+    meet(&birch, &ash, "ash").await.unwrap();
+    assert!(ash.is_revoked(far.peer().unwrap()), "the old certificate stays revoked");
+}
+
+#[tokio::test]
+async fn an_operators_own_authority_works() {
+    let cluster = Cluster(TempDir::new().unwrap());
+    std::fs::create_dir(cluster.path("authority")).unwrap();
+    cluster.openssl(&format!(
+        "-subj /CN=Example -keyout authority/{AUTHORITY_KEY_FILE} -out authority/{AUTHORITY_FILE}"
+    ));
+    let ash = cluster.issue_by_hand("ash", "/O=Example/OU=host/CN=ash").unwrap();
+    let birch = cluster.member(Role::Host, "birch");
+    meet(&ash, &birch, "birch").await.unwrap();
+    meet(&birch, &ash, "ash").await.unwrap();
+
+    for (directory, subject) in [("none", "/CN=ash"), ("two", "/OU=guest/OU=operator/CN=ash")] {
+        let error = cluster.issue_by_hand(directory, subject).unwrap_err();
+        assert!(error.to_string().contains("one OU"), "{error}");
+    }
+}
+
+#[test]
+fn keys_are_private_and_an_authority_is_never_overwritten() {
+    let cluster = Cluster::new();
+    cluster.member(Role::Guest, "db");
+    let authority = cluster.path("authority");
+    for key in [authority.join(AUTHORITY_KEY_FILE), cluster.path("db").join(KEY_FILE)] {
+        assert_eq!(key.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    assert!(matches!(authority::init(&authority), Err(Error::AuthorityExists(_))));
+
+    let (with_port, out) = (["10.0.0.1:7000".to_owned()], cluster.path("ash"));
+    authority::issue(&authority, Role::Host, "ash", &with_port, DEFAULT_VALIDITY, &out)
+        .unwrap_err();
+    assert!(!out.exists());
+}
+
+#[test]
+fn a_connection_on_its_own_thread_needs_nothing_of_the_runtime_that_accepted_it() {
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let cluster = Cluster::new();
+    let ash = cluster.member(Role::Host, "ash");
+    let accepting = runtime();
+    let (near, far) = accepting.block_on(meet(&ash, &ash, "ash")).unwrap();
+    drop(accepting);
+
+    let message: Vec<u8> = (0..=250).cycle().take(8 << 20).collect();
+    let sent = message.clone();
+    // Nobody waits for the sender, and the receiver is not `Send`.
+    drop(on_own_thread("sender", near, async move |mut near| {
+        near.write_all(&sent).await.unwrap();
+        near.shutdown().await.unwrap();
+    }));
+    let received = on_own_thread("receiver", far, async |mut far| {
+        let (_local, mut bytes) = (Rc::new(()), Vec::new());
+        far.read_to_end(&mut bytes).await.unwrap();
+        bytes
+    });
+    assert!(runtime().block_on(received).unwrap() == message);
+}
+
+#[tokio::test]
+async fn a_full_lobby_evicts_whoever_has_waited_longest() {
+    let lobby = Lobby::new(2, Duration::MAX);
+    let oldest = lobby.admit(pending::<io::Result<()>>());
+    let second = lobby.admit(async {
+        tokio::task::yield_now().await;
+        Ok(())
+    });
+    for _ in 0..3 {
+        lobby.admit(async { Ok(()) }).await.unwrap();
+    }
+    assert_eq!(oldest.await.unwrap_err().kind(), ErrorKind::ConnectionAborted);
+    second.await.unwrap();
+}
+
+#[tokio::test]
+async fn a_silent_client_runs_out_of_time() {
+    let silent = Lobby::new(2, Duration::from_millis(1)).admit(pending::<io::Result<()>>());
+    assert_eq!(silent.await.unwrap_err().kind(), ErrorKind::TimedOut);
+}
