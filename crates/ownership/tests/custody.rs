@@ -1,0 +1,75 @@
+//! What the model leaves out: superseded answers, lost writes and restored backups.
+
+use tidewater_ownership::{
+    Action, Change, CopyId, Custody, DiskId, Epoch, Event, Holder, Memory, Origin, Position, Record,
+};
+
+const OWNER: CopyId = CopyId(1);
+
+fn record(epoch: u64) -> Record {
+    let owner = Holder { host: "ash".parse().expect("a valid name"), copy: OWNER };
+    let name = "db".parse().expect("a valid name");
+    Record { epoch: Epoch(epoch), ..Record::new(DiskId::nil(), name, 512, Origin::Zeroes, owner) }
+}
+
+#[track_caller]
+fn swap(mut actions: Vec<Action>) -> Change {
+    match actions.pop() {
+        Some(Action::Swap(change)) => change,
+        other => panic!("expected a swap, not {other:?}"),
+    }
+}
+
+fn answer(change: Change, won: bool, epoch: u64) -> Event {
+    Event::Answered { change, won, record: record(epoch) }
+}
+
+fn caught_up(epoch: u64) -> Event {
+    Event::StandbyCaughtUp { standby: CopyId(2), at: Position { epoch: Epoch(epoch), sequence: 0 } }
+}
+
+fn restarted(lost_writes: bool) -> Custody {
+    let memory = Memory { won: Epoch(1), asked: Epoch(1), ..Memory::default() };
+    Custody::new(OWNER, 512, memory, lost_writes)
+}
+
+fn serving_at_epoch_2() -> Custody {
+    let mut custody = restarted(false);
+    let claim = swap(custody.step(Event::Saw(record(1))));
+    let _ = custody.step(answer(claim, true, 2));
+    custody
+}
+
+#[test]
+fn lost_writes_are_admitted_until_a_claim_is_known_to_have_won() {
+    let admits = |change: &Change| matches!(change, Change::Claim { lost_writes: true, .. });
+    let mut custody = restarted(true);
+    let first = swap(custody.step(Event::Saw(record(1))));
+    let second = swap(custody.step(answer(first.clone(), false, 2)));
+    assert!(admits(&first) && admits(&second));
+
+    let _ = custody.step(answer(second, true, 3));
+    assert!(!admits(&swap(custody.step(Event::StandbyLost))));
+}
+
+#[test]
+fn news_of_a_standby_that_was_dropped_changes_nothing() {
+    let mut custody = serving_at_epoch_2();
+    let enrol = swap(custody.step(caught_up(2)));
+    let claim = swap(custody.step(Event::StandbyLost));
+    assert_eq!(custody.step(answer(enrol, true, 2)), []);
+
+    assert_eq!(custody.step(answer(claim, true, 3)).last(), Some(&Action::Open(Epoch(3))));
+    assert_eq!(custody.step(caught_up(2)), []);
+}
+
+#[test]
+fn a_source_that_gave_up_claims_again_once_a_restored_record_has_caught_up() {
+    let mut custody = serving_at_epoch_2();
+    let _ = custody.step(Event::Switch);
+    let _ = custody.step(Event::Drained);
+    let claim = swap(custody.step(Event::GaveUp));
+    assert_eq!(custody.step(answer(claim.clone(), false, 1)), []);
+
+    assert_eq!(swap(custody.step(Event::Saw(record(2)))), claim);
+}

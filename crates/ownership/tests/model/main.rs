@@ -1,0 +1,140 @@
+//! Model-checks the `Record::apply` and `Custody::step` that ship.
+//!
+//! Every search allows any number of writes, pauses, timeouts, reconnections, old records, and
+//! lost, late or repeated swaps. Only crashes, epochs and the operator's orders are bounded.
+//! `--nocapture` shows the number of states, and the trace for each flaw.
+
+mod agent;
+#[path = "../common/mod.rs"]
+mod common;
+mod promises;
+mod registry;
+mod scenario;
+mod steps;
+mod world;
+
+use common::{
+    ASH_AGAIN, BIRCH, CEDAR, FIRST, SECOND, add_standby, holder, job, promote, start_move,
+};
+use promises::{NOTHING_LOST, ONE_WRITER};
+use scenario::{Flaw, Rollback, Scenario};
+use tidewater_ownership::{Change, Mode, Move};
+
+fn story(orders: &[Change], crashes_max: u8, epoch_max: u64) -> Scenario {
+    Scenario { orders: orders.to_vec(), crashes_max, epoch_max, ..Scenario::default() }
+}
+
+fn one_move() -> Scenario {
+    story(&[start_move(FIRST, BIRCH)], 2, 4)
+}
+
+fn sync_promotion() -> Scenario {
+    story(&[add_standby(BIRCH, Mode::Sync), promote(FIRST, BIRCH)], 1, 3)
+}
+
+fn move_then_promotion(mode: Mode) -> Scenario {
+    story(&[add_standby(CEDAR, mode), start_move(FIRST, BIRCH), promote(SECOND, CEDAR)], 1, 4)
+}
+
+fn rolled_back(scenario: Scenario, rollback: Rollback) -> Scenario {
+    Scenario { rollback: Some(rollback), crashes_max: 0, ..scenario }
+}
+
+fn flawed(scenario: Scenario, flaw: Flaw) -> Scenario {
+    Scenario { flaw: Some(flaw), ..scenario }
+}
+
+#[test]
+fn a_move_survives_crashes_and_an_abort() {
+    Scenario { interruptions: vec![Change::Abort(FIRST)], interruptions_max: 1, ..one_move() }
+        .keeps_every_promise();
+}
+
+#[test]
+fn a_held_move_survives_redirection_and_repeated_orders() {
+    let start = Change::StartMove(Move { admitted: false, held: true, ..job(FIRST, BIRCH) });
+    let redirect = Change::Redirect { id: FIRST, to: holder(CEDAR) };
+    Scenario {
+        interruptions: vec![redirect, Change::Admit(FIRST), Change::Abort(FIRST), start.clone()],
+        interruptions_max: 3,
+        ..story(&[start, Change::Admit(FIRST), Change::LetGo(FIRST)], 0, 2)
+    }
+    .keeps_every_promise();
+}
+
+#[test]
+fn a_disk_moves_there_and_back() {
+    story(&[start_move(FIRST, BIRCH), start_move(SECOND, ASH_AGAIN)], 1, 4).keeps_every_promise();
+}
+
+#[test]
+fn a_sync_standby_is_promoted_by_handoff_or_seizure() {
+    sync_promotion().keeps_every_promise();
+}
+
+#[test]
+fn a_promotion_survives_an_abort_and_the_standbys_removal() {
+    Scenario {
+        interruptions: vec![Change::Abort(FIRST), Change::RemoveStandby],
+        interruptions_max: 2,
+        crashes_max: 0,
+        ..sync_promotion()
+    }
+    .keeps_every_promise();
+}
+
+#[test]
+fn an_async_standby_lives_through_a_move_and_is_promoted() {
+    move_then_promotion(Mode::Async).keeps_every_promise();
+}
+
+#[test]
+fn a_sync_standby_lives_through_a_move_and_is_promoted() {
+    Scenario { crashes_max: 0, epoch_max: 3, ..move_then_promotion(Mode::Sync) }
+        .keeps_every_promise();
+}
+
+#[test]
+fn a_witnessed_rollback_during_a_move_loses_nothing() {
+    rolled_back(one_move(), Rollback::Witnessed).keeps_every_promise();
+}
+
+#[test]
+fn a_witnessed_rollback_during_a_promotion_loses_nothing() {
+    rolled_back(sync_promotion(), Rollback::Witnessed).keeps_every_promise();
+}
+
+#[test]
+fn an_unwitnessed_rollback_can_lose_writes_but_never_makes_two_writers() {
+    for scenario in [one_move(), sync_promotion()] {
+        let scenario = rolled_back(scenario, Rollback::Unwitnessed);
+        scenario.clone().breaks(NOTHING_LOST);
+        scenario.keeps_all_but(&[NOTHING_LOST]);
+    }
+}
+
+#[test]
+fn without_the_epoch_check_there_are_two_writers() {
+    flawed(one_move(), Flaw::NoEpochCheck).breaks(ONE_WRITER);
+}
+
+#[test]
+fn reopening_after_go_without_a_swap_makes_two_writers() {
+    flawed(one_move(), Flaw::ReopenAfterGo).breaks(ONE_WRITER);
+}
+
+#[test]
+fn dropping_a_sync_standby_without_a_swap_loses_writes() {
+    flawed(sync_promotion(), Flaw::DropStandbyAtOnce).breaks(NOTHING_LOST);
+}
+
+#[test]
+fn without_a_fence_at_connection_a_former_owner_overwrites_the_next() {
+    flawed(move_then_promotion(Mode::Async), Flaw::NoFenceAtConnection).breaks(NOTHING_LOST);
+}
+
+#[test]
+fn asking_witnesses_only_at_start_up_misses_a_late_commit() {
+    let scenario = rolled_back(one_move(), Rollback::Witnessed);
+    flawed(scenario, Flaw::WitnessOnlyAtStart).breaks(NOTHING_LOST);
+}

@@ -1,0 +1,174 @@
+//! What must hold in every state, and the search that checks it.
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+use tidewater_ownership::{CopyId, Standing};
+
+use crate::common::index;
+use crate::scenario::Scenario;
+use crate::steps::{News, Step};
+use crate::world::{COPIES, World};
+
+pub(crate) const ONE_WRITER: &str = "at most one copy can acknowledge a write or serve a read";
+pub(crate) const STALE_STAYS_SHUT: &str = "a stale copy never serves again";
+pub(crate) const ONE_OWNER_AN_EPOCH: &str = "epochs only rise, and each has one owner";
+pub(crate) const NOTHING_LOST: &str = "the copy that serves has every acknowledged write";
+pub(crate) const ONE_PART_A_COPY: &str = "the record gives a copy one part";
+pub(crate) const NO_WEDGE: &str = "once faults end, the disk is served again";
+
+type Promise = fn(&Scenario, &World) -> bool;
+
+const PROMISES: [(&str, Promise); 6] = [
+    (ONE_WRITER, |_, world| serving(world).count() <= 1),
+    (STALE_STAYS_SHUT, |_, world| stale_stays_shut(world)),
+    (ONE_OWNER_AN_EPOCH, |_, world| one_owner_an_epoch(world)),
+    (NOTHING_LOST, |_, world| serving(world).all(|copy| world[copy].directory.is_current)),
+    (ONE_PART_A_COPY, |_, world| one_part_a_copy(world)),
+    (NO_WEDGE, recovers),
+];
+
+fn serving(world: &World) -> impl Iterator<Item = CopyId> {
+    COPIES.into_iter().filter(|&copy| world.can_acknowledge(copy))
+}
+
+fn stale_stays_shut(world: &World) -> bool {
+    COPIES.into_iter().all(|copy| !(world.was_stale[index(copy)] && world[copy].is_open))
+        && serving(world).all(|copy| world[copy].opened == Some(world.highest_opened))
+}
+
+fn one_owner_an_epoch(world: &World) -> bool {
+    let versions = || world.registry.versions();
+    let in_order = versions().zip(versions().skip(1)).all(|(old, new)| {
+        new.epoch > old.epoch || (new.epoch == old.epoch && new.owner == old.owner)
+    });
+    let owned = |copy, epoch| versions().any(|it| it.epoch == epoch && it.owner.copy == copy);
+    in_order && COPIES.into_iter().all(|copy| world[copy].opened.is_none_or(|at| owned(copy, at)))
+}
+
+fn one_part_a_copy(world: &World) -> bool {
+    let parts = |copy| world.registry.record().copies().filter(|it| it.0.copy == copy).count();
+    COPIES.into_iter().all(|copy| parts(copy) <= 1)
+}
+
+/// Runs the owner alone, with timeouts firing and the registry answering. It gets no help from a
+/// peer, an operator or a restart. Only its own rollback excuses it, and only into quarantine.
+fn recovers(scenario: &Scenario, world: &World) -> bool {
+    let owner = world.registry.record().owner.copy;
+    let mut world = world.clone();
+    for _ in 0..3 {
+        world.take(scenario, Step::Tell(owner, News::Saw { version: world.registry.newest() }));
+        if world[owner].handoff.is_some() {
+            world.take(scenario, Step::Tell(owner, News::GaveUp));
+        }
+        if world[owner].waits_for.is_some() {
+            world.take(scenario, Step::Tell(owner, News::StandbyLost));
+        }
+        if let Some(call) = world[owner].call.clone() {
+            world.take(scenario, Step::Land(call.change));
+            let has_won = world[owner].call.as_ref().is_some_and(|call| call.has_won);
+            let news = if has_won {
+                News::Won
+            } else {
+                News::Refused { version: world.registry.newest() }
+            };
+            world.take(scenario, Step::Tell(owner, news));
+        }
+        if world[owner].call.is_none() && world.can_acknowledge(owner) {
+            return true;
+        }
+    }
+    world.rolled_back == Some(owner)
+        && world[owner].directory.memory.standing == Standing::Quarantined
+}
+
+struct Search {
+    scenario: Scenario,
+    properties: Vec<Property<Self>>,
+}
+
+impl Model for Search {
+    type State = World;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<World> {
+        vec![World::new()]
+    }
+
+    fn actions(&self, world: &World, steps: &mut Vec<Step>) {
+        world.steps(&self.scenario, steps);
+    }
+
+    fn next_state(&self, world: &World, step: Step) -> Option<World> {
+        let mut next = world.clone();
+        next.take(&self.scenario, step);
+        Some(next)
+    }
+
+    fn within_boundary(&self, world: &World) -> bool {
+        world.agents.iter().all(|it| it.directory.memory.asked.0 <= self.scenario.epoch_max)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        self.properties.clone()
+    }
+}
+
+fn promise<const N: usize>() -> Property<Search> {
+    Property::always(PROMISES[N].0, |search: &Search, world| PROMISES[N].1(&search.scenario, world))
+}
+
+fn promises() -> Vec<Property<Search>> {
+    vec![
+        promise::<0>(),
+        promise::<1>(),
+        promise::<2>(),
+        promise::<3>(),
+        promise::<4>(),
+        promise::<5>(),
+    ]
+}
+
+/// Proves that a search was not idle: it got to the end of the story.
+fn ending() -> Property<Search> {
+    Property::sometimes(
+        "every order is carried out, and a new owner serves",
+        |search: &Search, world: &World| {
+            let (first, record) = (world.registry.version(0), world.registry.record());
+            world.orders_given == search.scenario.orders.len()
+                && world.interruptions == 0
+                && record.moving.is_none()
+                && record.owner != first.owner
+                && world.can_acknowledge(record.owner.copy)
+        },
+    )
+}
+
+impl Scenario {
+    pub(crate) fn keeps_every_promise(self) {
+        self.keeps_all_but(&[]);
+    }
+
+    /// Visits every state within the bounds. `TIDEWATER_MODEL_DEPTH=N` allows N more crashes.
+    pub(crate) fn keeps_all_but(mut self, excused: &[&str]) {
+        let deeper: u8 = std::env::var("TIDEWATER_MODEL_DEPTH")
+            .map_or(0, |depth| depth.parse().expect("TIDEWATER_MODEL_DEPTH is a small number"));
+        self.crashes_max += deeper;
+        let mut properties = promises();
+        properties.retain(|it| !excused.contains(&it.name));
+        properties.push(ending());
+        let search = Search { scenario: self, properties }.checker();
+        let threads = 1 + 2 * usize::from(deeper);
+        let done =
+            search.threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+        let test = std::thread::current();
+        println!("{}: {} states", test.name().unwrap_or_default(), done.unique_state_count());
+        done.assert_properties();
+    }
+
+    /// Prints a shortest way to break the promise.
+    pub(crate) fn breaks(self, promise: &'static str) {
+        let mut properties = promises();
+        properties.retain(|it| it.name == promise);
+        let done = Search { scenario: self, properties }.checker().spawn_bfs().join();
+        println!("not kept: {promise}\n{}", done.assert_any_discovery(promise));
+    }
+}
