@@ -4,6 +4,7 @@ pub mod agent;
 mod client;
 mod failover;
 mod operator;
+pub mod units;
 pub mod wire;
 
 pub use client::Client;

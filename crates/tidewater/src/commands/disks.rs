@@ -1,0 +1,147 @@
+//! `disk` and `standby`.
+
+use std::path::{self, PathBuf};
+
+use anyhow::ensure;
+use clap::{Args, Subcommand};
+use tidewater_api::units::parse_size;
+use tidewater_api::{AddStandby, Client, CreateDisk, DiskFilter, ImportDisk, RecoverDisk};
+use tidewater_ownership::{DiskName, HostName};
+
+use crate::output::Output;
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum DiskCommand {
+    /// Make a disk that reads as zeroes, and takes no space yet
+    Create {
+        disk: DiskName,
+        /// Such as 200G or 2T
+        #[arg(long, value_parser = parse_size)]
+        size: u64,
+        #[command(flatten)]
+        home: Home,
+    },
+    /// Adopt a raw image that is already on a host, in place
+    Import {
+        disk: DiskName,
+        /// The image, under one of that agent's --allow-import directories
+        #[arg(long, value_name = "FILE")]
+        path: PathBuf,
+        #[command(flatten)]
+        home: Home,
+    },
+    /// Show a disk, its copies, and where to attach it
+    Show { disk: DiskName },
+    /// List the disks
+    List {
+        /// Only those with a copy on this host
+        #[arg(long)]
+        host: Option<HostName>,
+        /// Only those of this VM
+        #[arg(long)]
+        vm: Option<String>,
+        /// Only those with a standby, or only those without
+        #[arg(long, value_name = "true|false", hide_possible_values = true)]
+        standby: Option<bool>,
+        /// Only those whose names start with this
+        #[arg(long)]
+        prefix: Option<String>,
+    },
+    /// Grow a disk
+    Resize {
+        disk: DiskName,
+        /// The new size
+        #[arg(long, value_parser = parse_size)]
+        size: u64,
+    },
+    /// Delete a disk and its copies. An imported image is left where it is
+    Delete { disk: DiskName },
+    /// Compare the copies that should be equal, and exit 1 if they differ
+    Verify { disk: DiskName },
+    /// Make a new disk from the standby's last point, or from a stale copy
+    Recover {
+        disk: DiskName,
+        /// The new disk's name
+        #[arg(long = "as", value_name = "NEW")]
+        new_name: DiskName,
+        /// Use this host's stale copy
+        #[arg(long, value_name = "HOST")]
+        from: Option<HostName>,
+    },
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Home {
+    /// The disk's first owner
+    #[arg(long)]
+    host: HostName,
+    /// Disks with one label are evacuated to one host, and hand over together
+    #[arg(long, value_name = "LABEL")]
+    vm: Option<String>,
+}
+
+impl DiskCommand {
+    pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
+        match self {
+            Self::Create { disk, size, home: Home { host, vm } } => {
+                let request = CreateDisk { name: disk, size_bytes: size, host, vm };
+                output.show(&client.create_disk(&request).await?)
+            }
+            Self::Import { disk, path, home: Home { host, vm } } => {
+                let request = ImportDisk { name: disk, path: path::absolute(path)?, host, vm };
+                output.show(&client.import_disk(&request).await?)
+            }
+            Self::Show { disk } => output.show(&client.disk(&disk).await?),
+            Self::List { host, vm, standby, prefix } => {
+                output.show(&client.disks(&DiskFilter { host, vm, standby, prefix }).await?)
+            }
+            Self::Resize { disk, size } => output.show(&client.resize_disk(&disk, size).await?),
+            Self::Delete { disk } => {
+                output.answer(&client.delete_disk(&disk).await?, format!("Deleted {disk}."))
+            }
+            Self::Verify { disk } => {
+                let verification = client.verify_disk(&disk).await?;
+                output.show(&verification)?;
+                ensure!(
+                    verification.equal,
+                    "the copies of {disk} differ. The owner is sending those blocks again: check \
+                     the storage of both hosts, then verify again"
+                );
+                Ok(())
+            }
+            Self::Recover { disk, new_name, from } => {
+                output.show(&client.recover_disk(&disk, &RecoverDisk { new_name, from }).await?)
+            }
+        }
+    }
+}
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum StandbyCommand {
+    /// Give a disk a standby
+    Add {
+        disk: DiskName,
+        /// Where to keep it [default: a host with room, in another rack if there is one]
+        #[arg(long, value_name = "HOST")]
+        to: Option<HostName>,
+        /// Make writes wait for the standby, so that it can be promoted when the owner is gone
+        #[arg(long)]
+        sync: bool,
+    },
+    /// Stop keeping a standby, and delete it
+    Remove { disk: DiskName },
+    /// Make the standby the owner. Refused unless no flushed write can be lost
+    Promote { disk: DiskName },
+}
+
+impl StandbyCommand {
+    pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
+        output.show(&match self {
+            Self::Add { disk, to, sync } => {
+                client.add_standby(&disk, &AddStandby { to, sync }).await?
+            }
+            Self::Remove { disk } => client.remove_standby(&disk).await?,
+            Self::Promote { disk } => client.promote_standby(&disk).await?,
+        })
+    }
+}

@@ -1,0 +1,119 @@
+//! `evacuate` and `evacuation`.
+
+use anyhow::ensure;
+use clap::{ArgGroup, Args, Subcommand};
+use tidewater_api::{Client, Evacuation, EvacuationState, StartEvacuation};
+use tidewater_ownership::HostName;
+
+use super::hook::Hook;
+use super::values::{GiveUp, Waiting};
+use crate::output::Output;
+use crate::wait;
+
+#[derive(Debug, Args)]
+#[command(group = ArgGroup::new("what").required(true).multiple(true))]
+pub(crate) struct Evacuate {
+    /// A host to empty and cordon. May be repeated
+    #[arg(long = "host", value_name = "HOST", group = "what")]
+    hosts: Vec<HostName>,
+    /// A rack, for all its hosts. May be repeated
+    #[arg(long = "rack", value_name = "RACK", group = "what")]
+    racks: Vec<String>,
+    /// Show the plan and how long it should take, and change nothing
+    #[arg(long, conflicts_with_all = ["wait", "exec"])]
+    dry_run: bool,
+    /// Keep each move `ready` until `move complete` or `move abort`
+    #[arg(long)]
+    hold: bool,
+    /// Run this when a VM's disks are ready; complete their moves if it exits 0, else abort them
+    ///
+    /// It is run by `sh -c`, for several VMs at a time, with TIDEWATER_VM, TIDEWATER_DISKS,
+    /// TIDEWATER_FROM and TIDEWATER_TO set. A disk with no --vm label counts as a VM of its own
+    /// name. Implies --hold and --wait.
+    #[arg(long, value_name = "CMD")]
+    exec: Option<String>,
+    /// Copy every disk at the same time, not just enough of them to fill the links
+    #[arg(long)]
+    all_at_once: bool,
+    #[command(flatten)]
+    give_up: GiveUp,
+    #[command(flatten)]
+    waiting: Waiting,
+}
+
+impl Evacuate {
+    pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
+        let request = StartEvacuation {
+            hosts: self.hosts,
+            racks: self.racks,
+            dry_run: self.dry_run,
+            hold: self.hold || self.exec.is_some(),
+            all_at_once: self.all_at_once,
+            give_up_seconds: self.give_up.seconds(),
+        };
+        follow(client, client.evacuate(&request).await?, self.waiting, self.exec, output).await
+    }
+}
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum EvacuationCommand {
+    /// Show an evacuation and its moves
+    Show {
+        id: String,
+        /// Take over from an `evacuate --exec` that was interrupted
+        #[arg(long, value_name = "CMD")]
+        exec: Option<String>,
+        #[command(flatten)]
+        waiting: Waiting,
+    },
+    /// List the evacuations
+    List,
+    /// Start no more of its moves. Those under way carry on
+    Pause { id: String },
+    /// Carry on after a pause
+    Resume { id: String },
+    /// Abort its moves. Its hosts stay cordoned until `host uncordon`
+    Cancel { id: String },
+}
+
+impl EvacuationCommand {
+    pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
+        match self {
+            Self::Show { id, exec, waiting } => {
+                follow(client, client.evacuation(&id).await?, waiting, exec, output).await
+            }
+            Self::List => output.show(&client.evacuations().await?),
+            Self::Pause { id } => output.show(&client.pause_evacuation(&id).await?),
+            Self::Resume { id } => output.show(&client.resume_evacuation(&id).await?),
+            Self::Cancel { id } => output.show(&client.cancel_evacuation(&id).await?),
+        }
+    }
+}
+
+async fn follow(
+    client: &Client,
+    mut evacuation: Evacuation,
+    waiting: Waiting,
+    exec: Option<String>,
+    output: &Output,
+) -> anyhow::Result<()> {
+    if !waiting.wait && exec.is_none() {
+        return output.show(&evacuation);
+    }
+    let mut hook = exec.map(|command| Hook::new(client.clone(), command));
+    let waited = wait::until_ended(client, &mut evacuation, waiting.patience, |evacuation| {
+        if let Some(hook) = &mut hook {
+            hook.run_for_ready(&evacuation.moves);
+        }
+    })
+    .await;
+    output.show(&evacuation)?;
+    waited?;
+    ensure!(
+        evacuation.state == EvacuationState::Completed,
+        "the evacuation {}, so its hosts are not empty{}",
+        if evacuation.state == EvacuationState::Cancelled { "was cancelled" } else { "failed" },
+        evacuation.error.map(|error| format!(": {error}")).unwrap_or_default(),
+    );
+    Ok(())
+}

@@ -1,0 +1,69 @@
+//! `host` and `rack`.
+
+use clap::Subcommand;
+use serde_json::json;
+use tidewater_api::{Client, HostFilter};
+use tidewater_ownership::HostName;
+
+use super::values::Cap;
+use crate::output::Output;
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum HostCommand {
+    /// List the hosts, and say which are safe to power off
+    List {
+        /// Only those in this rack
+        #[arg(long)]
+        rack: Option<String>,
+    },
+    /// Place nothing more on a host
+    Cordon { host: HostName },
+    /// Let disks be placed on a host again, such as after its evacuation
+    Uncordon { host: HostName },
+    /// Forget a host that is down and owns no disk, with the copies that it held
+    Remove { host: HostName },
+    /// Refuse every certificate issued to a host until now
+    Revoke { host: HostName },
+}
+
+impl HostCommand {
+    pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
+        match self {
+            Self::List { rack } => output.show(&client.hosts(&HostFilter { rack }).await?),
+            Self::Cordon { host } => output.show(&client.cordon_host(&host).await?),
+            Self::Uncordon { host } => output.show(&client.uncordon_host(&host).await?),
+            Self::Remove { host } => {
+                output.answer(&client.remove_host(&host).await?, format!("Removed {host}."))
+            }
+            Self::Revoke { host } => {
+                client.revoke_host(&host).await?;
+                let text = format!("Revoked. {host} can rejoin with a newly issued certificate.");
+                output.answer(&json!({ "revoked": host }), text)
+            }
+        }
+    }
+}
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum RackCommand {
+    /// List the racks
+    List,
+    /// Cap what all a rack's hosts together may send to other racks
+    Set {
+        rack: String,
+        /// A rate such as 100Gbit, or `none`
+        #[arg(long, value_name = "RATE")]
+        uplink: Cap,
+    },
+}
+
+impl RackCommand {
+    pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
+        match self {
+            Self::List => output.show(&client.racks().await?),
+            Self::Set { rack, uplink } => {
+                output.show(&client.set_rack_uplink(&rack, uplink.0).await?)
+            }
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Each command's flags, beside what it does.
+
+mod cluster;
+mod disks;
+mod evacuations;
+mod hook;
+mod hosts;
+mod manual;
+mod moves;
+mod tls;
+mod values;
+
+use clap::Subcommand;
+use tidewater_api::Client;
+
+pub(crate) use self::manual::ManualCommand;
+pub(crate) use self::tls::TlsCommand;
+use crate::output::Output;
+
+// The commands that talk to a controller.
+#[derive(Debug, Subcommand)]
+pub(crate) enum OperatorCommand {
+    /// Show the cluster at a glance
+    Status,
+    /// List, cordon and remove hosts
+    #[command(subcommand)]
+    Host(hosts::HostCommand),
+    /// List racks, and cap what they send
+    #[command(subcommand)]
+    Rack(hosts::RackCommand),
+    /// Create, inspect and delete disks
+    #[command(subcommand)]
+    Disk(disks::DiskCommand),
+    /// Move a disk to another host, while its guest keeps writing
+    #[command(subcommand)]
+    Move(moves::MoveCommand),
+    /// Move every disk and standby off some hosts
+    Evacuate(evacuations::Evacuate),
+    /// Follow, pause and cancel evacuations
+    #[command(subcommand)]
+    Evacuation(evacuations::EvacuationCommand),
+    /// Keep a second copy of a disk current, and fail over to it
+    #[command(subcommand)]
+    Standby(disks::StandbyCommand),
+    /// List the alerts that are firing now
+    Alerts,
+    /// Print what happens in the cluster, as it happens
+    Events(cluster::Follow),
+    /// Back the registry up, and say when it was restored
+    #[command(subcommand)]
+    Registry(cluster::RegistryCommand),
+}
+
+impl OperatorCommand {
+    pub(crate) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
+        match self {
+            Self::Status => output.show(&client.status().await?),
+            Self::Host(command) => command.run(client, output).await,
+            Self::Rack(command) => command.run(client, output).await,
+            Self::Disk(command) => command.run(client, output).await,
+            Self::Move(command) => command.run(client, output).await,
+            Self::Evacuate(command) => command.run(client, output).await,
+            Self::Evacuation(command) => command.run(client, output).await,
+            Self::Standby(command) => command.run(client, output).await,
+            Self::Alerts => output.show(&client.alerts().await?),
+            Self::Events(command) => command.run(client, output).await,
+            Self::Registry(command) => command.run(client, output).await,
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! `move`.
+
+use anyhow::{Context, ensure};
+use clap::Subcommand;
+use tidewater_api::units::parse_rate;
+use tidewater_api::{Client, MoveFilter, MoveState, StartMove};
+use tidewater_ownership::{DiskName, HostName, MoveId};
+
+use super::values::{Cap, GiveUp, Waiting};
+use crate::output::Output;
+use crate::wait;
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum MoveCommand {
+    /// Start moving a disk
+    Start {
+        disk: DiskName,
+        /// The destination [default: a host with room]
+        #[arg(long, value_name = "HOST")]
+        to: Option<HostName>,
+        /// Cap all the move's bytes, mirrored writes included, slowing the guest if need be
+        #[arg(long, value_name = "RATE", value_parser = parse_rate)]
+        limit: Option<u64>,
+        /// Stay `ready` until `move complete` or `move abort`
+        #[arg(long)]
+        hold: bool,
+        #[command(flatten)]
+        give_up: GiveUp,
+        #[command(flatten)]
+        waiting: Waiting,
+    },
+    /// Show a move
+    Show {
+        id: String,
+        #[command(flatten)]
+        waiting: Waiting,
+    },
+    /// List the moves, oldest first
+    List {
+        /// Only those of this disk
+        #[arg(long)]
+        disk: Option<DiskName>,
+        /// Only those from or to this host
+        #[arg(long)]
+        host: Option<HostName>,
+        /// Only those of this evacuation
+        #[arg(long, value_name = "ID")]
+        evacuation: Option<String>,
+        /// Only those under way
+        #[arg(long)]
+        active: bool,
+    },
+    /// Let a held move hand over
+    Complete {
+        id: String,
+        #[command(flatten)]
+        waiting: Waiting,
+    },
+    /// Leave the disk where it is. Exits 1 if the handoff has been decided already
+    Abort { id: String },
+    /// Change the cap of a move that is under way
+    Limit {
+        id: String,
+        /// A rate such as 300MB, or `none`
+        rate: Cap,
+    },
+}
+
+impl MoveCommand {
+    pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
+        let (mut job, waiting) = match self {
+            Self::Start { disk, to, limit, hold, give_up, waiting } => {
+                let (limit_bytes_per_second, give_up_seconds) = (limit, give_up.seconds());
+                let request = StartMove { disk, to, limit_bytes_per_second, hold, give_up_seconds };
+                (client.start_move(&request).await?, waiting)
+            }
+            Self::Show { id, waiting } => (client.show_move(known(&id)?).await?, waiting),
+            Self::Complete { id, waiting } => (client.complete_move(known(&id)?).await?, waiting),
+            Self::List { disk, host, evacuation, active } => {
+                let filter = MoveFilter { disk, host, evacuation, active: active.then_some(true) };
+                return output.show(&client.moves(&filter).await?);
+            }
+            Self::Abort { id } => return output.show(&client.abort_move(known(&id)?).await?),
+            Self::Limit { id, rate } => {
+                return output.show(&client.limit_move(known(&id)?, rate.0).await?);
+            }
+        };
+        if !waiting.wait {
+            return output.show(&job);
+        }
+        let waited = wait::until_ended(client, &mut job, waiting.patience, |_| ()).await;
+        output.show(&job)?;
+        waited?;
+        ensure!(
+            job.state == MoveState::Completed,
+            "the move {}, and {} is still on {}{}",
+            if job.state == MoveState::Aborted { "was aborted" } else { "failed" },
+            job.disk,
+            job.from,
+            job.error.map(|error| format!(": {error}")).unwrap_or_default(),
+        );
+        Ok(())
+    }
+}
+
+/// To an operator an id is any text, so a malformed one is a move that doesn't exist.
+fn known(id: &str) -> anyhow::Result<MoveId> {
+    id.parse().ok().with_context(|| format!("there is no move {id:?}: see `tidewater move list`"))
+}

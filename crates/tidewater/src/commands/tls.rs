@@ -1,0 +1,59 @@
+//! `tls`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::Subcommand;
+use serde_json::json;
+use tidewater_api::units::parse_duration;
+use tidewater_transport::{Role, authority};
+
+use crate::output::Output;
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum TlsCommand {
+    /// Make the cluster's authority. Keep its directory off the hosts
+    Init {
+        #[arg(value_name = "CA_DIR")]
+        authority: PathBuf,
+    },
+    /// Make a directory for --tls. Issuing into it again renews it, with no restart
+    Issue {
+        #[arg(value_name = "CA_DIR")]
+        authority: PathBuf,
+        /// controller, host, operator, viewer or guest
+        #[arg(long)]
+        role: Role,
+        /// A host's is its agent's --name, and a guest's is its disk
+        #[arg(long)]
+        name: String,
+        /// Where QEMU, browsers and the like reach this host or controller. May be repeated
+        #[arg(long = "address", value_name = "IP_OR_DNS")]
+        addresses: Vec<String>,
+        /// Such as 90d [default: a year]
+        #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+        valid_for: Option<Duration>,
+        /// The directory to fill. A guest's suits QEMU and libnbd as it is
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+}
+
+impl TlsCommand {
+    pub(crate) fn run(self, output: &Output) -> anyhow::Result<()> {
+        match self {
+            Self::Init { authority } => {
+                authority::init(&authority)?;
+                let next = format!("tidewater tls issue {} --help", authority.display());
+                let text = format!("Made the authority. Next: `{next}`.");
+                output.answer(&json!({ "directory": authority }), text)
+            }
+            Self::Issue { authority, role, name, addresses, valid_for, out } => {
+                let validity = valid_for.unwrap_or(authority::DEFAULT_VALIDITY);
+                authority::issue(&authority, role, &name, &addresses, validity, &out)?;
+                let text = format!("Issued to {role} {name}, in {}.", out.display());
+                output.answer(&json!({ "role": role, "name": name, "directory": out }), text)
+            }
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! Values that several commands take.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use clap::Args;
+use tidewater_api::units::{BadQuantity, parse_duration, parse_rate};
+
+/// Bytes a second, or `none` to lift a cap.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Cap(pub(super) Option<u64>);
+
+impl FromStr for Cap {
+    type Err = BadQuantity;
+
+    fn from_str(text: &str) -> Result<Self, BadQuantity> {
+        if text == "none" { Ok(Self(None)) } else { parse_rate(text).map(Some).map(Self) }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Args)]
+pub(crate) struct GiveUp {
+    /// Fail a move that has been without its peer for this long [default: 10m]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    give_up: Option<Duration>,
+}
+
+impl GiveUp {
+    pub(super) fn seconds(self) -> Option<u64> {
+        self.give_up.map(|time| time.as_secs().max(1))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Args)]
+pub(crate) struct Waiting {
+    /// Show progress until the end, and exit 0 only if it completed
+    #[arg(long)]
+    pub(super) wait: bool,
+    /// While waiting, exit 3 if no controller has answered for this long
+    #[arg(long, value_name = "TIME", default_value = "90s", value_parser = parse_duration)]
+    pub(super) patience: Duration,
+}

@@ -1,0 +1,144 @@
+//! `--wait`: following a move or an evacuation to its end.
+//!
+//! The controller's event stream says at once when to look again, so the end is seen within a
+//! round trip. Looking on a timer as well keeps the figures fresh, and covers a lost event.
+
+mod progress;
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::Context;
+use tidewater_api::{Client, ClientError, Evacuation, Event, EventKind, Move, MoveState};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use self::progress::{Line, Progress};
+use crate::tables::evacuation_left;
+
+const REFRESH: Duration = Duration::from_millis(250);
+/// However many events there are, looks are no closer together than this.
+const LOOK_GAP_MIN: Duration = Duration::from_millis(10);
+/// An evacuation may have hundreds of moves under way, and a screen has few lines.
+const MOVES_SHOWN_MAX: usize = 12;
+
+/// Something that a controller is working on.
+pub(crate) trait Job: Clone {
+    /// As in `tidewater NOUN show ID`.
+    const NOUN: &str;
+
+    fn id(&self) -> String;
+    fn has_ended(&self) -> bool;
+    fn is_news(&self, event: &Event) -> bool;
+    fn lines(&self) -> Vec<Line>;
+    async fn latest(&self, client: &Client) -> Result<Self, ClientError>;
+}
+
+/// Keeps `job` up to date until it has ended, or no controller has answered for `patience`.
+pub(crate) async fn until_ended<J: Job>(
+    client: &Client,
+    job: &mut J,
+    patience: Duration,
+    mut observe: impl FnMut(&J),
+) -> anyhow::Result<()> {
+    let (news, subject) = (Notify::new(), job.clone());
+    let look = async {
+        let mut progress = Progress::new(format!("Waiting for {} {}.", J::NOUN, job.id()));
+        let mut heard_at = Instant::now();
+        while !job.has_ended() {
+            observe(job);
+            progress.show(job.lines());
+            let (_, ()) = tokio::join!(timeout(REFRESH, news.notified()), sleep(LOOK_GAP_MIN));
+            match job.latest(client).await {
+                Ok(latest) => (*job, heard_at) = (latest, Instant::now()),
+                Err(ClientError::Unknown(_)) if heard_at.elapsed() < patience => {
+                    progress.remark("No controller answers. Still waiting.");
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    };
+    let outcome = tokio::select! {
+        outcome = look => outcome,
+        never = listen(client, &subject, &news) => match never {},
+    };
+    let (noun, id) = (J::NOUN, subject.id());
+    outcome.with_context(|| format!("stopped waiting; `tidewater {noun} show {id} --wait` resumes"))
+}
+
+async fn listen(client: &Client, job: &impl Job, news: &Notify) -> Infallible {
+    let mut cursor = None;
+    loop {
+        let Ok(batch) = client.events(cursor.as_deref()).await else {
+            sleep(REFRESH).await;
+            continue;
+        };
+        // Anything may have happened before the first cursor.
+        if cursor.is_none() || batch.missed || batch.events.iter().any(|event| job.is_news(event)) {
+            news.notify_one();
+        }
+        cursor = Some(batch.cursor);
+        sleep(LOOK_GAP_MIN).await;
+    }
+}
+
+impl Job for Move {
+    const NOUN: &str = "move";
+
+    fn id(&self) -> String {
+        self.id.to_string()
+    }
+
+    fn has_ended(&self) -> bool {
+        self.state.is_final()
+    }
+
+    fn is_news(&self, event: &Event) -> bool {
+        event.move_id == Some(self.id)
+    }
+
+    fn lines(&self) -> Vec<Line> {
+        vec![Line::from(self)]
+    }
+
+    async fn latest(&self, client: &Client) -> Result<Self, ClientError> {
+        client.show_move(self.id).await
+    }
+}
+
+impl Job for Evacuation {
+    const NOUN: &str = "evacuation";
+
+    fn id(&self) -> String {
+        self.id.clone()
+    }
+
+    fn has_ended(&self) -> bool {
+        self.state.is_final()
+    }
+
+    fn is_news(&self, event: &Event) -> bool {
+        event.kind == EventKind::Evacuation && event.evacuation.as_ref() == Some(&self.id)
+    }
+
+    fn lines(&self) -> Vec<Line> {
+        let mut detail = format!("left: {}", evacuation_left(self).unwrap_or_default());
+        detail.extend(self.blocked.first().map(|it| format!("; {}: {}", it.disk, it.reason)));
+        let whole = Line {
+            subject: "evacuation".to_owned(),
+            phase: self.state.to_string(),
+            sent_bytes: self.bytes_sent,
+            remaining_bytes: self.bytes_remaining,
+            detail,
+        };
+        let mut unfinished: Vec<_> = self.moves.iter().filter(|job| !job.has_ended()).collect();
+        unfinished.sort_by_key(|job| job.state == MoveState::Queued);
+        let moves = unfinished.into_iter().take(MOVES_SHOWN_MAX).map(Line::from);
+        [whole].into_iter().chain(moves).collect()
+    }
+
+    async fn latest(&self, client: &Client) -> Result<Self, ClientError> {
+        client.evacuation(&self.id).await
+    }
+}

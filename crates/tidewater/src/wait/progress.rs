@@ -1,0 +1,97 @@
+//! Progress on stderr: bars on a terminal, and elsewhere a few plain lines.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
+use tidewater_api::units::show_size;
+use tidewater_api::{Move, MoveState};
+
+use crate::output::remark;
+use crate::tables::move_note;
+
+/// How often a log hears of work that stays in one phase.
+const LOG_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Debug)]
+pub(crate) struct Line {
+    pub(super) subject: String,
+    pub(super) phase: String,
+    pub(super) sent_bytes: u64,
+    pub(super) remaining_bytes: u64,
+    pub(super) detail: String,
+}
+
+impl From<&Move> for Line {
+    fn from(job: &Move) -> Self {
+        let copying = matches!(job.state, MoveState::Copying | MoveState::Mirroring);
+        let left = format!("{} left, ", show_size(job.bytes_remaining));
+        Self {
+            subject: format!("{} -> {}", job.disk, job.to),
+            phase: job.state.to_string(),
+            sent_bytes: job.bytes_sent,
+            remaining_bytes: job.bytes_remaining,
+            detail: if copying { left + &move_note(job) } else { move_note(job) },
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Progress {
+    screen: MultiProgress,
+    bars: Vec<ProgressBar>,
+    /// Each subject's phase, and when it was last written to a log.
+    logged: HashMap<String, (String, Instant)>,
+    last_remark: Option<&'static str>,
+}
+
+impl Progress {
+    pub(super) fn new(heading: String) -> Self {
+        remark(heading);
+        let screen = MultiProgress::new();
+        Self { screen, bars: Vec::new(), logged: HashMap::new(), last_remark: None }
+    }
+
+    pub(super) fn show(&mut self, lines: Vec<Line>) {
+        if self.screen.is_hidden() { self.log(lines) } else { self.draw(lines) }
+    }
+
+    /// Says something once, however often it is true.
+    pub(super) fn remark(&mut self, text: &'static str) {
+        if self.last_remark.replace(text) != Some(text) {
+            self.screen.suspend(|| remark(text));
+        }
+    }
+
+    fn log(&mut self, lines: Vec<Line>) {
+        for Line { subject, phase, detail, .. } in lines {
+            let is_stale =
+                |(old, at): &(String, Instant)| *old != phase || at.elapsed() > LOG_INTERVAL;
+            if self.logged.get(&subject).is_none_or(is_stale) {
+                remark(format!("{subject}: {phase}  {detail}").trim_end());
+                self.logged.insert(subject, (phase, Instant::now()));
+            }
+        }
+    }
+
+    fn draw(&mut self, lines: Vec<Line>) {
+        for spare in self.bars.drain(lines.len().min(self.bars.len())..) {
+            self.screen.remove(&spare);
+        }
+        self.bars.resize_with(lines.len(), || {
+            let style = ProgressStyle::with_template("{prefix} {bar:16.cyan/blue} {wide_msg}");
+            let style = style.expect("the template is well formed").progress_chars("━╸─");
+            let bar = ProgressBar::no_length().with_style(style);
+            self.screen.add(bar.with_finish(ProgressFinish::AndClear))
+        });
+        let width = lines.iter().map(|line| line.subject.len()).max().unwrap_or_default();
+        for (bar, line) in self.bars.iter().zip(lines) {
+            bar.update(|state| {
+                state.set_len((line.sent_bytes + line.remaining_bytes).max(1));
+                state.set_pos(line.sent_bytes);
+            });
+            bar.set_prefix(format!("{:width$}  {:9}", line.subject, line.phase));
+            bar.set_message(line.detail);
+        }
+    }
+}
