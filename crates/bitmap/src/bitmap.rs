@@ -106,9 +106,17 @@ impl Bitmap {
         self.find_run(self.clip(within), usize::MAX, |_, _| {})
     }
 
-    /// The runs of set bits in order, clipped to `within`. No lock is held between them.
-    pub fn runs(&self, mut within: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-        iter::from_fn(move || self.next_run(within.clone()).inspect(|run| within.start = run.end))
+    /// The runs of set bits in order, clipped to `within`. No lock is held between them, and a
+    /// bit that is set once the iteration has begun may be passed over.
+    pub fn runs(&self, within: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let mut rest = self.clip(within);
+        iter::from_fn(move || {
+            self.find_run(rest.clone(), usize::MAX, |leaf, part| {
+                // Looking ahead now saves locking this leaf again to find nothing more.
+                let next = leaf.next_run(&(part.end..rest.end), 1);
+                rest.start = next.map_or(leaf.end(), |next| next.start);
+            })
+        })
     }
 
     /// Clears and returns the first run in `within`, or its first `len_max` bits. A racing `set`
@@ -124,7 +132,7 @@ impl Bitmap {
         &self,
         mut within: Range<usize>,
         len_max: usize,
-        visit: impl Fn(&mut LockedLeaf, &Range<usize>),
+        mut visit: impl FnMut(&mut LockedLeaf, &Range<usize>),
     ) -> Option<Range<u64>> {
         let mut run = loop {
             let mut leaf = self.next_leaf(&within)?;
