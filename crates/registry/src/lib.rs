@@ -5,6 +5,7 @@
 
 mod embedded;
 mod error;
+mod etcd;
 mod registry;
 mod transaction;
 
@@ -15,13 +16,23 @@ pub use error::{Error, OpenError};
 pub use registry::{Campaign, Change, Changes, Entry, Listing, Registry, Relist, Status, Watch};
 pub use transaction::{Outcome, Revision, Transaction};
 
-/// Opens the embedded store in the directory `location`, creating it if need be.
+/// Opens `DIR`, creating it if need be, or `etcd://IP:PORT[,IP:PORT...]`.
+///
+/// etcd is not contacted until the first request. With `tls`, each member's certificate must
+/// name its IP address. The embedded store has no use for `tls`.
 pub async fn open(
     location: &str,
-    _tls: Option<rustls::ClientConfig>,
+    tls: Option<rustls::ClientConfig>,
 ) -> Result<Arc<dyn Registry>, OpenError> {
-    if location.is_empty() || location.contains("://") {
-        return Err(OpenError::Location(location.to_owned()));
+    let malformed = || OpenError::Location(location.to_owned());
+    match location.split_once("://") {
+        Some(("etcd", addresses)) => {
+            let addresses: Result<Vec<_>, _> = addresses.split(',').map(str::parse).collect();
+            Ok(Arc::new(etcd::Etcd::new(&addresses.map_err(|_| malformed())?, tls)))
+        }
+        None if !location.is_empty() => {
+            Ok(Arc::new(embedded::Embedded::open(Path::new(location)).await?))
+        }
+        _ => Err(malformed()),
     }
-    Ok(Arc::new(embedded::Embedded::open(Path::new(location)).await?))
 }

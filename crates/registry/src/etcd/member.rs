@@ -1,0 +1,138 @@
+//! The connection to one member of the cluster, and what its failures mean.
+
+use std::{error::Error as _, io, iter, net::SocketAddr, sync::Arc, time::Duration};
+
+use futures_util::{StreamExt, stream};
+use hyper_util::rt::TokioIo;
+use rustls::ClientConfig;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+    time::timeout,
+};
+use tokio_rustls::TlsConnector;
+use tonic::{
+    Code, Request, Status, Streaming,
+    client::Grpc,
+    codegen::http::uri::PathAndQuery,
+    metadata::MetadataValue,
+    transport::{Channel, Endpoint},
+};
+use tonic_prost::ProstCodec;
+
+use super::messages::{Method, WATCH_PATH, WatchRequest, WatchResponse};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// etcd hangs up on a client that pings more often than every 5 s. Pings only clear away dead
+/// connections: failover does not wait for them.
+const PING_INTERVAL: Duration = Duration::from_secs(10);
+const PING_TIMEOUT: Duration = Duration::from_secs(5);
+const RESPONSE_BYTES_MAX: usize = 256 << 20;
+
+#[derive(Debug)]
+pub(super) struct Member {
+    address: SocketAddr,
+    channel: Channel,
+}
+
+#[derive(Debug)]
+pub(super) struct Failure {
+    pub kind: FailureKind,
+    pub description: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum FailureKind {
+    /// The request never reached the log.
+    NotProposed,
+    /// As above, and no member would take it.
+    Refused,
+    /// The revision asked for is gone, or the response is too large.
+    OutOfRange,
+    /// Anything else. Even "database space exceeded" can follow a write that was applied.
+    Unknown,
+}
+
+impl Member {
+    pub(super) fn new(address: SocketAddr, tls: Option<Arc<ClientConfig>>) -> Self {
+        let connector = tower::service_fn(move |_| {
+            let connecting = timeout(CONNECT_TIMEOUT, connect(address, tls.clone()));
+            async { connecting.await?.map(TokioIo::new) }
+        });
+        // The connector has the address and does the TLS; this URI only fills in the headers.
+        let channel = Endpoint::from_static("http://etcd")
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .keep_alive_timeout(PING_TIMEOUT)
+            .connect_with_connector_lazy(connector);
+        Self { address, channel }
+    }
+
+    /// Has no time limit of its own.
+    pub(super) async fn call<M: Method>(&self, message: M) -> Result<M::Response, Failure> {
+        let path = PathAndQuery::from_static(M::PATH);
+        let response =
+            self.ready().await?.unary(request(message), path, ProstCodec::default()).await;
+        response.map(tonic::Response::into_inner).map_err(|status| self.failure(&status))
+    }
+
+    pub(super) async fn watch(
+        &self,
+        message: WatchRequest,
+    ) -> Result<Streaming<WatchResponse>, Failure> {
+        let messages = request(stream::iter([message]).chain(stream::pending()));
+        let path = PathAndQuery::from_static(WATCH_PATH);
+        let response = self.ready().await?.streaming(messages, path, ProstCodec::default()).await;
+        response.map(tonic::Response::into_inner).map_err(|status| self.failure(&status))
+    }
+
+    async fn ready(&self) -> Result<Grpc<Channel>, Failure> {
+        let mut client =
+            Grpc::new(self.channel.clone()).max_decoding_message_size(RESPONSE_BYTES_MAX);
+        client.ready().await.map_err(|error| Failure {
+            kind: FailureKind::NotProposed,
+            description: format!("etcd at {}: {error}", self.address),
+        })?;
+        Ok(client)
+    }
+
+    fn failure(&self, status: &Status) -> Failure {
+        let causes = || iter::successors(status.source(), |&cause| cause.source());
+        let kind = match (status.code(), status.message()) {
+            _ if causes().any(|cause| cause.is::<tonic::ConnectError>()) => {
+                FailureKind::NotProposed
+            }
+            (_, "etcdserver: no leader" | "etcdserver: too many requests") => {
+                FailureKind::NotProposed
+            }
+            (Code::InvalidArgument | Code::PermissionDenied | Code::Unauthenticated, _) => {
+                FailureKind::Refused
+            }
+            (Code::OutOfRange, _) => FailureKind::OutOfRange,
+            _ => FailureKind::Unknown,
+        };
+        let reason = causes().last().map_or(status.message().to_owned(), ToString::to_string);
+        Failure { kind, description: format!("etcd at {}: {reason}", self.address) }
+    }
+}
+
+/// Asks a member that knows no leader to say so at once, instead of waiting for one.
+fn request<T>(message: T) -> Request<T> {
+    let mut request = Request::new(message);
+    request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
+    request
+}
+
+trait Connection: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Connection for T {}
+
+async fn connect(
+    address: SocketAddr,
+    tls: Option<Arc<ClientConfig>>,
+) -> io::Result<Box<dyn Connection>> {
+    let socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
+    Ok(match tls {
+        Some(tls) => Box::new(TlsConnector::from(tls).connect(address.ip().into(), socket).await?),
+        None => Box::new(socket),
+    })
+}

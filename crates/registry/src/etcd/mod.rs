@@ -1,0 +1,117 @@
+//! The registry in an etcd cluster, for several controllers.
+//!
+//! It never compacts etcd's history: run etcd with `--auto-compaction-retention`.
+
+mod cluster;
+mod election;
+mod keys;
+mod member;
+mod messages;
+mod watch;
+
+use std::{net::SocketAddr, sync::Arc};
+
+use async_trait::async_trait;
+use rustls::ClientConfig;
+
+use self::{
+    cluster::{Cluster, leader_request},
+    messages::{Compare, Delete, KeyValue, Operation, Put, Range, Txn},
+};
+use crate::{
+    error::Error,
+    registry::{Campaign, Entry, Listing, Registry, Status, Watch},
+    transaction::{Outcome, Revision, Transaction},
+};
+
+const PAGE_ENTRIES: u64 = 4096;
+
+#[derive(Debug)]
+pub(crate) struct Etcd(Arc<Cluster>);
+
+impl Etcd {
+    pub(crate) fn new(addresses: &[SocketAddr], tls: Option<ClientConfig>) -> Self {
+        Self(Arc::new(Cluster::new(addresses, tls)))
+    }
+}
+
+#[async_trait]
+impl Registry for Etcd {
+    async fn get(&self, key: &str) -> Result<Option<Entry>, Error> {
+        let request = Range { key: keys::encode(key), ..Range::default() };
+        Ok(self.0.ask(request).await?.entries.pop().map(entry))
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Listing, Error> {
+        let (key, range_end) = (keys::encode(prefix), keys::end_of(prefix));
+        let mut request = Range { key, range_end, limit: PAGE_ENTRIES, revision: 0 };
+        let mut entries = Vec::new();
+        loop {
+            let page = self.0.ask(request.clone()).await?;
+            // Later pages are read as of the first.
+            if request.revision == 0 {
+                request.revision = page.header.revision;
+            }
+            if let Some(last) = page.entries.last() {
+                request.key = [last.key.as_slice(), &[0]].concat();
+            }
+            entries.extend(page.entries.into_iter().map(entry));
+            if !page.more {
+                return Ok(Listing { entries, revision: Revision(request.revision) });
+            }
+        }
+    }
+
+    async fn commit(&self, transaction: Transaction) -> Result<Outcome, Error> {
+        transaction.validate()?;
+        if applies_at_most_once(&transaction) {
+            self.0.commit_racing(encode(transaction)).await
+        } else {
+            self.0.commit_once(encode(transaction)).await
+        }
+    }
+
+    fn watch(&self, prefix: &str, after: Revision) -> Watch {
+        watch::watch(self.0.clone(), prefix.to_owned(), after)
+    }
+
+    fn campaign(&self, advertised: &str) -> Campaign {
+        election::campaign(self.0.clone(), advertised.to_owned())
+    }
+
+    async fn leader(&self) -> Result<Option<String>, Error> {
+        let holder = self.0.ask(leader_request()).await?.entries.pop();
+        Ok(holder.map(|holder| String::from_utf8_lossy(&holder.value).into_owned()))
+    }
+
+    async fn status(&self) -> Result<Status, Error> {
+        let header = self.0.probe().await?.1.header;
+        let identity = format!("etcd-{:x}", header.cluster_id);
+        Ok(Status { revision: Revision(header.revision), identity })
+    }
+}
+
+/// However often it is sent. A version never comes back, but absence can.
+fn applies_at_most_once(transaction: &Transaction) -> bool {
+    let mut conditions = transaction.conditions.iter();
+    conditions.any(|(key, version)| version.is_some() && transaction.writes.contains_key(key))
+}
+
+fn encode(transaction: Transaction) -> Txn {
+    let compare = transaction.conditions.iter().map(|(key, version)| {
+        Compare::version(keys::encode(key), version.map_or(0, |version| version.0))
+    });
+    let success = transaction.writes.into_iter().map(|(key, value)| {
+        let key = keys::encode(&key);
+        match value {
+            Some(value) => Operation { put: Some(Put { key, value, lease: 0 }), delete: None },
+            None => Operation { put: None, delete: Some(Delete { key }) },
+        }
+    });
+    Txn { compare: compare.collect(), success: success.collect() }
+}
+
+fn entry(stored: KeyValue) -> Entry {
+    let version = Revision(stored.mod_revision);
+    Entry { key: keys::decode(&stored.key), value: stored.value.into(), version }
+}

@@ -1,0 +1,6 @@
+//! `contract` runs against both stores; the other modules hold what only one can show.
+
+mod contract;
+mod embedded;
+mod etcd;
+mod support;
