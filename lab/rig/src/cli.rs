@@ -2,6 +2,7 @@
 
 use std::{
     ffi::OsString,
+    net::Ipv4Addr,
     path::{Path, PathBuf},
     process::Command,
     time::Duration,
@@ -12,6 +13,7 @@ use serde::de::DeserializeOwned;
 
 use crate::{
     place::Place,
+    security::{Authority, security_args},
     types::{Alert, Disk, Evacuation, Host, Move, MoveState, StandbyState},
     wait::{PATIENCE, wait_for},
 };
@@ -45,6 +47,17 @@ pub struct Cli {
 }
 
 impl Cli {
+    /// An operator of a cluster that the rig did not start. Without an authority it is insecure.
+    pub fn outside(
+        binary: PathBuf,
+        controllers: &str,
+        authority: Option<&Authority>,
+    ) -> anyhow::Result<Self> {
+        let place = Place::on_loopback(Ipv4Addr::LOCALHOST);
+        let security = security_args(authority, "operator", "rig", None)?;
+        Ok(Self { binary, place, controllers: controllers.into(), security, timeout: PATIENCE })
+    }
+
     /// The same operator, giving up on a command after `timeout`.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }

@@ -42,6 +42,7 @@ pub use node::{Node, Role, Snapshot};
 pub use place::{Place, Traffic};
 pub use process::{Process, Run};
 pub use sandbox::Sandbox;
+pub use security::Authority;
 pub use types::*;
 pub use usage::Usage;
 pub use wait::{PATIENCE, wait_for, wait_until};

@@ -71,6 +71,11 @@ impl Sandbox {
         Process::spawn(command.process_group(self.anchor.id().cast_signed()), &self.log_path(name))
     }
 
+    /// Keeps the logs, and prints only where they are.
+    pub fn keep_logs(&self) {
+        self.keep_logs.store(true, Ordering::Relaxed);
+    }
+
     /// Keeps the logs and prints their tails, as dropping the sandbox in a panic does.
     pub fn report_failure(&self) {
         if self.keep_logs.swap(true, Ordering::Relaxed) {

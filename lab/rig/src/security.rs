@@ -12,27 +12,35 @@ use parking_lot::Mutex;
 
 use crate::process::Run;
 
+/// A cluster's certificate authority.
 #[derive(Debug)]
-pub(crate) struct Authority {
+pub struct Authority {
     binary: PathBuf,
+    root: PathBuf,
     /// Locked while issuing, so that nobody is given a half-written directory.
     directory: Mutex<PathBuf>,
 }
 
 impl Authority {
     pub(crate) fn create(binary: &Path, directory: PathBuf) -> Result<Self> {
-        std::fs::create_dir(&directory)?;
-        Command::new(binary).args(["tls", "init"]).arg(directory.join("ca")).run()?;
-        Ok(Self { binary: binary.into(), directory: Mutex::new(directory) })
+        let this = Self::adopt(binary, &directory.join("ca"), directory)?;
+        Command::new(binary).args(["tls", "init"]).arg(&this.root).run()?;
+        Ok(this)
+    }
+
+    /// The one that `tls init` made in `root`. What it issues is kept under `directory`.
+    pub fn adopt(binary: &Path, root: &Path, directory: PathBuf) -> Result<Self> {
+        std::fs::create_dir_all(&directory)?;
+        Ok(Self { binary: binary.into(), root: root.into(), directory: Mutex::new(directory) })
     }
 
     /// The directory for `--tls`. Asking again gives the same one.
-    pub(crate) fn issue(&self, role: &str, name: &str, at: Option<Ipv4Addr>) -> Result<PathBuf> {
+    pub fn issue(&self, role: &str, name: &str, at: Option<Ipv4Addr>) -> Result<PathBuf> {
         let directory = self.directory.lock();
         let out = directory.join(format!("{role}-{name}"));
         if !out.exists() {
             let mut issue = Command::new(&self.binary);
-            issue.args(["tls", "issue"]).arg(directory.join("ca"));
+            issue.args(["tls", "issue"]).arg(&self.root);
             issue.args(["--role", role, "--name", name, "--out"]).arg(&out);
             issue.args(at.iter().flat_map(|at| ["--address".into(), at.to_string()])).run()?;
         }

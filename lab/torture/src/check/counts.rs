@@ -1,0 +1,142 @@
+//! How much happened. A run in which too little did proves nothing.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    iter::Sum,
+    str::FromStr,
+};
+
+use anyhow::Context;
+use tidewater_rig::MoveState;
+
+use crate::history::{
+    Action, Answer, Connection, DiskHistory, Export, Fault, FaultKind, History, NEVER, Order,
+    Outcome, SECTORS,
+};
+
+#[derive(Clone, Debug, Default)]
+pub struct Counts(BTreeMap<String, u64>);
+
+impl Counts {
+    /// What any run must show, however short.
+    pub fn least() -> Self {
+        let least = "writes=1000,flushes=100,reads=100,writes-refused=10,handoffs=5,\
+                     standby-images=5,promotions=1,faults=3,power-cuts=1";
+        least.parse().expect("it is well formed")
+    }
+
+    pub fn without_faults(mut self) -> Self {
+        self.0.retain(|name, _| name != "faults" && name != "power-cuts");
+        self
+    }
+
+    pub fn of(history: &History) -> Self {
+        let mut counts = Self::default();
+        // A fault that is only assumed never ends.
+        let faults: Vec<_> = history.faults.iter().filter(|it| it.span.end != NEVER).collect();
+        for fault in &faults {
+            let is_cut = matches!(fault.kind, FaultKind::PowerCut | FaultKind::RegistryPowerCut);
+            counts.add("faults", 1);
+            counts.add(&format!("faults:{:?}", fault.kind), 1);
+            counts.add("faults:aimed", fault.detail.contains("aimed").into());
+            counts.add("faults:at-crash-points", fault.detail.starts_with("at ").into());
+            counts.add("power-cuts", is_cut.into());
+        }
+        for disk in history.disks.values() {
+            counts.add("disks", 1);
+            counts.add_commands(disk, &faults);
+            disk.connections.iter().for_each(|connection| counts.add_requests(connection));
+        }
+        counts
+    }
+
+    fn add_commands(&mut self, disk: &DiskHistory, faults: &[&Fault]) {
+        for (name, state) in [("handoffs", MoveState::Completed), ("aborts", MoveState::Aborted)] {
+            let ended = disk.moves.iter().filter(|seen| seen.value.state == state);
+            self.add(name, ended.map(|seen| &seen.value.id).collect::<BTreeSet<_>>().len() as u64);
+        }
+        self.add("lag-alerts", disk.lag_alerts.iter().filter(|seen| seen.value).count() as u64);
+        for command in disk.commands.iter().filter(|command| command.outcome == Outcome::Done) {
+            match &command.order {
+                Order::Promote => {
+                    let before = disk.views.iter().rfind(|it| it.span.end < command.span.start);
+                    let owner = before.map(|view| &view.value.owner);
+                    let mut during = faults.iter().filter(|it| it.span.overlaps(command.span));
+                    self.add("promotions", 1);
+                    self.add("promotions:under-faults", during.clone().next().is_some().into());
+                    let was_struck = during.any(|fault| fault.node.as_ref() == owner);
+                    self.add("promotions:owner-struck", was_struck.into());
+                }
+                Order::Verify => self.add("verifies", 1),
+                Order::Other(what) if what.starts_with("evacuate") => self.add("evacuations", 1),
+                _ => {}
+            }
+        }
+    }
+
+    fn add_requests(&mut self, connection: &Connection) {
+        let [mut writes, mut refused, mut flushes, mut reads, mut sectors_read] = [0; 5];
+        for request in &connection.requests {
+            match (&request.action, request.answer) {
+                (Action::Write { .. }, Answer::Done) => writes += 1,
+                (Action::Write { .. }, Answer::Error(_)) => refused += 1,
+                (Action::Flush, Answer::Done) => flushes += 1,
+                (Action::Read { sectors, .. }, Answer::Done) => {
+                    reads += 1;
+                    sectors_read += sectors.len() as u64;
+                }
+                _ => {}
+            }
+        }
+        self.add("writes", writes);
+        self.add("writes-refused", refused);
+        self.add("flushes", flushes);
+        self.add("reads", reads);
+        let is_whole = sectors_read >= SECTORS.into();
+        match connection.export {
+            Export::Frozen => self.add("standby-images", is_whole.into()),
+            Export::Recovered => self.add("recovered-images", is_whole.into()),
+            Export::Follow | Export::Copy => {}
+        }
+    }
+
+    fn add(&mut self, name: &str, count: u64) {
+        *self.0.entry(name.into()).or_default() += count;
+    }
+
+    pub fn shortfalls(&self, targets: &Self) -> Vec<String> {
+        let shortfall = |(name, target): (&String, &u64)| {
+            let count = self.0.get(name).unwrap_or(&0);
+            (count < target).then(|| format!("{count} {name}, of {target}"))
+        };
+        targets.0.iter().filter_map(shortfall).collect()
+    }
+}
+
+/// `NAME=N,...`
+impl FromStr for Counts {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let entry = |entry: &str| {
+            let (name, count) = entry.split_once('=').context("a count is written NAME=N")?;
+            Ok((name.into(), count.parse()?))
+        };
+        text.split(',').map(entry).collect::<anyhow::Result<_>>().map(Self)
+    }
+}
+
+impl<'a> Sum<&'a Self> for Counts {
+    fn sum<I: Iterator<Item = &'a Self>>(all: I) -> Self {
+        let mut total = Self::default();
+        all.flat_map(|counts| &counts.0).for_each(|(name, count)| total.add(name, *count));
+        total
+    }
+}
+
+impl fmt::Display for Counts {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        self.0.iter().try_for_each(|(name, count)| writeln!(out, "{count:>10} {name}"))
+    }
+}

@@ -1,0 +1,257 @@
+//! What each write is owed: from when it must be visible, and what may have lost it.
+//!
+//! Requests that overlap in time may land in either order, and one with no good answer may land
+//! at any later time, or never. So a sector's content is wrong only if some write that the reader
+//! is owed was sent after that content's write had been acknowledged.
+
+use std::{collections::HashMap, fmt};
+
+use super::ownership::Owners;
+use crate::history::{
+    Action, Answer, Connection, Content, DiskHistory, Export, Fault, FaultKind, NEVER, Request,
+    SECTORS, Span, Time,
+};
+
+/// What NBD calls a refusal, as opposed to an I/O error.
+const EPERM: u32 = 1;
+
+pub(super) struct Write<'a> {
+    connection: &'a Connection,
+    request: &'a Request,
+    pub(super) sent: Time,
+    pub(super) acknowledged: Time,
+    /// When it was known to be covered by FUA or a flush.
+    flushed: Time,
+    /// The start of the first power cut that found it unflushed.
+    endangered: Time,
+    /// When a flush succeeded on a connection that had to drop if the write was lost.
+    vouched: Time,
+    pub(super) is_refused: bool,
+}
+
+impl Write<'_> {
+    /// From when it can't land any more. An endangered write may be replayed.
+    fn settled(&self) -> Time {
+        match self.endangered {
+            NEVER => self.acknowledged,
+            _ => self.vouched.min(self.connection.span.end).max(self.acknowledged),
+        }
+    }
+
+    pub(super) fn is_endangered_by(&self, time: Time) -> bool {
+        self.endangered <= time
+    }
+}
+
+impl fmt::Display for Write<'_> {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Request { span, action, answer } = self.request;
+        let Connection { host, export, .. } = self.connection;
+        write!(
+            out,
+            "[{action:?} by {export:?} on {host}, {}..{}, {answer:?}",
+            span.start, span.end
+        )?;
+        let times =
+            [("flushed", self.flushed), ("power cut", self.endangered), ("vouched", self.vouched)];
+        for (what, time) in times.into_iter().filter(|(_, time)| *time != NEVER) {
+            write!(out, ", {what} {time}")?;
+        }
+        write!(out, "]")
+    }
+}
+
+/// Which writes a reader is owed.
+#[derive(Clone, Copy)]
+pub(super) struct Claim<'a> {
+    pub(super) before: Time,
+    /// Only those flushed by then, rather than all that were acknowledged.
+    pub(super) only_flushed: bool,
+    /// When the reader had its answer.
+    pub(super) answered: Time,
+    pub(super) witness: Option<Witness<'a>>,
+}
+
+/// A connection, which must be dropped rather than hide a loss.
+#[derive(Clone, Copy)]
+pub(super) struct Witness<'a> {
+    pub(super) connection: &'a Connection,
+    since: Time,
+}
+
+impl<'a> Witness<'a> {
+    pub(super) fn new(connection: &'a Connection) -> Self {
+        Self { connection, since: connection.first_success() }
+    }
+
+    fn answers_for(self, write: &Write) -> bool {
+        std::ptr::eq(self.connection, write.connection)
+            || (self.connection.export == Export::Follow && self.since < write.sent)
+    }
+}
+
+/// The writes that a sector's content may have come from, at their most lenient.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Origin {
+    pub(super) acknowledged: Time,
+    pub(super) settled: Time,
+}
+
+pub(super) struct Ledger<'a> {
+    /// In the order they were sent, as are the lists below.
+    writes: Vec<Write<'a>>,
+    by_stamp: HashMap<u32, usize>,
+    /// For each sector: (sent, index) of its acknowledged writes.
+    acknowledged: Vec<Vec<(Time, usize)>>,
+    /// For each sector: when a trim was sent, and the origin of zeroes from then on.
+    zeroes: Vec<Vec<(Time, Origin)>>,
+    flushes: Vec<(Span, Witness<'a>)>,
+    /// When a write that was visible, but not acknowledged or not flushed, may have vanished.
+    pub(super) upsets: Vec<Span>,
+}
+
+impl<'a> Ledger<'a> {
+    pub(super) fn new(disk: &'a DiskHistory, faults: &[Fault], owners: &Owners) -> Self {
+        let spans = |wanted: fn(FaultKind) -> bool| {
+            faults.iter().filter(move |fault| wanted(fault.kind)).map(|fault| fault.span)
+        };
+        let cuts: Vec<_> = spans(|kind| kind == FaultKind::PowerCut).collect();
+        let upsets = spans(FaultKind::destroys_storage).chain(disk.promotions());
+        let mut ledger = Self {
+            writes: Vec::new(),
+            by_stamp: HashMap::new(),
+            acknowledged: vec![Vec::new(); SECTORS as usize],
+            zeroes: vec![Vec::new(); SECTORS as usize],
+            flushes: Vec::new(),
+            upsets: upsets.chain(cuts.iter().copied()).collect(),
+        };
+        let mut writes = Vec::new();
+        for connection in &disk.connections {
+            let witness = Witness::new(connection);
+            for request in &connection.requests {
+                match (&request.action, request.answer) {
+                    (Action::Write { .. }, _) => writes.push((connection, request)),
+                    (Action::Flush, Answer::Done) if connection.export.is_live() => {
+                        ledger.flushes.push((request.span, witness));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        ledger.flushes.sort_by_key(|(span, _)| span.start);
+        writes.sort_by_key(|(_, request)| request.span.start);
+        for (connection, request) in writes {
+            ledger.enter(connection, request, &cuts, owners);
+        }
+        ledger
+    }
+
+    fn enter(
+        &mut self,
+        connection: &'a Connection,
+        request: &'a Request,
+        cuts: &[Span],
+        owners: &Owners,
+    ) {
+        let Request { span, action: Action::Write { sectors, content, fua }, answer } = request
+        else {
+            return;
+        };
+        let is_refused = match answer {
+            Answer::Error(EPERM) => true,
+            Answer::Done => false,
+            _ => connection.export != Export::Follow && !owners.may_be(&connection.host, *span),
+        };
+        let (sent, index) = (span.start, self.writes.len());
+        let [acknowledged, flushed, endangered, vouched] = [NEVER; 4];
+        let mut write = Write {
+            connection,
+            request,
+            sent,
+            acknowledged,
+            flushed,
+            endangered,
+            vouched,
+            is_refused,
+        };
+        if *answer == Answer::Done {
+            write.acknowledged = span.end;
+            write.flushed = if *fua { span.end } else { self.first_flush(span.end, |_| true) };
+            let at_risk = Span { start: sent, end: write.flushed };
+            let cuts = cuts.iter().filter(|cut| !fua && cut.overlaps(at_risk));
+            if let Some(start) = cuts.map(|cut| cut.start).min() {
+                write.endangered = start;
+                write.vouched = self.first_flush(span.end, |witness| witness.answers_for(&write));
+            }
+        }
+        if let Content::Stamp(stamp) = content {
+            self.by_stamp.insert(*stamp, index);
+        }
+        for sector in sectors.clone().map(|sector| sector as usize) {
+            if write.acknowledged != NEVER {
+                self.acknowledged[sector].push((sent, index));
+            }
+            if *content == Content::Zero && !is_refused {
+                let before = self.zeroes[sector].last().map(|last| last.1).unwrap_or_default();
+                let acknowledged = before.acknowledged.max(write.acknowledged);
+                let settled = before.settled.max(write.settled());
+                self.zeroes[sector].push((sent, Origin { acknowledged, settled }));
+            }
+        }
+        self.writes.push(write);
+    }
+
+    /// The earliest answer to a flush that was sent after `time`.
+    fn first_flush(&self, time: Time, counts: impl Fn(Witness) -> bool) -> Time {
+        let mut first = NEVER;
+        let later = &self.flushes[self.flushes.partition_point(|(span, _)| span.start <= time)..];
+        for (span, witness) in later {
+            if span.start > first {
+                break;
+            } else if counts(*witness) {
+                first = first.min(span.end);
+            }
+        }
+        first
+    }
+
+    /// When the last flush was sent that had been answered by `time`.
+    pub(super) fn last_flush(&self, time: Time) -> Time {
+        let earlier = &self.flushes[..self.flushes.partition_point(|(span, _)| span.start < time)];
+        earlier.iter().rfind(|(span, _)| span.end < time).map_or(0, |(span, _)| span.start)
+    }
+
+    pub(super) fn write_of(&self, content: Content) -> Option<&Write<'a>> {
+        let Content::Stamp(stamp) = content else { return None };
+        Some(&self.writes[*self.by_stamp.get(&stamp)?])
+    }
+
+    pub(super) fn describe(&self, content: Content) -> String {
+        self.write_of(content).map_or_else(|| format!("{content:?}"), Write::to_string)
+    }
+
+    /// `None` if nobody had sent such content by the time that it was read.
+    pub(super) fn origin(&self, sector: u32, content: Content, read: Time) -> Option<Origin> {
+        if content == Content::Zero {
+            let trims = &self.zeroes[sector as usize];
+            let sent = &trims[..trims.partition_point(|(sent, _)| *sent <= read)];
+            return Some(sent.last().map(|last| last.1).unwrap_or_default());
+        }
+        let write = self.write_of(content).filter(|write| write.sent <= read)?;
+        Some(Origin { acknowledged: write.acknowledged, settled: write.settled() })
+    }
+
+    /// A write that the reader is owed, and that must have replaced content of this origin.
+    pub(super) fn missing(&self, sector: u32, origin: Origin, claim: Claim) -> Option<&Write<'a>> {
+        let writes = &self.acknowledged[sector as usize];
+        let later = &writes[writes.partition_point(|(sent, _)| *sent <= origin.acknowledged)..];
+        let in_time = later.iter().take_while(|(sent, _)| *sent < claim.before);
+        in_time.map(|(_, index)| &self.writes[*index]).find(|write| {
+            let due = if claim.only_flushed { write.flushed } else { write.acknowledged };
+            let is_safe = !write.is_endangered_by(claim.answered)
+                || write.vouched < claim.before
+                || claim.witness.is_some_and(|witness| witness.answers_for(write));
+            due < claim.before && is_safe
+        })
+    }
+}

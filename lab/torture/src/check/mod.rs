@@ -1,0 +1,67 @@
+//! Holds a history against the promises. Pure: the same history always gets the same verdict.
+
+mod counts;
+mod ledger;
+mod moves;
+mod ownership;
+mod reads;
+mod standby;
+#[cfg(test)]
+mod tests;
+mod verdict;
+
+pub use counts::Counts;
+pub use verdict::{Breach, Violation};
+
+use crate::history::{Answer, DiskHistory, Export, History, RECOVERY};
+use ledger::Ledger;
+use ownership::Owners;
+use verdict::Findings;
+
+pub fn check(history: &History) -> Vec<Violation> {
+    let mut findings = Findings::default();
+    for surprise in &history.surprises {
+        findings.add(Breach::Surprise, surprise.span.end, || surprise.value.clone());
+    }
+    for recovery in &history.recoveries {
+        let is_late = u128::from(recovery.span.end - recovery.span.start) > RECOVERY.as_micros();
+        if is_late || recovery.still_wrong.is_some() {
+            findings.disk.clone_from(&recovery.disk);
+            let what = recovery.still_wrong.as_deref().unwrap_or("it came late");
+            let evidence = || format!("after the faults ended at {}: {what}", recovery.span.start);
+            findings.add(Breach::NoRecovery, recovery.span.end, evidence);
+        }
+    }
+    for (name, disk) in &history.disks {
+        findings.disk = Some(name.clone());
+        let owners = Owners::new(disk);
+        let ledger = Ledger::new(disk, &history.faults, &owners);
+        ownership::check(disk, &owners, &mut findings);
+        moves::check(disk, &history.faults, &owners, &mut findings);
+        let points = standby::check(disk, &history.faults, &ledger, &mut findings);
+        reads::check(disk, &ledger, points, &mut findings);
+        check_calms(history, disk, &mut findings);
+    }
+    findings.into_violations()
+}
+
+/// With no fault about, a `follow/` guest sees no error and no reconnect, whatever is moved.
+fn check_calms(history: &History, disk: &DiskHistory, findings: &mut Findings) {
+    for connection in disk.connections.iter().filter(|one| one.export == Export::Follow) {
+        let mut last_success = None;
+        for request in &connection.requests {
+            match (request.answer, last_success) {
+                (Answer::Done, _) => last_success = Some(request.span),
+                (Answer::Error(_) | Answer::Dropped, Some(success)) => {
+                    let mut calms = history.calms.iter();
+                    if calms.any(|calm| calm.contains(success) && calm.contains(request.span)) {
+                        let evidence = || format!("through {}: {request:?}", connection.host);
+                        findings.add(Breach::GuestDisturbed, request.span.end, evidence);
+                        break;
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+}

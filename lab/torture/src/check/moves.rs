@@ -1,0 +1,127 @@
+//! Promises 3 and 4, as the operator sees them: what commands say is what happened.
+
+use std::collections::BTreeMap;
+
+use tidewater_rig::{CopyRole, Move, MoveState, StandbyMode, StandbyState};
+
+use super::{
+    ownership::Owners,
+    verdict::{Breach, Findings},
+};
+use crate::history::{
+    Command, DiskHistory, Fault, FaultKind, NEVER, Order, Outcome, SECOND, Seen, Span,
+};
+
+pub(super) fn check(
+    disk: &DiskHistory,
+    faults: &[Fault],
+    owners: &Owners,
+    findings: &mut Findings,
+) {
+    let mut stories: BTreeMap<&str, Vec<&Seen<Move>>> = BTreeMap::new();
+    for seen in &disk.moves {
+        stories.entry(&seen.value.id).or_default().push(seen);
+    }
+    for story in stories.values() {
+        if let Some((seen, lie)) = find_lie(story, disk, faults, owners) {
+            let evidence = || format!("{lie}: {:?}; {}", seen.value, owners.describe(seen.span));
+            findings.add(Breach::MoveFaked, seen.span.end, evidence);
+        }
+    }
+    for view in &owners.by_start {
+        let Some(last) = owners.before(view.span) else { continue };
+        let between = Span { start: last.span.start, end: view.span.end };
+        let could_have_moved_it = |story: &Vec<&Seen<Move>>| {
+            story.iter().any(|seen| seen.value.to.as_ref() == Some(&view.value.owner))
+                && story.iter().all(|seen| match seen.value.state {
+                    MoveState::Aborted | MoveState::Failed => false,
+                    MoveState::Completed => seen.span.end >= between.start,
+                    _ => true,
+                })
+        };
+        if last.value.owner != view.value.owner
+            && !disk.promotions().any(|promotion| promotion.overlaps(between))
+            && !stories.values().any(could_have_moved_it)
+        {
+            let evidence = || format!("from {:?} to {:?}", last.value, view.value);
+            findings.add(Breach::OwnerChanged, view.span.end, evidence);
+        }
+    }
+    for command in &disk.commands {
+        let breach = match (&command.order, &command.outcome) {
+            // Exit 1 also means that there was nothing to compare, or nobody to ask.
+            (Order::Verify, Outcome::Refused(why)) if why.contains("differ") => {
+                Breach::VerifyFailed
+            }
+            (Order::Promote, Outcome::Refused(_)) if must_promote(command.span, faults, owners) => {
+                Breach::PromotionRefused
+            }
+            _ => continue,
+        };
+        findings.add(breach, command.span.end, || format!("{command:?}"));
+    }
+}
+
+/// `story` is all the sightings of one move.
+fn find_lie<'a>(
+    story: &[&'a Seen<Move>],
+    disk: &DiskHistory,
+    faults: &[Fault],
+    owners: &Owners,
+) -> Option<(&'a Seen<Move>, &'static str)> {
+    let end = *story.iter().find(|seen| seen.value.state.is_final())?;
+    let Move { id, state, to, .. } = &end.value;
+    let contradicts = |seen: &&&Seen<Move>| {
+        seen.value.state != *state
+            && (seen.value.state.is_final() || seen.span.start > end.span.end)
+    };
+    if let Some(seen) = story.iter().find(contradicts) {
+        return Some((seen, "it had already ended otherwise"));
+    }
+    let orders = |order: Order| disk.commands.iter().filter(move |it| it.order == order);
+    let is_done = |command: &Command| command.outcome == Outcome::Done;
+    let undecided = story
+        .iter()
+        .rfind(|seen| !seen.value.state.is_final() && seen.value.state != MoveState::Switching);
+    let life = Span { start: undecided.map_or(0, |seen| seen.span.start), end: end.span.end };
+    let lie = match state {
+        MoveState::Completed if orders(Order::Abort(id.clone())).any(is_done) => "it was aborted",
+        MoveState::Completed if !to.as_ref().is_some_and(|to| owners.may_be(to, life)) => {
+            "its destination did not become the owner"
+        }
+        MoveState::Completed => {
+            let released = orders(Order::Complete(id.clone())).map(|it| it.span.start).min();
+            let is_held = orders(Order::Hold(id.clone())).next().is_some()
+                && released.unwrap_or(NEVER) > end.span.end;
+            let was_promoted = disk.promotions().any(|promotion| promotion.overlaps(life));
+            (is_held && !was_promoted).then_some("it was held")?
+        }
+        // No fault lasts as long as `--give-up`, so nothing else may end a move.
+        _ => {
+            let destroyed = faults.iter().filter(|fault| fault.kind.destroys_storage());
+            let destroyed = destroyed.map(|fault| fault.span.extended(30 * SECOND));
+            let has_cause = orders(Order::Abort(id.clone())).next().is_some()
+                || destroyed.chain(disk.promotions()).any(|cause| cause.overlaps(life));
+            (!has_cause).then_some("it should have tried again")?
+        }
+    };
+    Some((end, lie))
+}
+
+/// Whether the standby had just been shown as in sync, with only its owner in any trouble.
+fn must_promote(span: Span, faults: &[Fault], owners: &Owners) -> bool {
+    let Some(Seen { span: shown, value: view }) = owners.before(span) else { return false };
+    let is_in_sync = view.standby.as_ref().is_some_and(|standby| {
+        standby.mode == StandbyMode::Sync && standby.state == StandbyState::Current
+    });
+    let is_moving = view.copies.iter().any(|copy| copy.role == CopyRole::Incoming);
+    let lately = Span { start: span.start.saturating_sub(10 * SECOND), end: span.end };
+    let faults: Vec<_> = faults.iter().filter(|fault| fault.span.overlaps(lately)).collect();
+    // An owner that is only cut off from some may still drop its standby.
+    let silences_the_owner = |fault: &Fault| {
+        fault.node.as_ref() == Some(&view.owner)
+            && fault.kind != FaultKind::Partition
+            && fault.span.contains(Span { start: shown.start, end: span.end })
+    };
+    is_in_sync && !is_moving && matches!(faults[..], [only] if silences_the_owner(only))
+}

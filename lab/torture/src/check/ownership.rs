@@ -1,0 +1,105 @@
+//! Promise 2: one owner an epoch, epochs only rise, and only the owner serves the live disk.
+
+use std::collections::BTreeMap;
+
+use tidewater_rig::{CopyRole, Disk};
+
+use super::verdict::{Breach, Findings};
+use crate::history::{Action, Answer, Connection, DiskHistory, Export, Seen, Span};
+
+/// What `disk show` said, which is never stale.
+pub(super) struct Owners<'a> {
+    pub(super) by_start: Vec<&'a Seen<Disk>>,
+    by_end: Vec<&'a Seen<Disk>>,
+    of_epoch: BTreeMap<u64, &'a str>,
+}
+
+impl<'a> Owners<'a> {
+    pub(super) fn new(disk: &'a DiskHistory) -> Self {
+        let mut by_start: Vec<_> = disk.views.iter().collect();
+        let mut by_end = by_start.clone();
+        by_start.sort_by_key(|view| view.span.start);
+        by_end.sort_by_key(|view| view.span.end);
+        let of_epoch = disk.views.iter().map(|it| (it.value.epoch, &*it.value.owner)).collect();
+        Self { by_start, by_end, of_epoch }
+    }
+
+    pub(super) fn before(&self, span: Span) -> Option<&'a Seen<Disk>> {
+        let count = self.by_end.partition_point(|view| view.span.end < span.start);
+        self.by_end[..count].last().copied()
+    }
+
+    fn after(&self, span: Span) -> Option<&'a Seen<Disk>> {
+        let count = self.by_start.partition_point(|view| view.span.start <= span.end);
+        self.by_start.get(count).copied()
+    }
+
+    /// False only if every epoch that `span` could have met is known to be another host's.
+    pub(super) fn may_be(&self, host: &str, span: Span) -> bool {
+        let Some((before, after)) = self.before(span).zip(self.after(span)) else { return true };
+        let mut epochs = before.value.epoch..=after.value.epoch;
+        epochs.any(|epoch| self.of_epoch.get(&epoch).is_none_or(|owner| *owner == host))
+    }
+
+    /// False if the host had been seen as no standby since it was last seen as the owner.
+    fn may_be_standby(&self, connection: &Connection) -> bool {
+        let opening = Span { end: connection.first_success(), ..connection.span };
+        let Some(after) = self.after(opening) else { return true };
+        for view in self.by_start.iter().rev().filter(|view| view.span.start <= after.span.end) {
+            let role = view.value.copy_on(&connection.host).map(|copy| copy.role);
+            let is_named = view.value.standby.as_ref().is_some_and(|it| it.host == connection.host);
+            if is_named || role == Some(CopyRole::Standby) {
+                return true;
+            } else if view.value.owner == connection.host && view.span.end < opening.start {
+                break;
+            }
+        }
+        false
+    }
+
+    pub(super) fn describe(&self, span: Span) -> String {
+        let [before, after] = [self.before(span), self.after(span)]
+            .map(|view| view.map(|view| (view.value.epoch, &view.value.owner, view.span)));
+        format!("the epoch and owner before were {before:?}, and after {after:?}")
+    }
+}
+
+pub(super) fn check(disk: &DiskHistory, owners: &Owners, findings: &mut Findings) {
+    for Seen { span, value: view } in &disk.views {
+        let has_fallen = owners.before(*span).is_some_and(|last| last.value.epoch > view.epoch);
+        let owning = view.copies.iter().filter(|copy| copy.role == CopyRole::Owner);
+        let mut claimants = owning.map(|copy| &*copy.host).chain([owners.of_epoch[&view.epoch]]);
+        if has_fallen || claimants.any(|host| host != view.owner) {
+            findings
+                .add(Breach::Epoch, span.end, || format!("{view:?}: {}", owners.describe(*span)));
+        }
+    }
+    let promotions: Vec<_> = disk.promotions().collect();
+    for connection in &disk.connections {
+        let (host, export) = (&connection.host, connection.export);
+        let mut is_first_read = true;
+        for request in connection.requests.iter().filter(|it| it.answer == Answer::Done) {
+            let span = request.span;
+            let (breach, is_allowed) = match (export, &request.action) {
+                (Export::Frozen, Action::Write { .. }) => (Breach::SecondWriter, false),
+                (Export::Copy, Action::Write { .. }) => {
+                    (Breach::SecondWriter, owners.may_be(host, span))
+                }
+                // An old owner has until `promote` returns to stop serving reads.
+                (Export::Copy, Action::Read { .. }) => {
+                    let is_in_grace = || promotions.iter().any(|it| it.overlaps(span));
+                    (Breach::StaleCopyRead, owners.may_be(host, span) || is_in_grace())
+                }
+                (Export::Frozen, Action::Read { .. }) if std::mem::take(&mut is_first_read) => {
+                    (Breach::StaleCopyRead, owners.may_be_standby(connection))
+                }
+                _ => continue,
+            };
+            if !is_allowed {
+                let opened = connection.span.start;
+                let served = format!("{export:?} on {host}, opened {opened}, served {span:?}");
+                findings.add(breach, span.end, || format!("{served}: {}", owners.describe(span)));
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Promises 1, 3 and 4: every read shows the writes that it is owed, and nothing else.
+
+use super::{
+    ledger::{Claim, Ledger, Witness},
+    verdict::{Breach, Findings},
+};
+use crate::history::{Connection, Content, DiskHistory, Request, SECTORS, Span};
+
+/// A read, of the disk as it was at some time within `span`.
+#[derive(Clone, Copy)]
+pub(super) struct Reading<'a> {
+    pub(super) span: Span,
+    pub(super) witness: Witness<'a>,
+    pub(super) request: &'a Request,
+}
+
+impl Reading<'_> {
+    fn describe(&self, sector: u32, content: Content, ledger: &Ledger) -> String {
+        let Connection { host, export, span: open, .. } = self.witness.connection;
+        let Span { start, end } = self.request.span;
+        let (found, opened) = (ledger.describe(content), open.start);
+        format!(
+            "sector {sector} read {start}..{end} by {export:?} on {host} (opened {opened}) held {found}"
+        )
+    }
+}
+
+/// `readings` starts with those of earlier points, whose missing writes are checked elsewhere.
+pub(super) fn check<'a>(
+    disk: &'a DiskHistory,
+    ledger: &Ledger,
+    mut readings: Vec<Reading<'a>>,
+    findings: &mut Findings,
+) {
+    for connection in disk.connections.iter().filter(|one| one.export.is_live()) {
+        let witness = Witness::new(connection);
+        let reads = connection.requests.iter().filter(|request| request.is_good_read());
+        readings.extend(reads.map(|request| Reading { span: request.span, witness, request }));
+    }
+    readings.sort_by_key(|reading| reading.span.start);
+
+    let mut previous: Vec<Option<(&Reading, Content)>> = vec![None; SECTORS as usize];
+    for reading in &readings {
+        let Span { start, end } = reading.span;
+        let is_live = reading.witness.connection.export.is_live();
+        let witness = Some(reading.witness);
+        let claim = Claim { before: start, only_flushed: false, answered: end, witness };
+        for (sector, content) in reading.request.found() {
+            let found = || reading.describe(sector, content, ledger);
+            let Some(origin) = ledger.origin(sector, content, end) else {
+                findings.add(Breach::Corruption, end, found);
+                continue;
+            };
+            if ledger.write_of(content).is_some_and(|write| write.is_refused) {
+                findings.add(Breach::RefusedWriteLanded, end, found);
+            }
+            if is_live && let Some(write) = ledger.missing(sector, origin, claim) {
+                let is_hidden = write.is_endangered_by(end);
+                let breach = if is_hidden { Breach::HiddenLoss } else { Breach::LostWrite };
+                findings.add(breach, end, || format!("{}, not {write}", found()));
+                continue;
+            }
+            // This content could no longer land by the time that another was seen in its place.
+            if let Some((earlier, other)) = previous[sector as usize]
+                && other != content
+                && origin.settled < earlier.span.start
+                && earlier.span.end < start
+                && !ledger
+                    .upsets
+                    .iter()
+                    .any(|it| it.overlaps(Span { start: earlier.span.start, end }))
+            {
+                let before = || earlier.describe(sector, other, ledger);
+                findings.add(Breach::Diverged, end, || format!("{}, but {}", found(), before()));
+            }
+            if is_live {
+                previous[sector as usize] = Some((reading, content));
+            }
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Promise 5: a standby shows one frozen point that respects flush order, and owns up to its lag.
+
+use std::time::Duration;
+
+use tidewater_rig::{Disk, StandbyState};
+
+use super::{
+    ledger::{Claim, Ledger, Witness},
+    reads::Reading,
+    verdict::{Breach, Findings},
+};
+use crate::history::{
+    Connection, Content, DiskHistory, Export, Fault, SECOND, SECTORS, Seen, Span, Time,
+};
+
+/// Returns the reads of all points, each with the times between which its point must lie.
+pub(super) fn check<'a>(
+    disk: &'a DiskHistory,
+    faults: &[Fault],
+    ledger: &Ledger,
+    findings: &mut Findings,
+) -> Vec<Reading<'a>> {
+    check_alerts(disk, findings);
+    let mut readings = Vec::new();
+    for connection in disk.connections.iter().filter(|one| !one.export.is_live()) {
+        let image = image(connection, findings);
+        let answered = connection.first_success();
+        let writes = image.iter().filter_map(|(_, content)| ledger.write_of(*content));
+        let newest = writes.max_by_key(|write| write.sent);
+        let mut demand = |breach, before, only_flushed, why: &dyn Fn() -> String| {
+            let claim = Claim { before, only_flushed, answered, witness: None };
+            for &(sector, content) in &image {
+                let origin = ledger.origin(sector, content, answered);
+                if let Some(write) = origin.and_then(|it| ledger.missing(sector, it, claim)) {
+                    findings.add(breach, answered, || {
+                        let Connection { host, export, span, .. } = connection;
+                        let (opened, found) = (span.start, ledger.describe(content));
+                        let image = format!("{export:?} image on {host}, opened {opened}");
+                        format!("{image}: sector {sector} held {found}, not {write}, yet {}", why())
+                    });
+                }
+            }
+        };
+        if let Some(newest) = newest {
+            demand(Breach::InconsistentPoint, newest.sent, true, &|| format!("it has {newest}"));
+        }
+        if let Some((before, view)) = reported_point(disk, faults, connection) {
+            let why = || format!("{:?} was reported at {:?}", view.value.standby, view.span);
+            demand(Breach::LagUnderReported, before, false, &why);
+        }
+        let start = newest.map_or(0, |newest| ledger.last_flush(newest.sent));
+        let (span, witness) = (Span { start, end: answered }, Witness::new(connection));
+        let reads = connection.requests.iter().filter(|request| request.is_good_read());
+        readings.extend(reads.map(|request| Reading { span, witness, request }));
+    }
+    readings
+}
+
+/// Every sector that the connection saw.
+fn image(connection: &Connection, findings: &mut Findings) -> Vec<(u32, Content)> {
+    let mut image = vec![None; SECTORS as usize];
+    for request in &connection.requests {
+        for (sector, content) in request.found() {
+            let first = *image[sector as usize].get_or_insert(content);
+            if first != content {
+                findings.add(Breach::PointNotFrozen, request.span.end, || {
+                    let (host, opened) = (&connection.host, connection.span.start);
+                    format!(
+                        "on {host}, opened {opened}, sector {sector}: {first:?}, then {content:?}"
+                    )
+                });
+            }
+        }
+    }
+    (0..).zip(image).filter_map(|(sector, content)| Some((sector, content?))).collect()
+}
+
+/// The newest point that this standby was reported to have, before the connection was opened.
+fn reported_point<'a>(
+    disk: &'a DiskHistory,
+    faults: &[Fault],
+    connection: &Connection,
+) -> Option<(Time, &'a Seen<Disk>)> {
+    let view = disk.views.iter().rfind(|view| view.span.end < connection.span.start)?;
+    let standby = view.value.standby.as_ref()?;
+    let lag = Duration::try_from_secs_f64(standby.lag_seconds).unwrap_or_default();
+    let point = view.span.start.saturating_sub(Time::try_from(lag.as_micros()).ok()?);
+    // A report is true of the storage that the standby had at its point, not of what replaced it.
+    let since_the_point = Span { start: point, end: connection.first_success() };
+    let was_destroyed = faults.iter().any(|fault| {
+        fault.kind.destroys_storage()
+            && fault.node.as_ref() == Some(&standby.host)
+            && fault.span.overlaps(since_the_point)
+    });
+    let is_about_this = connection.export == Export::Frozen && standby.host == connection.host;
+    (is_about_this && standby.state != StandbyState::Seeding && !was_destroyed)
+        .then_some((point, view))
+}
+
+fn check_alerts(disk: &DiskHistory, findings: &mut Findings) {
+    let is_lagging = |view: &Seen<Disk>| {
+        let standby = view.value.standby.as_ref();
+        standby.is_some_and(|it| it.lag_seconds > 5.0 && it.state != StandbyState::Seeding)
+    };
+    for silence in disk.lag_alerts.iter().filter(|alert| !alert.value) {
+        let from = disk.views.iter().rposition(|it| it.span.end + 2 * SECOND < silence.span.start);
+        let until = disk.views.iter().position(|it| it.span.start > silence.span.end);
+        if let Some(around) = from.zip(until).and_then(|(from, until)| disk.views.get(from..=until))
+            && around.iter().all(is_lagging)
+        {
+            let evidence = || format!("{:?} at {:?}", around[0].value.standby, around[0].span);
+            findings.add(Breach::AlertMissing, silence.span.end, evidence);
+        }
+    }
+}

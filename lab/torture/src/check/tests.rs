@@ -1,0 +1,331 @@
+//! Each promise is broken by one short history, and kept by its nearest honest neighbour.
+
+use serde_json::json;
+
+use super::{Breach::*, *};
+use crate::history::{
+    Action, Command, Connection, Content, Content::*, Export::*, Fault, FaultKind, Order, Outcome,
+    Recovery, Request, SECOND, Seen, Span, Time,
+};
+
+/// A history of one disk in which each event ends before the next begins.
+#[derive(Default)]
+struct Story {
+    history: History,
+    now: Time,
+}
+
+impl Story {
+    fn tick(&mut self) -> Span {
+        self.now += 10;
+        Span { start: self.now, end: self.now + 5 }
+    }
+
+    fn disk(&mut self) -> &mut DiskHistory {
+        self.history.disks.entry("db".into()).or_default()
+    }
+
+    fn open(&mut self, host: &str, export: Export) -> usize {
+        let (host, span) = (host.into(), self.tick());
+        self.disk().connections.push(Connection { host, export, span, requests: Vec::new() });
+        self.disk().connections.len() - 1
+    }
+
+    fn ask(&mut self, on: usize, action: Action, answer: Answer) -> &mut Request {
+        let span = self.tick();
+        let connection = &mut self.disk().connections[on];
+        connection.span.end = span.end;
+        connection.requests.push_mut(Request { span, action, answer })
+    }
+
+    fn write(&mut self, on: usize, sector: u32, content: Content) -> &mut Request {
+        self.ask(
+            on,
+            Action::Write { sectors: sector..sector + 1, content, fua: false },
+            Answer::Done,
+        )
+    }
+
+    fn flush(&mut self, on: usize) {
+        self.ask(on, Action::Flush, Answer::Done);
+    }
+
+    /// Reads from sector 0 on.
+    fn read(&mut self, on: usize, found: &[Content]) {
+        let sectors = 0..found.len().try_into().unwrap();
+        let found = found.iter().map(|content| (1, *content)).collect();
+        self.ask(on, Action::Read { sectors, found }, Answer::Done);
+    }
+
+    fn read_afresh(&mut self, host: &str, export: Export, found: &[Content]) {
+        let reader = self.open(host, export);
+        self.read(reader, found);
+    }
+
+    fn fault(&mut self, kind: FaultKind) {
+        let (span, node) = (self.tick(), Some("ash".into()));
+        self.history.faults.push(Fault { span, kind, node, detail: String::new() });
+    }
+
+    /// The standby is on cedar.
+    fn show(&mut self, epoch: u64, owner: &str, lag_seconds: f64) {
+        let standby = json!({"host": "cedar", "mode": "sync", "state": "current", "lag_seconds": lag_seconds});
+        let view = json!({"name": "db", "size_bytes": 0, "epoch": epoch, "owner": owner,
+                          "attach_uri": "", "copies": [], "standby": standby});
+        let seen = Seen { span: self.tick(), value: serde_json::from_value(view).unwrap() };
+        self.disk().views.push(seen);
+    }
+
+    fn show_move(&mut self, state: &str) {
+        let job = json!({"id": "m", "disk": "db", "from": "ash", "to": "birch", "state": state,
+                         "passes": 0, "bytes_sent": 0, "bytes_remaining": 0});
+        let seen = Seen { span: self.tick(), value: serde_json::from_value(job).unwrap() };
+        self.disk().moves.push(seen);
+    }
+
+    fn order(&mut self, order: Order, outcome: Outcome) {
+        let span = self.tick();
+        self.disk().commands.push(Command { span, order, outcome });
+    }
+}
+
+/// Tells a story about a disk on ash, with a guest attached on connection 0.
+fn breaches(tell: impl FnOnce(&mut Story)) -> Vec<Breach> {
+    let mut story = Story::default();
+    story.show(1, "ash", 0.0);
+    story.open("birch", Follow);
+    tell(&mut story);
+    check(&story.history).iter().map(|violation| violation.breach).collect()
+}
+
+#[test]
+fn only_a_power_cut_may_lose_a_write_and_only_an_unflushed_one() {
+    let lose = |is_flushed, fua, fault| {
+        breaches(|story| {
+            story.ask(0, Action::Write { sectors: 0..1, content: Stamp(1), fua }, Answer::Done);
+            if is_flushed {
+                let other = story.open("ash", Copy);
+                story.flush(other);
+            }
+            story.fault(fault);
+            let after = story.open("ash", Follow);
+            story.flush(after);
+            story.read(after, &[Zero]);
+        })
+    };
+    assert_eq!(lose(false, false, FaultKind::PowerCut), []);
+    assert_eq!(lose(true, false, FaultKind::PowerCut), [LostWrite]);
+    assert_eq!(lose(false, true, FaultKind::PowerCut), [LostWrite]);
+    for fault in [FaultKind::Kill, FaultKind::RegistryPowerCut, FaultKind::RolledBack] {
+        assert_eq!(lose(false, false, fault), [LostWrite]);
+    }
+}
+
+#[test]
+fn a_surviving_connection_may_not_hide_a_loss() {
+    let after_a_cut = |then: fn(&mut Story)| {
+        breaches(|story| {
+            story.write(0, 0, Stamp(1));
+            story.fault(FaultKind::PowerCut);
+            then(story);
+        })
+    };
+    assert_eq!(after_a_cut(|story| story.read(0, &[Stamp(1)])), []);
+    assert_eq!(after_a_cut(|story| story.read(0, &[Zero])), [HiddenLoss]);
+    let flush_then_look = |story: &mut Story| {
+        story.flush(0);
+        story.read_afresh("ash", Copy, &[Zero]);
+    };
+    assert_eq!(after_a_cut(flush_then_look), [HiddenLoss]);
+}
+
+#[test]
+fn a_write_may_land_late_only_if_it_failed_and_never_if_it_was_refused() {
+    let land_late = |answer| {
+        breaches(|story| {
+            story.write(0, 0, Stamp(1)).answer = answer;
+            story.write(0, 0, Stamp(2));
+            story.read(0, &[Stamp(1)]);
+        })
+    };
+    assert_eq!(land_late(Answer::Dropped), []);
+    assert_eq!(land_late(Answer::Error(5)), []);
+    assert_eq!(land_late(Answer::Done), [LostWrite]);
+    assert_eq!(land_late(Answer::Error(1)), [RefusedWriteLanded]);
+}
+
+#[test]
+fn trimmed_sectors_read_as_zeroes_and_none_as_what_nobody_wrote() {
+    let after_a_trim = |found| {
+        breaches(|story| {
+            story.write(0, 0, Stamp(1));
+            story.write(0, 0, Zero);
+            story.read(0, &[found]);
+        })
+    };
+    assert_eq!(after_a_trim(Zero), []);
+    assert_eq!(after_a_trim(Stamp(1)), [LostWrite]);
+    assert_eq!(after_a_trim(Stamp(9)), [Corruption]);
+    assert_eq!(after_a_trim(Garbage), [Corruption]);
+}
+
+#[test]
+fn racing_writes_may_land_in_either_order_but_in_the_same_on_every_copy() {
+    let read_twice = |first, second| {
+        breaches(|story| {
+            story.write(0, 0, Stamp(1)).span.end += 10;
+            story.write(0, 0, Stamp(2));
+            story.read(0, &[first]);
+            story.read(0, &[second]);
+        })
+    };
+    assert_eq!(read_twice(Stamp(1), Stamp(1)), []);
+    assert_eq!(read_twice(Stamp(2), Stamp(2)), []);
+    assert_eq!(read_twice(Stamp(2), Stamp(1)), [Diverged]);
+}
+
+#[test]
+fn only_the_owner_serves_its_copy() {
+    let use_copy = |host, export| {
+        breaches(|story| {
+            let rogue = story.open(host, export);
+            story.write(rogue, 1, Stamp(1));
+            story.read(rogue, &[Zero]);
+            story.show(1, "ash", 0.0);
+        })
+    };
+    assert_eq!(use_copy("ash", Copy), []);
+    assert_eq!(use_copy("birch", Copy), [SecondWriter, StaleCopyRead]);
+    assert_eq!(use_copy("birch", Frozen), [SecondWriter, StaleCopyRead]);
+    assert_eq!(use_copy("cedar", Frozen), [SecondWriter]);
+}
+
+#[test]
+fn epochs_only_rise_and_have_one_owner() {
+    assert_eq!(breaches(|story| story.show(2, "ash", 0.0)), []);
+    assert_eq!(breaches(|story| story.show(0, "ash", 0.0)), [Epoch]);
+    assert_eq!(breaches(|story| story.show(1, "birch", 0.0)), [Epoch, OwnerChanged]);
+}
+
+#[test]
+fn a_move_ends_as_it_is_said_to() {
+    let end = |order: fn(String) -> Order, state, owner| {
+        breaches(|story| {
+            story.order(Order::Hold("m".into()), Outcome::Done);
+            story.show_move("ready");
+            story.order(order("m".into()), Outcome::Done);
+            story.show_move(state);
+            story.show(2, owner, 0.0);
+        })
+    };
+    assert_eq!(end(Order::Complete, "completed", "birch"), []);
+    assert_eq!(end(Order::Abort, "aborted", "ash"), []);
+    assert_eq!(end(Order::Complete, "completed", "ash"), [MoveFaked]);
+    assert_eq!(end(Order::Complete, "failed", "ash"), [MoveFaked]);
+    assert_eq!(end(Order::Abort, "completed", "birch"), [MoveFaked]);
+    assert_eq!(end(Order::Other, "completed", "birch"), [MoveFaked]);
+    assert_eq!(end(Order::Abort, "aborted", "birch"), [OwnerChanged]);
+}
+
+#[test]
+fn a_standby_shows_one_point_that_respects_flush_order() {
+    let images = |is_flushed, images: &[[Content; 2]]| {
+        breaches(|story| {
+            story.write(0, 0, Stamp(1));
+            if is_flushed {
+                story.flush(0);
+            }
+            story.write(0, 1, Stamp(2));
+            let reader = story.open("cedar", Frozen);
+            images.iter().for_each(|image| story.read(reader, image));
+        })
+    };
+    assert_eq!(images(true, &[[Stamp(1), Zero]]), []);
+    assert_eq!(images(false, &[[Zero, Stamp(2)]]), []);
+    assert_eq!(images(true, &[[Zero, Stamp(2)]]), [InconsistentPoint]);
+    assert_eq!(images(true, &[[Zero, Zero], [Stamp(1), Zero]]), [PointNotFrozen]);
+}
+
+#[test]
+fn a_standby_may_not_keep_a_write_that_its_owner_lost() {
+    let found = breaches(|story| {
+        story.write(0, 0, Stamp(1));
+        story.fault(FaultKind::PowerCut);
+        let guest = story.open("ash", Follow);
+        story.read(guest, &[Zero]);
+        story.flush(guest);
+        story.write(guest, 1, Stamp(2));
+        story.read_afresh("cedar", Frozen, &[Stamp(1), Stamp(2)]);
+    });
+    assert_eq!(found, [Diverged]);
+}
+
+#[test]
+fn lag_is_never_under_reported() {
+    let report = |lag_seconds| {
+        breaches(|story| {
+            story.write(0, 0, Stamp(1));
+            story.now += 2 * SECOND;
+            story.show(1, "ash", lag_seconds);
+            story.read_afresh("cedar", Frozen, &[Zero]);
+        })
+    };
+    assert_eq!(report(2.1), []);
+    assert_eq!(report(1.9), [LagUnderReported]);
+}
+
+#[test]
+fn lag_past_five_seconds_raises_an_alert_within_two() {
+    let look_after = |wait, value| {
+        breaches(|story| {
+            story.show(1, "ash", 5.1);
+            story.now += wait;
+            let span = story.tick();
+            story.disk().lag_alerts.push(Seen { span, value });
+            story.show(1, "ash", 8.1);
+        })
+    };
+    assert_eq!(look_after(SECOND, false), []);
+    assert_eq!(look_after(3 * SECOND, true), []);
+    assert_eq!(look_after(3 * SECOND, false), [AlertMissing]);
+}
+
+#[test]
+fn a_current_sync_standby_of_a_dead_owner_is_promoted() {
+    let found = breaches(|story| {
+        story.fault(FaultKind::Kill);
+        story.history.faults[0].span.end += SECOND;
+        story.show(1, "ash", 0.0);
+        story.order(Order::Promote, Outcome::Refused("no".into()));
+    });
+    assert_eq!(found, [PromotionRefused]);
+}
+
+#[test]
+fn without_faults_a_guest_sees_no_error() {
+    let fail = |calm_end| {
+        breaches(|story| {
+            story.history.calms.push(Span { start: 0, end: calm_end });
+            story.flush(0);
+            story.write(0, 0, Stamp(1)).answer = Answer::Dropped;
+        })
+    };
+    assert_eq!(fail(1), []);
+    assert_eq!(fail(SECOND), [GuestDisturbed]);
+}
+
+#[test]
+fn recovery_takes_thirty_seconds_at_most() {
+    let recover = |end, still_wrong| {
+        let recovery = Recovery { span: Span { start: 0, end }, disk: None, still_wrong };
+        breaches(|story| story.history.recoveries.push(recovery))
+    };
+    assert_eq!(recover(29 * SECOND, None), []);
+    assert_eq!(recover(31 * SECOND, None), [NoRecovery]);
+    assert_eq!(recover(29 * SECOND, Some("a move is stuck".into())), [NoRecovery]);
+}
+
+#[test]
+fn a_run_in_which_nothing_happened_falls_short() {
+    assert!(!Counts::of(&History::default()).shortfalls(&Counts::least()).is_empty());
+}

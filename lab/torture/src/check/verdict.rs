@@ -1,0 +1,89 @@
+//! The ways in which a promise can be broken.
+
+use std::{collections::BTreeMap, fmt};
+
+use crate::history::Time;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Breach {
+    /// Promises 1, 3 and 4: a read lacks a write that nothing was allowed to lose.
+    LostWrite,
+    /// Promise 1: a connection lived through the loss of an unflushed write, and hid it.
+    HiddenLoss,
+    /// A read returned what nobody had written there.
+    Corruption,
+    /// Promise 3: a sector changed with no write to change it, as when two copies differ.
+    Diverged,
+    /// Promise 2: a write that a non-owner refused was read back.
+    RefusedWriteLanded,
+    /// Promise 2: a copy that was not the owner accepted a write.
+    SecondWriter,
+    /// Promise 2: a stale or incoming copy served a read.
+    StaleCopyRead,
+    /// Promise 2: an epoch fell, or had two owners.
+    Epoch,
+    /// Promise 4: the owner changed, with no move or promotion that could have done it.
+    OwnerChanged,
+    /// Promises 3 and 4: what was said of a move is not what happened.
+    MoveFaked,
+    /// Promise 5: an image has a write, but lacks one that was flushed before that was sent.
+    InconsistentPoint,
+    /// Promise 5: one connection to a standby saw two points.
+    PointNotFrozen,
+    /// Promise 5: a standby lacks a write that is older than its reported lag.
+    LagUnderReported,
+    /// Promise 5: lag was past 5 s for 2 s, and no alert fired.
+    AlertMissing,
+    /// A current sync standby was not promoted, though only its owner was in trouble.
+    PromotionRefused,
+    /// `disk verify` found copies that differ.
+    VerifyFailed,
+    GuestDisturbed,
+    NoRecovery,
+    Surprise,
+}
+
+#[derive(Clone, Debug)]
+pub struct Violation {
+    pub breach: Breach,
+    pub disk: Option<String>,
+    /// Of the first such breach on this disk, which the evidence is about.
+    pub at: Time,
+    pub evidence: String,
+    pub occurrences: u64,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Self { breach, at, evidence, occurrences, .. } = self;
+        let subject = self.disk.as_deref().unwrap_or("the cluster");
+        write!(out, "{breach:?} on {subject} at {at} µs ({occurrences} in all): {evidence}")
+    }
+}
+
+/// Keeps the earliest of each breach on each disk: the rest mostly follow from it.
+#[derive(Debug, Default)]
+pub(super) struct Findings {
+    /// The disk that is being checked.
+    pub(super) disk: Option<String>,
+    earliest: BTreeMap<(Option<String>, Breach), Violation>,
+}
+
+impl Findings {
+    pub(super) fn add(&mut self, breach: Breach, at: Time, evidence: impl FnOnce() -> String) {
+        let violation = self.earliest.entry((self.disk.clone(), breach)).or_insert_with(|| {
+            let disk = self.disk.clone();
+            Violation { breach, disk, at, evidence: String::new(), occurrences: 0 }
+        });
+        if violation.occurrences == 0 || at < violation.at {
+            (violation.at, violation.evidence) = (at, evidence());
+        }
+        violation.occurrences += 1;
+    }
+
+    pub(super) fn into_violations(self) -> Vec<Violation> {
+        let mut violations: Vec<_> = self.earliest.into_values().collect();
+        violations.sort_by_key(|violation| violation.at);
+        violations
+    }
+}

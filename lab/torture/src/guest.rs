@@ -1,0 +1,120 @@
+//! Guests: the honest ones, and rogues that try every copy.
+
+use std::{ops::Range, time::Duration};
+
+use fastrand::Rng;
+
+use crate::{
+    history::{Action, Content, Export, SECOND, SECTORS, Time},
+    sector::ISLAND_SECTORS,
+    session::{self, Session},
+    stage::{Stage, Subject, sleep_ms},
+};
+
+/// Long enough to sit out any one fault, so that connections do survive them.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+pub(crate) struct Guest<'a> {
+    pub(crate) stage: &'a Stage<'a>,
+    pub(crate) subject: &'a Subject,
+    pub(crate) random: Rng,
+}
+
+impl Guest<'_> {
+    /// Uses `follow/` through any host, and stays for as long as the connection does, or nearly.
+    pub(crate) fn follow(mut self) {
+        while self.subject.is_in_use() {
+            let host = self.stage.any_host(&mut self.random);
+            self.attach((host, Export::Follow), 2000);
+        }
+    }
+
+    /// Uses the own copy of whichever host was last seen as the owner, until that refuses.
+    pub(crate) fn chase_the_owner(mut self) {
+        while self.subject.is_in_use() {
+            let owner = self.stage.record(&self.subject.name, |history| {
+                history.views.last().map(|view| view.value.owner.clone())
+            });
+            self.attach((&owner.unwrap_or_default(), Export::Copy), 500);
+        }
+    }
+
+    /// Writes to and reads from one host's copy whatever its role, mostly on an old connection.
+    pub(crate) fn go_rogue(mut self, host: &str) {
+        while self.subject.is_in_use() {
+            sleep_ms(self.random.u64(50..400));
+            let opened = Session::open(self.stage, self.subject, (host, Export::Copy), PATIENCE);
+            let Ok(mut session) = opened else { continue };
+            let lifetime = if self.random.bool() { 3 } else { 150 };
+            for _ in 0..lifetime {
+                if session.is_broken() || !self.subject.is_in_use() {
+                    break;
+                }
+                let write = session::write(self.subject, self.sectors(), self.random.bool());
+                let actions = vec![write, session::read(self.sectors())];
+                self.submit(&mut session, actions);
+                sleep_ms(self.random.u64(10..150));
+            }
+        }
+    }
+
+    fn attach(&mut self, to: (&str, Export), batches_max: u32) {
+        sleep_ms(self.random.u64(10..100));
+        let Ok(mut session) = Session::open(self.stage, self.subject, to, PATIENCE) else { return };
+        // What a fault lost must be seen before it is overwritten.
+        if to.1 == Export::Follow && session.read_all().is_err() {
+            return;
+        }
+        for _ in 0..self.random.u32(..batches_max) {
+            let actions = self.batch();
+            let is_welcome = self.submit(&mut session, actions) || to.1 == Export::Follow;
+            if session.is_broken() || !is_welcome || !self.subject.is_in_use() {
+                return;
+            }
+            // Bursts, so that a handoff meets requests in flight, but the record stays small.
+            if self.random.u8(..3) == 0 {
+                sleep_ms(self.random.u64(..100));
+            }
+        }
+    }
+
+    fn submit(&self, session: &mut Session, actions: Vec<Action>) -> bool {
+        let _busy = self.subject.quiet.read();
+        session.submit(actions).is_ok()
+    }
+
+    fn batch(&mut self) -> Vec<Action> {
+        // In one second of three nobody flushes, so that unflushed writes pile up.
+        let may_flush = self.shared_random(SECOND).u8(..3) > 0;
+        let depth = if self.random.bool() { 1 } else { self.random.u8(2..=6) };
+        let action = |_| {
+            let fua = self.random.u8(..10) == 0;
+            match self.random.u8(..100) {
+                0..12 if may_flush => Action::Flush,
+                0..35 => session::read(self.sectors()),
+                35..39 => Action::Write { sectors: self.sectors(), content: Content::Zero, fua },
+                _ => session::write(self.subject, self.sectors(), fua),
+            }
+        };
+        (0..depth).map(action).collect()
+    }
+
+    /// All guests crowd around one spot, so their requests overlap. It soon moves on, so what
+    /// they left there lasts long enough to be read after the next handoff or fault.
+    fn sectors(&mut self) -> Range<u32> {
+        let spot = self.shared_random(SECOND / 20).u32(..SECTORS);
+        let (start, count) = match self.random.u8(..100) {
+            0 => (spot, self.random.u32(64..=256)),
+            1..15 => (self.random.u32(..SECTORS), self.random.u32(1..=8)),
+            15..50 => ((spot + self.random.u32(..40)) / 8 * 8, 8 * self.random.u32(1..=2)),
+            _ => (spot + self.random.u32(..40), self.random.u32(1..=20)),
+        };
+        let start = start % SECTORS;
+        start..(start + count).min((start + 1).next_multiple_of(ISLAND_SECTORS))
+    }
+
+    /// The same numbers for all of the disk's guests, throughout one `period`.
+    fn shared_random(&self, period: Time) -> Rng {
+        Rng::with_seed(self.subject.layout.salt ^ (self.stage.now() / period))
+    }
+}

@@ -1,0 +1,18 @@
+//! Records what guests and operators send and get back while a cluster suffers faults, and holds
+//! the record against Tidewater's promises. `README.md` lists them, and what is assumed.
+//!
+//! It was written from the promises and the public interface alone, and shares no code with the
+//! product, not even an NBD client.
+
+pub mod check;
+mod guest;
+pub mod history;
+mod nbd;
+mod nemesis;
+mod operator;
+pub mod outside;
+pub mod run;
+mod sector;
+mod session;
+mod stage;
+mod watcher;

@@ -1,0 +1,97 @@
+//! The torture rig's command line.
+
+use std::{fs, path::PathBuf, process::ExitCode, time::Duration};
+
+use anyhow::Result;
+use clap::{Args, Parser};
+use tidewater_rig::built_binary;
+use tidewater_torture::{
+    check::{Counts, check},
+    outside::Outside,
+    run::{Plan, Registry, Report, Saved, run},
+};
+
+/// Holds what guests and operators see under faults against Tidewater's promises.
+#[derive(Debug, Parser)]
+enum Command {
+    /// Starts clusters on this machine, and makes their faults. Needs root.
+    Run {
+        #[command(flatten)]
+        load: Load,
+        /// Independent clusters, side by side.
+        #[arg(long, default_value_t = 1)]
+        clusters: usize,
+        /// The clusters take these in turn.
+        #[arg(long, value_delimiter = ',', default_value = "embedded,etcd")]
+        registry: Vec<Registry>,
+        #[arg(long)]
+        tls: bool,
+        /// Points for agents to crash at, in a binary with debug assertions.
+        #[arg(long, value_delimiter = ',', value_name = "NAME")]
+        crash_at: Vec<String>,
+        /// End as soon as these counts are reached, and fail if `--duration` ends first.
+        /// Such as `handoffs=5000,faults=1000,power-cuts=200,standby-images=2000,promotions=200`.
+        #[arg(long, value_name = "COUNT=N[,...]")]
+        until: Option<Counts>,
+    },
+    /// Loads a running cluster, whose faults are made from outside and end within `--duration`.
+    Outside {
+        #[command(flatten)]
+        load: Load,
+        #[command(flatten)]
+        outside: Outside,
+    },
+    /// Checks a saved history again.
+    Check { history: PathBuf },
+}
+
+#[derive(Debug, Args)]
+struct Load {
+    /// The `tidewater` to test. By default this checkout's, built first.
+    #[arg(long)]
+    binary: Option<PathBuf>,
+    #[arg(long, default_value_t = fastrand::u32(..).into(), hide_default_value = true)]
+    seed: u64,
+    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    duration: u64,
+    /// In each cluster, at any one time.
+    #[arg(long, default_value_t = 4)]
+    disks: usize,
+}
+
+impl Load {
+    fn binary(&self) -> Result<PathBuf> {
+        eprintln!("seed {}", self.seed);
+        self.binary.as_ref().map_or_else(built_binary, |path| Ok(path.canonicalize()?))
+    }
+}
+
+fn main() -> Result<ExitCode> {
+    let report = match Command::parse() {
+        Command::Run { load, clusters, registry, tls, crash_at, until } => run(&Plan {
+            binary: load.binary()?,
+            seed: load.seed,
+            clusters,
+            registries: registry,
+            tls,
+            disks: load.disks,
+            crash_points: crash_at,
+            duration: Duration::from_secs(load.duration),
+            targets: until,
+        })?,
+        Command::Outside { load, outside } => outside.run(
+            load.binary()?,
+            load.seed,
+            load.disks,
+            Duration::from_secs(load.duration),
+        )?,
+        Command::Check { history: path } => {
+            let Saved { history, .. } = serde_json::from_slice(&fs::read(&path)?)?;
+            let violations =
+                check(&history).into_iter().map(|found| (found, path.clone())).collect();
+            Report { counts: Counts::of(&history), violations, ..Report::default() }
+        }
+    };
+    println!("{report}");
+    Ok(if report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

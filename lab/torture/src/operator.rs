@@ -1,0 +1,305 @@
+//! An operator who keeps one disk busy with random commands, and proves that it recovers.
+
+use std::{collections::HashSet, sync::atomic::Ordering, thread, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use fastrand::Rng;
+use tidewater_rig::{
+    Cli, CliError, CopyRole, Disk, Move, MoveState, StandbyMode, StandbyState, wait_for,
+};
+
+use crate::{
+    guest::Guest,
+    history::{Action, Command, Export, Order, Outcome, RECOVERY, Recovery, Seen, Time},
+    nbd,
+    sector::{Layout, SMALLEST_DISK_BYTES},
+    session::{self, Session},
+    stage::{Aim, Phase, Stage, Subject, sleep_ms},
+    watcher,
+};
+
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// Creates a disk and works on it until it is deleted, then the next, until the run is over.
+pub(crate) fn operate(stage: &Stage, prefix: &str, mut random: Rng) -> Result<()> {
+    let mut recovered_since = None;
+    for number in 0.. {
+        if stage.phase() == Phase::Over {
+            break;
+        }
+        let size_bytes = SMALLEST_DISK_BYTES << (4 * random.u32(..3));
+        let layout = Layout { size_bytes, salt: random.u64(..) };
+        let subject = subject(stage, format!("{prefix}-{number}"), layout)?;
+        let host = stage.any_host(&mut random);
+        if stage.ask(|cli| cli.disk_create(&subject.name, size_bytes, host)).value.is_err() {
+            sleep_ms(300);
+            continue;
+        }
+        stage.record(&subject.name, |_| ());
+        let mut operator = Operator { stage, subject: &subject, random: random.fork() };
+        thread::scope(|scope| {
+            let mut guest = || Guest { stage, subject: &subject, random: random.fork() };
+            for role in [Guest::follow, Guest::follow, Guest::chase_the_owner] {
+                let guest = guest();
+                scope.spawn(move || role(guest));
+            }
+            for host in stage.hosts.keys() {
+                let guest = guest();
+                scope.spawn(|| guest.go_rogue(host));
+            }
+            let watcher_random = random.fork();
+            scope.spawn(|| watcher::watch(stage, &subject, watcher_random));
+            operator.work(&mut recovered_since);
+            subject.retired.store(true, Ordering::Relaxed);
+        });
+        operator.wind_up();
+    }
+    Ok(())
+}
+
+fn subject(stage: &Stage, name: String, layout: Layout) -> Result<Subject> {
+    let tls = (stage.issuer)(&name)?.as_deref().map(nbd::tls_config).transpose()?;
+    let (next_stamp, quiet, retired) = Default::default();
+    Ok(Subject { name, layout, tls, next_stamp, quiet, retired })
+}
+
+struct Operator<'a> {
+    stage: &'a Stage<'a>,
+    subject: &'a Subject,
+    random: Rng,
+}
+
+impl Operator<'_> {
+    /// Returns when the disk should be deleted.
+    fn work(&mut self, recovered_since: &mut Option<Time>) {
+        loop {
+            match self.stage.phase() {
+                Phase::Over => return,
+                Phase::Recovering { since, destroyed } if *recovered_since != Some(since) => {
+                    *recovered_since = Some(since);
+                    if !self.prove_recovery(since, &destroyed) {
+                        return;
+                    }
+                    // Now and then a healthy disk makes way, so that new ones meet faults too.
+                    if self.random.u8(..12) == 0 {
+                        return;
+                    }
+                }
+                // Under faults any command may fail. What matters about it is in the record.
+                _ => {
+                    let _ = self.step();
+                    sleep_ms(self.random.u64(10..60));
+                }
+            }
+        }
+    }
+
+    fn step(&mut self) -> Result<()> {
+        let name = &self.subject.name;
+        if let Some(id) = self.open_moves().first() {
+            return self.tend(id);
+        }
+        let view = self.stage.view(name)?;
+        let host = self.stage.any_host(&mut self.random);
+        match (self.random.u16(..200), &view.standby) {
+            (0..40, None) => {
+                let mut arguments = vec!["standby", "add", name];
+                arguments.extend(self.random.bool().then_some("--sync"));
+                arguments.extend(["--to", host].iter().filter(|_| host != view.owner));
+                self.run(&arguments)
+            }
+            (0..4, Some(_)) => self.run(&["standby", "remove", name]),
+            (4..30, Some(standby)) => {
+                let owner = view.owner.clone();
+                let is_safe = standby.mode == StandbyMode::Sync || self.random.u8(..4) == 0;
+                if is_safe && self.stage.offer(Aim::Promotion { owner }) {
+                    sleep_ms(self.random.u64(..600));
+                    self.stage.view(name)?;
+                }
+                self.order(Order::Promote, |cli| cli.standby_promote(name))?;
+                self.audit()
+            }
+            (40..48, _) => self.order(Order::Verify, |cli| cli.disk_verify(name)),
+            (48..54, _) => self.recover(&view),
+            (54, _) => {
+                let order = Order::Other(format!("evacuate {}", view.owner));
+                let _ = self.order(order, |cli| cli.evacuate(&["--host", &view.owner]));
+                self.list_moves()
+            }
+            _ => self.start_move(Some(host).filter(|host| *host != view.owner)),
+        }
+    }
+
+    fn start_move(&mut self, to: Option<&str>) -> Result<()> {
+        let is_held = self.random.bool();
+        let mut flags = to.map_or(Vec::new(), |to| vec!["--to", to]);
+        flags.extend(is_held.then_some("--hold"));
+        if self.random.u8(..10) == 0 {
+            flags.extend(["--limit", "4MB"]);
+        }
+        let Seen { span, value } = self.stage.ask(|cli| cli.move_start(&self.subject.name, &flags));
+        let order = match &value {
+            Ok(job) if is_held => Order::Hold(job.id.clone()),
+            _ => Order::Other(format!("move start {}", flags.join(" "))),
+        };
+        self.file(Command { span, order, outcome: outcome(&value) });
+        match value {
+            Ok(job) => self.stage.saw_move(span, &job),
+            // It may have started all the same, or another may be in the way.
+            Err(_) => self.list_moves()?,
+        }
+        Ok(())
+    }
+
+    fn tend(&mut self, id: &str) -> Result<()> {
+        let job = self.show_move(id)?;
+        let dice = self.random.u8(..100);
+        let abort = || self.order(Order::Abort(id.into()), |cli| cli.move_abort(id)).map(drop);
+        match (job.state, dice) {
+            (MoveState::Completed, _) => self.audit(),
+            (MoveState::Ready, 0..5) | (_, 0..2) => abort(),
+            (MoveState::Ready, 5..20) => self.complete(id).and_then(|()| abort()),
+            (MoveState::Ready, 20..40) => self.complete_at_rest(id),
+            (MoveState::Ready, _) => {
+                let to = job.to.context("a ready move has a destination")?;
+                self.stage.offer(Aim::Handoff { from: job.from, to });
+                self.complete(id)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Reads all of the disk on both sides of a handoff, with no write between the two.
+    fn complete_at_rest(&self, id: &str) -> Result<()> {
+        let _quiet = self.subject.quiet.try_write_for(Duration::from_secs(1)).context("busy")?;
+        self.audit()?;
+        self.order(Order::Complete(id.into()), |cli| cli.move_complete(id, &["--wait"]))?;
+        let job = self.show_move(id)?;
+        if job.state != MoveState::Completed {
+            self.stage.surprise(format!("`move complete --wait` exited 0, yet: {job:?}"));
+        }
+        self.audit()
+    }
+
+    fn complete(&self, id: &str) -> Result<()> {
+        self.order(Order::Complete(id.into()), |cli| cli.move_complete(id, &[])).map(drop)
+    }
+
+    /// Makes a new disk from the standby or a stale copy, and files its image with this disk.
+    fn recover(&mut self, view: &Disk) -> Result<()> {
+        let stale = view.copies.iter().filter(|copy| copy.role == CopyRole::Stale);
+        let stale = self.random.choice(stale.collect::<Vec<_>>()).filter(|_| self.random.bool());
+        let flags = stale.map_or(Vec::new(), |copy| vec!["--from", &copy.host]);
+        let name = format!("{}-as-{:x}", view.name, self.random.u32(..));
+        let order = Order::Other(format!("recover --as {name} {}", flags.join(" ")));
+        let made = self.order(order, |cli| cli.disk_recover(&view.name, &name, &flags))?;
+        let new = subject(self.stage, name, self.subject.layout)?;
+        let to = (made.owner.as_str(), Export::Recovered);
+        if let Ok(mut session) = Session::open(self.stage, &new, to, PATIENCE) {
+            let _ = session.read_all();
+            let record = session.take_record();
+            self.stage.record(&view.name, |history| history.connections.push(record));
+        }
+        self.run(&["disk", "delete", &new.name])
+    }
+
+    /// Reads the whole disk from its owner.
+    fn audit(&self) -> Result<()> {
+        let owner = self.stage.view(&self.subject.name)?.owner;
+        Session::open(self.stage, self.subject, (&owner, Export::Follow), PATIENCE)?.read_all()
+    }
+
+    /// Whether the disk is still worth working on.
+    fn prove_recovery(&self, since: Time, destroyed: &[String]) -> bool {
+        let left = RECOVERY.saturating_sub(Duration::from_micros(self.stage.now() - since));
+        let result = wait_for("recovery", left, || {
+            let view = self.stage.view(&self.subject.name)?;
+            if destroyed.contains(&view.owner) {
+                return Ok(false);
+            }
+            self.ensure_healthy(&view).map(|()| true)
+        });
+        let still_wrong = result.as_ref().err().map(|error| format!("{error:#}"));
+        let (span, disk) = (self.stage.since(since), Some(self.subject.name.clone()));
+        self.stage.history.lock().recoveries.push(Recovery { span, disk, still_wrong });
+        if let Ok(false) = result {
+            // It may be unavailable for good. If it is not, it must not be older.
+            sleep_ms(2000);
+            let _ = self.order(Order::Promote, |cli| cli.standby_promote(&self.subject.name));
+        }
+        result.unwrap_or(false)
+    }
+
+    fn ensure_healthy(&self, view: &Disk) -> Result<()> {
+        self.list_moves()?;
+        for id in self.open_moves() {
+            let job = self.show_move(&id)?;
+            if job.state == MoveState::Ready {
+                self.complete(&id)?;
+            }
+            ensure!(job.state.is_final(), "a move is stuck: {job:?} of {view:?}");
+        }
+        if view.standby.as_ref().is_some_and(|standby| standby.state != StandbyState::Current) {
+            bail!("the standby is stuck: {view:?}");
+        }
+        for host in self.stage.hosts.keys() {
+            let mut guest =
+                Session::open(self.stage, self.subject, (host, Export::Follow), PATIENCE)?;
+            guest.submit(vec![session::write(self.subject, 0..1, false), Action::Flush])?;
+        }
+        self.audit()
+    }
+
+    /// The last look at the disk, with its guests gone.
+    fn wind_up(&self) {
+        let _ = self.audit();
+        let _ = wait_for("the list of moves", RECOVERY, || self.list_moves());
+        for id in self.open_moves() {
+            let _ = self.order(Order::Abort(id.clone()), |cli| cli.move_abort(&id));
+        }
+        let _ = self.run(&["standby", "remove", &self.subject.name]);
+        let _ = self.run(&["disk", "delete", &self.subject.name]);
+    }
+
+    fn open_moves(&self) -> Vec<String> {
+        self.stage.record(&self.subject.name, |history| {
+            let mut met = HashSet::new();
+            let jobs = history.moves.iter().rev().map(|seen| &seen.value);
+            let open = jobs.filter(|job| met.insert(&job.id) && !job.state.is_final());
+            open.map(|job| job.id.clone()).collect()
+        })
+    }
+
+    fn show_move(&self, id: &str) -> Result<Move> {
+        let Seen { span, value } = self.stage.ask(|cli| cli.move_show(id));
+        Ok(value.inspect(|job| self.stage.saw_move(span, job))?)
+    }
+
+    fn list_moves(&self) -> Result<()> {
+        let Seen { span, value } = self.stage.ask(Cli::moves);
+        value?.iter().for_each(|job| self.stage.saw_move(span, job));
+        Ok(())
+    }
+
+    fn run(&self, arguments: &[&str]) -> Result<()> {
+        self.order(Order::Other(arguments.join(" ")), |cli| cli.run(arguments))
+    }
+
+    fn order<T>(&self, order: Order, give: impl FnOnce(&Cli) -> Result<T, CliError>) -> Result<T> {
+        let Seen { span, value } = self.stage.ask(give);
+        self.file(Command { span, order, outcome: outcome(&value) });
+        Ok(value?)
+    }
+
+    fn file(&self, command: Command) {
+        self.stage.record(&self.subject.name, |history| history.commands.push(command));
+    }
+}
+
+fn outcome<T>(result: &Result<T, CliError>) -> Outcome {
+    match result {
+        Ok(_) => Outcome::Done,
+        Err(error) if error.is_refusal() => Outcome::Refused(error.message.clone()),
+        Err(error) => Outcome::Unknown(error.message.clone()),
+    }
+}

@@ -1,0 +1,79 @@
+//! Guests, operators and the checker, for a cluster whose faults someone else makes.
+
+use std::{net::SocketAddr, path::PathBuf, thread, time::Duration};
+
+use anyhow::Result;
+use fastrand::Rng;
+use tidewater_rig::{Authority, Cli};
+
+use crate::{
+    check::Counts,
+    history::{Fault, FaultKind, NEVER, Span},
+    run::{Report, await_recovery, with_operators},
+    stage::Stage,
+};
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Outside {
+    /// The cluster's controllers.
+    #[arg(long, value_name = "IP:PORT[,...]")]
+    pub controller: String,
+    /// Every host, with its `--nbd` address. Any of them may be evacuated.
+    #[arg(long = "host", value_name = "NAME=IP:PORT", value_parser = host, required = true)]
+    pub hosts: Vec<(String, SocketAddr)>,
+    /// The directory of `tidewater tls init`, to issue certificates from. Without it: insecure.
+    #[arg(long, value_name = "CA_DIR")]
+    pub authority: Option<PathBuf>,
+    /// Hosts may lose power at any time. Without this, no acknowledged write may be lost.
+    #[arg(long)]
+    pub power_cuts: bool,
+    /// A host that will be emptied or replaced. The disks that it owns may end up unavailable.
+    #[arg(long, value_name = "NAME")]
+    pub destroyed: Vec<String>,
+    /// Where to keep certificates, and the history if it breaks a promise.
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    pub out: PathBuf,
+}
+
+fn host(text: &str) -> Result<(String, SocketAddr)> {
+    let (name, address) = text.split_once('=').unwrap_or((text, ""));
+    Ok((name.into(), address.parse()?))
+}
+
+impl Outside {
+    /// Every fault must have ended within `duration`: recovery is timed from then.
+    pub fn run(
+        &self,
+        binary: PathBuf,
+        seed: u64,
+        disks: usize,
+        duration: Duration,
+    ) -> Result<Report> {
+        let prefix = format!("torture-{seed:x}-");
+        let adopt = |ca| Authority::adopt(&binary, ca, self.out.join(format!("{prefix}tls")));
+        let authority = self.authority.as_deref().map(adopt).transpose()?;
+        let issuer =
+            |disk: &str| authority.as_ref().map(|ca| ca.issue("guest", disk, None)).transpose();
+        let cli = Cli::outside(binary, &self.controller, authority.as_ref())?;
+        let stage = Stage::new(&cli, self.hosts.iter().cloned().collect(), &issuer);
+
+        // Nobody says when faults happen, so each that is allowed is taken to last throughout.
+        let assume = |kind, node| {
+            let span = Span { start: 0, end: NEVER };
+            Fault { span, kind, node, detail: "assumed".into() }
+        };
+        let destroyed = self.destroyed.iter().map(|host| (FaultKind::Emptied, Some(host.clone())));
+        let assumed = [(FaultKind::Partition, None)].into_iter().chain(destroyed);
+        let assumed = assumed.chain(self.power_cuts.then_some((FaultKind::PowerCut, None)));
+        stage.history.lock().faults.extend(assumed.map(|(kind, node)| assume(kind, node)));
+
+        with_operators(&stage, &prefix, disks, Rng::with_seed(seed), || {
+            thread::sleep(duration);
+            await_recovery(&stage, disks, self.destroyed.clone(), || Ok(()));
+            Ok(())
+        })?;
+        let report = Report::of(&stage, &self.out.join(format!("{prefix}history.json")))?;
+        let shortfalls = report.counts.shortfalls(&Counts::least().without_faults());
+        Ok(Report { seed, shortfalls, ..report })
+    }
+}

@@ -1,0 +1,228 @@
+//! A whole run: clusters side by side, each in rounds of calm, faults and recovery.
+
+use std::{
+    fmt,
+    fs::File,
+    io::{BufWriter, Write},
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant, UNIX_EPOCH},
+};
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+use parking_lot::Mutex;
+use tidewater_rig::{Cluster, FileSystem, Role, Store, wait_for, wait_until};
+
+use crate::{
+    check::{Counts, Violation, check},
+    history::{History, RECOVERY, Recovery},
+    nemesis::Nemesis,
+    operator::operate,
+    stage::{Phase, Stage, sleep_ms},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Registry {
+    Embedded,
+    Etcd,
+}
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub binary: PathBuf,
+    /// Fixes every choice, but not the timing: a failure may take several runs to come back.
+    pub seed: u64,
+    pub clusters: usize,
+    /// The clusters take these in turn.
+    pub registries: Vec<Registry>,
+    pub tls: bool,
+    /// In each cluster, at any one time.
+    pub disks: usize,
+    pub crash_points: Vec<String>,
+    /// No round starts after this long.
+    pub duration: Duration,
+    /// The run ends once it has done this much, and fails if it can't.
+    pub targets: Option<Counts>,
+}
+
+#[derive(Debug, Default)]
+pub struct Report {
+    pub seed: u64,
+    pub counts: Counts,
+    /// Each with the file that holds its history.
+    pub violations: Vec<(Violation, PathBuf)>,
+    pub shortfalls: Vec<String>,
+}
+
+impl Report {
+    pub fn passed(&self) -> bool {
+        self.violations.is_empty() && self.shortfalls.is_empty()
+    }
+
+    /// Checks a history, and saves it at `path` if it breaks a promise.
+    pub(crate) fn of(stage: &Stage, path: &Path) -> Result<Self> {
+        let history = stage.history.lock();
+        let violations = check(&history);
+        if !violations.is_empty() {
+            let began_unix_seconds = stage.began_at.duration_since(UNIX_EPOCH)?.as_secs_f64();
+            let mut file = BufWriter::new(File::create(path)?);
+            serde_json::to_writer(&mut file, &Saved { began_unix_seconds, history: &*history })?;
+            file.flush()?;
+        }
+        let violations = violations.into_iter().map(|found| (found, path.into())).collect();
+        Ok(Self { counts: Counts::of(&history), violations, ..Self::default() })
+    }
+}
+
+/// A history on disk.
+#[derive(Debug, serde::Deserialize, serde::Serialize)]
+pub struct Saved<H = History> {
+    /// Add a time in the history to find it in the logs.
+    pub began_unix_seconds: f64,
+    pub history: H,
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        for (violation, history) in &self.violations {
+            writeln!(out, "{violation}\n    in {}", history.display())?;
+        }
+        self.shortfalls.iter().try_for_each(|what| writeln!(out, "too little happened: {what}"))?;
+        let verdict = if self.passed() { "PASSED" } else { "FAILED" };
+        write!(out, "{}{verdict} with seed {}", self.counts, self.seed)
+    }
+}
+
+pub fn run(plan: &Plan) -> Result<Report> {
+    let began = Instant::now();
+    let progress = Mutex::new(vec![Counts::default(); plan.clusters]);
+    let mut random = Rng::with_seed(plan.seed);
+    let reports = thread::scope(|scope| {
+        let start = |index| {
+            let (random, progress) = (random.fork(), &progress);
+            let is_enough = move |counts| {
+                let mut progress = progress.lock();
+                progress[index] = counts;
+                let total: Counts = progress.iter().sum();
+                let is_met = |targets| total.shortfalls(targets).is_empty();
+                began.elapsed() > plan.duration || plan.targets.as_ref().is_some_and(is_met)
+            };
+            scope.spawn(move || torture(plan, index, random, is_enough))
+        };
+        let clusters: Vec<_> = (0..plan.clusters).map(start).collect();
+        let join = |cluster: thread::ScopedJoinHandle<_>| cluster.join().expect("the rig panicked");
+        clusters.into_iter().map(join).collect::<Result<Vec<Report>>>()
+    })?;
+    let counts: Counts = reports.iter().map(|report| &report.counts).sum();
+    let shortfalls = counts.shortfalls(plan.targets.as_ref().unwrap_or(&Counts::least()));
+    let violations = reports.into_iter().flat_map(|report| report.violations).collect();
+    Ok(Report { seed: plan.seed, counts, violations, shortfalls })
+}
+
+fn torture(
+    plan: &Plan,
+    index: usize,
+    mut random: Rng,
+    is_enough: impl Fn(Counts) -> bool,
+) -> Result<Report> {
+    let cluster = start_cluster(plan, index, &mut random)?;
+    cluster.client().enter()?;
+    let agents = cluster.with_role(Role::Agent);
+    let hosts = agents.map(|agent| (agent.name().into(), agent.nbd_address())).collect();
+    let issuer = |disk: &str| plan.tls.then(|| cluster.issue("guest", disk)).transpose();
+    let stage = Stage::new(cluster.cli(), hosts, &issuer);
+    let nemesis = Nemesis::new(&cluster, &stage, &plan.crash_points);
+
+    let performed = with_operators(&stage, "disk", plan.disks, random.fork(), || {
+        loop {
+            let start = stage.now();
+            sleep_ms(random.u64(1000..3000));
+            stage.history.lock().calms.push(stage.since(start));
+            let destroyed = nemesis.round(&mut random)?;
+            let revive = || cluster.nodes().iter().try_for_each(|node| nemesis.revive(node));
+            let has_recovered = await_recovery(&stage, plan.disks, destroyed, revive);
+            let counts = Counts::of(&stage.history.lock());
+            if is_enough(counts) || !has_recovered {
+                return revive();
+            }
+        }
+    });
+    cluster.sandbox().explain(performed)?;
+    let report = Report::of(&stage, &cluster.sandbox().log_path("history").with_extension("json"))?;
+    if !report.passed() {
+        cluster.sandbox().keep_logs();
+    }
+    Ok(report)
+}
+
+fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster> {
+    let (store, controllers) = match plan.registries[index % plan.registries.len()] {
+        Registry::Embedded => (Store::Embedded, 1),
+        Registry::Etcd => (Store::Etcd { members: 3 }, 2),
+    };
+    let file_system = if random.bool() { FileSystem::Ext4 } else { FileSystem::Xfs };
+    Cluster::builder(&plan.binary)
+        .host("ash", "north")
+        .host("birch", "north")
+        .host("cedar", "south")
+        .host("dogwood", "south")
+        .store(store)
+        .controllers(controllers)
+        .tls(plan.tls)
+        .file_systems(file_system, 1 << 30)
+        .start()
+}
+
+/// Keeps `disks` disks under load for as long as `conduct` runs.
+pub(crate) fn with_operators(
+    stage: &Stage,
+    prefix: &str,
+    disks: usize,
+    mut random: Rng,
+    conduct: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    thread::scope(|scope| {
+        let operators: Vec<_> = (0..disks)
+            .map(|slot| (format!("{prefix}{slot}"), random.fork()))
+            .map(|(prefix, random)| scope.spawn(move || operate(stage, &prefix, random)))
+            .collect();
+        let conducted = conduct();
+        *stage.phase.lock() = Phase::Over;
+        operators.into_iter().try_for_each(|one| one.join().expect("an operator panicked"))?;
+        conducted
+    })
+}
+
+/// Call as the last fault ends. True if all hosts came up, and all disks work, in time.
+pub(crate) fn await_recovery(
+    stage: &Stage,
+    disks: usize,
+    destroyed: Vec<String>,
+    revive: impl Fn() -> Result<()>,
+) -> bool {
+    let since = stage.now();
+    *stage.phase.lock() = Phase::Recovering { since, destroyed };
+    let hosts = wait_for("the hosts", RECOVERY, || {
+        revive()?;
+        let hosts = stage.ask(|cli| cli.hosts()).value?;
+        for name in stage.hosts.keys() {
+            ensure!(hosts.iter().any(|host| host.up && host.name == *name), "{name} is down");
+        }
+        Ok(())
+    });
+    let span = stage.since(since);
+    let of_this_round = || -> Vec<bool> {
+        let history = stage.history.lock();
+        let recoveries = history.recoveries.iter().filter(|one| one.span.start == since);
+        recoveries.map(|one| one.still_wrong.is_none()).collect()
+    };
+    let operators = wait_until("every operator to have a disk", 3 * RECOVERY, || {
+        revive()?;
+        Ok(of_this_round().len() == disks)
+    });
+    let still_wrong = hosts.and(operators).err().map(|error| format!("{error:#}"));
+    stage.history.lock().recoveries.push(Recovery { span, disk: None, still_wrong });
+    *stage.phase.lock() = Phase::Working;
+    of_this_round().into_iter().all(|is_well| is_well)
+}

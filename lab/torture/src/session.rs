@@ -1,0 +1,153 @@
+//! A connection that records every request and its answer.
+
+use std::{io, ops::Range, sync::atomic::Ordering, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::{
+    history::{Action, Answer, Connection, Content, Export, NEVER, Request},
+    nbd::{Client, Header, Verb},
+    sector::{SECTOR_BYTES, islands},
+    stage::{Stage, Subject},
+};
+
+/// Joins its disk's history when it is dropped.
+pub(crate) struct Session<'a> {
+    stage: &'a Stage<'a>,
+    subject: &'a Subject,
+    client: Client,
+    connection: Connection,
+    is_broken: bool,
+}
+
+pub(crate) fn read(sectors: Range<u32>) -> Action {
+    Action::Read { sectors, found: Vec::new() }
+}
+
+pub(crate) fn write(subject: &Subject, sectors: Range<u32>, fua: bool) -> Action {
+    let stamp = subject.next_stamp.fetch_add(1, Ordering::Relaxed);
+    Action::Write { sectors, content: Content::Stamp(stamp), fua }
+}
+
+impl<'a> Session<'a> {
+    /// Whether a host's own copy is `Copy` or `Frozen` is for the server to say.
+    pub(crate) fn open(
+        stage: &'a Stage<'a>,
+        subject: &'a Subject,
+        (host, export): (&str, Export),
+        patience: Duration,
+    ) -> Result<Self> {
+        let name = match export {
+            Export::Follow | Export::Recovered => format!("follow/{}", subject.name),
+            Export::Copy | Export::Frozen => subject.name.clone(),
+        };
+        let address = *stage.hosts.get(host).with_context(|| format!("no address for {host}"))?;
+        let span = stage.since(stage.now());
+        let client = Client::connect(address, &name, subject.tls.as_ref(), patience)
+            .with_context(|| format!("cannot open {name} on {host}"))?;
+        let export = match export {
+            Export::Copy | Export::Frozen if client.is_read_only() => Export::Frozen,
+            Export::Copy | Export::Frozen => Export::Copy,
+            other => other,
+        };
+        let connection = Connection { host: host.into(), export, span, requests: Vec::new() };
+        Ok(Self { stage, subject, client, connection, is_broken: false })
+    }
+
+    pub(crate) fn is_broken(&self) -> bool {
+        self.is_broken
+    }
+
+    /// Takes what was recorded so far, for the caller to file.
+    pub(crate) fn take_record(&mut self) -> Connection {
+        let requests = std::mem::take(&mut self.connection.requests);
+        let span = self.stage.since(self.connection.span.start);
+        Connection { requests, span, ..self.connection.clone() }
+    }
+
+    pub(crate) fn read_all(&mut self) -> Result<()> {
+        self.submit(islands().map(read).collect())
+    }
+
+    /// Sends them all at once, then awaits every answer. Fails unless all were done.
+    pub(crate) fn submit(&mut self, actions: Vec<Action>) -> Result<()> {
+        ensure!(!self.is_broken, "the connection is broken");
+        let first = self.connection.requests.len();
+        if let Err(error) = self.exchange(actions, first) {
+            self.is_broken = true;
+            let answer = match error.kind() {
+                io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut => Answer::Abandoned,
+                _ => Answer::Dropped,
+            };
+            if error.kind() == io::ErrorKind::InvalidData {
+                self.stage.surprise(format!("{}: {error}", self.connection.host));
+            }
+            let requests = self.connection.requests[first..].iter_mut();
+            for request in requests.filter(|request| request.span.end == NEVER) {
+                (request.span.end, request.answer) = (self.stage.now(), answer);
+            }
+        }
+        for Request { answer, .. } in &self.connection.requests[first..] {
+            ensure!(*answer == Answer::Done, "{} answered {answer:?}", self.connection.host);
+        }
+        Ok(())
+    }
+
+    fn exchange(&mut self, actions: Vec<Action>, first: usize) -> io::Result<()> {
+        let count = actions.len();
+        for (cookie, action) in (first as u64..).zip(actions) {
+            let (header, data) = self.encode(&action, cookie);
+            let span = self.stage.since(self.stage.now()).extended(NEVER);
+            self.connection.requests.push(Request { span, action, answer: Answer::Dropped });
+            self.client.send(&header, &data)?;
+        }
+        for _ in 0..count {
+            let (cookie, error) = self.client.receive()?;
+            let index = usize::try_from(cookie).unwrap_or(usize::MAX);
+            let request = self.connection.requests.get_mut(index);
+            let request = request.filter(|request| request.span.end == NEVER).ok_or_else(|| {
+                io::Error::new(io::ErrorKind::InvalidData, "a reply answers no open request")
+            })?;
+            if let (0, Action::Read { sectors, found }) = (error, &mut request.action) {
+                let mut data = vec![0; sectors.len() * SECTOR_BYTES];
+                self.client.receive_data(&mut data)?;
+                *found = self.subject.layout.decode(sectors.clone(), &data);
+            }
+            request.span.end = self.stage.now();
+            request.answer = if error == 0 { Answer::Done } else { Answer::Error(error) };
+        }
+        Ok(())
+    }
+
+    fn encode(&self, action: &Action, cookie: u64) -> (Header, Vec<u8>) {
+        let layout = self.subject.layout;
+        let header = |verb, sectors: &Range<u32>, fua| {
+            let length = (sectors.end - sectors.start) * 512;
+            Header { verb, fua, cookie, offset: layout.offset(sectors.start), length }
+        };
+        match action {
+            Action::Flush => (header(Verb::Flush, &(0..0), false), Vec::new()),
+            Action::Read { sectors, .. } => (header(Verb::Read, sectors, false), Vec::new()),
+            Action::Write { sectors, content: Content::Stamp(stamp), fua } => {
+                (header(Verb::Write, sectors, *fua), layout.encode(*stamp, sectors.clone()))
+            }
+            // There are three ways to zero sectors.
+            Action::Write { sectors, fua, .. } => match cookie % 4 {
+                0 => (header(Verb::Write, sectors, *fua), vec![0; sectors.len() * SECTOR_BYTES]),
+                1 if self.client.can_write_zeroes() => {
+                    (header(Verb::WriteZeroes, sectors, *fua), Vec::new())
+                }
+                _ => (header(Verb::Trim, sectors, *fua), Vec::new()),
+            },
+        }
+    }
+}
+
+impl Drop for Session<'_> {
+    fn drop(&mut self) {
+        let record = self.take_record();
+        if !record.requests.is_empty() {
+            self.stage.record(&self.subject.name, |history| history.connections.push(record));
+        }
+    }
+}

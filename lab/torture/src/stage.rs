@@ -1,0 +1,182 @@
+//! What the guests, operators and faults of one cluster share: the clock, the record, the phase.
+
+use std::{
+    collections::BTreeMap,
+    net::SocketAddr,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32, Ordering},
+    },
+    thread,
+    time::{Duration, Instant, SystemTime},
+};
+
+use anyhow::Result;
+use parking_lot::{Condvar, Mutex, RwLock};
+use rustls::ClientConfig;
+use tidewater_rig::{Cli, CliError, Disk, Move};
+
+use crate::{
+    history::{DiskHistory, History, Seen, Span, Time},
+    sector::Layout,
+};
+
+/// Makes a guest's certificates for a disk, or none in an insecure cluster.
+pub(crate) type Issuer<'a> = &'a (dyn Fn(&str) -> Result<Option<PathBuf>> + Sync);
+
+pub(crate) struct Stage<'a> {
+    pub(crate) cli: Cli,
+    /// Each host's `--nbd`.
+    pub(crate) hosts: BTreeMap<String, SocketAddr>,
+    pub(crate) issuer: Issuer<'a>,
+    pub(crate) history: Mutex<History>,
+    pub(crate) phase: Mutex<Phase>,
+    /// What time 0 was on the clock that stamps the logs.
+    pub(crate) began_at: SystemTime,
+    began: Instant,
+    ambush: Mutex<Ambush>,
+    ambush_changed: Condvar,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Phase {
+    Working,
+    /// The faults ended at `since`, and each operator must show that its disk has recovered,
+    /// unless its owner is among the `destroyed`.
+    Recovering {
+        since: Time,
+        destroyed: Vec<String>,
+    },
+    Over,
+}
+
+/// The moment that an operator is about to bring about, for a fault to be aimed at.
+#[derive(Clone, Debug)]
+pub(crate) enum Aim {
+    Handoff { from: String, to: String },
+    Promotion { owner: String },
+}
+
+#[derive(Default)]
+struct Ambush {
+    is_set: bool,
+    aim: Option<Aim>,
+}
+
+/// One disk under test.
+pub(crate) struct Subject {
+    pub(crate) name: String,
+    pub(crate) layout: Layout,
+    pub(crate) tls: Option<Arc<ClientConfig>>,
+    pub(crate) next_stamp: AtomicU32,
+    /// Guests share it while they have requests out, so its holder has the disk at rest.
+    pub(crate) quiet: RwLock<()>,
+    pub(crate) retired: AtomicBool,
+}
+
+impl Subject {
+    pub(crate) fn is_in_use(&self) -> bool {
+        !self.retired.load(Ordering::Relaxed)
+    }
+}
+
+pub(crate) fn sleep_ms(milliseconds: u64) {
+    thread::sleep(Duration::from_millis(milliseconds));
+}
+
+impl<'a> Stage<'a> {
+    pub(crate) fn new(cli: &Cli, hosts: BTreeMap<String, SocketAddr>, issuer: Issuer<'a>) -> Self {
+        Self {
+            cli: cli.with_timeout(Duration::from_secs(15)),
+            hosts,
+            issuer,
+            history: Mutex::default(),
+            phase: Mutex::new(Phase::Working),
+            began_at: SystemTime::now(),
+            began: Instant::now(),
+            ambush: Mutex::default(),
+            ambush_changed: Condvar::new(),
+        }
+    }
+
+    pub(crate) fn now(&self) -> Time {
+        Time::try_from(self.began.elapsed().as_micros()).expect("runs are shorter than that")
+    }
+
+    pub(crate) fn since(&self, start: Time) -> Span {
+        Span { start, end: self.now() }
+    }
+
+    pub(crate) fn phase(&self) -> Phase {
+        self.phase.lock().clone()
+    }
+
+    pub(crate) fn any_host(&self, random: &mut fastrand::Rng) -> &str {
+        random.choice(self.hosts.keys()).expect("a cluster has hosts")
+    }
+
+    pub(crate) fn record<T>(&self, disk: &str, add: impl FnOnce(&mut DiskHistory) -> T) -> T {
+        add(self.history.lock().disks.entry(disk.into()).or_default())
+    }
+
+    pub(crate) fn surprise(&self, value: String) {
+        let span = self.since(self.now());
+        self.history.lock().surprises.push(Seen { span, value });
+    }
+
+    /// Times a command, and notes an ending that the interface doesn't allow.
+    pub(crate) fn ask<T>(
+        &self,
+        command: impl FnOnce(&Cli) -> Result<T, CliError>,
+    ) -> Seen<Result<T, CliError>> {
+        const REFUSED_UNKNOWN_OR_CUT_SHORT: [i32; 3] = [1, 3, 124];
+        let start = self.now();
+        let value = command(&self.cli);
+        let span = self.since(start);
+        if let Err(error) = &value
+            && !error.code.is_some_and(|code| REFUSED_UNKNOWN_OR_CUT_SHORT.contains(&code))
+        {
+            self.surprise(error.to_string());
+        }
+        Seen { span, value }
+    }
+
+    pub(crate) fn view(&self, disk: &str) -> Result<Disk, CliError> {
+        let Seen { span, value } = self.ask(|cli| cli.disk(disk));
+        let view = value?;
+        self.record(disk, |history| history.views.push(Seen { span, value: view.clone() }));
+        Ok(view)
+    }
+
+    /// Records a move of a disk under test, unless it is known to have ended just so.
+    pub(crate) fn saw_move(&self, span: Span, job: &Move) {
+        if let Some(history) = self.history.lock().disks.get_mut(&job.disk) {
+            let last = history.moves.iter().rfind(|seen| seen.value.id == job.id);
+            if !last.is_some_and(|last| last.value.state == job.state && job.state.is_final()) {
+                history.moves.push(Seen { span, value: job.clone() });
+            }
+        }
+    }
+
+    /// Offers a target. True if a fault was lying in wait, and is now about to strike.
+    pub(crate) fn offer(&self, aim: Aim) -> bool {
+        let mut ambush = self.ambush.lock();
+        let is_taken = ambush.is_set && ambush.aim.is_none();
+        if is_taken {
+            ambush.aim = Some(aim);
+            self.ambush_changed.notify_one();
+        }
+        is_taken
+    }
+
+    /// Lies in wait for a target, unless another fault already does.
+    pub(crate) fn await_aim(&self, timeout: Duration) -> Option<Aim> {
+        let mut ambush = self.ambush.lock();
+        if std::mem::replace(&mut ambush.is_set, true) {
+            return None;
+        }
+        self.ambush_changed.wait_while_for(&mut ambush, |ambush| ambush.aim.is_none(), timeout);
+        std::mem::take(&mut *ambush).aim
+    }
+}
