@@ -107,7 +107,8 @@ pub struct Custody {
 }
 
 impl Custody {
-    /// A copy as it is after a start: closed, whatever it was before.
+    /// A copy as it is after a start: closed, whatever it was before. Its memory may have been
+    /// rolled back, so show it a record read since the start before it takes any stream.
     pub fn new(copy: CopyId, size_bytes: u64, memory: Memory, lost_writes: bool) -> Self {
         Self { copy, size_bytes, memory, gate: Gate::Closed, asking: None, lost_writes }
     }
@@ -222,6 +223,10 @@ impl Custody {
         // An epoch below `won` is old news, or a restored backup that has yet to catch up.
         let must_claim = self.gate == Gate::Closed || record.epoch > self.memory.won;
         if must_claim && record.epoch >= self.memory.won && !self.is_asking_for_epoch() {
+            if self.memory.won == Epoch::UNBORN {
+                // A rollback may have undone the fence that keeps the former owner out.
+                self.memory.fence = self.memory.fence.max(record.epoch);
+            }
             return self.claim(record.epoch);
         }
         Vec::new()

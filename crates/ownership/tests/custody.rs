@@ -1,7 +1,8 @@
-//! What the model leaves out: superseded answers, lost writes and restored backups.
+//! Corners of one copy's state machine that the model reaches late, or not at all.
 
 use tidewater_ownership::{
-    Action, Change, CopyId, Custody, DiskId, Epoch, Event, Holder, Memory, Origin, Position, Record,
+    Action, Change, CopyId, Custody, DiskId, Epoch, Event, Holder, Memory, Origin, Position,
+    Record, Standing,
 };
 
 const OWNER: CopyId = CopyId(1);
@@ -72,4 +73,19 @@ fn a_source_that_gave_up_claims_again_once_a_restored_record_has_caught_up() {
     assert_eq!(custody.step(answer(claim.clone(), false, 1)), []);
 
     assert_eq!(swap(custody.step(Event::Saw(record(2)))), claim);
+}
+
+#[test]
+fn a_rolled_back_standby_that_finds_itself_owner_fences_the_former_owner_for_good() {
+    let before_seizing = Memory { asked: Epoch(2), fence: Epoch(1), ..Memory::default() };
+    let actions = Custody::new(OWNER, 512, before_seizing, false).step(Event::Saw(record(2)));
+    let Action::Remember(memory) = actions[0] else { panic!("{actions:?}") };
+    assert!(!Custody::new(OWNER, 512, memory, false).accepts_stream(Epoch(1)));
+}
+
+#[test]
+fn an_epoch_that_a_copy_never_asked_for_proves_a_rollback() {
+    let mut custody = restarted(false);
+    assert_eq!(custody.step(Event::Saw(record(2)))[0], Action::Refuse);
+    assert_eq!(custody.memory().standing, Standing::Quarantined);
 }

@@ -13,16 +13,18 @@ pub(crate) const STALE_STAYS_SHUT: &str = "a stale copy never serves again";
 pub(crate) const ONE_OWNER_AN_EPOCH: &str = "epochs only rise, and each has one owner";
 pub(crate) const NOTHING_LOST: &str = "the copy that serves has every acknowledged write";
 pub(crate) const ONE_PART_A_COPY: &str = "the record gives a copy one part";
+pub(crate) const SWAP_IS_FINAL: &str = "an owner serves nothing once the record names another";
 pub(crate) const NO_WEDGE: &str = "once faults end, the disk is served again";
 
 type Promise = fn(&Scenario, &World) -> bool;
 
-const PROMISES: [(&str, Promise); 6] = [
+const PROMISES: [(&str, Promise); 7] = [
     (ONE_WRITER, |_, world| serving(world).count() <= 1),
     (STALE_STAYS_SHUT, |_, world| stale_stays_shut(world)),
     (ONE_OWNER_AN_EPOCH, |_, world| one_owner_an_epoch(world)),
     (NOTHING_LOST, |_, world| serving(world).all(|copy| world[copy].directory.is_current)),
     (ONE_PART_A_COPY, |_, world| one_part_a_copy(world)),
+    (SWAP_IS_FINAL, |_, world| swap_is_final(world)),
     (NO_WEDGE, recovers),
 ];
 
@@ -33,6 +35,13 @@ fn serving(world: &World) -> impl Iterator<Item = CopyId> {
 fn stale_stays_shut(world: &World) -> bool {
     COPIES.into_iter().all(|copy| !(world.was_stale[index(copy)] && world[copy].is_open))
         && serving(world).all(|copy| world[copy].opened == Some(world.highest_opened))
+}
+
+/// A standby that is rolled back with its seizure in flight loses its fence until it hears of the
+/// swap. The former owner is the only writer meanwhile, and the standby gets all its writes.
+fn swap_is_final(world: &World) -> bool {
+    let owner = world.registry.record().owner.copy;
+    world.rolled_back == Some(owner) || serving(world).all(|copy| copy == owner)
 }
 
 fn one_owner_an_epoch(world: &World) -> bool {
@@ -124,6 +133,7 @@ fn promises() -> Vec<Property<Search>> {
         promise::<3>(),
         promise::<4>(),
         promise::<5>(),
+        promise::<6>(),
     ]
 }
 
