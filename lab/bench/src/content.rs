@@ -1,0 +1,70 @@
+//! What a disk holds before its guest starts. Any block of it can be worked out again.
+
+use std::{ops::Range, path::Path};
+
+use anyhow::Result;
+use serde::Deserialize;
+
+use crate::{
+    direct,
+    units::{BLOCK, MIB, index},
+};
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Layout {
+    Front,
+    /// In pieces of 1 MiB.
+    Scattered,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Content {
+    pub(crate) size_bytes: u64,
+    /// Sorted and apart.
+    pub(crate) ranges: Vec<Range<u64>>,
+    /// This much of every block is zeroes.
+    pub(crate) compressible_percent: u8,
+    pub(crate) seed: u64,
+}
+
+impl Content {
+    /// Incompressible.
+    pub(crate) fn new(size_mib: u64, allocated_mib: u64, layout: Layout, seed: u64) -> Self {
+        let allocated_mib = allocated_mib.min(size_mib);
+        let stride_mib = match layout {
+            Layout::Front => 1,
+            Layout::Scattered => size_mib / allocated_mib.max(1),
+        };
+        let mut random = fastrand::Rng::with_seed(seed);
+        let starts = (0..allocated_mib).map(|n| (n * stride_mib + random.u64(..stride_mib)) * MIB);
+        let ranges = direct::merged(starts.map(|start| start..start + MIB).collect());
+        Self { size_bytes: size_mib * MIB, ranges, compressible_percent: 0, seed }
+    }
+
+    pub(crate) fn full(size_mib: u64, seed: u64) -> Self {
+        Self::new(size_mib, size_mib, Layout::Front, seed)
+    }
+
+    pub(crate) fn allocated_bytes(&self) -> u64 {
+        self.ranges.iter().map(|range| range.end - range.start).sum()
+    }
+
+    /// Past the page cache, so that whoever reads it next starts cold.
+    pub(crate) fn write(&self, path: &Path) -> Result<()> {
+        direct::create(path, self.size_bytes, &self.ranges, |offset, buffer| {
+            let offsets = (offset..).step_by(index(BLOCK));
+            offsets.zip(buffer.chunks_mut(index(BLOCK))).for_each(|(at, to)| self.block(at, to));
+            Ok(())
+        })
+    }
+
+    pub(crate) fn block(&self, offset: u64, block: &mut [u8]) {
+        let next = self.ranges.get(self.ranges.partition_point(|range| range.end <= offset));
+        let allocated = next.is_some_and(|range| range.contains(&offset));
+        let noise_percent = if allocated { 100 - self.compressible_percent.min(100) } else { 0 };
+        let (noise, zeroes) = block.split_at_mut(block.len() * usize::from(noise_percent) / 100);
+        fastrand::Rng::with_seed(self.seed << 48 ^ offset).fork().fill(noise);
+        zeroes.fill(0);
+    }
+}

@@ -1,0 +1,35 @@
+//! What an evacuation needs of a contender.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use tidewater_rig::{Place, Sandbox, Usage};
+
+use crate::{fio::Attachment, report::Figures};
+
+/// Hosts with a workload's disks on them, ready for the order. Disks go by their place in the plan.
+pub(super) trait Mover {
+    fn sandbox(&self) -> &Sandbox;
+
+    fn attachment(&self, disk: usize) -> Result<Attachment>;
+
+    /// Whether guests carry on after a handoff. If not, they are refused, and the source's image
+    /// stays as it was at switchover.
+    fn guests_follow(&self) -> bool;
+
+    fn order(&mut self) -> Result<()>;
+
+    /// Waits a moment, and names the disks that are handed over and durable.
+    fn poll(&mut self) -> Result<Vec<usize>>;
+
+    /// Each host's link, and what each of its running processes has used.
+    fn hosts(&self) -> Result<Vec<(Place, Vec<Usage>)>>;
+
+    /// A disk's image on its source, and on its owner.
+    fn images(&self, disk: usize) -> Result<(PathBuf, PathBuf)>;
+
+    /// Adds what only this contender can tell.
+    fn own_figures(&self, _figures: &mut Figures) -> Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,185 @@
+//! Tidewater's evacuation, through its command line.
+
+use std::{fs::File, path::PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::{Advice, fadvise};
+use tidewater_rig::{
+    Builder, Cluster, Move, MoveState, Node, Place, Process, Sandbox, StandbyState, Usage, image,
+};
+
+use super::mover::Mover;
+use crate::{
+    fio::Attachment,
+    report::Figures,
+    setup::{Imported, Product},
+    units::{highest, mib, now, percentile, sleep},
+    workload::{DiskPlan, Workload},
+};
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub(crate) struct Conditions {
+    /// Tidewater's guests use `follow/` and are stopped by the bench, not refused by the source
+    #[arg(long)]
+    follow: bool,
+    /// Kill a busy destination for good, once this fraction of the data has been sent
+    #[arg(long, value_name = "FRACTION")]
+    kill_destination_at: Option<f64>,
+}
+
+#[derive(Debug)]
+pub(super) struct Evacuation<'a> {
+    cluster: &'a Cluster,
+    disks: Vec<Imported<'a>>,
+    conditions: Conditions,
+    sources: Vec<String>,
+    /// `evacuate --wait`
+    command: Option<Process>,
+    moves: Vec<Move>,
+    /// The worst standby's, at each poll. `None` if the workload has none.
+    lags_seconds: Option<Vec<f64>>,
+    killed: Option<Killed<'a>>,
+}
+
+#[derive(Debug)]
+struct Killed<'a> {
+    node: &'a Node,
+    usage: Usage,
+    /// What it held of disks that it did not own yet.
+    unfinished_bytes: u64,
+}
+
+fn names(kind: &str, count: usize) -> Vec<String> {
+    (0..count).map(|number| format!("{kind}-{number}")).collect()
+}
+
+pub(super) fn hosts(product: &Product, workload: &Workload) -> Builder {
+    let builder = product.cluster(workload.link_mbit).hosts(names("source", workload.sources));
+    builder.hosts(names("destination", workload.destinations))
+}
+
+impl<'a> Evacuation<'a> {
+    pub(super) fn prepare(
+        cluster: &'a Cluster,
+        workload: &Workload,
+        plan: &[DiskPlan],
+        conditions: Conditions,
+    ) -> Result<Self> {
+        let sources = names("source", workload.sources);
+        let disks = plan
+            .iter()
+            .map(|disk| Imported::new(cluster, &disk.name, &sources[disk.source], &disk.content))
+            .collect::<Result<Vec<_>>>()?;
+        let protected = || plan.iter().zip(&disks).filter(|(disk, _)| disk.standby).map(|(_, d)| d);
+        let destinations = names("destination", workload.destinations);
+        for (disk, host) in protected().zip(destinations.iter().cycle()) {
+            cluster.cli().standby_add(&disk.name, &["--to", host])?;
+        }
+        for disk in protected() {
+            cluster.cli().wait_for_standby(&disk.name, StandbyState::Current)?;
+            // Seeding may have warmed the cache.
+            fadvise(File::open(&disk.path)?, 0, None, Advice::DontNeed)?;
+        }
+        let lags_seconds = protected().next().map(|_| Vec::new());
+        let (command, moves, killed) = (None, Vec::new(), None);
+        Ok(Self { cluster, disks, conditions, sources, command, moves, lags_seconds, killed })
+    }
+
+    fn kill_if_due(&mut self) -> Result<()> {
+        let (Some(fraction), None) = (self.conditions.kill_destination_at, &self.killed) else {
+            return Ok(());
+        };
+        let data: u64 = self.disks.iter().map(|disk| disk.content.allocated_bytes()).sum();
+        let sent: u64 = self.moves.iter().map(|job| job.bytes_sent).sum();
+        let unfinished = || self.moves.iter().filter(|job| !job.state.is_final());
+        let busiest = unfinished().max_by_key(|job| job.bytes_sent).and_then(|job| job.to.as_ref());
+        if let (Some(host), true) = (busiest, sent as f64 >= fraction * data as f64) {
+            let node = self.cluster.node(host);
+            let usage = Usage { pss_bytes: 0, ..node.usage()? };
+            node.kill();
+            let mut unfinished_bytes = 0;
+            for job in unfinished().filter(|job| job.to.as_ref() == Some(host)) {
+                let disk = self.cluster.cli().disk(&job.disk)?;
+                let held = disk.copy_on(host).map(|copy| image::allocated_bytes(&copy.path));
+                unfinished_bytes += held.and_then(Result::ok).unwrap_or(0);
+            }
+            self.killed = Some(Killed { node, usage, unfinished_bytes });
+        }
+        Ok(())
+    }
+}
+
+impl Mover for Evacuation<'_> {
+    fn sandbox(&self) -> &Sandbox {
+        self.cluster.sandbox()
+    }
+
+    fn attachment(&self, disk: usize) -> Result<Attachment> {
+        let disk = &self.disks[disk];
+        if self.conditions.follow { disk.following() } else { disk.own_copy() }
+    }
+
+    fn guests_follow(&self) -> bool {
+        self.conditions.follow
+    }
+
+    fn order(&mut self) -> Result<()> {
+        let mut args = vec!["evacuate", "--wait", "--json"];
+        args.extend(self.sources.iter().flat_map(|host| ["--host", host]));
+        let patient = self.cluster.cli().with_timeout(std::time::Duration::from_hours(24));
+        self.command = Some(self.sandbox().spawn("evacuate", &mut patient.command(&args))?);
+        Ok(())
+    }
+
+    fn poll(&mut self) -> Result<Vec<usize>> {
+        // Each question costs the controller CPU that is counted, so ask only 20 times a second.
+        let command = self.command.as_mut().context("nothing was ordered")?;
+        let next_question = now() + 0.05;
+        while now() < next_question {
+            match command.exit_status()? {
+                None => sleep(0.001),
+                Some(status) if status.success() => return Ok((0..self.disks.len()).collect()),
+                Some(status) => bail!("`evacuate --wait` ended with {status}"),
+            }
+        }
+        self.cluster.ensure_no_crash()?;
+        self.moves = self.cluster.cli().moves()?;
+        if let Some(lags) = &mut self.lags_seconds {
+            let disks = self.cluster.cli().disks()?.into_iter();
+            lags.push(highest(disks.filter_map(|disk| Some(disk.standby?.lag_seconds))));
+        }
+        self.kill_if_due()?;
+        let completed = self.moves.iter().filter(|job| job.state == MoveState::Completed);
+        Ok(completed.filter_map(|job| self.disks.iter().position(|d| d.name == job.disk)).collect())
+    }
+
+    fn hosts(&self) -> Result<Vec<(Place, Vec<Usage>)>> {
+        let usage = |node: &Node| match &self.killed {
+            Some(killed) if killed.node.name() == node.name() => Ok(killed.usage),
+            _ => node.usage(),
+        };
+        let nodes = self.cluster.nodes().iter();
+        nodes.map(|node| Ok((node.place().clone(), vec![usage(node)?]))).collect()
+    }
+
+    fn images(&self, disk: usize) -> Result<(PathBuf, PathBuf)> {
+        let disk = &self.disks[disk];
+        Ok((disk.path.clone(), disk.owners_image()?))
+    }
+
+    fn own_figures(&self, figures: &mut Figures) -> Result<()> {
+        let moves = self.cluster.cli().moves()?;
+        for job in moves.iter().filter(|job| job.state == MoveState::Completed) {
+            let owner = self.cluster.cli().disk(&job.disk)?.owner;
+            ensure!(!self.sources.contains(&owner), "{} is still on {owner}", job.disk);
+        }
+        let pauses = || moves.iter().filter_map(|job| job.pause_ms);
+        figures.cost("handoff_median_ms", percentile(pauses(), 0.5));
+        figures.cost("handoff_longest_ms", highest(pauses()));
+        figures.cost("standby_lag_s", highest(self.lags_seconds.iter().flatten().copied()));
+        if let Some(killed) = &self.killed {
+            figures.cost("killed_unfinished_mib", mib(killed.unfinished_bytes));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,76 @@
+//! Benchmarks of Tidewater, with QEMU as a rival in the same run. See `lab/README.md`.
+
+mod content;
+mod direct;
+mod evacuate;
+mod fio;
+mod handoff;
+mod ledger;
+mod limits;
+mod qemu;
+mod recovery;
+mod report;
+mod serving;
+mod setup;
+mod standby;
+mod timeline;
+mod units;
+mod workload;
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Result, ensure};
+use clap::{Parser, Subcommand};
+
+use crate::{report::Report, setup::Setup};
+
+/// Benchmarks of Tidewater. They need root, and print a Markdown table.
+#[derive(Debug, Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    benchmark: Benchmark,
+    #[command(flatten)]
+    setup: Setup,
+    /// Rounds, in each of which every contender runs once
+    #[arg(long, global = true, default_value_t = 1)]
+    repeat: usize,
+    /// Also write every run's figures to this file
+    #[arg(long, global = true, value_name = "FILE")]
+    json: Option<PathBuf>,
+}
+
+#[derive(Debug, Subcommand)]
+enum Benchmark {
+    /// Empty hosts under their guests' load, and check every byte
+    Evacuate(evacuate::Options),
+    /// Guests' I/O with no move, against qemu-storage-daemon
+    Serving(serving::Options),
+    /// What a held move or a standby costs the guest of a 2 TiB disk
+    Mirroring(serving::Options),
+    /// The pause that guests see across many handoffs
+    Handoff(handoff::Options),
+    /// What a crash at 90% of a move costs
+    Recovery(recovery::Options),
+    /// A standby's true lag, and its cost
+    Standby(standby::Options),
+}
+
+fn main() -> Result<()> {
+    let Arguments { benchmark, setup, repeat, json } = Arguments::parse();
+    ensure!(tidewater_rig::have_root(), "the benchmarks make network namespaces: run them as root");
+    let mut report = Report::default();
+    let outcome = (0..repeat).try_for_each(|_| match &benchmark {
+        Benchmark::Evacuate(options) => evacuate::round(&setup, options, &mut report),
+        Benchmark::Serving(options) => serving::against_qemu(&setup, options, &mut report),
+        Benchmark::Mirroring(options) => serving::while_mirrored(&setup, options, &mut report),
+        Benchmark::Handoff(options) => handoff::round(&setup, options, &mut report),
+        Benchmark::Recovery(options) => recovery::round(&setup, options, &mut report),
+        Benchmark::Standby(options) => standby::round(&setup, options, &mut report),
+    });
+    // The runs before a failure took long, and are still worth having.
+    print!("{report}");
+    if let Some(path) = json {
+        fs::write(path, serde_json::to_string_pretty(&report.to_json())?)?;
+    }
+    outcome
+}

@@ -1,0 +1,138 @@
+//! What every benchmark is told, and how it sets Tidewater up.
+
+use std::path::{self, PathBuf};
+
+use anyhow::Result;
+use tidewater_rig::{Builder, Cluster, Node, Role, built_binary};
+
+use crate::{content::Content, fio::Attachment, units::whole};
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Setup {
+    /// The binary to measure; give several to alternate them [default: this checkout's]
+    #[arg(long, global = true, value_name = "[LABEL=]PATH")]
+    binary: Vec<String>,
+    /// Mutual TLS everywhere, guests included; `both` alternates with and without. QEMU runs without
+    #[arg(long, global = true, value_enum, default_value = "off")]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "on")]
+    tls: Tls,
+    /// Where images and agents' data go
+    #[arg(long, global = true, default_value_os_t = std::env::temp_dir())]
+    pub(crate) dir: PathBuf,
+    /// Multiplies the sizes of disks, for a quick look
+    #[arg(long, global = true, default_value_t = 1.0)]
+    scale: f64,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum Tls {
+    Off,
+    On,
+    Both,
+}
+
+/// One build of Tidewater, with or without TLS.
+#[derive(Debug)]
+pub(crate) struct Product {
+    pub(crate) label: String,
+    builder: Builder,
+}
+
+impl Setup {
+    pub(crate) fn products(&self) -> Result<Vec<Product>> {
+        let mut binaries = Vec::new();
+        for given in &self.binary {
+            let unlabelled = if self.binary.len() == 1 { "tidewater" } else { given };
+            let (label, path) = given.split_once('=').unwrap_or((unlabelled, given));
+            binaries.push((label, path::absolute(path)?));
+        }
+        if binaries.is_empty() {
+            binaries.push(("tidewater", built_binary()?));
+        }
+        let securities: &[bool] = match self.tls {
+            Tls::Off => &[false],
+            Tls::On => &[true],
+            Tls::Both => &[false, true],
+        };
+        let mut products = Vec::new();
+        for (label, path) in binaries {
+            products.extend(securities.iter().map(|&tls| Product {
+                label: if tls { format!("{label}+tls") } else { label.into() },
+                builder: Cluster::builder(&path).under(&self.dir).tls(tls),
+            }));
+        }
+        Ok(products)
+    }
+
+    pub(crate) fn scaled_mib(&self, mib: f64) -> u64 {
+        whole((mib * self.scale).ceil())
+    }
+}
+
+impl Product {
+    /// Hosts in namespaces, told of their cap (0: none) and tuned in no other way.
+    pub(crate) fn cluster(&self, link_mbit: u64) -> Builder {
+        let builder = self.builder.clone().egress_mbit(link_mbit);
+        match link_mbit {
+            0 => builder,
+            _ => builder.args(Role::Agent, &["--uplink", &format!("{link_mbit}Mbit")]),
+        }
+    }
+}
+
+/// A disk that was made from an image and imported.
+#[derive(Debug)]
+pub(crate) struct Imported<'a> {
+    cluster: &'a Cluster,
+    pub(crate) name: String,
+    pub(crate) host: &'a Node,
+    pub(crate) content: Content,
+    /// The image on the first host.
+    pub(crate) path: PathBuf,
+}
+
+impl<'a> Imported<'a> {
+    pub(crate) fn new(
+        cluster: &'a Cluster,
+        name: &str,
+        host: &str,
+        content: &Content,
+    ) -> Result<Self> {
+        let node = cluster.node(host);
+        let path = node.import_dir().join(name);
+        content.write(&path)?;
+        cluster.cli().disk_import(name, &path, host)?;
+        Ok(Self { cluster, name: name.into(), host: node, content: content.clone(), path })
+    }
+
+    /// A guest on the first host that uses that host's own copy, and is refused after a handoff.
+    pub(crate) fn own_copy(&self) -> Result<Attachment> {
+        self.attachment(&self.host.copy_uri(&self.name))
+    }
+
+    /// A guest on the first host that follows the disk.
+    pub(crate) fn following(&self) -> Result<Attachment> {
+        self.attachment(&self.host.follow_uri(&self.name))
+    }
+
+    fn attachment(&self, uri: &str) -> Result<Attachment> {
+        let uri = self.cluster.guest_uri(uri, &self.name)?;
+        Ok(Attachment { place: self.host.place().clone(), uri, trims_are_hints: false })
+    }
+
+    pub(crate) fn owners_image(&self) -> Result<PathBuf> {
+        let disk = self.cluster.cli().disk(&self.name)?;
+        let copy = disk.copy_on(&disk.owner);
+        Ok(copy.ok_or_else(|| anyhow::anyhow!("the owner has no copy: {disk:?}"))?.path.clone())
+    }
+}
+
+/// Starts a cluster, measures, and shows the logs if that fails or a process crashes.
+pub(crate) fn with_cluster<T>(
+    builder: Builder,
+    measure: impl FnOnce(&Cluster) -> Result<T>,
+) -> Result<T> {
+    let cluster = builder.start()?;
+    let measured = measure(&cluster);
+    cluster.sandbox().explain(cluster.ensure_no_crash().and(measured))
+}

@@ -1,0 +1,96 @@
+//! The files in `lab/workloads`.
+
+use std::{fs, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+
+use crate::{
+    content::{Content, Layout},
+    fio::Job,
+    setup::Setup,
+};
+
+#[derive(Debug, Deserialize)]
+pub(crate) struct Workload {
+    pub(crate) link_mbit: u64,
+    pub(crate) sources: usize,
+    pub(crate) destinations: usize,
+    disks: Vec<Group>,
+    #[serde(default)]
+    pub(crate) qemu: QemuTuning,
+}
+
+#[derive(Debug, Deserialize)]
+struct Group {
+    count: usize,
+    size_gib: f64,
+    allocated_mib: f64,
+    layout: Layout,
+    compressible_percent: u8,
+    standby: bool,
+    guest: Option<Job>,
+}
+
+/// The settings at which QEMU was found to do best on this workload.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct QemuTuning {
+    pub(crate) forceful_buffer_mib: u64,
+    pub(crate) gentle_buffer_mib: u64,
+    pub(crate) gentle_at_once: usize,
+}
+
+impl Default for QemuTuning {
+    fn default() -> Self {
+        Self { forceful_buffer_mib: 2, gentle_buffer_mib: 2, gentle_at_once: 1 }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct DiskPlan {
+    pub(crate) name: String,
+    pub(crate) source: usize,
+    pub(crate) content: Content,
+    pub(crate) standby: bool,
+    pub(crate) guest: Option<Job>,
+}
+
+impl Workload {
+    pub(crate) fn read(path: &Path) -> Result<Self> {
+        let parse = || anyhow::Ok(serde_json::from_str::<Self>(&fs::read_to_string(path)?)?);
+        let workload = parse().with_context(|| format!("cannot read {}", path.display()))?;
+        ensure!(workload.sources * workload.destinations > 0, "both ends need a host");
+        Ok(workload)
+    }
+
+    /// The disks, spread round-robin over the sources.
+    pub(crate) fn plan(&self, setup: &Setup) -> Vec<DiskPlan> {
+        let groups = self.disks.iter().flat_map(|group| std::iter::repeat_n(group, group.count));
+        let plan = |(number, group): (usize, &Group)| {
+            let size_mib = setup.scaled_mib(group.size_gib * 1024.0);
+            let allocated_mib = setup.scaled_mib(group.allocated_mib);
+            let content = Content::new(size_mib, allocated_mib, group.layout, number as u64);
+            DiskPlan {
+                name: format!("disk-{number}"),
+                source: number % self.sources,
+                content: Content { compressible_percent: group.compressible_percent, ..content },
+                standby: group.standby,
+                guest: group.guest.clone(),
+            }
+        };
+        groups.enumerate().map(plan).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_shipped_workload_can_be_read() {
+        for entry in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../workloads")).unwrap() {
+            Workload::read(&entry.unwrap().path()).unwrap();
+        }
+    }
+}

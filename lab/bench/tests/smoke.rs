@@ -1,0 +1,32 @@
+//! The benchmarks run to the end and check their data. Nothing here looks at a speed.
+
+use std::{fs, process::Command};
+
+use serde_json::Value;
+use tidewater_rig::{Run, have_root};
+
+const EVACUATE: &str = "evacuate ../workloads/smoke.json --warm-up-seconds=2";
+
+/// Every contender's figures; none without root.
+fn bench(arguments: &str) -> Vec<Value> {
+    if !have_root() {
+        return Vec::new();
+    }
+    let json = tempfile::NamedTempFile::new().unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater-bench"));
+    println!(
+        "{}",
+        command.args(arguments.split(' ')).arg("--json").arg(json.path()).run().unwrap()
+    );
+    let report: Value = serde_json::from_slice(&fs::read(json.path()).unwrap()).unwrap();
+    let columns = report.as_object().unwrap();
+    assert!(!columns.is_empty());
+    columns.values().map(|column| column["median"].clone()).collect()
+}
+
+#[test]
+fn the_rival_evacuates_the_smoke_workload_with_every_byte_checked() {
+    for figures in bench(&format!("{EVACUATE} --only=forceful,gentle")) {
+        assert_eq!(figures["disks_not_moved"], 0.0);
+    }
+}
