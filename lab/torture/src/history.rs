@@ -54,6 +54,8 @@ pub struct History {
 pub struct Fault {
     pub span: Span,
     pub kind: FaultKind,
+    /// From when a power cut could lose no more, its node being off.
+    pub off_since: Time,
     /// `None` if it could have been any.
     pub node: Option<String>,
     pub detail: String,

@@ -29,7 +29,8 @@ pub(crate) struct Nemesis<'a> {
     snapshots: Mutex<HashMap<&'a str, Snapshot>>,
 }
 
-type Struck = Result<(FaultKind, String)>;
+/// The fault's kind and detail, and when the node went off, if it did.
+type Struck = Result<(FaultKind, String, Option<Time>)>;
 
 impl<'a> Nemesis<'a> {
     pub(crate) fn new(cluster: &'a Cluster, stage: &'a Stage, crash_points: &'a [String]) -> Self {
@@ -110,10 +111,11 @@ impl<'a> Nemesis<'a> {
     ) -> Result<()> {
         self.revive(node)?;
         let start = self.stage.now();
-        let (kind, mut detail) = fault()?;
+        let (kind, mut detail, off_since) = fault()?;
         detail.extend(aim.map(|aim| format!(" aimed at {aim:?}")));
         let (span, node) = (self.stage.since(start), Some(node.name().into()));
-        self.stage.history.lock().faults.push(Fault { span, kind, node, detail });
+        let off_since = off_since.unwrap_or(span.end);
+        self.stage.history.lock().faults.push(Fault { span, kind, off_since, node, detail });
         Ok(())
     }
 
@@ -128,7 +130,7 @@ impl<'a> Nemesis<'a> {
             node.pause()?;
             sleep_ms(hold_ms);
             node.resume()?;
-            return Ok((FaultKind::Pause, String::new()));
+            return Ok((FaultKind::Pause, String::new(), None));
         }
         let is_agent = node.role() == Role::Agent;
         let mut detail = String::new();
@@ -150,13 +152,14 @@ impl<'a> Nemesis<'a> {
             detail += &format!("{loss:?}");
             if is_agent { FaultKind::PowerCut } else { FaultKind::RegistryPowerCut }
         };
+        let off_since = self.stage.now();
         sleep_ms(hold_ms);
         if is_agent && random.u8(..3) == 0 {
             let snapshot = node.snapshot()?;
             self.snapshots.lock().insert(node.name(), snapshot);
         }
         node.start()?;
-        Ok((kind, detail))
+        Ok((kind, detail, Some(off_since)))
     }
 
     fn partition(&self, node: &Node, hold_ms: u64, random: &mut Rng) -> Struck {
@@ -179,7 +182,7 @@ impl<'a> Nemesis<'a> {
         blocked?;
         sleep_ms(hold_ms);
         self.cluster.heal()?;
-        Ok((FaultKind::Partition, format!("{near:?} {arrow} {far:?}")))
+        Ok((FaultKind::Partition, format!("{near:?} {arrow} {far:?}"), None))
     }
 
     fn destroy_storage(&self, random: &mut Rng) -> Result<String> {
@@ -198,7 +201,7 @@ impl<'a> Nemesis<'a> {
             }?;
             sleep_ms(random.u64(..2000));
             node.start()?;
-            Ok((kind, String::new()))
+            Ok((kind, String::new(), None))
         })?;
         Ok(node.name().into())
     }

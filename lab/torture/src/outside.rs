@@ -60,7 +60,7 @@ impl Outside {
         // Nobody says when faults happen, so each that is allowed is taken to last throughout.
         let assume = |kind, node| {
             let span = Span { start: 0, end: NEVER };
-            Fault { span, kind, node, detail: "assumed".into() }
+            Fault { span, kind, off_since: NEVER, node, detail: "assumed".into() }
         };
         let destroyed = self.destroyed.iter().map(|host| (FaultKind::Emptied, Some(host.clone())));
         let assumed = [(FaultKind::Partition, None)].into_iter().chain(destroyed);

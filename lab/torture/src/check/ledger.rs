@@ -113,7 +113,10 @@ pub(super) struct Ledger<'a> {
 impl<'a> Ledger<'a> {
     pub(super) fn new(disk: &'a DiskHistory, faults: &[Fault], owners: &Owners) -> Self {
         let spans = |wanted: fn(FaultKind) -> bool| {
-            faults.iter().filter(move |fault| wanted(fault.kind)).map(|fault| fault.span)
+            faults
+                .iter()
+                .filter(move |fault| wanted(fault.kind))
+                .map(|fault| Span { end: fault.off_since, ..fault.span })
         };
         let cuts: Vec<_> = spans(|kind| kind == FaultKind::PowerCut).collect();
         let upsets = spans(FaultKind::destroys_storage).chain(disk.promotions());

@@ -64,7 +64,13 @@ impl Story {
 
     fn fault(&mut self, kind: FaultKind) {
         let (span, node) = (self.tick(), Some("ash".into()));
-        self.history.faults.push(Fault { span, kind, node, detail: String::new() });
+        self.history.faults.push(Fault {
+            span,
+            kind,
+            off_since: span.end,
+            node,
+            detail: String::new(),
+        });
     }
 
     /// The standby is on cedar.
