@@ -4,21 +4,16 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
-use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio_rustls::TlsStream;
 
 use crate::identity::Identity;
 use crate::socket::{Socket, forward_io};
 
-/// Left alone, rustls makes a system call for every 4 KiB that it reads.
-const TLS_READ_BUFFER_BYTES: usize = 64 << 10;
+/// How much is encrypted ahead of the socket, and so can leave in one system call.
 const TLS_WRITE_BUFFER_BYTES: usize = 256 << 10;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-
-/// What TLS runs over.
-pub(crate) type Carrier = BufReader<Socket>;
 
 /// A stream over TCP, a Unix socket or TLS. TLS holds written bytes back, so always flush.
 #[derive(Debug)]
@@ -30,7 +25,7 @@ pub struct Connection {
 #[derive(Debug)]
 enum Stream {
     Plain(Socket),
-    Tls(Box<TlsStream<Carrier>>),
+    Tls(Box<TlsStream<Socket>>),
 }
 
 impl Connection {
@@ -43,7 +38,7 @@ impl Connection {
         matches!(self.socket(), Socket::Unix(_))
     }
 
-    pub(crate) fn secured(mut stream: TlsStream<Carrier>) -> Self {
+    pub(crate) fn secured(mut stream: TlsStream<Socket>) -> Self {
         match &mut stream {
             TlsStream::Client(tls) => {
                 tls.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_BYTES))
@@ -58,9 +53,9 @@ impl Connection {
         Self { stream: Stream::Tls(Box::new(stream)), peer }
     }
 
-    pub(crate) fn into_carrier(self) -> io::Result<Carrier> {
+    pub(crate) fn into_socket(self) -> io::Result<Socket> {
         match self.stream {
-            Stream::Plain(socket) => Ok(BufReader::with_capacity(TLS_READ_BUFFER_BYTES, socket)),
+            Stream::Plain(socket) => Ok(socket),
             Stream::Tls(_) => Err(io::Error::other("the connection already uses TLS")),
         }
     }
@@ -68,14 +63,14 @@ impl Connection {
     pub(crate) fn reregister(&mut self) -> io::Result<()> {
         match &mut self.stream {
             Stream::Plain(socket) => socket.reregister(),
-            Stream::Tls(tls) => tls.get_mut().0.get_mut().reregister(),
+            Stream::Tls(tls) => tls.get_mut().0.reregister(),
         }
     }
 
     fn socket(&self) -> &Socket {
         match &self.stream {
             Stream::Plain(socket) => socket,
-            Stream::Tls(tls) => tls.get_ref().0.get_ref(),
+            Stream::Tls(tls) => tls.get_ref().0,
         }
     }
 }

@@ -94,7 +94,7 @@ impl Security {
     /// The server's side of mutual TLS. When insecure, returns the connection as it is.
     pub async fn accept(&self, connection: Connection) -> io::Result<Connection> {
         let Some(config) = self.server_config() else { return Ok(connection) };
-        let handshake = TlsAcceptor::from(Arc::new(config)).accept(connection.into_carrier()?);
+        let handshake = TlsAcceptor::from(Arc::new(config)).accept(connection.into_socket()?);
         Ok(Connection::secured(in_time(handshake).await?.into()))
     }
 
@@ -113,7 +113,7 @@ impl Security {
         let Some(trust) = &self.0 else { return Ok(connection) };
         let connector = TlsConnector::from(Arc::new(trust.client_config(expected)));
         // Hosts are not known by address, so none is named.
-        let handshake = connector.connect(Ipv4Addr::UNSPECIFIED.into(), connection.into_carrier()?);
+        let handshake = connector.connect(Ipv4Addr::UNSPECIFIED.into(), connection.into_socket()?);
         Ok(Connection::secured(in_time(handshake).await?.into()))
     }
 }

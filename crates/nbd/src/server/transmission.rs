@@ -20,7 +20,7 @@ use crate::outbox::{Frame, Outbox};
 use crate::protocol::{Command, RECEIVE_BUFFER_BYTES, command};
 
 /// Replies are sent after this many requests or bytes, even if more requests are waiting, so that
-/// the client works on one batch while we work on the next.
+/// a finished request does not wait for a whole queue of others that each block on the disk.
 const BATCH_REQUESTS: usize = 16;
 const BATCH_BYTES: usize = 256 << 10;
 
