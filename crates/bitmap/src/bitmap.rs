@@ -2,8 +2,8 @@
 //!
 //! ```text
 //!            covers, of a disk     summary bit, one level up, means    memory
-//! branch     8 GiB                 "some leaf here has a set bit"      1.5 KiB, from first use
-//!   leaf     128 MiB               "this leaf has a set bit"           4 KiB, while mixed
+//! branch     8 GiB                 "some leaf here has a set bit"      2 KiB, from first use
+//!   leaf     128 MiB               "this leaf has a set bit"           4 KiB, from a second run
 //!     word   256 KiB               "this word is not zero"
 //! ```
 //!
@@ -70,7 +70,7 @@ impl Bitmap {
         self.count() == 0
     }
 
-    /// Leaves are freed as they become all clear or all set. Branches stay.
+    /// A leaf is freed when it becomes all clear or all set. Branches stay.
     pub fn memory_bytes(&self) -> usize {
         let fixed = size_of::<Self>() + size_of_val(&*self.summary) + size_of_val(&*self.branches);
         fixed + self.heap_bytes.load(SeqCst)

@@ -7,13 +7,17 @@ const WORDS: usize = 512;
 /// 4 KiB of memory, for 128 MiB of a disk with 4 KiB blocks.
 pub(crate) const LEAF_BITS: usize = WORDS * WORD_BITS;
 
-/// Invariant: `Mixed` has both set and clear bits, so only a mixture takes memory.
-#[derive(Default)]
+/// Invariant: `Mixed` has both set and clear bits.
 pub(crate) enum Leaf {
-    #[default]
-    Clear,
+    /// Clear, full, one lone write or a sequential writer's trail: none needs memory of its own.
+    Run(Range<usize>),
     Mixed(Box<Words>),
-    Full,
+}
+
+impl Default for Leaf {
+    fn default() -> Self {
+        Self::Run(0..0)
+    }
 }
 
 /// Invariant: bit `n` of `summary` is set exactly when `words[n]` is not zero.
@@ -27,9 +31,8 @@ pub(crate) struct Words {
 impl Leaf {
     pub(crate) fn count(&self) -> usize {
         match self {
-            Self::Clear => 0,
+            Self::Run(run) => run.len(),
             Self::Mixed(mixed) => mixed.count,
-            Self::Full => LEAF_BITS,
         }
     }
 
@@ -39,45 +42,66 @@ impl Leaf {
 
     /// `bits` must not be empty.
     pub(crate) fn assign(&mut self, bits: Range<usize>, value: bool) {
-        let (uniform, uniform_count) =
-            if value { (Self::Full, LEAF_BITS) } else { (Self::Clear, 0) };
-        if bits.len() == LEAF_BITS || self.count() == uniform_count {
-            *self = uniform;
-        } else if let Self::Mixed(mixed) = self {
-            mixed.assign(bits, value);
-            if mixed.count == uniform_count {
-                *self = uniform;
+        match self {
+            Self::Run(run) => {
+                let edited = if value { union(run, &bits) } else { difference(run, &bits) };
+                if let Some(edited) = edited {
+                    *run = edited;
+                } else {
+                    let mut mixed = Box::new(Words { count: 0, summary: [0; _], words: [0; _] });
+                    mixed.assign(run.clone(), true);
+                    mixed.assign(bits, value);
+                    *self = Self::Mixed(mixed);
+                }
             }
-        } else {
-            let mut mixed = Words::filled(!value);
-            mixed.assign(bits, value);
-            *self = Self::Mixed(mixed);
+            Self::Mixed(mixed) => {
+                mixed.assign(bits, value);
+                if let count @ (0 | LEAF_BITS) = mixed.count {
+                    *self = Self::Run(0..count);
+                }
+            }
         }
     }
 
     /// The first run of set bits, clipped to `within`, and to `len_max` bits.
     pub(crate) fn next_run(&self, within: Range<usize>, len_max: usize) -> Option<Range<usize>> {
         let start = match self {
-            Self::Clear => None,
-            Self::Mixed(mixed) => mixed.next_set(within.start),
-            Self::Full => Some(within.start),
+            Self::Run(run) => run.start.max(within.start),
+            Self::Mixed(mixed) => mixed.next_set(within.start)?,
         };
-        let start = start.filter(|start| *start < within.end)?;
         let limit = within.end.min(start.saturating_add(len_max));
         let end = match self {
-            Self::Mixed(mixed) => first_one(start..limit, |index| !mixed.words[index]),
-            Self::Clear | Self::Full => None,
+            Self::Run(run) => run.end.min(limit),
+            Self::Mixed(mixed) => {
+                first_one(start..limit, |index| !mixed.words[index]).unwrap_or(limit)
+            }
         };
-        Some(start..end.unwrap_or(limit))
+        (start < end).then_some(start..end)
+    }
+}
+
+/// `None` if the result is two runs.
+fn union(run: &Range<usize>, bits: &Range<usize>) -> Option<Range<usize>> {
+    if run.is_empty() {
+        return Some(bits.clone());
+    }
+    let touching = bits.start <= run.end && run.start <= bits.end;
+    touching.then(|| run.start.min(bits.start)..run.end.max(bits.end))
+}
+
+/// `None` if the result is two runs.
+fn difference(run: &Range<usize>, bits: &Range<usize>) -> Option<Range<usize>> {
+    let before = run.start..run.end.min(bits.start);
+    let after = run.start.max(bits.end)..run.end;
+    match (before.is_empty(), after.is_empty()) {
+        (true, true) => Some(0..0),
+        (true, false) => Some(after),
+        (false, true) => Some(before),
+        (false, false) => None,
     }
 }
 
 impl Words {
-    fn filled(value: bool) -> Box<Self> {
-        let (count, word) = if value { (LEAF_BITS, u64::MAX) } else { (0, 0) };
-        Box::new(Self { count, summary: [word; _], words: [word; _] })
-    }
-
     fn assign(&mut self, bits: Range<usize>, value: bool) {
         for index in bits.start / WORD_BITS..bits.end.div_ceil(WORD_BITS) {
             let base = index * WORD_BITS;
