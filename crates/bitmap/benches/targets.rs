@@ -1,12 +1,7 @@
 //! The bitmap's targets on a 2 TiB disk, beside two libraries: `cargo bench -p tidewater-bitmap`.
 
 use std::{
-    array::from_fn,
     hint::black_box,
-    sync::{
-        OnceLock,
-        atomic::{AtomicU64, Ordering::SeqCst},
-    },
     thread,
     time::{Duration, Instant},
 };
@@ -91,82 +86,6 @@ impl Candidate for Mutex<FixedBitSet> {
     }
 }
 
-/// The same tree with no locks. It can never free a leaf, since a marker may be inside it.
-struct LockFree {
-    count: AtomicU64,
-    root: Node<OnceLock<Box<Branch>>, 256, 4>,
-}
-type Branch = Node<OnceLock<Box<Leaf>>, 64, 1>;
-type Leaf = Node<AtomicU64, 512, 8>;
-
-struct Node<T, const CHILDREN: usize, const WORDS: usize> {
-    summary: [AtomicU64; WORDS],
-    children: [T; CHILDREN],
-}
-
-impl<T: Default, const CHILDREN: usize, const WORDS: usize> Node<T, CHILDREN, WORDS> {
-    fn new() -> Self {
-        Self { summary: from_fn(|_| AtomicU64::new(0)), children: from_fn(|_| T::default()) }
-    }
-    fn note(&self, child: usize) {
-        let (word, mask) = (&self.summary[child / 64], 1 << (child % 64));
-        if word.load(SeqCst) & mask == 0 {
-            word.fetch_or(mask, SeqCst);
-        }
-    }
-    fn each(&self, mut visit: impl FnMut(usize, &T)) {
-        for (index, word) in self.summary.iter().enumerate() {
-            ones(word).for_each(|bit| visit(index * 64 + bit, &self.children[index * 64 + bit]));
-        }
-    }
-}
-
-fn ones(word: &AtomicU64) -> impl Iterator<Item = usize> {
-    let rest =
-        std::iter::successors(Some(word.load(SeqCst)), |rest| Some(rest & rest.wrapping_sub(1)));
-    rest.take_while(|rest| *rest != 0).map(|rest| rest.trailing_zeros() as usize)
-}
-
-impl Candidate for LockFree {
-    const NAME: &str = "lock-free";
-    fn clean() -> Self {
-        Self { count: AtomicU64::new(0), root: Node::new() }
-    }
-    fn mark(&self, bit: u32) {
-        let bit = bit as usize;
-        let branch = self.root.children[bit >> 21].get_or_init(|| Box::new(Node::new()));
-        let leaf = branch.children[(bit >> 15) % 64].get_or_init(|| Box::new(Node::new()));
-        let mask = 1 << (bit % 64);
-        if leaf.children[(bit >> 6) % 512].fetch_or(mask, SeqCst) & mask == 0 {
-            self.count.fetch_add(1, SeqCst);
-        }
-        leaf.note((bit >> 6) % 512);
-        branch.note((bit >> 15) % 64);
-        self.root.note(bit >> 21);
-    }
-    fn mark_all(&self) {
-        (0..BITS).for_each(|bit| self.mark(bit));
-    }
-    fn sum_of_marks(&self) -> u64 {
-        let mut sum = 0;
-        self.root.each(|high, branch| {
-            branch.get().expect("noted").each(|middle, leaf| {
-                leaf.get().expect("noted").each(|low, word| {
-                    let base = high << 21 | middle << 15 | low << 6;
-                    sum += ones(word).map(|bit| base + bit).sum::<usize>();
-                });
-            });
-        });
-        sum as u64
-    }
-    fn bytes(&self) -> usize {
-        let branches = self.root.children.iter().filter_map(OnceLock::get);
-        let leaves = |branch: &Branch| branch.children.iter().filter_map(OnceLock::get).count();
-        let bytes = branches.map(|branch| size_of::<Branch>() + leaves(branch) * size_of::<Leaf>());
-        size_of::<Self>() + bytes.sum::<usize>()
-    }
-}
-
 struct Figures {
     clean_mebibytes: f64,
     dirty_mebibytes: f64,
@@ -225,7 +144,6 @@ fn main() {
         "            MiB: clean  1,000 bits  10% dirty      all  find 1,000  Mmarks/s on 1  on 8 threads"
     );
     let Figures { clean_mebibytes, dirty_mebibytes, find } = measure::<Bitmap>();
-    measure::<LockFree>();
     measure::<Mutex<RoaringBitmap>>();
     let speedup = measure::<Mutex<FixedBitSet>>().find.div_duration_f64(find);
 

@@ -1,0 +1,51 @@
+# The registry
+
+One trait, two stores (redb and etcd), one test suite. The hard part was getting a swap past a failed member of etcd quickly,
+because a guest is paused while a handoff waits for it, without ever giving a false answer.
+
+## Racing members instead of timing out
+
+A paused member and a slow one look the same. With a short timeout and a retry, a slow first attempt lands, the retry
+conflicts with it, and the winner is told that it lost. With a long timeout, the guest waits. So the first attempt stays open,
+and the next member is asked after 300 ms of silence, or 30 ms after an error. Any "committed" is the answer. "Conflict" is the
+answer only once every attempt is accounted for; otherwise the outcome is reported as unknown.
+
+That is safe only for a transaction that requires a version of a key that it also writes, since a version never comes back.
+Absence does: a late second copy of a create could bring a deleted record back. All other transactions first find a healthy
+member with a read, and are then sent once. If the member fails just then, they end as unknown, after up to 5 s.
+
+## Measured
+
+`cargo bench -p tidewater-registry`, one run on a busy 32-core machine, with 400-byte records. etcd 3.4.23 had three members on
+loopback, default timing, pre-vote, and **no fsync**; the embedded store synced every commit.
+
+| | embedded | etcd |
+| --- | --- | --- |
+| listing 40,000 records | 23 ms | 154 ms |
+| swaps a second, one at a time | 1,681 | 620 |
+| swaps a second, 64 at once | 54,087 (they share syncs) | 6,307 |
+
+| five trials each | least | median | most |
+| --- | --- | --- | --- |
+| a swap, its member a killed follower | 33 ms | 34 ms | 37 ms |
+| a paused follower | 303 ms | 303 ms | 305 ms |
+| a killed leader | 1.30 s | 1.30 s | 1.43 s |
+| a paused leader | 1.21 s | 1.51 s | 2.12 s |
+| a rival controller leads after the leader's death | 3.29 s | 3.54 s | 3.55 s |
+
+Losing etcd's leader costs etcd's own election, 1 to 2 s by default; only its `--election-timeout` can shorten that.
+
+## Smaller decisions
+
+- A watch that is silent for 500 ms tests its member with a linearizable read. HTTP/2 pings cannot do that job: etcd limits
+  them to one in 5 s, and a member that is cut off still answers them.
+- A watch starts one revision early and drops the repeat, so that a compaction at exactly its first revision cannot hide a delete.
+- A candidate that finds its own address in office takes over at once, so a restarted controller does not wait out its old lease.
+- A backup is a listing written as a new embedded store, so it works from either store, and has an identity of its own.
+
+## Limits
+
+The identity does not show every restore. It misses a file system snapshot, a plain copy written back over the same file, and
+an etcd snapshot restored with the same peer URLs and cluster token: give a restored cluster a new token. Nothing here compacts
+etcd's history: run it with `--auto-compaction-retention`. A cut-off member is tested as one that has lost its quorum, not by
+dropping packets.
