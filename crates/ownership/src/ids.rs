@@ -34,7 +34,7 @@ impl fmt::Display for Epoch {
 )]
 pub struct Position {
     pub epoch: Epoch,
-    /// Rises with the guest's writes.
+    /// Rises with the guest's writes, within an epoch.
     pub sequence: u64,
 }
 

@@ -1,0 +1,215 @@
+//! Applies a stream's frames to a replica. It believes nothing that it can check.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_ownership::Epoch;
+use tidewater_volume::{BLOCK_BYTES, Checkpoint, Edit, Runs, Volume, blocks_of, crash, pieces};
+
+use crate::message::{Content, Go, HASH_BYTES, Key, Message, Reply, Span, Welcome, hashes};
+
+/// The most that one frame can make this end read and hash.
+const COMPARED_BYTES_MAX: u64 = 64 << 20;
+const DIFFERING_RUNS_MAX: usize = 1 << 16;
+
+/// What is left to do about a frame.
+#[derive(Debug)]
+pub enum Step {
+    Done {
+        differing: Runs,
+    },
+    /// Call [`Inbound::save`], which may overlap with the frames that follow.
+    Save(Checkpoint),
+    /// The copy is ready for "go", once its custody is.
+    Prepare(Epoch),
+    /// All that "go" names is durable, and the copy is ready to serve. Ask for the next epoch.
+    Go(Box<Go>),
+}
+
+#[derive(Debug)]
+pub struct Inbound {
+    volume: Arc<Volume>,
+    /// The lineage and the key, once the sender has started.
+    start: Option<(u64, Key)>,
+    frames: u64,
+    has_committed: bool,
+}
+
+fn refuse(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("the sender {what}"))
+}
+
+impl Inbound {
+    /// No other stream may be writing to `volume`.
+    pub fn open(volume: &Arc<Volume>, bytes_received: u64) -> io::Result<(Self, Welcome)> {
+        let replica = volume.replica();
+        replica.settle()?;
+        let welcome = Welcome {
+            checkpoint: replica.checkpoint(),
+            point: replica.point(),
+            durable: volume.durable_position(),
+            has_data: !volume.image().is_hole(&(0..volume.size_bytes()))?,
+            bytes_received,
+        };
+        Ok((
+            Self { volume: Arc::clone(volume), start: None, frames: 0, has_committed: false },
+            welcome,
+        ))
+    }
+
+    /// Whether every [`Step::Save`] must have finished before `message` is applied.
+    pub fn is_barrier(&self, message: &Message) -> bool {
+        match message {
+            Message::Point { .. } => self.volume.replica().point().is_none(),
+            message => matches!(message, Message::Go(_)),
+        }
+    }
+
+    /// Whether a [`Step::Save`] must finish before the next frame. A standby's staging has to stand
+    /// still for it.
+    pub fn saves_in_step(&self) -> bool {
+        self.volume.replica().point().is_some()
+    }
+
+    pub fn save(volume: &Volume, checkpoint: Checkpoint) -> io::Result<Reply> {
+        volume.replica().save(checkpoint)?;
+        crash::point("checkpoint-before-reply");
+        Ok(Reply::Saved { checkpoint: checkpoint.number, durable: volume.durable_position() })
+    }
+
+    pub fn apply(&mut self, message: Message, payload: Bytes) -> io::Result<Step> {
+        let replica = self.volume.replica();
+        let frames_before = self.frames;
+        self.frames += 1;
+        let Some((lineage, key)) = self.start else {
+            let Message::Start { lineage, resumes, key, .. } = message else {
+                return Err(refuse("did not start"));
+            };
+            if !resumes {
+                replica.forget_checkpoint()?;
+            } else if replica.checkpoint().is_none_or(|ours| ours.lineage != lineage) {
+                return Err(refuse("resumes from a checkpoint that this copy does not have"));
+            }
+            self.start = Some((lineage, key));
+            return Ok(Step::Done { differing: Runs::new() });
+        };
+        let mut differing = Runs::new();
+        match message {
+            Message::Start { .. } => return Err(refuse("started twice")),
+            Message::Blocks(spans) => differing = self.apply_spans(&spans, payload, &key)?,
+            Message::CatchUp => replica.begin_catch_up()?,
+            Message::Point { point, durably } => {
+                replica.commit(point, durably || !self.has_committed)?;
+                if !std::mem::replace(&mut self.has_committed, true) {
+                    self.volume.rely_on_cache()?;
+                }
+            }
+            Message::Checkpoint(checkpoint)
+                if checkpoint.lineage == lineage && checkpoint.number < u64::MAX / 2 =>
+            {
+                return Ok(Step::Save(checkpoint));
+            }
+            Message::Checkpoint(_) => return Err(refuse("cut a checkpoint of another stream")),
+            Message::Ping => {}
+            Message::Prepare(epoch) => {
+                self.volume.image().sync()?;
+                return Ok(Step::Prepare(epoch));
+            }
+            Message::Go(go) if go.frames == frames_before && go.checkpoint.lineage == lineage => {
+                self.get_ready(&go)?;
+                return Ok(Step::Go(go));
+            }
+            Message::Go(_) => return Err(refuse("said \"go\" for another stream")),
+        }
+        Ok(Step::Done { differing })
+    }
+
+    fn get_ready(&self, go: &Go) -> io::Result<()> {
+        crash::point("destination-before-sync");
+        let replica = self.volume.replica();
+        if replica.point().is_some_and(|point| point.position != go.checkpoint.position) {
+            return Err(refuse("said \"go\" to a standby without its last point"));
+        }
+        replica.settle()?;
+        replica.save(go.checkpoint)?;
+        crash::point("destination-after-sync");
+
+        let blocks = self.volume.size_bytes().div_ceil(BLOCK_BYTES);
+        for (ledger, owed) in &go.standbys {
+            if ledger.horizon > blocks
+                || owed.iter().any(|run| run.start >= run.end || run.end > blocks)
+            {
+                return Err(refuse("owes a standby blocks outside the disk"));
+            }
+            self.volume.track(|tracker| {
+                tracker.sync_image()?;
+                tracker.reset_view(*ledger, owed.clone())
+            })?;
+        }
+        // What an earlier "go" left is out of date.
+        self.volume
+            .track_only(&go.standbys.iter().map(|(ledger, _)| ledger.peer).collect::<Vec<_>>())
+    }
+
+    fn apply_spans(&self, spans: &[Span], mut payload: Bytes, key: &Key) -> io::Result<Runs> {
+        let mut take = |length: u64| match usize::try_from(length) {
+            Ok(length) if length <= payload.len() => Ok(payload.split_to(length)),
+            _ => Err(refuse("sent a frame that is short of its payload")),
+        };
+        let replica = self.volume.replica();
+        let (mut differing, mut compared_bytes) = (Runs::new(), 0);
+        for Span { bytes, content } in spans {
+            if bytes.start >= bytes.end || bytes.end > self.volume.size_bytes() {
+                return Err(refuse("named bytes outside the disk"));
+            }
+            let (offset, length) = (bytes.start, bytes.end - bytes.start);
+            match content {
+                Content::Data => replica.apply(Edit::Data { offset, data: take(length)? })?,
+                Content::Zeroes => replica.apply(Edit::Zero { offset, length })?,
+                Content::Hashes => {
+                    compared_bytes += length;
+                    if compared_bytes > COMPARED_BYTES_MAX || !offset.is_multiple_of(BLOCK_BYTES) {
+                        return Err(refuse(
+                            "asked for a comparison that is too large, or misaligned",
+                        ));
+                    }
+                    let theirs = take(length.div_ceil(BLOCK_BYTES) * HASH_BYTES as u64)?;
+                    let ours = replica.read(bytes.clone())?;
+                    let verdicts = hashes(key, &ours).zip(theirs.chunks(HASH_BYTES));
+                    let blocks = verdicts.zip(offset / BLOCK_BYTES..);
+                    for (_, block) in blocks.filter(|((ours, theirs), _)| ours != theirs) {
+                        add(&mut differing, block..block + 1);
+                    }
+                }
+                Content::ExpectZeroes => self.find_data(bytes.clone(), &mut differing)?,
+            }
+        }
+        Ok(differing)
+    }
+
+    fn find_data(&self, bytes: Range<u64>, found: &mut Runs) -> io::Result<()> {
+        let replica = self.volume.replica();
+        for data in self.volume.image().data_in(bytes) {
+            for piece in pieces(data?, 1 << 20) {
+                let data = replica.read(piece.clone())?.into();
+                for edit in Edit::sparse(piece.start, &data).filter(|it| !it.payload().is_empty()) {
+                    add(found, blocks_of(edit.bytes()));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Past the bound, runs are joined: calling more blocks different costs only time.
+fn add(runs: &mut Runs, run: Range<u64>) {
+    let is_full = runs.len() >= DIFFERING_RUNS_MAX;
+    match runs.last_mut() {
+        Some(last) if last.end == run.start || is_full => {
+            *last = last.start.min(run.start)..last.end.max(run.end);
+        }
+        _ => runs.push(run),
+    }
+}

@@ -1,0 +1,25 @@
+//! Sends one copy's changes to another, for a move or for a standby.
+//!
+//! A stream is one ordered connection. [`Outbound`] decides what goes on it, and [`Inbound`]
+//! applies what comes off it. Neither touches a socket or reads a clock, so a simulation can run
+//! them; [`Mirror`] and [`receive`] do that for them.
+
+mod convergence;
+mod flight;
+mod inbound;
+mod link;
+mod message;
+mod mirror;
+mod outbound;
+mod receive;
+mod send;
+mod verify;
+pub mod wire;
+
+pub use inbound::{Inbound, Step};
+pub use link::{Class, Link};
+pub use message::{Frame, Go, Message, Reply, Welcome};
+pub use mirror::{Gauges, Heir, Mirror, Purpose, Status, Wishes};
+pub use outbound::{Error, Item, Outbound, Pace};
+pub use receive::{Custodian, receive};
+pub use verify::Comparison;

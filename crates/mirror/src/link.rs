@@ -1,0 +1,153 @@
+//! A link's budget: a token bucket whose level is its priority queue.
+//!
+//! A sender waits until the level reaches its class's threshold, sends, and is charged afterwards.
+//! A class with a lower threshold takes the tokens before they pile up to a higher one, so it has
+//! strict priority with no list of waiters, and a sender that can't use its turn leaves it to the
+//! next within a few milliseconds.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// The distance between thresholds, in time on the link.
+const STEP: Duration = Duration::from_millis(4);
+const STEP_BYTES_MIN: f64 = 16384.0;
+/// Bulk copies past this place in the order share what is left.
+const PLACES: usize = 3;
+/// Bulk copy is guaranteed one byte for this many that go ahead of it.
+const BULK_GUARANTEE: f64 = 7.0;
+
+/// A move's rank, and something unique to break ties.
+pub(crate) type Rank = (u64, u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// A guest is waiting for it, or soon would be.
+    Guest,
+    Standby,
+    /// The lowest rank goes first.
+    Bulk {
+        rank: Rank,
+    },
+}
+
+#[derive(Debug, Default)]
+pub struct Link(Mutex<Bucket>);
+
+#[derive(Debug, Default)]
+struct Bucket {
+    bytes_per_second: Option<u64>,
+    level: f64,
+    filled_at: Option<Instant>,
+    /// What bulk copy may send ahead of its class.
+    credit: f64,
+    ranks: BTreeSet<Rank>,
+}
+
+impl Link {
+    /// `None` lifts the limit.
+    pub fn set_rate(&self, bytes_per_second: Option<u64>) {
+        self.0.lock().bytes_per_second = bytes_per_second.map(|rate| rate.max(1));
+    }
+
+    pub fn rate(&self) -> Option<u64> {
+        self.0.lock().bytes_per_second
+    }
+
+    /// How long `class` must wait from `now` before it sends. Ask again afterwards.
+    pub fn delay(&self, class: Class, now: Instant) -> Duration {
+        let mut bucket = self.0.lock();
+        let Some((rate, step)) = bucket.fill(now) else { return Duration::ZERO };
+        let steps = match class {
+            Class::Guest => -2.0,
+            Class::Standby => -1.0,
+            Class::Bulk { rank } => match bucket.ranks.range(..rank).take(PLACES - 1).count() {
+                0 if bucket.credit >= step => -3.0,
+                place => place as f64,
+            },
+        };
+        Duration::from_secs_f64((steps * step - bucket.level).max(0.0) / rate)
+    }
+
+    pub fn charge(&self, class: Class, bytes: u64, now: Instant) {
+        let mut bucket = self.0.lock();
+        let Some((_, step)) = bucket.fill(now) else { return };
+        let bytes = bytes as f64;
+        bucket.level -= bytes;
+        let earned =
+            if matches!(class, Class::Bulk { .. }) { -bytes } else { bytes / BULK_GUARANTEE };
+        bucket.credit = (bucket.credit + earned).clamp(0.0, 4.0 * step);
+    }
+
+    pub(crate) fn refund(&self, bytes: u64) {
+        self.0.lock().level += bytes as f64;
+    }
+
+    /// Enters or leaves the order of bulk copies.
+    pub(crate) fn set_queued(&self, rank: Rank, is_queued: bool) {
+        let ranks = &mut self.0.lock().ranks;
+        let _ = if is_queued { ranks.insert(rank) } else { ranks.remove(&rank) };
+    }
+}
+
+impl Bucket {
+    /// Brings the level up to `now`. Returns the rate and the step, in bytes, if there is a limit.
+    fn fill(&mut self, now: Instant) -> Option<(f64, f64)> {
+        let rate = self.bytes_per_second? as f64;
+        let step = (rate * STEP.as_secs_f64()).max(STEP_BYTES_MIN);
+        let since = self.filled_at.unwrap_or(now);
+        self.filled_at = Some(now.max(since));
+        let earned = rate * now.saturating_duration_since(since).as_secs_f64();
+        self.level = (self.level + earned).min(step * PLACES as f64);
+        Some((rate, step))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RATE: u64 = 100_000_000;
+    const FIRST: Class = Class::Bulk { rank: (1, 0) };
+    const SECOND: Class = Class::Bulk { rank: (2, 0) };
+
+    /// Each sender's share of the link over ten seconds, given the share that it asks for.
+    fn shares<const N: usize>(senders: [(Class, f64); N]) -> [f64; N] {
+        let (link, start) = (Link::default(), Instant::now());
+        link.set_rate(Some(RATE));
+        link.set_queued((1, 0), true);
+        link.set_queued((2, 0), true);
+        let mut sent = [0.0; N];
+        for tick in 0..10_000 {
+            let now = start + Duration::from_millis(tick);
+            for (index, (class, demand)) in senders.into_iter().enumerate().rev() {
+                let offered = demand * RATE as f64 * tick as f64 / 1000.0;
+                while sent[index] < offered && link.delay(class, now).is_zero() {
+                    link.charge(class, 200_000, now);
+                    sent[index] += 200_000.0;
+                }
+            }
+        }
+        sent.map(|bytes| (bytes / (10.0 * RATE as f64) * 50.0).round() / 50.0)
+    }
+
+    #[test]
+    fn the_first_copy_takes_the_link_and_the_second_what_it_leaves() {
+        assert_eq!(shares([(FIRST, 9.0), (SECOND, 9.0)]), [1.0, 0.0]);
+        assert_eq!(shares([(FIRST, 0.4), (SECOND, 9.0)]), [0.4, 0.6]);
+    }
+
+    #[test]
+    fn guests_go_first_and_standbys_next() {
+        assert_eq!(
+            shares([(Class::Guest, 0.3), (Class::Standby, 0.5), (FIRST, 9.0)]),
+            [0.3, 0.5, 0.2]
+        );
+    }
+
+    #[test]
+    fn bulk_copy_keeps_its_share_of_a_saturated_link() {
+        assert_eq!(shares([(Class::Guest, 9.0), (FIRST, 9.0)]), [0.88, 0.12]);
+    }
+}

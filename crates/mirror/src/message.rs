@@ -1,0 +1,167 @@
+//! What the two ends of a stream say.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_ownership::{Epoch, MoveId, Position, Record, Tally};
+use tidewater_volume::{Checkpoint, Edit, Ledger, Point, Runs};
+
+/// Of a keyed BLAKE3 hash. The key is new for each stream, so a guest can't prepare a collision.
+pub(crate) const HASH_BYTES: usize = 16;
+
+pub(crate) type Key = [u8; 32];
+
+/// The receiver speaks first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Welcome {
+    pub checkpoint: Option<Checkpoint>,
+    pub point: Option<Point>,
+    pub durable: Position,
+    /// Whether it has any data, which may be worth comparing.
+    pub has_data: bool,
+    /// The sender's count of bytes sent, as far as they arrived.
+    pub bytes_received: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// Always the first. Unless it `resumes`, the receiver's checkpoint is void.
+    Start {
+        lineage: u64,
+        resumes: bool,
+        key: Key,
+        bytes_sent: u64,
+    },
+    /// The payload has the spans' data or hashes, in order.
+    Blocks(Vec<Span>),
+    /// To a standby: the next point may be a long way off.
+    CatchUp,
+    /// The stream so far equals the disk at this point.
+    Point {
+        point: Point,
+        durably: bool,
+    },
+    /// Asks for all that came before to be made durable.
+    Checkpoint(Checkpoint),
+    Ping,
+    /// "Go" is coming. The receiver does now whatever it can, so that the guest needn't wait for it.
+    Prepare(Epoch),
+    /// Always the last.
+    Go(Box<Go>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Span {
+    pub bytes: Range<u64>,
+    pub content: Content,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    Data,
+    Zeroes,
+    /// One hash for each block. The receiver changes nothing, and says which differ.
+    Hashes,
+    /// The receiver changes nothing, and says which blocks are not zeroes.
+    ExpectZeroes,
+}
+
+/// The source has closed its gate, and every write that it took is on this stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Go {
+    pub id: MoveId,
+    /// How many frames came before.
+    pub frames: u64,
+    /// Names the stream's lineage, the epoch and the final sequence.
+    pub checkpoint: Checkpoint,
+    pub tally: Tally,
+    /// What the disk's standbys are owed, for the new owner to carry on from.
+    pub standbys: Vec<(Ledger, Runs)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Welcome(Welcome),
+    /// One for each frame, in order, with the blocks that it found to differ.
+    Applied {
+        differing: Runs,
+        durable: Position,
+    },
+    Saved {
+        checkpoint: u64,
+        durable: Position,
+    },
+    /// The record as it was after the receiver's swap.
+    Verdict(Box<Record>),
+    /// The sender's epoch is too old.
+    Fenced,
+    Failed(String),
+}
+
+/// A message and its payload.
+#[derive(Clone, Debug)]
+pub struct Frame {
+    pub message: Message,
+    pub payload: Vec<Bytes>,
+}
+
+impl From<Message> for Frame {
+    fn from(message: Message) -> Self {
+        Self { message, payload: Vec::new() }
+    }
+}
+
+impl Frame {
+    pub(crate) fn payload_bytes(&self) -> u64 {
+        self.payload.iter().map(|part| part.len() as u64).sum()
+    }
+}
+
+/// Gathers spans into a frame.
+#[derive(Debug, Default)]
+pub(crate) struct Blocks {
+    spans: Vec<Span>,
+    payload: Vec<Bytes>,
+}
+
+impl Blocks {
+    pub(crate) fn len(&self) -> usize {
+        self.spans.len()
+    }
+
+    pub(crate) fn push(&mut self, edit: Edit) {
+        let bytes = edit.bytes();
+        match edit {
+            Edit::Data { data, .. } => self.push_span(bytes, Content::Data, data),
+            Edit::Zero { .. } => self.push_span(bytes, Content::Zeroes, Bytes::new()),
+        }
+    }
+
+    pub(crate) fn push_hashes(&mut self, key: &Key, offset: u64, data: &[u8]) {
+        let hashes: Vec<u8> = hashes(key, data).flatten().collect();
+        self.push_span(offset..offset + data.len() as u64, Content::Hashes, hashes.into());
+    }
+
+    pub(crate) fn expect_zeroes(&mut self, bytes: Range<u64>) {
+        self.push_span(bytes, Content::ExpectZeroes, Bytes::new());
+    }
+
+    fn push_span(&mut self, bytes: Range<u64>, content: Content, payload: Bytes) {
+        self.spans.push(Span { bytes, content });
+        self.payload.push(payload);
+    }
+}
+
+impl From<Blocks> for Frame {
+    fn from(Blocks { spans, payload }: Blocks) -> Self {
+        Self { message: Message::Blocks(spans), payload }
+    }
+}
+
+pub(crate) fn hashes(key: &Key, data: &[u8]) -> impl Iterator<Item = [u8; HASH_BYTES]> {
+    data.chunks(4096).map(|block| {
+        let hash = blake3::keyed_hash(key, block);
+        *hash.as_bytes().first_chunk().expect("BLAKE3 has 32 bytes")
+    })
+}

@@ -1,0 +1,203 @@
+//! The owner's handle on one peer. It outlives the streams that serve it.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use parking_lot::Mutex;
+use tidewater_ownership::{CopyId, Epoch, MoveId, Position, Record, Tally};
+use tidewater_volume::{BLOCK_BYTES, Checkpoint, Ledger, Point, Runs, Volume};
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::link::Link;
+use crate::verify::Comparison;
+
+/// A standby that is owed more runs than "go" can carry is compared by hash after the move.
+const INHERITED_RUNS_MAX: usize = 1 << 18;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Move,
+    Standby,
+}
+
+/// What may change while a stream runs.
+#[derive(Clone, Debug, Default)]
+pub struct Wishes {
+    /// The shared links that the stream crosses.
+    pub links: Vec<Arc<Link>>,
+    pub limit_bytes_per_second: Option<u64>,
+    pub rank: u64,
+    /// A handoff is wanted, so the guest is slowed if it must be.
+    pub must_converge: bool,
+}
+
+/// What others wait on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    pub is_connected: bool,
+    pub is_mirroring: bool,
+    /// The peer lacks nothing but the guest's latest writes.
+    pub is_level: bool,
+    /// Disconnected, or silent for longer than a guest should wait for a sync standby.
+    pub is_lost: bool,
+}
+
+/// What is reported.
+#[derive(Clone, Debug)]
+pub struct Gauges {
+    pub passes: u64,
+    pub bytes_sent: u64,
+    pub bytes_remaining: u64,
+    /// When the peer last took anything, or else when this mirror was made.
+    pub heard_at: Instant,
+    /// What the peer has said it holds durably.
+    pub durable: Position,
+    pub has_point: Option<bool>,
+    /// The standby durably has all that was acknowledged before this.
+    pub as_of: Option<Instant>,
+}
+
+/// What the old owner's image is, if the disk is handed over and it becomes the standby.
+#[derive(Clone, Copy, Debug)]
+pub struct Heir {
+    pub checkpoint: Checkpoint,
+    pub point: Point,
+}
+
+#[derive(Debug)]
+pub(crate) enum Command {
+    Prepare(Epoch, oneshot::Sender<()>),
+    /// Holds the guest back until little trails it, and then for as long as the receiver is kept.
+    Squeeze(watch::Sender<bool>),
+    Go {
+        id: MoveId,
+        tally: Tally,
+        standbys: Vec<(Ledger, Runs)>,
+        verdict: oneshot::Sender<Record>,
+    },
+    Verify(oneshot::Sender<Comparison>),
+}
+
+#[derive(Debug)]
+pub struct Mirror {
+    pub(crate) volume: Arc<Volume>,
+    pub(crate) peer: CopyId,
+    pub(crate) purpose: Purpose,
+    pub(crate) wishes: watch::Sender<Wishes>,
+    pub(crate) status: watch::Sender<Status>,
+    pub(crate) gauges: Mutex<Gauges>,
+    /// To the stream that is running. A command never reaches a later one.
+    pub(crate) commands: Mutex<Option<mpsc::Sender<Command>>>,
+}
+
+pub(crate) fn unix_millis() -> u64 {
+    let since = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    u64::try_from(since.as_millis()).unwrap_or(u64::MAX)
+}
+
+impl Mirror {
+    pub fn new(volume: &Arc<Volume>, peer: CopyId, purpose: Purpose) -> Self {
+        let view = volume.tracker().and_then(|tracker| tracker.view(peer));
+        let ledger = view.map(|view| view.backlog().ledger());
+        let gauges = Gauges {
+            passes: ledger.map_or(0, |ledger| ledger.passes),
+            bytes_sent: ledger.map_or(0, |ledger| ledger.bytes_sent),
+            bytes_remaining: volume.image().allocated_bytes(),
+            heard_at: Instant::now(),
+            durable: Position::default(),
+            has_point: None,
+            as_of: None,
+        };
+        Self {
+            volume: Arc::clone(volume),
+            peer,
+            purpose,
+            wishes: watch::Sender::default(),
+            status: watch::Sender::new(Status { is_lost: true, ..Status::default() }),
+            gauges: gauges.into(),
+            commands: None.into(),
+        }
+    }
+
+    pub fn peer(&self) -> CopyId {
+        self.peer
+    }
+
+    pub fn wish(&self, wishes: Wishes) {
+        self.wishes.send_replace(wishes);
+    }
+
+    pub fn status(&self) -> watch::Receiver<Status> {
+        self.status.subscribe()
+    }
+
+    pub fn gauges(&self) -> Gauges {
+        self.gauges.lock().clone()
+    }
+
+    /// Has the peer get ready for "go". Like the other commands, `None` if the stream ends first.
+    pub async fn prepare(&self, epoch: Epoch) -> Option<()> {
+        self.ask(|done| Command::Prepare(epoch, done)).await
+    }
+
+    /// Holds the guest back until what trails it would take a moment to send. It stays held until
+    /// the result is dropped.
+    pub async fn squeeze(&self) -> Option<impl Sized + Send + use<>> {
+        let (sender, mut is_little) = watch::channel(false);
+        self.commands.lock().as_ref()?.try_send(Command::Squeeze(sender)).ok()?;
+        is_little.wait_for(|is_little| *is_little).await.ok()?;
+        Some(is_little)
+    }
+
+    /// Says "go", if nothing is dirty. The gate must be drained, and the stage committed. With a
+    /// `successor`, the new owner will keep that copy as its standby.
+    ///
+    /// Returns at once, with what the successor may assume, and the destination's verdict to come.
+    pub fn go(
+        &self,
+        id: MoveId,
+        paused_for: Duration,
+        successor: Option<CopyId>,
+    ) -> Option<(Option<Heir>, oneshot::Receiver<Record>)> {
+        let tracker = self.volume.tracker()?;
+        let blocks = self.volume.size_bytes().div_ceil(BLOCK_BYTES);
+        let mut standbys = Vec::new();
+        for view in tracker.views().iter().filter(|view| view.peer() != self.peer) {
+            let backlog = view.backlog();
+            let owed: Runs = backlog.owed_in(0..blocks).take(INHERITED_RUNS_MAX + 1).collect();
+            if owed.len() <= INHERITED_RUNS_MAX {
+                standbys.push((backlog.ledger(), owed));
+            }
+        }
+        let heir = successor.map(|copy| {
+            let (lineage, position) =
+                (fastrand::u64(..), tracker.position(tracker.applied_sequence()));
+            let ledger =
+                Ledger { settled: 1, horizon: blocks, ..Ledger::new(copy, lineage, false) };
+            standbys.push((ledger, Runs::new()));
+            let point = Point { position, taken_at: unix_millis() };
+            Heir { checkpoint: Checkpoint { lineage, number: 1, position }, point }
+        });
+        let Gauges { passes, .. } = self.gauges();
+        let pause_micros = u64::try_from(paused_for.as_micros()).unwrap_or(u64::MAX);
+        let tally = Tally { passes, bytes_sent: 0, pause_micros };
+        let (verdict, coming) = oneshot::channel();
+        self.commands
+            .lock()
+            .as_ref()?
+            .try_send(Command::Go { id, tally, standbys, verdict })
+            .ok()?;
+        Some((heir, coming))
+    }
+
+    /// Compares the peer with this copy. What differs is sent again.
+    pub async fn verify(&self) -> Option<Comparison> {
+        self.ask(Command::Verify).await
+    }
+
+    async fn ask<T>(&self, command: impl FnOnce(oneshot::Sender<T>) -> Command) -> Option<T> {
+        let (answer, coming) = oneshot::channel();
+        self.commands.lock().as_ref()?.try_send(command(answer)).ok()?;
+        coming.await.ok()
+    }
+}

@@ -1,0 +1,546 @@
+//! Decides what goes on one stream, and what the peer's replies mean.
+//!
+//! The stream is planned in turns. A turn takes the guest's mirrored writes, then some blocks to
+//! copy, then perhaps marks a point or a checkpoint, all under one lock of the backlog. Frames must
+//! be sent in the order in which they were planned.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_ownership::{CopyId, Epoch, MoveId, Position, Tally};
+use tidewater_volume::{
+    Backlog, Checkpoint, Claim, Edit, Ledger, Point, Progress, Runs, Tracker, View, Volume,
+};
+
+use crate::convergence::Convergence;
+use crate::flight::{Flight, Meaning, bytes_in};
+use crate::message::{Blocks, Frame, Go, Key, Message, Welcome};
+use crate::verify::{Comparison, Verification};
+
+/// A peer that is silent for this long no longer holds the guest back.
+const STALL: Duration = Duration::from_millis(600);
+/// Between a standby's durable points, and an idle stream's signs of life.
+const HEARTBEAT: Duration = Duration::from_millis(200);
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+const CHECKPOINT_BYTES: u64 = 24 << 20;
+/// Copying waits rather than leave more unsaved than this. It bounds what a crash resends.
+const UNSAVED_BYTES_MAX: u64 = 96 << 20;
+/// A standby's writes are sent early once they weigh this much.
+const POINT_BYTES: u64 = 24 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("the peer has fenced this owner's epoch")]
+    Fenced,
+    #[error("the peer has been at {0}, which this copy has lost: its directory was rolled back")]
+    RolledBack(Position),
+    #[error("{0}")]
+    Peer(String),
+}
+
+/// One frame of the stream.
+#[derive(Debug)]
+pub enum Item {
+    Ready(Frame),
+    /// Becomes a frame through [`Item::read`].
+    Unread(Claim),
+}
+
+/// What the link allows a turn.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    pub frame_bytes: u64,
+    pub may_copy: bool,
+    /// The tightest limit on this stream, if there is any.
+    pub bytes_per_second: Option<u64>,
+}
+
+#[derive(Debug)]
+pub struct Outbound {
+    volume: Arc<Volume>,
+    tracker: Arc<Tracker>,
+    view: Arc<View>,
+    key: Key,
+    items: VecDeque<Item>,
+    flight: Flight,
+    convergence: Convergence,
+    /// `None` for a move's destination, which keeps no points.
+    standby: Option<Points>,
+    /// An estimate of the data that the first pass has yet to reach.
+    unswept_bytes: u64,
+    checkpoints: Checkpoints,
+    /// How much of `Brake::written` has been planned, and how much has arrived.
+    planned_weight: u64,
+    arrived_weight: u64,
+    is_stalled: bool,
+    is_prepared: bool,
+    verification: Option<Verification>,
+    heartbeat_at: Instant,
+}
+
+#[derive(Debug, Default)]
+struct Points {
+    is_catching_up: bool,
+    sent: Progress,
+    /// Whether any has been committed on this stream.
+    has_committed: bool,
+    /// The standby durably has all that was acknowledged before this.
+    as_of: Option<Instant>,
+}
+
+#[derive(Debug)]
+struct Checkpoints {
+    number: u64,
+    cut_at: Instant,
+    copied_bytes: u64,
+    /// Those not yet saved, with `copied_bytes` as it was at each.
+    unsaved: VecDeque<(u64, u64)>,
+    saved_bytes: u64,
+}
+
+impl Item {
+    /// Reads a claim. It blocks, and may run on any thread, in any order.
+    pub fn read(claim: &Claim, view: &View, key: &Key) -> io::Result<Frame> {
+        let mut blocks = Blocks::default();
+        for edit in view.read(claim)? {
+            let Edit::Data { offset, data } = &edit else {
+                blocks.push(edit);
+                continue;
+            };
+            for part in Edit::sparse(*offset, data) {
+                match part {
+                    Edit::Data { offset, data } if claim.compare => {
+                        blocks.push_hashes(key, offset, &data)
+                    }
+                    part => blocks.push(part),
+                }
+            }
+        }
+        Ok(blocks.into())
+    }
+}
+
+impl Outbound {
+    /// Resumes from the checkpoint that both ends name. If there is none, starts a first pass.
+    pub fn open(
+        volume: &Arc<Volume>,
+        peer: CopyId,
+        is_standby: bool,
+        welcome: &Welcome,
+        now: Instant,
+    ) -> Result<Self, Error> {
+        let known = volume.tracker().and_then(|tracker| tracker.view(peer));
+        let ledger = known.as_ref().map(|view| view.backlog().ledger());
+        let restart = ledger.and_then(|ledger| ledger.restarted_at);
+        if restart.is_some_and(|at| welcome.durable.epoch == at.epoch && welcome.durable > at) {
+            return Err(Error::RolledBack(welcome.durable));
+        }
+        let shared = welcome.checkpoint.filter(|theirs| {
+            ledger.is_some_and(|ours| {
+                ours.lineage == theirs.lineage && (1..=theirs.number).contains(&ours.settled)
+            })
+        });
+        let (tracker, view) = volume.track(|tracker| {
+            let view = match tracker.view(peer).filter(|_| shared.is_some()) {
+                Some(view) => view,
+                None => {
+                    let compare = welcome.has_data || welcome.point.is_some();
+                    let fresh = Ledger::new(peer, fastrand::u64(..), compare);
+                    let bytes_sent = ledger.map_or(0, |ledger| ledger.bytes_sent);
+                    tracker.reset_view(Ledger { bytes_sent, ..fresh }, Runs::new())?
+                }
+            };
+            Ok((Arc::clone(tracker), view))
+        })?;
+
+        let mut backlog = view.backlog();
+        backlog.rewind();
+        backlog.vouch();
+        let uncounted = welcome.bytes_received.saturating_sub(backlog.ledger().bytes_sent);
+        backlog.count_sent(uncounted);
+        let Ledger { lineage, bytes_sent, .. } = backlog.ledger();
+        let weight = backlog.applied_weight();
+        drop(backlog);
+
+        let key = std::array::from_fn(|_| fastrand::u8(..));
+        let number = shared.map_or(0, |checkpoint| checkpoint.number);
+        let mut outbound = Self {
+            unswept_bytes: view.unswept_data_bytes()?,
+            volume: Arc::clone(volume),
+            tracker,
+            view,
+            key,
+            items: VecDeque::new(),
+            flight: Flight::new(now),
+            convergence: Convergence::default(),
+            standby: is_standby.then(Points::default),
+            checkpoints: Checkpoints {
+                number,
+                cut_at: now,
+                copied_bytes: 0,
+                unsaved: VecDeque::new(),
+                saved_bytes: 0,
+            },
+            planned_weight: weight,
+            arrived_weight: weight,
+            is_stalled: false,
+            is_prepared: false,
+            verification: None,
+            heartbeat_at: now,
+        };
+        let start = Message::Start { lineage, resumes: shared.is_some(), key, bytes_sent };
+        outbound.plan(start.into(), Meaning::Nothing);
+        Ok(outbound)
+    }
+
+    pub fn view(&self) -> &Arc<View> {
+        &self.view
+    }
+
+    pub fn tracker(&self) -> &Arc<Tracker> {
+        &self.tracker
+    }
+
+    pub fn key(&self) -> Key {
+        self.key
+    }
+
+    pub fn next_item(&mut self) -> Option<Item> {
+        self.items.pop_front()
+    }
+
+    /// Call as each item, in order, goes to the socket.
+    pub fn sending(&mut self, now: Instant) {
+        self.flight.sending(now);
+    }
+
+    pub fn silence(&self, now: Instant) -> Duration {
+        self.flight.silence(now)
+    }
+
+    /// The latest time for the next turn, if nothing happens before.
+    pub fn deadline(&self, now: Instant) -> Instant {
+        if self.flight.is_empty() { self.heartbeat_at } else { now + STALL / 6 }
+    }
+
+    pub fn bytes_remaining(&self) -> u64 {
+        let backlog = self.view.backlog();
+        let unswept = if backlog.unswept().is_empty() { 0 } else { self.unswept_bytes };
+        unswept + backlog.dirty_bytes()
+    }
+
+    /// Whether a turn would copy, if the link let it.
+    pub fn wants_to_copy(&self) -> bool {
+        let unsaved_bytes = self.checkpoints.copied_bytes - self.checkpoints.saved_bytes;
+        let has_room = self.flight.has_room() && unsaved_bytes < UNSAVED_BYTES_MAX;
+        has_room && self.verification.is_none() && self.view.backlog().has_bulk()
+    }
+
+    /// Whether the peer lacks nothing but the guest's latest writes, and those are on their way.
+    pub fn is_level(&self) -> bool {
+        let backlog = self.view.backlog();
+        let has_point = self
+            .standby
+            .as_ref()
+            .is_none_or(|points| points.has_committed && !points.is_catching_up);
+        backlog.is_mirroring()
+            && !backlog.has_bulk()
+            && !backlog.has_open_claims()
+            && has_point
+            && !self.is_stalled
+    }
+
+    /// The standby durably has all that was acknowledged before this.
+    pub fn standby_as_of(&self) -> Option<Instant> {
+        self.standby.as_ref()?.as_of
+    }
+
+    /// How much the guest has written that the peer has not applied.
+    pub fn trailing_bytes(&self) -> u64 {
+        self.volume.brake().written().saturating_sub(self.arrived_weight)
+    }
+
+    /// What the link carries in `time`, by the limit if there is one, or else by measurement.
+    pub fn bytes_in(&self, time: Duration, pace: &Pace) -> u64 {
+        bytes_in(time, pace.bytes_per_second.unwrap_or(self.flight.bytes_per_second()))
+    }
+
+    /// How far `Brake::written` may go, if this stream is to hold the guest back.
+    pub fn ceiling(&self, pace: &Pace) -> Option<u64> {
+        let by_limit = pace.bytes_per_second.map_or(u64::MAX, |rate| bytes_in(STALL / 4, rate));
+        let window = (2 * self.flight.bytes_max()).min(by_limit).clamp(64 << 10, 32 << 20);
+        let holds = !self.is_stalled && self.view.backlog().is_mirroring();
+        holds.then_some(self.arrived_weight + window)
+    }
+
+    /// Plans whatever is due. `unix_millis` only labels points. Returns the bytes claimed for
+    /// copying.
+    pub fn turn(&mut self, now: Instant, unix_millis: u64, pace: &Pace) -> io::Result<u64> {
+        self.choose_mode(now);
+        let claim_bytes = (pace.may_copy && self.wants_to_copy()).then_some(pace.frame_bytes);
+        let is_due = claim_bytes.is_some() || now >= self.heartbeat_at || self.has_news();
+        if !is_due || !self.flight.has_room() {
+            return Ok(0);
+        }
+        let claimed = self.take_turn(now, unix_millis, pace, claim_bytes, false)?;
+        if self.flight.is_empty() && now >= self.heartbeat_at {
+            self.plan(Message::Ping.into(), Meaning::Nothing);
+        }
+        if self.standby.as_ref().is_none_or(|points| points.is_catching_up) {
+            self.heartbeat_at = now + HEARTBEAT;
+        }
+        Ok(claimed)
+    }
+
+    /// The peer has applied its next frame.
+    pub fn applied(&mut self, differing: &Runs, now: Instant) -> Result<(), Error> {
+        let confused = |what: &str| Err(Error::Peer(format!("the peer answered with {what}")));
+        let blocks = self.view.backlog().unswept().end;
+        if differing.iter().any(|run| run.start >= run.end || run.end > blocks) {
+            return confused("blocks outside the disk");
+        }
+        let Some(meaning) = self.flight.land(now) else { return confused("too many replies") };
+        let mut backlog = self.view.backlog();
+        differing.iter().for_each(|run| backlog.mark(run.clone()));
+        match (meaning, &mut self.standby, &mut self.verification) {
+            (Meaning::Writes { weight }, ..) => self.arrived_weight = weight,
+            (Meaning::Claim, ..) => backlog.close_claim(),
+            (Meaning::Comparison, _, Some(verification)) => verification.answered(differing),
+            (Meaning::Point { progress, as_of }, Some(points), _) => {
+                points.has_committed = true;
+                points.as_of = points.as_of.max(as_of);
+                self.volume.lockstep().confirm(self.view.peer(), progress);
+            }
+            (Meaning::Prepared, ..) => self.is_prepared = true,
+            (Meaning::Nothing | Meaning::Comparison | Meaning::Point { .. }, ..) => {}
+        }
+        Ok(())
+    }
+
+    /// The peer has made checkpoint `number` durable. The caller then has the tracker settle it.
+    pub fn saved(&mut self, number: u64) {
+        let checkpoints = &mut self.checkpoints;
+        while let Some((_, bytes)) = checkpoints.unsaved.pop_front_if(|(cut, _)| *cut <= number) {
+            checkpoints.saved_bytes = bytes;
+        }
+    }
+
+    /// Starts on a handoff: the peer syncs what it has, and gets ready to ask for the next epoch.
+    pub fn prepare(&mut self, epoch: Epoch) {
+        self.is_prepared = false;
+        self.plan(Message::Prepare(epoch).into(), Meaning::Prepared);
+    }
+
+    pub fn is_prepared(&self) -> bool {
+        self.is_prepared
+    }
+
+    /// Plans the last writes and "go", unless something is dirty. The gate must be drained, and
+    /// the stage committed. Says whether it did.
+    pub fn go(
+        &mut self,
+        now: Instant,
+        unix_millis: u64,
+        pace: &Pace,
+        (id, tally): (MoveId, Tally),
+        standbys: Vec<(Ledger, Runs)>,
+    ) -> io::Result<bool> {
+        self.take_turn(now, unix_millis, pace, None, true)?;
+        let backlog = self.view.backlog();
+        if !backlog.is_whole() || backlog.fed_bytes() > 0 {
+            return Ok(false);
+        }
+        let checkpoint = self.checkpoint(&backlog, self.checkpoints.number);
+        drop(backlog);
+        let go = Go { id, frames: self.flight.planned(), checkpoint, tally, standbys };
+        self.plan(Message::Go(Box::new(go)).into(), Meaning::Nothing);
+        Ok(true)
+    }
+
+    /// Plans the next step of a comparison with the peer, starting one if need be. Copying waits
+    /// until the result has been returned.
+    pub fn verify(
+        &mut self,
+        now: Instant,
+        unix_millis: u64,
+        pace: &Pace,
+    ) -> io::Result<Option<Comparison>> {
+        let unanswered = self.verification.get_or_insert_default().unanswered;
+        if unanswered > 2 || !self.flight.has_room() || self.view.backlog().has_open_claims() {
+            return Ok(None);
+        }
+        Arc::clone(&self.tracker).between_batches(|| {
+            self.take_turn(now, unix_millis, pace, None, true)?;
+            let verification = self.verification.get_or_insert_default();
+            match verification.step(&self.view, self.volume.image(), &self.key)? {
+                Some(blocks) => self.plan(blocks.into(), Meaning::Comparison),
+                None if unanswered == 0 => {
+                    return Ok(self.verification.take().map(|it| it.comparison));
+                }
+                None => {}
+            }
+            Ok(None)
+        })
+    }
+
+    fn choose_mode(&mut self, now: Instant) {
+        self.is_stalled = self.flight.silence(now) >= STALL;
+        let remaining = self.bytes_remaining();
+        let mut backlog = self.view.backlog();
+        if self.standby.is_some() {
+            backlog.start_mirroring();
+        } else if self.is_stalled {
+            backlog.stop_mirroring();
+        } else if self.convergence.should_mirror(backlog.ledger().passes, remaining)
+            && !backlog.is_mirroring()
+        {
+            backlog.start_mirroring();
+            self.planned_weight = backlog.applied_weight();
+            self.arrived_weight = self.planned_weight;
+        }
+    }
+
+    /// Whether something is waiting that should not wait for the next heartbeat.
+    fn has_news(&self) -> bool {
+        let backlog = self.view.backlog();
+        let Some(points) = &self.standby else {
+            return backlog.is_mirroring() && backlog.applied_weight() > self.planned_weight;
+        };
+        let is_awaited = self.volume.lockstep().wanted(self.view.peer()).is_some_and(|wanted| {
+            let can_satisfy = backlog.sequence() >= wanted.received && !points.sent.covers(wanted);
+            can_satisfy || backlog.sequence() > points.sent.received
+        });
+        let can_end_catch_up = points.is_catching_up && backlog.is_whole();
+        is_awaited || can_end_catch_up || backlog.fed_bytes() >= POINT_BYTES
+    }
+
+    fn take_turn(
+        &mut self,
+        now: Instant,
+        unix_millis: u64,
+        pace: &Pace,
+        claim_bytes: Option<u64>,
+        is_forced: bool,
+    ) -> io::Result<u64> {
+        let as_of = self.tracker.applied_until();
+        let view = Arc::clone(&self.view);
+        let backlog = &mut *view.backlog();
+        let is_whole = backlog.is_whole();
+        if let Some(points) = self.standby.as_mut().filter(|it| !is_whole && !it.is_catching_up) {
+            points.is_catching_up = true;
+            self.plan(Message::CatchUp.into(), Meaning::Nothing);
+        }
+        let fed_bytes = self.plan_feed(backlog, pace.frame_bytes);
+
+        // However much the guest writes, copying gets a share of the stream.
+        let mut wanted = claim_bytes.map_or(0, |bytes| bytes.max(fed_bytes / 7));
+        let mut claimed = 0;
+        while wanted > 0 && backlog.has_bulk() {
+            let claim = view.claim(backlog, pace.frame_bytes)?;
+            let bytes = claim.data_bytes();
+            wanted = wanted.saturating_sub(pace.frame_bytes);
+            self.unswept_bytes = self.unswept_bytes.saturating_sub(bytes);
+            if !claim.compare {
+                claimed += bytes;
+            }
+            self.checkpoints.copied_bytes += bytes;
+            self.flight.plan(bytes, Meaning::Claim);
+            self.items.push_back(Item::Unread(claim));
+        }
+        if is_whole {
+            self.plan_point(backlog, now, unix_millis, as_of, is_forced);
+        }
+        self.plan_checkpoint(backlog, now);
+        Ok(claimed)
+    }
+
+    fn plan_feed(&mut self, backlog: &mut Backlog, frame_bytes: u64) -> u64 {
+        let edits = backlog.take_feed();
+        let total: u64 = edits.iter().map(Edit::weight).sum();
+        let applied = backlog.applied_weight();
+        if edits.is_empty() && self.arrived_weight == self.planned_weight {
+            self.arrived_weight = applied;
+        } else if edits.is_empty() && applied > self.planned_weight {
+            self.plan(Message::Ping.into(), Meaning::Writes { weight: applied });
+        }
+        self.planned_weight = applied;
+
+        let (mut blocks, mut bytes, mut left) = (Blocks::default(), 0, total);
+        for edit in edits {
+            (bytes, left) = (bytes + edit.weight(), left - edit.weight());
+            blocks.push(edit);
+            if bytes >= frame_bytes || left == 0 {
+                let frame = std::mem::take(&mut blocks).into();
+                self.plan(frame, Meaning::Writes { weight: applied - left });
+                bytes = 0;
+            }
+        }
+        total
+    }
+
+    fn plan_point(
+        &mut self,
+        backlog: &Backlog,
+        now: Instant,
+        unix_millis: u64,
+        as_of: Instant,
+        is_forced: bool,
+    ) {
+        let Some(points) = &mut self.standby else { return };
+        let wanted = self.volume.lockstep().wanted(self.view.peer());
+        let is_flushed = wanted.is_none_or(|wanted| wanted.durable > points.sent.durable);
+        let durably = is_forced || is_flushed || now >= self.heartbeat_at;
+        let sequence = backlog.sequence();
+        let durable = if durably { sequence } else { points.sent.durable };
+        let progress =
+            Progress { received: sequence, durable, ticket: wanted.map_or(0, |it| it.ticket) };
+        (points.sent, points.is_catching_up) = (progress, false);
+        if durably {
+            self.heartbeat_at = now + HEARTBEAT;
+        }
+        let age = u64::try_from(now.saturating_duration_since(as_of).as_millis()).unwrap_or(0);
+        let point = Point {
+            position: self.tracker.position(sequence),
+            taken_at: unix_millis.saturating_sub(age),
+        };
+        let meaning = Meaning::Point { progress, as_of: durably.then_some(as_of) };
+        self.plan(Message::Point { point, durably }.into(), meaning);
+    }
+
+    fn plan_checkpoint(&mut self, backlog: &mut Backlog, now: Instant) {
+        let Checkpoints { copied_bytes, saved_bytes, cut_at, ref unsaved, .. } = self.checkpoints;
+        let uncut_bytes = copied_bytes - unsaved.back().map_or(saved_bytes, |(_, bytes)| *bytes);
+        let is_due = uncut_bytes >= CHECKPOINT_BYTES
+            || (now >= cut_at + CHECKPOINT_INTERVAL && unsaved.len() < 2);
+        if is_due && backlog.needs_cut() {
+            let number = self.checkpoints.number + 1;
+            backlog.cut(number);
+            (self.checkpoints.number, self.checkpoints.cut_at) = (number, now);
+            self.checkpoints.unsaved.push_back((number, copied_bytes));
+            self.plan(
+                Message::Checkpoint(self.checkpoint(backlog, number)).into(),
+                Meaning::Nothing,
+            );
+        }
+    }
+
+    fn checkpoint(&self, backlog: &Backlog, number: u64) -> Checkpoint {
+        let position = self.tracker.position(backlog.sequence());
+        Checkpoint { lineage: backlog.ledger().lineage, number, position }
+    }
+
+    fn plan(&mut self, frame: Frame, meaning: Meaning) {
+        self.flight.plan(frame.payload_bytes(), meaning);
+        self.items.push_back(Item::Ready(frame));
+    }
+}
+
+impl Drop for Outbound {
+    fn drop(&mut self) {
+        self.view.backlog().rewind();
+    }
+}

@@ -1,0 +1,162 @@
+//! Runs an [`Inbound`] on a connection. It has a thread to itself, and blocks that on the disk.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_ownership::{Epoch, MoveId, Record, Tally};
+use tidewater_volume::{Checkpoint, Runs, Volume, crash, unblock};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio::sync::{Mutex, watch};
+
+use crate::inbound::{Inbound, Step};
+use crate::message::{Message, Reply};
+use crate::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
+
+/// A sender shows signs of life several times a second. Its limit may delay a frame, though.
+const SILENCE_MAX: Duration = Duration::from_secs(60);
+
+/// The copy's side of ownership, and what it keeps from one stream to the next.
+pub trait Custodian {
+    /// Gets ready to ask for the epoch after `from`. Fails if that could not be done.
+    fn prepare(&self, from: Epoch) -> impl Future<Output = io::Result<()>>;
+
+    /// Asks for the epoch after `from`, and returns the record as it then was.
+    fn commit(
+        &self,
+        from: Epoch,
+        id: MoveId,
+        tally: Tally,
+    ) -> impl Future<Output = io::Result<Record>>;
+
+    /// A frame arrived, and the sender's count of bytes sent has reached `bytes_received`.
+    fn heard(&self, bytes_received: u64);
+
+    fn bytes_received(&self) -> u64;
+}
+
+/// Receives a stream into `volume` until it fails, ends in a handoff, or `stop` ends. Once this
+/// returns, nothing of the stream is being written, and nothing more is acknowledged.
+pub async fn receive(
+    connection: impl AsyncRead + AsyncWrite,
+    volume: &Arc<Volume>,
+    custodian: &impl Custodian,
+    stop: impl Future<Output = ()>,
+) -> io::Result<()> {
+    let (reader, writer) = tokio::io::split(connection);
+    let receiver =
+        Receiver { volume, replies: Mutex::new(FrameWriter::new(writer)), chores: Arc::default() };
+    let (unsaved, to_save) = watch::channel(None);
+    let (retire, to_retire) = watch::channel(());
+    let result = tokio::select! {
+        biased;
+        () = stop => Ok(()),
+        result = receiver.keep_saving(to_save) => result,
+        result = receiver.keep_retiring(to_retire) => result,
+        result = receiver.apply_frames(reader, custodian, &unsaved, &retire) => result,
+    };
+    drop(receiver.chores.lock().await);
+    if let Err(error) = &result {
+        let farewell = receiver.reply(Reply::Failed(error.to_string()));
+        // The sender learns of the failure anyway, when the connection closes.
+        let _ = tokio::time::timeout(Duration::from_millis(100), farewell).await;
+    }
+    result
+}
+
+struct Receiver<'a, W> {
+    volume: &'a Arc<Volume>,
+    replies: Mutex<FrameWriter<W>>,
+    /// Held by work that overlaps with the stream, for as long as that runs.
+    chores: Arc<Mutex<()>>,
+}
+
+impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
+    async fn apply_frames(
+        &self,
+        reader: impl AsyncRead + Unpin,
+        custodian: &impl Custodian,
+        unsaved: &watch::Sender<Option<Checkpoint>>,
+        retire: &watch::Sender<()>,
+    ) -> io::Result<()> {
+        let mut frames =
+            FrameReader::new(BufReader::with_capacity(16 << 10, reader), FRAME_BYTES_MAX);
+        let (mut inbound, welcome) = Inbound::open(self.volume, custodian.bytes_received())?;
+        let mut bytes_before = welcome.bytes_received;
+        self.reply(Reply::Welcome(welcome)).await?;
+        loop {
+            let (message, payload) = tokio::time::timeout(SILENCE_MAX, frames.read()).await??;
+            let arrived = Instant::now();
+            if let Message::Start { bytes_sent, .. } = message {
+                bytes_before = bytes_sent;
+            }
+            custodian.heard(bytes_before.saturating_add(frames.bytes_read()));
+            if inbound.is_barrier(&message) {
+                let waiting = unsaved.send_replace(None);
+                let _idle = self.chores.lock().await;
+                if let Some(checkpoint) = waiting.filter(|_| !matches!(message, Message::Go(_))) {
+                    self.reply(Inbound::save(self.volume, checkpoint)?).await?;
+                }
+            }
+            let mut differing = Runs::new();
+            match inbound.apply(message, payload)? {
+                Step::Done { differing: found } => differing = found,
+                Step::Save(checkpoint) if inbound.saves_in_step() => {
+                    self.reply(Inbound::save(self.volume, checkpoint)?).await?;
+                }
+                Step::Save(checkpoint) => drop(unsaved.send_replace(Some(checkpoint))),
+                Step::Prepare(epoch) => custodian.prepare(epoch).await?,
+                Step::Go(go) => {
+                    let mut tally = go.tally;
+                    let micros = u64::try_from(arrived.elapsed().as_micros()).unwrap_or(0);
+                    tally.pause_micros = tally.pause_micros.saturating_add(micros);
+                    tally.bytes_sent = tally.bytes_sent.max(custodian.bytes_received());
+                    let record =
+                        custodian.commit(go.checkpoint.position.epoch, go.id, tally).await?;
+                    crash::point("destination-before-verdict");
+                    return self.reply(Reply::Verdict(Box::new(record))).await;
+                }
+            }
+            self.reply(Reply::Applied { differing, durable: self.volume.durable_position() })
+                .await?;
+            if self.volume.replica().needs_retiring() {
+                retire.send_replace(());
+            }
+            // Lets `stop` and the chores be looked at, however fast the frames come.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Checkpoints that arrive during a sync share the next.
+    async fn keep_saving(
+        &self,
+        mut unsaved: watch::Receiver<Option<Checkpoint>>,
+    ) -> io::Result<()> {
+        while unsaved.changed().await.is_ok() {
+            let Some(checkpoint) = *unsaved.borrow_and_update() else { continue };
+            let saved = self.chore(move |volume| Inbound::save(volume, checkpoint)).await?;
+            self.reply(saved).await?;
+        }
+        Ok(())
+    }
+
+    async fn keep_retiring(&self, mut due: watch::Receiver<()>) -> io::Result<()> {
+        while due.changed().await.is_ok() {
+            self.chore(|volume| volume.replica().retire_segment()).await?;
+        }
+        Ok(())
+    }
+
+    async fn chore<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Volume) -> T + Send + 'static,
+    ) -> T {
+        let (running, volume) =
+            (Arc::clone(&self.chores).lock_owned().await, Arc::clone(self.volume));
+        unblock(move || (work(&volume), drop(running)).0).await
+    }
+
+    async fn reply(&self, reply: Reply) -> io::Result<()> {
+        self.replies.lock().await.write(&reply, &[]).await.map(drop)
+    }
+}

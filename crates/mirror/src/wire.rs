@@ -1,0 +1,153 @@
+//! Checksummed frames between agents.
+//!
+//! ```text
+//! value length: u32 | payload length: u32 | body crc: u32 | header crc: u32 | value | payload
+//! ```
+//!
+//! The header's checksum covers the frame's number too, so a frame that is lost, repeated or out of
+//! order shows. The lengths are checked before anything is allocated for them.
+
+use std::io::{self, IoSlice};
+
+use bytes::{Buf, BufMut, Bytes};
+use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+/// Agents that disagree on this refuse each other.
+pub const VERSION: u32 = 1;
+
+const MAGIC: u32 = u32::from_le_bytes(*b"TIDE");
+const HEADER_BYTES: usize = 16;
+
+/// The largest value and payload of a stream's frames.
+pub const FRAME_BYTES_MAX: usize = 8 << 20;
+
+fn invalid(what: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what.into())
+}
+
+/// What both ends say first. It keeps this shape in every version.
+pub async fn exchange_versions(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+) -> io::Result<()> {
+    stream.write_u64_le(u64::from(VERSION) << 32 | u64::from(MAGIC)).await?;
+    stream.flush().await?;
+    let (magic, version) = (stream.read_u32_le().await?, stream.read_u32_le().await?);
+    if magic != MAGIC {
+        return Err(invalid("the other end is not a Tidewater agent, or only one end uses TLS"));
+    }
+    if version != VERSION {
+        return Err(invalid(format!(
+            "the other agent speaks protocol {version}, and this one {VERSION}; upgrade the older"
+        )));
+    }
+    Ok(())
+}
+
+fn header_crc(fields: &[u8], number: u64) -> u32 {
+    crc32_iscsi(fields) ^ crc32_iscsi(&number.to_le_bytes())
+}
+
+fn body_crc<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> u64 {
+    let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+    parts.into_iter().for_each(|part| digest.update(part));
+    digest.finalize()
+}
+
+#[derive(Debug)]
+pub struct FrameWriter<W> {
+    stream: W,
+    number: u64,
+}
+
+#[derive(Debug)]
+pub struct FrameReader<R> {
+    stream: R,
+    number: u64,
+    bytes_max: usize,
+    bytes_read: u64,
+}
+
+impl<W: AsyncWrite + Unpin> FrameWriter<W> {
+    pub fn new(stream: W) -> Self {
+        Self { stream, number: 0 }
+    }
+
+    /// Sends one frame, and returns its size.
+    pub async fn write(&mut self, value: &impl Serialize, payload: &[Bytes]) -> io::Result<u64> {
+        let mut head =
+            postcard::to_extend(value, vec![0; HEADER_BYTES]).map_err(io::Error::other)?;
+        let payload_bytes: usize = payload.iter().map(Bytes::len).sum();
+        let (header, value) = head.split_at_mut(HEADER_BYTES);
+        let (fields, mut check) = header.split_at_mut(HEADER_BYTES - 4);
+        let mut cursor = &mut *fields;
+        cursor.put_uint_le(value.len() as u64, 4);
+        cursor.put_uint_le(payload_bytes as u64, 4);
+        cursor.put_uint_le(
+            body_crc([&*value].into_iter().chain(payload.iter().map(|it| &it[..]))),
+            4,
+        );
+        check.put_u32_le(header_crc(fields, self.number));
+        self.number += 1;
+
+        let parts = [&head[..]].into_iter().chain(payload.iter().map(|part| &part[..]));
+        let mut slices: Vec<_> = parts.filter(|part| !part.is_empty()).map(IoSlice::new).collect();
+        let mut left = &mut slices[..];
+        while !left.is_empty() {
+            match self.stream.write_vectored(left).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written => IoSlice::advance_slices(&mut left, written),
+            }
+        }
+        self.stream.flush().await?;
+        Ok((head.len() + payload_bytes) as u64)
+    }
+}
+
+impl<R: AsyncRead + Unpin> FrameReader<R> {
+    /// It reads nothing past the frames that it is asked for.
+    pub fn new(stream: R, bytes_max: usize) -> Self {
+        Self { stream, number: 0, bytes_max, bytes_read: 0 }
+    }
+
+    pub fn bytes_read(&self) -> u64 {
+        self.bytes_read
+    }
+
+    /// The next frame's value and payload. If this is cancelled, the stream is of no further use.
+    pub async fn read<T: DeserializeOwned>(&mut self) -> io::Result<(T, Bytes)> {
+        let mut header = [0; HEADER_BYTES];
+        self.stream.read_exact(&mut header).await?;
+        let (mut fields, mut check) = header.split_at(HEADER_BYTES - 4);
+        if check.get_u32_le() != header_crc(fields, self.number) {
+            return Err(invalid(format!("the header of frame {} fails its checksum", self.number)));
+        }
+        let (value_bytes, payload_bytes) =
+            (fields.get_u32_le() as usize, fields.get_u32_le() as usize);
+        if value_bytes.max(payload_bytes) > self.bytes_max {
+            return Err(invalid(format!(
+                "a frame of {value_bytes} + {payload_bytes} bytes is too large"
+            )));
+        }
+        let (value, payload) =
+            (self.read_part(value_bytes).await?, self.read_part(payload_bytes).await?);
+        if fields.get_uint_le(4) != body_crc([&value[..], &payload[..]]) {
+            return Err(invalid(format!("frame {} fails its checksum", self.number)));
+        }
+        self.number += 1;
+        self.bytes_read += (HEADER_BYTES + value_bytes + payload_bytes) as u64;
+        Ok((postcard::from_bytes(&value).map_err(|error| invalid(error.to_string()))?, payload))
+    }
+
+    async fn read_part(&mut self, length: usize) -> io::Result<Bytes> {
+        let mut part = Vec::with_capacity(length).limit(length);
+        while part.has_remaining_mut() {
+            if self.stream.read_buf(&mut part).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok(part.into_inner().into())
+    }
+}

@@ -1,0 +1,111 @@
+//! Changes to a disk, and the blocks that they touch.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+/// The granularity of change tracking. A disk's last block may be shorter.
+pub const BLOCK_BYTES: u64 = 4096;
+
+/// Ranges of block numbers.
+pub type Runs = Vec<Range<u64>>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Edit {
+    Data { offset: u64, data: Bytes },
+    Zero { offset: u64, length: u64 },
+}
+
+impl Edit {
+    pub fn zero(bytes: Range<u64>) -> Self {
+        Self::Zero { offset: bytes.start, length: bytes.end - bytes.start }
+    }
+
+    /// `data` at `offset`, with each block of zeroes turned into a hole.
+    pub fn sparse(offset: u64, data: &Bytes) -> impl Iterator<Item = Self> {
+        const ZEROES: [u8; 4096] = [0; 4096];
+        let is_zero = |block: &[u8]| block == &ZEROES[..block.len()];
+        let mut start = 0;
+        std::iter::from_fn(move || {
+            let mut blocks = data[start..].chunks(ZEROES.len()).map(is_zero);
+            let zero = blocks.next()?;
+            let count = 1 + blocks.take_while(|next| *next == zero).count();
+            let run = start..data.len().min(start + count * ZEROES.len());
+            start = run.end;
+            let bytes = offset + run.start as u64..offset + run.end as u64;
+            Some(Self::rejoin(bytes, if zero { Bytes::new() } else { data.slice(run) }))
+        })
+    }
+
+    pub fn bytes(&self) -> Range<u64> {
+        match self {
+            Self::Data { offset, data } => *offset..offset + data.len() as u64,
+            Self::Zero { offset, length } => *offset..offset + length,
+        }
+    }
+
+    pub fn blocks(&self) -> Range<u64> {
+        blocks_of(self.bytes())
+    }
+
+    pub fn payload(&self) -> &[u8] {
+        match self {
+            Self::Data { data, .. } => data,
+            Self::Zero { .. } => &[],
+        }
+    }
+
+    /// What it costs to keep or to send. Never zero, so that bounds on bytes bound counts too.
+    pub fn weight(&self) -> u64 {
+        self.payload().len() as u64 + 32
+    }
+
+    /// Puts an edit together again from its `bytes` and its `payload`.
+    pub(crate) fn rejoin(bytes: Range<u64>, payload: Bytes) -> Self {
+        if payload.is_empty() {
+            Self::zero(bytes)
+        } else {
+            Self::Data { offset: bytes.start, data: payload }
+        }
+    }
+
+    /// Applies this edit to `buffer`, which holds the disk from `offset` on.
+    pub(crate) fn overlay(&self, buffer: &mut [u8], offset: u64) {
+        let Some(shared) = overlap(&self.bytes(), &(offset..offset + buffer.len() as u64)) else {
+            return;
+        };
+        let target = &mut buffer[within(&shared, offset)];
+        match self {
+            Self::Data { offset, data } => target.copy_from_slice(&data[within(&shared, *offset)]),
+            Self::Zero { .. } => target.fill(0),
+        }
+    }
+}
+
+/// Every block that `bytes` touches.
+pub fn blocks_of(bytes: Range<u64>) -> Range<u64> {
+    bytes.start / BLOCK_BYTES..bytes.end.div_ceil(BLOCK_BYTES)
+}
+
+pub fn bytes_of(blocks: Range<u64>, size_bytes: u64) -> Range<u64> {
+    (blocks.start * BLOCK_BYTES).min(size_bytes)..(blocks.end * BLOCK_BYTES).min(size_bytes)
+}
+
+pub(crate) fn overlap(one: &Range<u64>, other: &Range<u64>) -> Option<Range<u64>> {
+    Some(one.start.max(other.start)..one.end.min(other.end)).filter(|shared| !shared.is_empty())
+}
+
+/// Where `bytes` lies in a buffer that holds the disk from `offset` on.
+pub(crate) fn within(bytes: &Range<u64>, offset: u64) -> Range<usize> {
+    in_memory(bytes.start - offset)..in_memory(bytes.end - offset)
+}
+
+pub(crate) fn in_memory(length: u64) -> usize {
+    usize::try_from(length).expect("a buffer's length fits the address space")
+}
+
+/// Cuts `range` into pieces no longer than `length_max`.
+pub fn pieces(range: Range<u64>, length_max: u64) -> impl Iterator<Item = Range<u64>> {
+    let end = range.end;
+    range.step_by(in_memory(length_max)).map(move |start| start..end.min(start + length_max))
+}

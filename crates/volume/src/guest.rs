@@ -1,0 +1,183 @@
+//! A guest's request, from the gate to its answer.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewater_device::{Error, Extent, Reply, Request};
+
+use crate::edit::{Edit, in_memory, pieces, within};
+use crate::tracking::{PIECE_BYTES_MAX, Staged};
+use crate::volume::Volume;
+
+/// The most extents in one answer.
+const EXTENTS_MAX: usize = 2048;
+
+/// Runs work that waits for a device on another thread.
+pub async fn unblock<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is stopping, and is about to drop this future.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+impl Volume {
+    /// Serves a request that has been checked. It waits while ownership is undecided, unless
+    /// `hung_up` ends: a write that nobody waits for must not land long after, over newer data.
+    pub async fn execute(
+        self: &Arc<Self>,
+        request: Request,
+        hung_up: impl Future<Output = ()>,
+    ) -> Result<Reply, Error> {
+        let admitted = async {
+            if request.is_write() {
+                // Outside the gate, so that a handoff never waits for a guest that is held back.
+                self.brake.admit(|| self.hurry()).await;
+            }
+            self.gate().enter().await
+        };
+        let _pass = tokio::select! {
+            biased;
+            pass = admitted => pass?,
+            () = hung_up => return Err(Error::Severed("the guest has gone".into())),
+        };
+        let durably = matches!(
+            request,
+            Request::Flush | Request::Write { fua: true, .. } | Request::Zero { fua: true, .. }
+        );
+        let mut reply = Reply::Done;
+        match request {
+            Request::Read { offset, length } => {
+                reply = Reply::Data(self.read(offset..offset + u64::from(length)).await?.into());
+            }
+            Request::Extents { offset, length } => {
+                let bytes = offset..offset + length;
+                reply = Reply::Extents(self.elsewhere(move |volume| volume.extents(bytes)).await?);
+            }
+            Request::Write { offset, data, .. } => {
+                for piece in pieces(offset..offset + data.len() as u64, PIECE_BYTES_MAX) {
+                    let data = data.slice(within(&piece, offset));
+                    self.write(Edit::Data { offset: piece.start, data }).await?;
+                }
+            }
+            Request::Zero { offset, length, .. } => {
+                self.elsewhere(move |volume| volume.edit(&Edit::Zero { offset, length })).await?;
+            }
+            Request::Flush => {}
+        }
+        if durably {
+            let flushed = self.elsewhere(Volume::flush);
+            let (flushed, confirmed) = tokio::join!(flushed, self.wait_for_standby(true));
+            flushed?;
+            confirmed?;
+        }
+        // After a flush too: the standby may have been engaged while it ran.
+        if !durably || self.lockstep().standby().is_some() {
+            self.wait_for_standby(durably).await?;
+        }
+        Ok(reply)
+    }
+
+    /// Returns once the sync standby, if guests wait for one, has every write made so far.
+    pub async fn wait_for_standby(&self, durably: bool) -> Result<(), Error> {
+        if self.lockstep().standby().is_none() {
+            return Ok(());
+        }
+        let sequence = self.tracker().map_or(0, |tracker| tracker.newest_sequence());
+        self.hurry();
+        self.lockstep().wait(sequence, durably).await
+    }
+
+    /// Makes one edit, of at most a megabyte of data, with no regard for the gate. It blocks.
+    pub fn edit(&self, edit: &Edit) -> io::Result<()> {
+        while self.try_edit(edit)? == Staged::Full {
+            self.commit()?;
+        }
+        Ok(())
+    }
+
+    /// Puts every edit made so far into the image. It blocks.
+    pub fn commit(&self) -> io::Result<()> {
+        self.tracker().map_or(Ok(()), |tracker| tracker.commit())
+    }
+
+    /// Makes every edit made so far durable. It blocks.
+    pub fn flush(&self) -> io::Result<()> {
+        match self.tracker() {
+            Some(tracker) => tracker.commit().and_then(|()| tracker.sync_image()),
+            None => self.image().sync(),
+        }
+    }
+
+    fn try_edit(&self, edit: &Edit) -> io::Result<Staged> {
+        // The lock is held over the write, so that tracking can't start in the middle of one.
+        let staged = match &*self.tracker.read() {
+            Some(tracker) => tracker.stage(edit)?,
+            None => self.image().apply(edit).map(|()| Staged::Yes)?,
+        };
+        if staged == Staged::Yes {
+            self.count_write(edit);
+        }
+        Ok(staged)
+    }
+
+    async fn write(self: &Arc<Self>, edit: Edit) -> io::Result<()> {
+        match self.try_edit(&edit)? {
+            Staged::Yes => Ok(()),
+            Staged::Full => self.elsewhere(move |volume| volume.edit(&edit)).await,
+        }
+    }
+
+    async fn read(self: &Arc<Self>, bytes: Range<u64>) -> io::Result<Vec<u8>> {
+        // Looked up first: an edit that has left the stage by the time of the read is in the image.
+        let staged = self.tracker().map(|tracker| tracker.staged_in(&bytes));
+        let offset = bytes.start;
+        let mut buffer = vec![0; in_memory(bytes.end - offset)];
+        if !self.image().file().read_cached(&mut buffer, offset) {
+            let read = move |volume: &Self| {
+                volume.image().file().read_at(&mut buffer, offset).map(|()| buffer)
+            };
+            buffer = self.elsewhere(read).await?;
+        }
+        staged.iter().flatten().for_each(|edit| edit.overlay(&mut buffer, offset));
+        Ok(buffer)
+    }
+
+    fn extents(&self, bytes: Range<u64>) -> io::Result<Vec<Extent>> {
+        self.commit()?;
+        extents(self.image().data_in(bytes.clone()), bytes)
+    }
+
+    fn hurry(&self) {
+        if let Some(tracker) = self.tracker() {
+            tracker.hurry();
+        }
+    }
+
+    async fn elsewhere<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let volume = Arc::clone(self);
+        unblock(move || work(&volume)).await
+    }
+}
+
+/// Describes `bytes`, or the start of it, given its parts that hold data.
+pub(crate) fn extents(
+    data: impl Iterator<Item = io::Result<Range<u64>>>,
+    bytes: Range<u64>,
+) -> io::Result<Vec<Extent>> {
+    let mut extents = Vec::new();
+    let mut offset = bytes.start;
+    for data in data.chain([Ok(bytes.end..bytes.end)]).take(EXTENTS_MAX / 2) {
+        let data = data?;
+        extents.push(Extent { length: data.start - offset, hole: true });
+        extents.push(Extent { length: data.end - data.start, hole: false });
+        offset = data.end;
+    }
+    extents.retain(|extent| extent.length > 0);
+    Ok(extents)
+}

@@ -1,0 +1,101 @@
+//! A copy's raw sparse image.
+
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::edit::{Edit, in_memory};
+use crate::storage::{File, data_in};
+
+#[derive(Debug)]
+pub struct Image {
+    file: Arc<dyn File>,
+    size_bytes: u64,
+    /// Counts finished edits. It starts at one, for whatever an earlier process left unsynced.
+    edits: AtomicU64,
+    /// How many edits are durable. Held during a sync, since the kernel reports a failure to only
+    /// one of the syncs that it concerns.
+    synced: Mutex<u64>,
+    /// A failed sync may have dropped any unsynced write, and the next would succeed regardless.
+    failure: OnceLock<String>,
+}
+
+impl Image {
+    pub(crate) fn new(file: Arc<dyn File>, size_bytes: u64) -> Self {
+        Self { file, size_bytes, edits: 1.into(), synced: 0.into(), failure: OnceLock::new() }
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    pub fn allocated_bytes(&self) -> u64 {
+        self.file.allocated_bytes().map_or(0, |bytes| bytes.min(self.size_bytes))
+    }
+
+    /// Why this image takes no more writes. Only opening the volume anew clears it.
+    pub fn failure(&self) -> Option<&str> {
+        self.failure.get().map(String::as_str)
+    }
+
+    pub fn read(&self, bytes: Range<u64>) -> io::Result<Vec<u8>> {
+        let mut buffer = vec![0; in_memory(bytes.end - bytes.start)];
+        self.file.read_at(&mut buffer, bytes.start)?;
+        Ok(buffer)
+    }
+
+    pub(crate) fn read_edit(&self, bytes: Range<u64>) -> io::Result<Edit> {
+        Ok(Edit::Data { offset: bytes.start, data: Bytes::from(self.read(bytes)?) })
+    }
+
+    pub fn data_in(&self, bytes: Range<u64>) -> impl Iterator<Item = io::Result<Range<u64>>> {
+        data_in(&*self.file, bytes)
+    }
+
+    pub fn is_hole(&self, bytes: &Range<u64>) -> io::Result<bool> {
+        Ok(self.file.seek_data(bytes.start)?.is_none_or(|data| data >= bytes.end))
+    }
+
+    pub(crate) fn file(&self) -> &dyn File {
+        &*self.file
+    }
+
+    pub(crate) fn edits(&self) -> u64 {
+        self.edits.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn apply(&self, edit: &Edit) -> io::Result<()> {
+        self.check()?;
+        let result = match edit {
+            Edit::Data { offset, data } => self.file.write_at(&[data], *offset),
+            Edit::Zero { .. } if self.is_hole(&edit.bytes())? => Ok(()),
+            Edit::Zero { .. } => self.file.punch(edit.bytes()),
+        };
+        self.edits.fetch_add(1, Ordering::Release);
+        result
+    }
+
+    /// Makes every finished edit durable. Callers that arrive together share one sync.
+    pub fn sync(&self) -> io::Result<()> {
+        let wanted = self.edits();
+        let mut synced = self.synced.lock();
+        self.check()?;
+        if *synced < wanted {
+            let covered = self.edits();
+            if let Err(error) = self.file.sync() {
+                let _ = self.failure.set(format!("syncing the image failed: {error}"));
+                return Err(error);
+            }
+            *synced = covered;
+        }
+        Ok(())
+    }
+
+    fn check(&self) -> io::Result<()> {
+        self.failure().map_or(Ok(()), |failure| Err(io::Error::other(failure)))
+    }
+}

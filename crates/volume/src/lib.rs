@@ -1,0 +1,30 @@
+//! One copy of a disk on one host.
+//!
+//! An owner's guest comes in through [`Volume::execute`]. While any peer needs to hear of its
+//! writes they pass through the [`Tracker`], which keeps a [`View`] of what each peer is owed.
+//! A copy on the receiving end is written through a [`Replica`].
+//!
+//! Apart from the guest's way in, everything here blocks, and reaches the disk only through
+//! [`storage`], so that a simulation can run it step by step and cut the power anywhere.
+
+pub mod crash;
+mod edit;
+mod gate;
+mod guest;
+mod image;
+mod lockstep;
+mod replica;
+mod state;
+pub mod storage;
+mod tracking;
+mod volume;
+
+pub use edit::{BLOCK_BYTES, Edit, Runs, blocks_of, bytes_of, pieces};
+pub use gate::Gate;
+pub use guest::unblock;
+pub use image::Image;
+pub use lockstep::{Lockstep, Progress};
+pub use replica::{Frozen, Replica};
+pub use state::{Checkpoint, Identity, Point};
+pub use tracking::{Backlog, Brake, Claim, Ledger, Tracker, View};
+pub use volume::Volume;

@@ -1,0 +1,154 @@
+//! Readers that go on seeing one point while the standby moves past it.
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+
+use tidewater_bitmap::Bitmap;
+use tidewater_device::{Error, Extent};
+
+use crate::edit::{BLOCK_BYTES, Edit, blocks_of, bytes_of, overlap, pieces, within};
+use crate::guest::extents;
+use crate::image::Image;
+use crate::state::Point;
+use crate::storage::{Directory, File};
+
+#[derive(Debug)]
+pub struct Frozen {
+    point: Point,
+    image: Arc<Image>,
+    /// What the `saved` blocks held at the point, at the same offsets as in the image.
+    file: Arc<dyn File>,
+    saved: Bitmap,
+    room_bytes: AtomicU64,
+    severed: AtomicBool,
+}
+
+/// The image, and the readers that must be spared when it changes.
+#[derive(Debug)]
+pub(super) struct Watched {
+    pub image: Arc<Image>,
+    readers: Vec<Weak<Frozen>>,
+}
+
+impl Watched {
+    pub(super) fn new(image: &Arc<Image>) -> Self {
+        Self { image: Arc::clone(image), readers: Vec::new() }
+    }
+
+    /// Call while the image equals `point`.
+    pub(super) fn freeze(
+        &mut self,
+        directory: &dyn Directory,
+        point: Point,
+        pinned_bytes_max: u64,
+    ) -> io::Result<Arc<Frozen>> {
+        let name = Path::new("frozen");
+        let file = directory.create(name)?;
+        directory.remove(name)?;
+        let reader = Arc::new(Frozen {
+            point,
+            image: Arc::clone(&self.image),
+            file,
+            saved: Bitmap::new(self.image.size_bytes().div_ceil(BLOCK_BYTES)),
+            room_bytes: pinned_bytes_max.into(),
+            severed: false.into(),
+        });
+        self.readers.retain(|reader| reader.strong_count() > 0);
+        self.readers.push(Arc::downgrade(&reader));
+        Ok(reader)
+    }
+
+    /// A reader that can't be spared is cut off. The standby never waits or fails for one.
+    pub(super) fn apply(&mut self, edit: &Edit) -> io::Result<()> {
+        self.readers.retain(|reader| {
+            let Some(reader) = reader.upgrade() else { return false };
+            reader.save(edit.blocks()).inspect_err(|_| reader.sever()).is_ok()
+        });
+        self.image.apply(edit)
+    }
+
+    pub(super) fn sever_all(&mut self) {
+        self.readers.drain(..).filter_map(|reader| reader.upgrade()).for_each(|it| it.sever());
+    }
+}
+
+impl Frozen {
+    pub fn point(&self) -> Point {
+        self.point
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.image.size_bytes()
+    }
+
+    pub fn read(&self, bytes: Range<u64>) -> Result<Vec<u8>, Error> {
+        // The image comes first. A block is saved before it changes, so one that had changed by
+        // the time of this read is found below.
+        let mut buffer = self.image.read(bytes.clone())?;
+        for saved in self.saved_in(&bytes) {
+            self.file.read_at(&mut buffer[within(&saved, bytes.start)], saved.start)?;
+        }
+        self.check().map(|()| buffer)
+    }
+
+    pub fn extents(&self, bytes: Range<u64>) -> Result<Vec<Extent>, Error> {
+        let mut extents = extents(self.image.data_in(bytes.clone()), bytes.clone())?;
+        let mut offset = bytes.start;
+        for (index, extent) in extents.iter_mut().enumerate() {
+            let range = offset..offset + extent.length;
+            offset = range.end;
+            let saved = self.file.seek_data(range.start)?.filter(|data| *data < range.end);
+            if let Some(data) = saved.filter(|_| extent.hole) {
+                // Trimmed since the point. Describe up to there, or this much as data.
+                let end = if data > range.start { data } else { self.file.seek_hole(data)? };
+                *extent =
+                    Extent { length: end.min(range.end) - range.start, hole: data > range.start };
+                extents.truncate(index + 1);
+                break;
+            }
+        }
+        self.check().map(|()| extents)
+    }
+
+    fn saved_in(&self, bytes: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let runs = self.saved.runs(blocks_of(bytes.clone()));
+        runs.filter_map(|run| overlap(&bytes_of(run, self.size_bytes()), bytes))
+    }
+
+    fn save(&self, blocks: Range<u64>) -> io::Result<()> {
+        let mut from = blocks.start;
+        for saved in self.saved.runs(blocks.clone()).chain(std::iter::once(blocks.end..blocks.end))
+        {
+            for data in self.image.data_in(bytes_of(from..saved.start, self.size_bytes())) {
+                pieces(data?, 1 << 20).try_for_each(|piece| self.save_data(piece))?;
+            }
+            from = saved.end;
+        }
+        self.saved.set(blocks);
+        Ok(())
+    }
+
+    fn save_data(&self, bytes: Range<u64>) -> io::Result<()> {
+        let room = self.room_bytes.load(Ordering::Relaxed).checked_sub(bytes.end - bytes.start);
+        self.room_bytes.store(room.ok_or(io::ErrorKind::QuotaExceeded)?, Ordering::Relaxed);
+        self.file.write_at(&[&self.image.read(bytes.clone())?], bytes.start)
+    }
+
+    fn sever(&self) {
+        self.severed.store(true, Ordering::SeqCst);
+        // Only to free the space early.
+        let _ = self.file.set_length(0);
+    }
+
+    fn check(&self) -> Result<(), Error> {
+        if self.severed.load(Ordering::SeqCst) {
+            return Err(Error::Severed(
+                "the standby can no longer keep this reader's point".into(),
+            ));
+        }
+        Ok(())
+    }
+}

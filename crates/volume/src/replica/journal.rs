@@ -1,0 +1,150 @@
+//! Staging for a standby that is keeping up: edits and points, appended in order.
+//!
+//! Segments alternate between two files. One takes records while the image is being synced, so
+//! that the other can be written over.
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::frozen::Watched;
+use crate::crash;
+use crate::edit::Edit;
+use crate::state::Point;
+use crate::storage::{Directory, File, Reader, Writer, corrupt};
+
+pub(super) const JOURNAL_FILES: [&str; 2] = ["journal.0", "journal.1"];
+
+/// A sender never puts more than this in one point, and is not believed if it does.
+const POINT_BYTES_MAX: u64 = 256 << 20;
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Entry {
+    Edit(Range<u64>),
+    Point(Point),
+}
+
+#[derive(Debug)]
+pub(super) struct Journal {
+    files: [Arc<dyn File>; 2],
+    salt: u64,
+    segment: u64,
+    writer: Writer,
+    /// Edits that are not in the image yet, oldest first.
+    edits: Vec<Edit>,
+    weight: u64,
+    /// The newest point that is not in the image yet, and how many of `edits` it is made of.
+    committed: Option<(Point, usize)>,
+}
+
+fn half(segment: u64) -> usize {
+    usize::from(segment % 2 == 1)
+}
+
+impl Journal {
+    pub(super) fn create(directory: &dyn Directory, salt: u64) -> io::Result<Self> {
+        let [even, odd] = JOURNAL_FILES.map(|name| directory.create(Path::new(name)));
+        let files = [even?, odd?];
+        directory.sync()?;
+        let writer = Writer::new(Arc::clone(&files[0]), salt);
+        Ok(Self { files, salt, segment: 0, writer, edits: Vec::new(), weight: 0, committed: None })
+    }
+
+    /// Folds every whole point from segment `first` on into the image, and returns the last.
+    pub(super) fn replay(
+        directory: &dyn Directory,
+        salt: u64,
+        first: u64,
+        image: &mut Watched,
+    ) -> io::Result<Option<Point>> {
+        let mut last = None;
+        for segment in [first, first.saturating_add(1)] {
+            let file = directory.open(Path::new(JOURNAL_FILES[half(segment)]))?;
+            let file = file.ok_or_else(|| corrupt("a standby's journal is missing"))?;
+            // Nothing is folded unless it could be folded again after a power cut.
+            file.sync()?;
+            let mut reader = Reader::new(file, salt.wrapping_add(segment));
+            let (mut edits, mut weight) = (Vec::new(), 0);
+            while let Some((entry, payload)) = reader.read()? {
+                match entry {
+                    Entry::Edit(bytes) => {
+                        let edit = edits.push_mut(Edit::rejoin(bytes, payload));
+                        weight += edit.weight();
+                        if edit.bytes().end > image.image.size_bytes() || weight > POINT_BYTES_MAX {
+                            return Err(corrupt("a standby's journal has an impossible edit"));
+                        }
+                    }
+                    Entry::Point(point) => {
+                        edits.drain(..).try_for_each(|edit| image.apply(&edit))?;
+                        (last, weight) = (Some(point), 0);
+                    }
+                }
+            }
+            reader.finish()?;
+        }
+        Ok(last)
+    }
+
+    pub(super) fn salt(&self) -> u64 {
+        self.salt
+    }
+
+    pub(super) fn segment(&self) -> u64 {
+        self.segment
+    }
+
+    pub(super) fn segment_bytes(&self) -> u64 {
+        self.writer.length()
+    }
+
+    /// The weight of the edits that are not in the image yet.
+    pub(super) fn unfolded_bytes(&self) -> u64 {
+        self.weight
+    }
+
+    pub(super) fn has_uncommitted(&self) -> bool {
+        self.edits.len() > self.committed.map_or(0, |(_, count)| count)
+    }
+
+    pub(super) fn push(&mut self, edit: Edit) -> io::Result<()> {
+        if self.weight + edit.weight() > POINT_BYTES_MAX {
+            return Err(io::Error::other("the sender made a point too large to stage"));
+        }
+        self.writer.append(&Entry::Edit(edit.bytes()), edit.payload())?;
+        self.weight += edit.weight();
+        self.edits.push(edit);
+        Ok(())
+    }
+
+    /// From here on, the point survives a crash of the agent.
+    pub(super) fn commit(&mut self, point: Point) -> io::Result<()> {
+        self.writer.append(&Entry::Point(point), &[])?;
+        self.committed = Some((point, self.edits.len()));
+        Ok(())
+    }
+
+    /// Makes the committed points durable, folds them into the image, and returns the last.
+    pub(super) fn fold(&mut self, image: &mut Watched) -> io::Result<Option<Point>> {
+        let Some((point, count)) = self.committed else { return Ok(None) };
+        crash::point("point-before-sync");
+        self.writer.sync()?;
+        for edit in &self.edits[..count] {
+            image.apply(edit)?;
+            crash::point("point-while-folding");
+        }
+        self.weight -= self.edits.drain(..count).map(|edit| edit.weight()).sum::<u64>();
+        self.committed = None;
+        Ok(Some(point))
+    }
+
+    /// Goes on in the other file, which must have been retired. All edits must have been folded.
+    pub(super) fn rotate(&mut self) {
+        assert!(self.edits.is_empty(), "a point would span two segments");
+        self.segment += 1;
+        let file = Arc::clone(&self.files[half(self.segment)]);
+        self.writer = Writer::new(file, self.salt.wrapping_add(self.segment));
+    }
+}

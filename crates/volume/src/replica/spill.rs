@@ -1,0 +1,152 @@
+//! Staging for a standby that is catching up: a sparse file with the image's own offsets.
+//!
+//! However long the catch-up, and however often a block is rewritten, each takes its space once.
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use tidewater_bitmap::{Bitmap, RangeSet};
+
+use super::frozen::Watched;
+use crate::crash;
+use crate::edit::{BLOCK_BYTES, Edit, Runs, blocks_of, bytes_of, overlap, pieces, within};
+use crate::image::Image;
+use crate::storage::{Directory, Reader, Writer, corrupt};
+
+pub(super) const SPILL_FILES: [&str; 2] = ["spill", "spill.index"];
+
+#[derive(Debug)]
+pub(super) struct Spill {
+    data: Image,
+    salt: u64,
+    /// The blocks that `data` has, whole. A hole among them stands for zeroes.
+    present: Bitmap,
+    /// Those of them that the index doesn't list yet.
+    unlisted: RangeSet,
+    index: Writer,
+}
+
+impl Spill {
+    pub(super) fn create(directory: &dyn Directory, size_bytes: u64) -> io::Result<Self> {
+        let [data, index] = SPILL_FILES.map(|name| directory.create(Path::new(name)));
+        let (data, salt) = (data?, fastrand::u64(..));
+        data.set_length(size_bytes)?;
+        directory.sync()?;
+        let present = Bitmap::new(size_bytes.div_ceil(BLOCK_BYTES));
+        let (data, index) = (Image::new(data, size_bytes), Writer::new(index?, salt));
+        Ok(Self { data, salt, present, unlisted: RangeSet::default(), index })
+    }
+
+    /// The spill as it was when its index had `index_bytes`. Blocks that came later are ignored,
+    /// or are newer than then; either way the sender still owes them.
+    pub(super) fn open(
+        directory: &dyn Directory,
+        size_bytes: u64,
+        salt: u64,
+        index_bytes: u64,
+    ) -> io::Result<Self> {
+        let [data, index] = SPILL_FILES.map(|name| {
+            directory.open(Path::new(name))?.ok_or_else(|| corrupt(format_args!("no {name} file")))
+        });
+        let (data, index) = (data?, index?);
+        if index_bytes > 0 && data.length()? < size_bytes {
+            return Err(corrupt("a standby's spill has been cut short"));
+        }
+        data.set_length(size_bytes)?;
+        let present = Bitmap::new(size_bytes.div_ceil(BLOCK_BYTES));
+        let mut reader = Reader::new(Arc::clone(&index), salt);
+        while reader.offset() < index_bytes {
+            let (runs, _) = reader.read::<Runs>()?.ok_or_else(|| corrupt("a spill's index"))?;
+            let runs = runs.iter().filter_map(|run| overlap(run, &(0..present.len())));
+            runs.for_each(|run| present.set(run));
+        }
+        // Whatever follows must not be taken for the continuation of what is written next.
+        index.set_length(reader.offset())?;
+        index.sync()?;
+        let (data, index) = (Image::new(data, size_bytes), reader.finish()?);
+        Ok(Self { data, salt, present, unlisted: RangeSet::default(), index })
+    }
+
+    pub(super) fn salt(&self) -> u64 {
+        self.salt
+    }
+
+    pub(super) fn push(&mut self, edit: &Edit, image: &Image) -> io::Result<()> {
+        let blocks = edit.blocks();
+        for edge in [blocks.start, blocks.end - 1] {
+            let bytes = self.bytes(edge..edge + 1);
+            let is_covered = overlap(&bytes, &edit.bytes()).as_ref() == Some(&bytes);
+            if !is_covered && !self.present.contains(edge) && !image.is_hole(&bytes)? {
+                self.data.apply(&image.read_edit(bytes)?)?;
+                self.add(edge..edge + 1);
+            } else if !is_covered && !self.present.contains(edge) {
+                self.data.apply(&Edit::zero(bytes))?;
+            }
+        }
+        self.data.apply(edit)?;
+        match edit {
+            Edit::Data { .. } => self.add(blocks),
+            // Where the image has a hole too, there is nothing to remember.
+            Edit::Zero { .. } => {
+                for data in image.data_in(edit.bytes()) {
+                    self.add(blocks_of(data?));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Puts the staged blocks over `buffer`, which holds the image from `offset` on.
+    pub(super) fn overlay(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let bytes = offset..offset + buffer.len() as u64;
+        for run in self.present.runs(blocks_of(bytes.clone())) {
+            let Some(shared) = overlap(&self.bytes(run), &bytes) else { continue };
+            self.data.file().read_at(&mut buffer[within(&shared, offset)], shared.start)?;
+        }
+        Ok(())
+    }
+
+    /// Makes all that is staged durable, and returns the length of the index.
+    pub(super) fn sync(&mut self) -> io::Result<u64> {
+        self.data.sync()?;
+        let runs: Runs = std::mem::take(&mut self.unlisted).iter().collect();
+        runs.chunks(1 << 16).try_for_each(|runs| self.index.append(&runs, &[]))?;
+        // An entry even if it is empty, so that the index ends on one.
+        self.index.append(&Runs::new(), &[])?;
+        let index_bytes = self.index.length();
+        self.index.sync().map(|()| index_bytes)
+    }
+
+    /// The space that folding may take in the image, at most.
+    pub(super) fn fold_bytes_max(&self, image: &Image) -> u64 {
+        self.data.allocated_bytes().min(image.size_bytes() - image.allocated_bytes())
+    }
+
+    pub(super) fn fold(&self, image: &mut Watched) -> io::Result<()> {
+        for run in self.present.runs(0..self.present.len()) {
+            for piece in pieces(self.bytes(run), 1 << 20) {
+                if self.data.is_hole(&piece)? {
+                    image.apply(&Edit::zero(piece))?;
+                } else {
+                    let data = self.data.read(piece.clone())?.into();
+                    Edit::sparse(piece.start, &data).try_for_each(|edit| image.apply(&edit))?;
+                }
+                crash::point("spill-while-folding");
+            }
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, blocks: Range<u64>) {
+        if self.present.next_run(blocks.clone()).as_ref() != Some(&blocks) {
+            self.present.set(blocks.clone());
+            self.unlisted.insert(blocks);
+        }
+    }
+
+    fn bytes(&self, blocks: Range<u64>) -> Range<u64> {
+        bytes_of(blocks, self.data.size_bytes())
+    }
+}

@@ -1,0 +1,381 @@
+//! Routes what a stream brings to the image, the journal or the spill, and commits points.
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_ownership::Position;
+
+use super::frozen::{Frozen, Watched};
+use super::journal::{JOURNAL_FILES, Journal};
+use super::spill::{SPILL_FILES, Spill};
+use crate::crash;
+use crate::edit::Edit;
+use crate::image::Image;
+use crate::state::{Cache, Checkpoint, Point, Staging, State, StateFile};
+use crate::storage::{Directory, is_corrupt};
+
+/// Unsynced points are made durable and folded once they weigh this much.
+const UNFOLDED_BYTES_MAX: u64 = 32 << 20;
+/// A journal segment is retired from this size on, and must be by the larger one.
+const SEGMENT_BYTES: Range<u64> = 32 << 20..512 << 20;
+/// Staging stops this far short of a full file system, so that a fold can always finish.
+const RESERVE_BYTES: u64 = 8 << 20;
+
+#[derive(Debug)]
+pub struct Replica {
+    directory: Arc<dyn Directory>,
+    state: Arc<StateFile>,
+    image: Arc<Image>,
+    inner: Mutex<Inner>,
+    /// Apart from `inner`, so that a report never waits for a fold.
+    points: Mutex<Points>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Points {
+    newest: Option<Point>,
+    durable: Option<Point>,
+}
+
+#[derive(Debug)]
+struct Inner {
+    image: Watched,
+    stage: Stage,
+    /// The point at which the journal's previous segment ended, until that is retired.
+    retiring: Option<Point>,
+}
+
+#[derive(Debug)]
+enum Stage {
+    /// There is nothing outside the image.
+    Empty,
+    Journal(Journal),
+    Spill(Spill),
+    /// An error left memory out of step with the files, which must be read again.
+    Unknown,
+}
+
+impl Replica {
+    pub(crate) fn recover(
+        directory: &Arc<dyn Directory>,
+        state: &Arc<StateFile>,
+        image: &Arc<Image>,
+    ) -> io::Result<Self> {
+        let replica = Self {
+            directory: Arc::clone(directory),
+            state: Arc::clone(state),
+            image: Arc::clone(image),
+            inner: Mutex::new(Inner {
+                image: Watched::new(image),
+                stage: Stage::Unknown,
+                retiring: None,
+            }),
+            points: Mutex::default(),
+        };
+        replica.settle()?;
+        Ok(replica)
+    }
+
+    /// The last checkpoint that is durable here.
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        self.state.get().checkpoint
+    }
+
+    /// The newest committed point.
+    pub fn point(&self) -> Option<Point> {
+        self.points.lock().newest
+    }
+
+    pub fn durable_position(&self) -> Position {
+        self.points.lock().durable.map(|point| point.position).unwrap_or_default()
+    }
+
+    /// Call between streams. Drops edits that belong to no point, and makes the image durable
+    /// and equal to the newest point, if there is one. A catch-up stays staged.
+    pub fn settle(&self) -> io::Result<()> {
+        let inner = &mut *self.inner.lock();
+        if matches!(inner.stage, Stage::Journal(_) | Stage::Unknown) {
+            self.reload(inner)?;
+        }
+        Ok(())
+    }
+
+    /// The sender is starting from nothing, so the checkpoint no longer means anything.
+    pub fn forget_checkpoint(&self) -> io::Result<()> {
+        self.state.update(|state| state.checkpoint = None)
+    }
+
+    /// What follows, until the next point, may be of any length.
+    pub fn begin_catch_up(&self) -> io::Result<()> {
+        self.with(|inner| {
+            if self.point().is_none() || matches!(inner.stage, Stage::Spill(_)) {
+                return Ok(());
+            }
+            self.reload(inner)?;
+            let spill = Spill::create(&*self.directory, self.image.size_bytes())?;
+            let staging = Staging::Spill { salt: spill.salt(), index_bytes: 0, committed: false };
+            self.state.update(|state| state.staging = staging)?;
+            inner.stage = Stage::Spill(spill);
+            Ok(())
+        })
+    }
+
+    pub fn apply(&self, edit: Edit) -> io::Result<()> {
+        self.with(|inner| match &mut inner.stage {
+            Stage::Spill(spill) => {
+                self.expect_room(edit.weight())?;
+                spill.push(&edit, &self.image)
+            }
+            _ if self.point().is_none() => self.image.apply(&edit),
+            _ => self.journal(inner)?.push(edit),
+        })
+    }
+
+    /// Reads what the stream has made of the disk so far. In the journal that must be a point.
+    pub fn read(&self, bytes: Range<u64>) -> io::Result<Vec<u8>> {
+        self.with(|inner| {
+            self.fold(inner)?;
+            let mut buffer = self.image.read(bytes.clone())?;
+            if let Stage::Spill(spill) = &inner.stage {
+                spill.overlay(&mut buffer, bytes.start)?;
+            }
+            Ok(buffer)
+        })
+    }
+
+    /// The stream so far equals the disk at `point`. Unless `durably`, a power cut may take the
+    /// standby back to an earlier point.
+    pub fn commit(&self, point: Point, durably: bool) -> io::Result<()> {
+        self.with(|inner| {
+            let newest = self.point();
+            let is_news = newest.is_none_or(|newest| newest.position != point.position);
+            match &mut inner.stage {
+                Stage::Spill(spill) => {
+                    self.expect_room(spill.fold_bytes_max(&self.image))?;
+                    let (salt, index_bytes) = (spill.salt(), spill.sync()?);
+                    self.store_point(point, Staging::Spill { salt, index_bytes, committed: true })?;
+                    self.reload(inner)?;
+                }
+                _ if newest.is_none() => {
+                    self.image.sync()?;
+                    self.store_point(point, Staging::Nothing)?;
+                }
+                Stage::Journal(journal) if is_news || journal.has_uncommitted() => {
+                    self.commit_to(journal, point)?;
+                }
+                Stage::Empty if is_news => self.commit_to(self.journal(inner)?, point)?,
+                _ => {}
+            }
+            self.points.lock().newest = Some(point);
+            let is_heavy = matches!(&inner.stage, Stage::Journal(journal) if journal.unfolded_bytes() > UNFOLDED_BYTES_MAX);
+            if durably || is_heavy { self.fold(inner) } else { Ok(()) }
+        })
+    }
+
+    /// Makes durable all that came before the call, as `checkpoint`. A copy with no point can go
+    /// on applying edits meanwhile.
+    pub fn save(&self, checkpoint: Checkpoint) -> io::Result<()> {
+        let store = |state: &mut State| state.checkpoint = Some(checkpoint);
+        crash::point("checkpoint-before-sync");
+        if self.point().is_none() {
+            self.image.sync()?;
+            crash::point("checkpoint-after-sync");
+            return self.state.update(store);
+        }
+        self.with(|inner| match &mut inner.stage {
+            Stage::Spill(spill) => {
+                let (salt, index_bytes) = (spill.salt(), spill.sync()?);
+                crash::point("checkpoint-after-sync");
+                self.state.update(|state| {
+                    state.staging = Staging::Spill { salt, index_bytes, committed: false };
+                    store(state);
+                })
+            }
+            Stage::Journal(journal) if journal.has_uncommitted() => {
+                Err(io::Error::other("the sender cut a checkpoint in the middle of a point"))
+            }
+            _ => self.fold(inner).and_then(|()| self.state.update(store)),
+        })
+    }
+
+    /// Whether [`Replica::retire_segment`] has work to do.
+    pub fn needs_retiring(&self) -> bool {
+        self.inner.lock().retiring.is_some()
+    }
+
+    /// Frees the journal's older segment by syncing the image. The stream can go on meanwhile.
+    pub fn retire_segment(&self) -> io::Result<()> {
+        let before = self.state.get().staging;
+        let Some(point) = self.inner.lock().retiring else { return Ok(()) };
+        self.image.sync()?;
+        self.with(|inner| {
+            let is_same = self.state.get().staging == before && inner.retiring == Some(point);
+            if is_same { self.finish_retiring(inner) } else { Ok(()) }
+        })
+    }
+
+    /// A reader of the newest point. It is cut off once it pins more than `pinned_bytes_max`.
+    pub fn freeze(&self, pinned_bytes_max: u64) -> io::Result<Option<Arc<Frozen>>> {
+        let inner = &mut *self.inner.lock();
+        if matches!(inner.stage, Stage::Unknown) {
+            self.reload(inner)?;
+            // A stream that was under way has lost its place.
+            inner.stage = Stage::Unknown;
+        }
+        self.fold(inner).inspect_err(|_| inner.stage = Stage::Unknown)?;
+        let Some(point) = self.point() else { return Ok(None) };
+        inner.image.freeze(&*self.directory, point, pinned_bytes_max).map(Some)
+    }
+
+    /// The image is about to be written by a guest, or handed to another copy. Cuts off its frozen
+    /// readers, and drops an unfinished catch-up.
+    pub fn resign(&self) -> io::Result<()> {
+        let inner = &mut *self.inner.lock();
+        inner.image.sever_all();
+        if matches!(inner.stage, Stage::Spill(_)) {
+            self.state
+                .update(|state| (state.checkpoint, state.staging) = (None, Staging::Nothing))?;
+            inner.stage = Stage::Empty;
+            SPILL_FILES.iter().try_for_each(|name| self.directory.remove(Path::new(name)))?;
+        }
+        Ok(())
+    }
+
+    /// Starts out as the standby that this image is known to be.
+    pub fn assume(&self, checkpoint: Checkpoint, point: Point) -> io::Result<()> {
+        self.state.update(|state| state.checkpoint = Some(checkpoint))?;
+        self.store_point(point, Staging::Nothing)
+    }
+
+    /// Runs a step of the stream. After an error, nothing more is taken until `settle`.
+    fn with<T>(&self, step: impl FnOnce(&mut Inner) -> io::Result<T>) -> io::Result<T> {
+        let inner = &mut *self.inner.lock();
+        if matches!(inner.stage, Stage::Unknown) {
+            return Err(io::Error::other("the copy is recovering from an earlier error"));
+        }
+        step(inner).inspect_err(|_| inner.stage = Stage::Unknown)
+    }
+
+    fn journal<'a>(&self, inner: &'a mut Inner) -> io::Result<&'a mut Journal> {
+        if matches!(inner.stage, Stage::Empty) {
+            let journal = Journal::create(&*self.directory, fastrand::u64(..))?;
+            let staging = Staging::Journal { salt: journal.salt(), first: 0 };
+            self.state.update(|state| state.staging = staging)?;
+            inner.stage = Stage::Journal(journal);
+        }
+        let Stage::Journal(journal) = &mut inner.stage else {
+            unreachable!("a catch-up has no journal")
+        };
+        Ok(journal)
+    }
+
+    fn commit_to(&self, journal: &mut Journal, point: Point) -> io::Result<()> {
+        self.expect_room(journal.unfolded_bytes())?;
+        journal.commit(point)
+    }
+
+    fn fold(&self, inner: &mut Inner) -> io::Result<()> {
+        let Stage::Journal(journal) = &mut inner.stage else { return Ok(()) };
+        let Some(point) = journal.fold(&mut inner.image)? else { return Ok(()) };
+        self.points.lock().durable = Some(point);
+        let (bytes, is_at_point) = (journal.segment_bytes(), !journal.has_uncommitted());
+        if bytes >= SEGMENT_BYTES.end {
+            self.image.sync()?;
+            self.finish_retiring(inner)?;
+        }
+        if bytes >= SEGMENT_BYTES.start && is_at_point && inner.retiring.is_none() {
+            self.journal(inner)?.rotate();
+            inner.retiring = Some(point);
+        }
+        Ok(())
+    }
+
+    fn finish_retiring(&self, inner: &mut Inner) -> io::Result<()> {
+        let (Some(point), Stage::Journal(journal)) = (inner.retiring.take(), &inner.stage) else {
+            return Ok(());
+        };
+        let staging = Staging::Journal { salt: journal.salt(), first: journal.segment() };
+        self.state.update(|state| (state.point, state.staging) = (Some(point), staging))
+    }
+
+    /// Folds all that is committed, syncs the image, and empties the staging of all but a
+    /// catch-up. Only a sound journal is taken from memory: the rest is read as after a crash.
+    fn reload(&self, inner: &mut Inner) -> io::Result<()> {
+        inner.retiring = None;
+        let State { staging, point, .. } = self.state.get();
+        let folded = match std::mem::replace(&mut inner.stage, Stage::Unknown) {
+            Stage::Journal(mut journal) => {
+                let folded = journal.fold(&mut inner.image)?;
+                Ok((folded.or(self.points.lock().durable), Stage::Empty))
+            }
+            _ => self.fold_files(staging, &mut inner.image),
+        };
+        let (point, stage) = match folded {
+            Ok((folded, stage)) => (folded.or(point), stage),
+            Err(error) if is_corrupt(&error) => {
+                tracing::error!(%error, "a standby's staging is damaged; it will be compared by hash");
+                let is_untouched = matches!(staging, Staging::Spill { committed: false, .. });
+                let point = point.filter(|_| is_untouched);
+                if point.is_none() {
+                    inner.image.sever_all();
+                }
+                self.state.update(|state| {
+                    (state.checkpoint, state.point, state.cache) = (None, point, Cache::Lost);
+                })?;
+                (point, Stage::Empty)
+            }
+            Err(error) => return Err(error),
+        };
+        if staging != Staging::Nothing && matches!(stage, Stage::Empty) {
+            self.image.sync()?;
+            self.state.update(|state| (state.point, state.staging) = (point, Staging::Nothing))?;
+            for name in JOURNAL_FILES.iter().chain(&SPILL_FILES) {
+                self.directory.remove(Path::new(name))?;
+            }
+        }
+        let mut points = self.points.lock();
+        // An idle standby's point gets younger without being stored again.
+        let same = points.newest.filter(|it| Some(it.position) == point.map(|it| it.position));
+        *points = Points { newest: same.or(point), durable: point };
+        inner.stage = stage;
+        Ok(())
+    }
+
+    fn fold_files(
+        &self,
+        staging: Staging,
+        image: &mut Watched,
+    ) -> io::Result<(Option<Point>, Stage)> {
+        match staging {
+            Staging::Nothing => Ok((None, Stage::Empty)),
+            Staging::Journal { salt, first } => {
+                Ok((Journal::replay(&*self.directory, salt, first, image)?, Stage::Empty))
+            }
+            Staging::Spill { salt, index_bytes, committed } => {
+                let spill =
+                    Spill::open(&*self.directory, self.image.size_bytes(), salt, index_bytes)?;
+                if !committed {
+                    return Ok((None, Stage::Spill(spill)));
+                }
+                spill.fold(image).map(|()| (None, Stage::Empty))
+            }
+        }
+    }
+
+    fn store_point(&self, point: Point, staging: Staging) -> io::Result<()> {
+        self.state.update(|state| (state.point, state.staging) = (Some(point), staging))?;
+        *self.points.lock() = Points { newest: Some(point), durable: Some(point) };
+        Ok(())
+    }
+
+    fn expect_room(&self, bytes: u64) -> io::Result<()> {
+        if self.directory.free_bytes()? < bytes + RESERVE_BYTES {
+            let message = "no room to stage changes; the standby keeps its last point";
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
+        Ok(())
+    }
+}

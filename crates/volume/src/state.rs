@@ -1,0 +1,122 @@
+//! What a copy keeps about itself, beside its image.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidewater_ownership::{CopyId, DiskId, DiskName, Epoch, Memory, Position};
+
+use crate::storage::{Directory, Slot};
+
+const STATE_FILE: &str = "state";
+
+/// Never changes. It is written last, so a directory without it holds no copy yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub disk: DiskId,
+    pub name: DiskName,
+    pub copy: CopyId,
+    /// A name in the copy's directory, or the absolute path of an imported image.
+    pub image: PathBuf,
+}
+
+/// A place from which a stream can resume, as both of its ends name it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// Random, for each time the sender started from nothing.
+    pub lineage: u64,
+    pub number: u64,
+    /// The sender's, when it cut the checkpoint.
+    pub position: Position,
+}
+
+/// An instant of the disk that a standby equals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Point {
+    pub position: Position,
+    /// Milliseconds of Unix time on the owner's clock, for people.
+    pub taken_at: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub size_bytes: u64,
+    pub memory: Memory,
+    pub sequence: u64,
+    pub cache: Cache,
+    /// The salt of the intent log, while there is one.
+    pub intents: Option<u64>,
+    pub checkpoint: Option<Checkpoint>,
+    /// The point that the image equals, before any that are in the journal.
+    pub point: Option<Point>,
+    pub staging: Staging,
+}
+
+/// Where acknowledged writes are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Cache {
+    /// All on the device.
+    #[default]
+    Empty,
+    /// Perhaps only in the page cache that has this identity.
+    Held(u64),
+    /// Some may be gone, or there is no telling.
+    Lost,
+}
+
+/// What a standby has outside its image.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Staging {
+    #[default]
+    Nothing,
+    /// Points, in the journal's segments from `first` on.
+    Journal { salt: u64, first: u64 },
+    /// Part of a catch-up. Once `committed`, it is whole and belongs in the image.
+    Spill { salt: u64, index_bytes: u64, committed: bool },
+}
+
+impl State {
+    pub(crate) fn position(&self) -> Position {
+        if self.memory.won > Epoch::UNBORN {
+            return Position { epoch: self.memory.won, sequence: self.sequence };
+        }
+        let checkpoint = self.checkpoint.map(|checkpoint| checkpoint.position);
+        checkpoint.max(self.point.map(|point| point.position)).unwrap_or_default()
+    }
+}
+
+/// The state as it is on the device. Reading it never waits for a sync.
+#[derive(Debug)]
+pub(crate) struct StateFile {
+    slot: Mutex<Slot<State>>,
+    durable: Mutex<State>,
+}
+
+impl StateFile {
+    pub(crate) fn create(directory: &dyn Directory, state: State) -> io::Result<Self> {
+        let slot = Slot::create(directory, Path::new(STATE_FILE), &state)?;
+        Ok(Self { slot: slot.into(), durable: state.into() })
+    }
+
+    pub(crate) fn open(directory: &dyn Directory) -> io::Result<Self> {
+        let (slot, state) = Slot::open(directory, Path::new(STATE_FILE))?
+            .ok_or_else(|| io::Error::other("the copy's state file is missing"))?;
+        Ok(Self { slot: slot.into(), durable: Mutex::new(state) })
+    }
+
+    pub(crate) fn get(&self) -> State {
+        *self.durable.lock()
+    }
+
+    pub(crate) fn update(&self, change: impl FnOnce(&mut State)) -> io::Result<()> {
+        let mut slot = self.slot.lock();
+        let mut state = self.get();
+        change(&mut state);
+        if state != self.get() {
+            slot.store(&state)?;
+            *self.durable.lock() = state;
+        }
+        Ok(())
+    }
+}

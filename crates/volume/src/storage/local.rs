@@ -1,0 +1,187 @@
+//! Storage on this host's file system.
+
+use std::fs;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::io::{self, IoSlice, IoSliceMut};
+use std::num::NonZeroU64;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustix::fs::{
+    Advice, AtFlags, FallocateFlags, Mode, OFlags, ResolveFlags, SeekFrom, StatxFlags,
+};
+use rustix::io::{Errno, ReadWriteFlags};
+
+use super::{Directory, File, data_in};
+use crate::edit::{pieces, within};
+
+/// `STATX_MNT_ID_UNIQUE`: a mount's number, never reused until the next boot. Linux 6.8 has it.
+const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
+
+#[derive(Debug)]
+pub struct LocalDirectory(pub PathBuf);
+
+#[derive(Debug)]
+struct LocalFile(fs::File);
+
+impl Directory for LocalDirectory {
+    fn open(&self, name: &Path) -> io::Result<Option<Arc<dyn File>>> {
+        // An imported image's path was checked with its links resolved. None may appear later.
+        let resolve =
+            if name.is_absolute() { ResolveFlags::NO_SYMLINKS } else { ResolveFlags::empty() };
+        let flags = OFlags::RDWR | OFlags::CLOEXEC;
+        match rustix::fs::openat2(rustix::fs::CWD, self.0.join(name), flags, Mode::empty(), resolve)
+        {
+            Ok(file) => Ok(Some(Arc::new(LocalFile(file.into())))),
+            Err(Errno::NOENT) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn create(&self, name: &Path) -> io::Result<Arc<dyn File>> {
+        self.remove(name)?;
+        let mut options = fs::File::options();
+        options.read(true).write(true).create_new(true).mode(0o600);
+        Ok(Arc::new(LocalFile(options.open(self.0.join(name))?)))
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::rename(self.0.join(from), self.0.join(to))
+    }
+
+    fn remove(&self, name: &Path) -> io::Result<()> {
+        match fs::remove_file(self.0.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        fs::File::open(&self.0)?.sync_all()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let space = rustix::fs::statvfs(&self.0)?;
+        Ok(space.f_bavail * space.f_frsize)
+    }
+
+    /// A file system loses its cache only by being unmounted or by a reboot, and a file that was
+    /// put back from a copy has another birth.
+    fn cache_identity(&self, name: &Path) -> Option<u64> {
+        let wanted = UNIQUE_MOUNT_ID | StatxFlags::INO | StatxFlags::BTIME;
+        let file =
+            rustix::fs::statx(rustix::fs::CWD, self.0.join(name), AtFlags::empty(), wanted).ok()?;
+        (file.stx_mask & UNIQUE_MOUNT_ID.bits() != 0).then_some(())?;
+        let boot = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
+        let birth = (file.stx_btime.tv_sec, file.stx_btime.tv_nsec);
+        let mut hasher = DefaultHasher::new();
+        (boot, file.stx_mnt_id, file.stx_ino, birth).hash(&mut hasher);
+        Some(hasher.finish())
+    }
+}
+
+impl LocalFile {
+    fn advise(&self, bytes: Range<u64>, advice: Advice) {
+        if let Some(length) = NonZeroU64::new(bytes.end - bytes.start) {
+            // Only a hint.
+            let _ = rustix::fs::fadvise(&self.0, bytes.start, Some(length), advice);
+        }
+    }
+
+    /// For file systems that have no holes to offer.
+    fn overwrite_with_zeroes(&self, bytes: Range<u64>) -> io::Result<()> {
+        let zeroes = vec![0; 1 << 20];
+        for data in data_in(self, bytes) {
+            for piece in pieces(data?, zeroes.len() as u64) {
+                self.0.write_all_at(&zeroes[within(&piece, piece.start)], piece.start)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl File for LocalFile {
+    fn read_at(&self, mut buffer: &mut [u8], mut offset: u64) -> io::Result<()> {
+        while !buffer.is_empty() {
+            match self.0.read_at(buffer, offset) {
+                Ok(0) => break,
+                Ok(read) => {
+                    buffer = &mut buffer[read..];
+                    offset += read as u64;
+                }
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        buffer.fill(0);
+        Ok(())
+    }
+
+    fn write_at(&self, parts: &[&[u8]], mut offset: u64) -> io::Result<()> {
+        if let [only] = parts {
+            return self.0.write_all_at(only, offset);
+        }
+        let mut slices: Vec<_> = parts.iter().map(|part| IoSlice::new(part)).collect();
+        let mut left = &mut slices[..];
+        while !left.is_empty() {
+            let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(&self.0, left, offset))?;
+            IoSlice::advance_slices(&mut left, written);
+            offset += written as u64;
+        }
+        Ok(())
+    }
+
+    fn punch(&self, bytes: Range<u64>) -> io::Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        match rustix::fs::fallocate(&self.0, flags, bytes.start, bytes.end - bytes.start) {
+            Err(Errno::OPNOTSUPP) => self.overwrite_with_zeroes(bytes),
+            result => Ok(result?),
+        }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+
+    fn length(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.0.set_len(length)
+    }
+
+    fn allocated_bytes(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.blocks() * 512)
+    }
+
+    fn seek_data(&self, offset: u64) -> io::Result<Option<u64>> {
+        match rustix::fs::seek(&self.0, SeekFrom::Data(offset)) {
+            Err(Errno::NXIO) => Ok(None),
+            result => Ok(Some(result?)),
+        }
+    }
+
+    fn seek_hole(&self, offset: u64) -> io::Result<u64> {
+        match rustix::fs::seek(&self.0, SeekFrom::Hole(offset)) {
+            Err(Errno::NXIO) => Ok(offset),
+            result => Ok(result?),
+        }
+    }
+
+    fn read_cached(&self, buffer: &mut [u8], offset: u64) -> bool {
+        let wanted = buffer.len();
+        let slices = &mut [IoSliceMut::new(buffer)];
+        rustix::io::preadv2(&self.0, slices, offset, ReadWriteFlags::NOWAIT) == Ok(wanted)
+    }
+
+    fn prefetch(&self, bytes: Range<u64>) {
+        self.advise(bytes, Advice::WillNeed);
+    }
+
+    fn evict(&self, bytes: Range<u64>) {
+        self.advise(bytes, Advice::DontNeed);
+    }
+}

@@ -1,0 +1,100 @@
+//! The files that a volume is made of, and the two formats in which it keeps its own records.
+//!
+//! What is assumed of a disk: a synced write survives; of unsynced writes, any subset of 512-byte
+//! sectors may; and a change to a directory survives once the directory is synced.
+
+mod local;
+mod records;
+mod slot;
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+pub use local::LocalDirectory;
+pub use records::{Reader, Writer};
+pub use slot::Slot;
+
+/// Files that this version wrote carry this number, and no others are read.
+pub const FORMAT_VERSION: u32 = 1;
+
+pub trait File: Debug + Send + Sync {
+    /// What lies past the end reads as zeroes.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+
+    /// Writes `parts` one after the other.
+    fn write_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()>;
+
+    /// Makes `bytes` read as zeroes, and frees their space.
+    fn punch(&self, bytes: Range<u64>) -> io::Result<()>;
+
+    fn sync(&self) -> io::Result<()>;
+
+    fn length(&self) -> io::Result<u64>;
+
+    fn set_length(&self, length: u64) -> io::Result<()>;
+
+    fn allocated_bytes(&self) -> io::Result<u64>;
+
+    /// The first byte from `offset` on that is not in a hole.
+    fn seek_data(&self, offset: u64) -> io::Result<Option<u64>>;
+
+    /// The first byte from `offset` on that is in a hole, or the file's end.
+    fn seek_hole(&self, offset: u64) -> io::Result<u64>;
+
+    /// Reads only if that needs no wait for the device, and says whether it did.
+    fn read_cached(&self, _buffer: &mut [u8], _offset: u64) -> bool {
+        false
+    }
+
+    /// Hints that `bytes` will soon be read.
+    fn prefetch(&self, _bytes: Range<u64>) {}
+
+    /// Hints that `bytes` need not stay in memory.
+    fn evict(&self, _bytes: Range<u64>) {}
+}
+
+pub trait Directory: Debug + Send + Sync {
+    /// Opens a file in the directory, or an imported image by its absolute path.
+    fn open(&self, name: &Path) -> io::Result<Option<Arc<dyn File>>>;
+
+    /// Makes an empty file, in place of any that has the name.
+    fn create(&self, name: &Path) -> io::Result<Arc<dyn File>>;
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+
+    /// Succeeds if there is no such file, too. Whoever has it open can go on using it.
+    fn remove(&self, name: &Path) -> io::Result<()>;
+
+    fn sync(&self) -> io::Result<()>;
+
+    fn free_bytes(&self) -> io::Result<u64>;
+
+    /// The same number only for as long as unsynced writes to `name` are sure to be kept.
+    /// `None` if that can't be told.
+    fn cache_identity(&self, name: &Path) -> Option<u64>;
+}
+
+pub(crate) fn corrupt(what: impl std::fmt::Display) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("corrupt metadata: {what}"))
+}
+
+pub(crate) fn is_corrupt(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::InvalidData
+}
+
+/// The parts of `bytes` that are not holes, in order.
+pub fn data_in(file: &dyn File, bytes: Range<u64>) -> impl Iterator<Item = io::Result<Range<u64>>> {
+    let Range { start: mut offset, end } = bytes;
+    let mut next = move || {
+        let from = std::mem::replace(&mut offset, end);
+        let found = if from < end { file.seek_data(from)? } else { None };
+        let Some(start) = found.filter(|start| *start < end) else { return Ok(None) };
+        // A trim may come between the two seeks. Calling a hole data is harmless.
+        offset = file.seek_hole(start)?.max(start + 512).min(end);
+        Ok(Some(start..offset))
+    };
+    std::iter::from_fn(move || next().transpose())
+}

@@ -1,0 +1,169 @@
+//! A file of checksummed records, written in order.
+//!
+//! ```text
+//! salt: u64 | durable: u64 | length: u32 | body crc: u32 | header crc: u32 | body
+//! ```
+//!
+//! A body is a serialised value, then any raw payload. The salt is different each time a file is
+//! started over, so old records, and guest data that imitates one, never pass for new. `durable`
+//! is how much of the file had been synced when the record was written. It tells a tail that a
+//! power cut tore, which is normal, from damage to what was safely stored, which is an error.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes};
+use crc_fast::crc32_iscsi as crc;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{File, corrupt};
+use crate::edit::in_memory;
+
+const HEADER_BYTES: usize = 28;
+const BODY_BYTES_MAX: usize = 64 << 20;
+
+#[derive(Debug)]
+pub struct Writer {
+    file: Arc<dyn File>,
+    salt: u64,
+    end: u64,
+    durable: u64,
+    /// How far the file has been filled with zeroes.
+    prepared: u64,
+}
+
+#[derive(Debug)]
+pub struct Reader {
+    file: Arc<dyn File>,
+    salt: u64,
+    offset: u64,
+}
+
+struct Header {
+    durable: u64,
+    length: usize,
+    body_crc: u32,
+}
+
+/// Folds in the offset, so that a record is valid only where it was written.
+fn header_crc(fields: &[u8], offset: u64) -> u32 {
+    crc(fields) ^ crc(&offset.to_le_bytes())
+}
+
+/// The value and the payload are checksummed apart, so that neither has to be copied.
+fn body_crc(value: &[u8], payload: &[u8]) -> u32 {
+    crc(value) ^ crc(payload).rotate_left(1)
+}
+
+impl Writer {
+    pub fn new(file: Arc<dyn File>, salt: u64) -> Self {
+        Self { file, salt, end: 0, durable: 0, prepared: 0 }
+    }
+
+    pub fn length(&self) -> u64 {
+        self.end
+    }
+
+    /// After an error, the next record takes this one's place.
+    pub fn append(&mut self, value: &impl Serialize, payload: &[u8]) -> io::Result<()> {
+        self.append_encoded(&postcard::to_stdvec(value).map_err(io::Error::other)?, payload)
+    }
+
+    fn append_encoded(&mut self, value: &[u8], payload: &[u8]) -> io::Result<()> {
+        let length = value.len() + payload.len();
+        assert!(length <= BODY_BYTES_MAX, "a record of {length} bytes could not be read back");
+        let mut header = [0; HEADER_BYTES];
+        let (fields, mut check) = header.split_at_mut(HEADER_BYTES - 4);
+        let mut cursor = &mut *fields;
+        cursor.put_u64_le(self.salt);
+        cursor.put_u64_le(self.durable);
+        cursor.put_uint_le(length as u64, 4);
+        cursor.put_u32_le(body_crc(value, payload));
+        check.put_u32_le(header_crc(fields, self.end));
+        self.file.write_at(&[&header, value, payload], self.end)?;
+        self.end += (HEADER_BYTES + length) as u64;
+        Ok(())
+    }
+
+    /// After an error nothing unsynced can be relied on, and the file must be started over.
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.file.sync()?;
+        self.durable = self.end;
+        // An empty record, so that damage to the last real one shows too. It can be done without.
+        let _ = self.append_encoded(&[], &[]);
+        Ok(())
+    }
+
+    /// Keeps zeroes written ahead of the records. Syncing a write into those changes no metadata,
+    /// so it doesn't wait for the file system's journal.
+    pub fn prepare(&mut self) -> io::Result<()> {
+        let step = self.end.clamp(16 << 10, 1 << 20);
+        if self.prepared < self.end + step / 4 {
+            let from = self.prepared.max(self.end);
+            self.file.write_at(&[&vec![0; in_memory(step)]], from)?;
+            self.prepared = from + step;
+        }
+        Ok(())
+    }
+}
+
+impl Reader {
+    pub fn new(file: Arc<dyn File>, salt: u64) -> Self {
+        Self { file, salt, offset: 0 }
+    }
+
+    pub fn offset(&self) -> u64 {
+        self.offset
+    }
+
+    /// The next record's value and payload, or `None` where the valid ones end.
+    pub fn read<T: DeserializeOwned>(&mut self) -> io::Result<Option<(T, Bytes)>> {
+        loop {
+            let mut header = [0; HEADER_BYTES];
+            self.file.read_at(&mut header, self.offset)?;
+            let Some(header) = self.parse(&header, self.offset) else { return Ok(None) };
+            if header.length == 0 {
+                self.offset += HEADER_BYTES as u64;
+                continue;
+            }
+            let mut body = vec![0; header.length];
+            self.file.read_at(&mut body, self.offset + HEADER_BYTES as u64)?;
+            let Ok((value, payload)) = postcard::take_from_bytes(&body) else { return Ok(None) };
+            let payload_at = body.len() - payload.len();
+            if body_crc(&body[..payload_at], payload) != header.body_crc {
+                return Ok(None);
+            }
+            self.offset += (HEADER_BYTES + header.length) as u64;
+            return Ok(Some((value, Bytes::from(body).slice(payload_at..))));
+        }
+    }
+
+    /// Call where the valid records end. Fails if a later one shows that more had been durable.
+    pub fn finish(self) -> io::Result<Writer> {
+        let salt = self.salt.to_le_bytes();
+        let mut window = vec![0; 64 << 10];
+        let stride = window.len() - HEADER_BYTES + 1;
+        for start in (self.offset..self.file.length()?).step_by(stride) {
+            self.file.read_at(&mut window, start)?;
+            let later = window.windows(HEADER_BYTES).zip(start..);
+            let mut headers = later
+                .filter(|(bytes, _)| bytes.starts_with(&salt))
+                .filter_map(|(bytes, offset)| self.parse(bytes, offset));
+            if headers.any(|header| header.durable > self.offset) {
+                return Err(corrupt(format_args!("a log is damaged at byte {}", self.offset)));
+            }
+        }
+        Ok(Writer { end: self.offset, ..Writer::new(self.file, self.salt) })
+    }
+
+    fn parse(&self, header: &[u8], offset: u64) -> Option<Header> {
+        let (mut fields, mut check) = header.split_at(HEADER_BYTES - 4);
+        let intact = check.get_u32_le() == header_crc(fields, offset);
+        let ours = fields.get_u64_le() == self.salt;
+        let durable = fields.get_u64_le();
+        let length = fields.get_u32_le() as usize;
+        let header = Header { durable, length, body_crc: fields.get_u32_le() };
+        (intact && ours && length <= BODY_BYTES_MAX).then_some(header)
+    }
+}

@@ -1,0 +1,95 @@
+//! One small value in a file of its own, replaced in place with a single sync.
+//!
+//! ```text
+//! crc: u32 | magic: u32 | version: u32 | revision: u64 | length: u32 | value
+//! ```
+//!
+//! The file holds this twice. A value that is replaced fits one sector, so a power cut leaves each
+//! copy old or new. Once stored, both are new, so damage to one doesn't bring back an old value.
+
+use std::io;
+use std::marker::PhantomData;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut};
+use crc_fast::crc32_iscsi as crc;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{Directory, FORMAT_VERSION, File, corrupt};
+
+const MAGIC: u32 = u32::from_le_bytes(*b"TIDE");
+const HEADER_BYTES: usize = 24;
+const COPY_BYTES: usize = 8192;
+
+#[derive(Debug)]
+pub struct Slot<T> {
+    file: Arc<dyn File>,
+    revision: u64,
+    value: PhantomData<fn(T)>,
+}
+
+impl<T: Serialize + DeserializeOwned> Slot<T> {
+    /// The file appears whole, or not at all.
+    pub fn create(directory: &dyn Directory, name: &Path, value: &T) -> io::Result<Self> {
+        let draft = name.with_extension("new");
+        let mut slot = Self { file: directory.create(&draft)?, revision: 0, value: PhantomData };
+        slot.write(value, COPY_BYTES)?;
+        directory.rename(&draft, name)?;
+        directory.sync()?;
+        Ok(slot)
+    }
+
+    pub fn open(directory: &dyn Directory, name: &Path) -> io::Result<Option<(Self, T)>> {
+        let Some(file) = directory.open(name)? else { return Ok(None) };
+        let mut both = vec![0; 2 * COPY_BYTES];
+        file.read_at(&mut both, 0)?;
+        let (revision, version, encoded) = (both.chunks(COPY_BYTES).filter_map(parse).max())
+            .ok_or_else(|| corrupt(format_args!("{} fails its checksum", name.display())))?;
+        if version != FORMAT_VERSION {
+            let message = format!(
+                "{} has format {version}, and this version reads format {FORMAT_VERSION}; run \
+                 the version that wrote it",
+                name.display()
+            );
+            return Err(io::Error::new(io::ErrorKind::Unsupported, message));
+        }
+        let value = postcard::from_bytes(encoded).map_err(corrupt)?;
+        // A crash may have come between the write and its sync. What is read now is relied on.
+        file.sync()?;
+        Ok(Some((Self { file, revision, value: PhantomData }, value)))
+    }
+
+    pub fn store(&mut self, value: &T) -> io::Result<()> {
+        self.write(value, 512)
+    }
+
+    fn write(&mut self, value: &T, bytes_max: usize) -> io::Result<()> {
+        let encoded = postcard::to_stdvec(value).map_err(io::Error::other)?;
+        if HEADER_BYTES + encoded.len() > bytes_max {
+            return Err(io::Error::other("a value is too large for its file"));
+        }
+        self.revision += 1;
+        let mut checked = Vec::new();
+        checked.put_u32_le(MAGIC);
+        checked.put_u32_le(FORMAT_VERSION);
+        checked.put_u64_le(self.revision);
+        checked.put_uint_le(encoded.len() as u64, 4);
+        checked.put_slice(&encoded);
+        for offset in [0, COPY_BYTES as u64] {
+            self.file.write_at(&[&crc(&checked).to_le_bytes(), &checked], offset)?;
+        }
+        self.file.sync()
+    }
+}
+
+/// The revision, the format and the value, if the copy is intact.
+fn parse(copy: &[u8]) -> Option<(u64, u32, &[u8])> {
+    let mut rest = copy;
+    let (check, magic, version) = (rest.get_u32_le(), rest.get_u32_le(), rest.get_u32_le());
+    let (revision, length) = (rest.get_u64_le(), rest.get_u32_le() as usize);
+    let value = rest.get(..length)?;
+    let intact = magic == MAGIC && check == crc(&copy[4..HEADER_BYTES + length]);
+    intact.then_some((revision, version, value))
+}

@@ -1,0 +1,316 @@
+//! What one peer is owed. No I/O.
+//!
+//! Invariant: a block that may differ on the peer is at or past the `frontier`, or `dirty`, or
+//! `sent` and not yet settled. It is forgotten only once the peer has made it durable.
+//!
+//! The sender must put what it takes from here on the stream in the order in which it took it.
+//! A block that is read late may then be newer than its place in the stream, but every write
+//! since follows it there, or is dirty, so the last to land is the newest.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tidewater_bitmap::{Bitmap, RangeSet};
+use tidewater_ownership::{CopyId, Position};
+
+use super::feed::Feed;
+use crate::edit::{BLOCK_BYTES, Edit, Runs, overlap};
+
+/// A feed that outgrows this turns into dirty blocks, so a slow peer never fills memory.
+const FEED_BYTES_MAX: u64 = 64 << 20;
+
+/// The part of a backlog that is kept on disk, apart from its blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ledger {
+    pub peer: CopyId,
+    pub lineage: u64,
+    /// The number of the last checkpoint that the peer made durable.
+    pub settled: u64,
+    /// How far the first pass had got at that checkpoint.
+    pub horizon: u64,
+    /// Whether the peer may have the data already, so that the first pass should send hashes.
+    pub compare: bool,
+    pub passes: u64,
+    pub bytes_sent: u64,
+    /// Where this copy was when it restarted, until the peer has been found not to be past that.
+    pub restarted_at: Option<Position>,
+}
+
+impl Ledger {
+    /// For a peer of which nothing is known.
+    pub fn new(peer: CopyId, lineage: u64, compare: bool) -> Self {
+        let (settled, horizon, passes, bytes_sent) = (0, 0, 1, 0);
+        Self { peer, lineage, settled, horizon, compare, passes, bytes_sent, restarted_at: None }
+    }
+}
+
+/// What was sent between two checkpoints.
+#[derive(Debug)]
+struct Cut {
+    number: u64,
+    blocks: RangeSet,
+    frontier: u64,
+}
+
+/// What a checkpoint changes on disk: `forget` is cleared, then `keep` is set.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Settlement {
+    pub ledger: Ledger,
+    pub forget: Runs,
+    pub keep: Runs,
+}
+
+#[derive(Debug)]
+pub struct Backlog {
+    ledger: Ledger,
+    blocks: u64,
+    /// The first pass has yet to reach these blocks, so writes to them need no record.
+    frontier: u64,
+    /// Where a later pass has got to.
+    cursor: u64,
+    dirty: Bitmap,
+    /// Taken or fed since the last cut.
+    sent: RangeSet,
+    cuts: VecDeque<Cut>,
+    /// Present while writes are mirrored instead of marked.
+    feed: Option<Feed>,
+    /// Claims that have been taken, and not yet read, or not yet compared by the peer.
+    open_claims: usize,
+    /// The last batch that is wholly in the image, and [`super::Brake::written`] up to it.
+    applied: (u64, u64),
+    /// The last batch of which anything may be in the image.
+    begun: u64,
+    /// The last batch of which a claim may have read anything.
+    read: u64,
+}
+
+impl Backlog {
+    pub(crate) fn new(ledger: Ledger, dirty: Bitmap, applied: (u64, u64)) -> Self {
+        let blocks = dirty.len();
+        dirty.clear(ledger.horizon..blocks);
+        Self {
+            ledger,
+            blocks,
+            frontier: ledger.horizon,
+            cursor: 0,
+            dirty,
+            sent: RangeSet::default(),
+            cuts: VecDeque::new(),
+            feed: None,
+            open_claims: 0,
+            applied,
+            begun: applied.0,
+            read: 0,
+        }
+    }
+
+    pub fn ledger(&self) -> Ledger {
+        self.ledger
+    }
+
+    /// The blocks that the first pass has yet to reach.
+    pub fn unswept(&self) -> Range<u64> {
+        self.frontier..self.blocks
+    }
+
+    pub fn dirty_bytes(&self) -> u64 {
+        self.dirty.count() * BLOCK_BYTES
+    }
+
+    pub fn fed_bytes(&self) -> u64 {
+        self.feed.as_ref().map_or(0, Feed::weight)
+    }
+
+    /// Whether any block has yet to be read from the image and sent.
+    pub fn has_bulk(&self) -> bool {
+        self.frontier < self.blocks || !self.dirty.is_empty()
+    }
+
+    pub fn is_mirroring(&self) -> bool {
+        self.feed.is_some()
+    }
+
+    fn is_dirty(&self, block: u64) -> bool {
+        block >= self.frontier || self.dirty.contains(block)
+    }
+
+    /// The first dirty run in `blocks`.
+    pub fn next_dirty(&self, blocks: Range<u64>) -> Option<Range<u64>> {
+        self.dirty.next_run(blocks)
+    }
+
+    /// Whether there is anything for a new checkpoint to cover.
+    pub fn needs_cut(&self) -> bool {
+        !self.sent.is_empty()
+    }
+
+    pub fn sequence(&self) -> u64 {
+        self.applied.0
+    }
+
+    /// How much of [`super::Brake::written`] has been applied.
+    pub fn applied_weight(&self) -> u64 {
+        self.applied.1
+    }
+
+    /// Whether the stream, with the feed added to it, equals the disk at [`Backlog::sequence`].
+    pub fn is_whole(&self) -> bool {
+        !self.has_bulk() && self.open_claims == 0 && self.read <= self.applied.0
+    }
+
+    /// How much of each of `slices` equal parts of the disk is left to send, from 0 to 255.
+    /// It samples, so that it costs the same for any disk.
+    pub fn map(&self, slices: u64) -> Vec<u8> {
+        let left = |slice: u64| {
+            let blocks = self.blocks * slice / slices..self.blocks * (slice + 1) / slices;
+            let sample = |index| blocks.start + (blocks.end - blocks.start) * index / 15;
+            (0..15).map(|index| if self.is_dirty(sample(index)) { 17 } else { 0 }).sum()
+        };
+        (0..slices).map(left).collect()
+    }
+
+    pub fn start_mirroring(&mut self) {
+        self.feed.get_or_insert_default();
+    }
+
+    /// Goes back to marking writes. Those that were fed and not taken become dirty.
+    pub fn stop_mirroring(&mut self) {
+        for edit in self.feed.take().iter_mut().flat_map(Feed::take) {
+            self.mark(edit.blocks());
+        }
+    }
+
+    pub fn take_feed(&mut self) -> Vec<Edit> {
+        self.feed.as_mut().map(Feed::take).unwrap_or_default()
+    }
+
+    pub fn mark(&mut self, blocks: Range<u64>) {
+        if let Some(swept) = overlap(&blocks, &(0..self.frontier)) {
+            self.dirty.set(swept);
+        }
+    }
+
+    /// Takes blocks for sending: the first pass's next, or any that are behind its frontier.
+    /// Call before reading them. A write marks its blocks after it lands, so one that the read
+    /// misses is sent again.
+    pub(crate) fn take(&mut self, blocks: Range<u64>) {
+        assert!(blocks.start <= self.frontier, "the first pass would skip blocks");
+        self.expect_feed_taken();
+        self.frontier = self.frontier.max(blocks.end);
+        self.dirty.clear(blocks.clone());
+        self.sent.insert(blocks);
+    }
+
+    /// Takes the next dirty run of a later pass.
+    pub(crate) fn take_dirty(&mut self, blocks_max: u64) -> Option<Range<u64>> {
+        self.expect_feed_taken();
+        let mut run = self.dirty.take_run(self.cursor..self.blocks, blocks_max);
+        if run.is_none() || self.cursor == 0 {
+            run = Some(run.or_else(|| self.dirty.take_run(0..self.cursor, blocks_max))?);
+            self.ledger.passes += 1;
+        }
+        run.inspect(|run| {
+            self.cursor = run.end;
+            self.sent.insert(run.clone());
+        })
+    }
+
+    /// Counts a claim as open, until a matching call of [`Backlog::close_claim`].
+    pub(crate) fn open_claim(&mut self) {
+        self.open_claims += 1;
+    }
+
+    pub fn has_open_claims(&self) -> bool {
+        self.open_claims > 0
+    }
+
+    pub fn close_claim(&mut self) {
+        self.open_claims -= 1;
+        self.read = self.begun;
+    }
+
+    pub fn count_sent(&mut self, bytes: u64) {
+        self.ledger.bytes_sent += bytes;
+    }
+
+    /// Closes the interval since the last checkpoint, as checkpoint `number`.
+    pub fn cut(&mut self, number: u64) {
+        self.expect_feed_taken();
+        let blocks = std::mem::take(&mut self.sent);
+        self.cuts.push_back(Cut { number, blocks, frontier: self.frontier });
+    }
+
+    /// A stream has ended, or is starting. All that it did not settle must be sent again.
+    pub fn rewind(&mut self) {
+        self.feed = None;
+        self.open_claims = 0;
+        self.frontier = self.ledger.horizon;
+        self.dirty.clear(self.frontier..self.blocks);
+        let cuts = std::mem::take(&mut self.cuts).into_iter().map(|cut| cut.blocks);
+        for blocks in cuts.chain([std::mem::take(&mut self.sent)]) {
+            blocks.iter().for_each(|run| self.mark(run));
+        }
+    }
+
+    /// The peer has been found not to be ahead of this copy.
+    pub fn vouch(&mut self) {
+        self.ledger.restarted_at = None;
+    }
+
+    pub(crate) fn begin(&mut self, sequence: u64) {
+        self.begun = sequence;
+    }
+
+    /// Call once the batch is in the image.
+    pub(crate) fn record(&mut self, edits: &[Edit], applied: (u64, u64)) {
+        self.applied = applied;
+        for edit in edits {
+            let Some(blocks) = overlap(&edit.blocks(), &(0..self.frontier)) else { continue };
+            let Some(feed) = &mut self.feed else {
+                self.dirty.set(blocks);
+                continue;
+            };
+            feed.push(edit.clone());
+            // A block that is only partly covered stays dirty, if it was.
+            let bytes = edit.bytes();
+            let covered = bytes.start.div_ceil(BLOCK_BYTES)..bytes.end / BLOCK_BYTES;
+            if let Some(covered) = overlap(&covered, &blocks) {
+                self.dirty.clear(covered);
+            }
+            self.sent.insert(blocks);
+        }
+        if self.fed_bytes() > FEED_BYTES_MAX {
+            self.stop_mirroring();
+        }
+    }
+
+    /// The peer has made checkpoint `number` durable.
+    pub(crate) fn settle(&mut self, number: u64) -> Option<Settlement> {
+        let mut forget = RangeSet::default();
+        while let Some(cut) = self.cuts.pop_front_if(|cut| cut.number <= number) {
+            forget.extend(cut.blocks.iter());
+            self.ledger.settled = cut.number;
+            self.ledger.horizon = cut.frontier;
+        }
+        let keep = forget.iter().flat_map(|run| self.owed_in(run)).collect();
+        let ledger = self.ledger;
+        (ledger.settled == number).then(|| Settlement {
+            ledger,
+            forget: forget.iter().collect(),
+            keep,
+        })
+    }
+
+    /// The runs in `blocks` that the peer may lack, apart from those past the frontier.
+    /// They come in no order, and may overlap.
+    pub fn owed_in(&self, blocks: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let unsettled = self.cuts.iter().map(|cut| &cut.blocks).chain([&self.sent]);
+        let dirty = self.dirty.runs(blocks.clone());
+        dirty.chain(unsettled.flat_map(move |set| set.overlapping(blocks.clone())))
+    }
+
+    fn expect_feed_taken(&self) {
+        assert_eq!(self.fed_bytes(), 0, "older writes would follow newer data on the stream");
+    }
+}

@@ -1,0 +1,35 @@
+//! Guest writes on their way to a peer, straight from memory.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use crate::edit::Edit;
+
+/// Edits in the order they were applied, less those that a later one replaced.
+#[derive(Debug, Default)]
+pub(crate) struct Feed {
+    edits: Vec<Option<Edit>>,
+    /// Where the newest edit of exactly these bytes is.
+    newest: HashMap<Range<u64>, usize>,
+    weight: u64,
+}
+
+impl Feed {
+    pub(crate) fn push(&mut self, edit: Edit) {
+        self.weight += edit.weight();
+        let replaced = self.newest.insert(edit.bytes(), self.edits.len());
+        if let Some(old) = replaced.and_then(|index| self.edits[index].take()) {
+            // Its slot stays, and goes on counting.
+            self.weight -= old.payload().len() as u64;
+        }
+        self.edits.push(Some(edit));
+    }
+
+    pub(crate) fn weight(&self) -> u64 {
+        self.weight
+    }
+
+    pub(crate) fn take(&mut self) -> Vec<Edit> {
+        std::mem::take(self).edits.into_iter().flatten().collect()
+    }
+}

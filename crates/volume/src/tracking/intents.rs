@@ -1,0 +1,201 @@
+//! The intent log: the durable record of what each peer may lack.
+//!
+//! It starts with a snapshot, and goes on with the changes since. When it has grown long, a new
+//! one is written beside it, a slice at a time so that no guest waits, and then takes its place.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewater_ownership::CopyId;
+
+use super::backlog::{Ledger, Settlement};
+use super::view::View;
+use crate::crash;
+use crate::edit::Runs;
+use crate::state::StateFile;
+use crate::storage::{Directory, Writer};
+
+/// A log may outgrow twice its snapshot by this much.
+const SLACK_BYTES: u64 = 8 << 20;
+/// How many blocks one slice of a snapshot spans, at most. A slice is skipped if it is clean.
+const SLICE_BLOCKS: u64 = 1 << 17;
+const SLICE_RUNS_MIN: usize = 1 << 14;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Entry {
+    /// Always the first. Batches up to `sequence` have been applied.
+    Begin {
+        stage_salt: u64,
+        sequence: u64,
+    },
+    /// About to be applied. It has one run for each edit.
+    Batch {
+        sequence: u64,
+        runs: Runs,
+    },
+    /// The image is durable up to this batch, with all that was written before tracking began.
+    Synced {
+        sequence: u64,
+    },
+    /// Starts a peer's view over.
+    View {
+        ledger: Ledger,
+        owed: Runs,
+    },
+    Owed {
+        peer: CopyId,
+        runs: Runs,
+    },
+    Settled(Settlement),
+    Dropped {
+        peer: CopyId,
+    },
+}
+
+/// The state file names the current log by its salt, so switching logs is one atomic step.
+pub(crate) fn file_name(salt: u64) -> PathBuf {
+    format!("intents.{}", salt % 2).into()
+}
+
+#[derive(Debug)]
+pub(crate) struct Intents {
+    directory: Arc<dyn Directory>,
+    state: Arc<StateFile>,
+    stage_salt: u64,
+    /// `None` after an error: what a failed sync leaves behind can't be added to.
+    current: Option<Writer>,
+    snapshot_bytes: u64,
+    successor: Option<Successor>,
+}
+
+/// A log in the making. It gets every new entry too.
+#[derive(Debug)]
+struct Successor {
+    writer: Writer,
+    salt: u64,
+    /// It lacks the batches up to this one, so it must wait until the image has them durably.
+    sequence: u64,
+    /// The views that are still to be copied, and the block to go on from.
+    left: Vec<(Arc<View>, u64)>,
+}
+
+impl Intents {
+    /// There is no file until the first [`Intents::rewrite`].
+    pub(crate) fn new(
+        directory: &Arc<dyn Directory>,
+        state: &Arc<StateFile>,
+        stage_salt: u64,
+    ) -> Self {
+        let (directory, state) = (Arc::clone(directory), Arc::clone(state));
+        Self { directory, state, stage_salt, current: None, snapshot_bytes: 0, successor: None }
+    }
+
+    pub(crate) fn is_broken(&self) -> bool {
+        self.current.is_none()
+    }
+
+    /// Makes `entries` durable.
+    pub(crate) fn record(&mut self, entries: &[Entry]) -> io::Result<()> {
+        let broken = || io::Error::other("the intent log could not be written");
+        let mut writer = self.current.take().ok_or_else(broken)?;
+        append(&mut writer, entries)?;
+        writer.prepare()?;
+        writer.sync()?;
+        self.current = Some(writer);
+        self.successor.take_if(|successor| append(&mut successor.writer, entries).is_err());
+        Ok(())
+    }
+
+    /// Replaces the log in one go. Call between batches. If `synced`, the image is durable.
+    pub(crate) fn rewrite(
+        &mut self,
+        views: &[Arc<View>],
+        sequence: u64,
+        synced: bool,
+    ) -> io::Result<()> {
+        self.successor = None;
+        let mut successor = self.begin(views, sequence)?;
+        while !successor.left.is_empty() {
+            successor.copy_slice()?;
+        }
+        self.switch_to(successor, synced.then_some(sequence))
+    }
+
+    /// Does a little towards a shorter log, if one is due. Call between batches.
+    pub(crate) fn compact(
+        &mut self,
+        views: &[Arc<View>],
+        sequence: u64,
+        synced: Option<u64>,
+    ) -> io::Result<()> {
+        let length = self.current.as_ref().map_or(0, Writer::length);
+        let mut successor = match self.successor.take() {
+            Some(successor) => successor,
+            None if length > 2 * self.snapshot_bytes + SLACK_BYTES => {
+                self.begin(views, sequence)?
+            }
+            None => return Ok(()),
+        };
+        successor.left.retain(|(view, _)| views.iter().any(|live| Arc::ptr_eq(live, view)));
+        successor.copy_slice()?;
+        if successor.left.is_empty() && synced >= Some(successor.sequence) {
+            return self.switch_to(successor, synced);
+        }
+        self.successor = Some(successor);
+        Ok(())
+    }
+
+    fn begin(&self, views: &[Arc<View>], sequence: u64) -> io::Result<Successor> {
+        let odd = self.state.get().intents.is_some_and(|salt| salt % 2 == 0);
+        let salt = fastrand::u64(..) << 1 | u64::from(odd);
+        let mut writer = Writer::new(self.directory.create(&file_name(salt))?, salt);
+        append(&mut writer, &[Entry::Begin { stage_salt: self.stage_salt, sequence }])?;
+        for view in views {
+            let ledger = view.backlog().ledger();
+            append(&mut writer, &[Entry::View { ledger, owed: Runs::new() }])?;
+        }
+        let left = views.iter().map(|view| (Arc::clone(view), 0)).collect();
+        Ok(Successor { writer, salt, sequence, left })
+    }
+
+    fn switch_to(&mut self, successor: Successor, synced: Option<u64>) -> io::Result<()> {
+        let Successor { mut writer, salt, .. } = successor;
+        append(&mut writer, synced.map(|sequence| Entry::Synced { sequence }).as_slice())?;
+        writer.prepare()?;
+        writer.sync()?;
+        self.directory.sync()?;
+        crash::point("log-before-switch");
+        // If this fails, either log may be the one that counts, so neither can take entries.
+        self.current = None;
+        self.state.update(|state| state.intents = Some(salt))?;
+        self.snapshot_bytes = writer.length();
+        self.current = Some(writer);
+        self.directory.remove(Path::new(&file_name(salt ^ 1)))
+    }
+}
+
+impl Successor {
+    fn copy_slice(&mut self) -> io::Result<()> {
+        let Some((view, from)) = self.left.last_mut() else { return Ok(()) };
+        let backlog = view.backlog();
+        let end = backlog.unswept().start;
+        let mut runs = Runs::new();
+        while *from < end && runs.len() < SLICE_RUNS_MIN {
+            let slice = *from..end.min(*from + SLICE_BLOCKS);
+            *from = slice.end;
+            runs.extend(backlog.owed_in(slice));
+        }
+        let (peer, done) = (view.peer(), *from >= end);
+        drop(backlog);
+        if done {
+            self.left.pop();
+        }
+        append(&mut self.writer, &[Entry::Owed { peer, runs }])
+    }
+}
+
+fn append(writer: &mut Writer, entries: &[Entry]) -> io::Result<()> {
+    entries.iter().try_for_each(|entry| writer.append(entry, &[]))
+}

@@ -1,0 +1,28 @@
+//! Change tracking that survives power loss.
+//!
+//! A write must not reach the image, or a peer, before a durable record says that its blocks may
+//! have changed. Making the guest wait for that would cost it a sync for each write. Instead:
+//!
+//! 1. The write goes into the [`stage`], which is never synced, and is acknowledged. It now
+//!    survives the agent's death, though not a power cut, like any unflushed write.
+//! 2. A moment later, or at a flush, the batch's block numbers go into the [`intents`] log, with
+//!    one sync for all of them.
+//! 3. The batch is applied to the image, and shown to each peer's [`backlog`].
+//!
+//! Batches are applied one at a time, so their numbers are the disk's sequence, and the boundary
+//! between two is an instant of the disk that respects flush order.
+
+mod backlog;
+mod brake;
+mod feed;
+mod intents;
+mod recovery;
+mod stage;
+mod tracker;
+mod view;
+
+pub use backlog::{Backlog, Ledger};
+pub use brake::Brake;
+pub(crate) use stage::{PIECE_BYTES_MAX, Staged};
+pub use tracker::Tracker;
+pub use view::{Claim, View};

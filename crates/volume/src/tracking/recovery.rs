@@ -1,0 +1,142 @@
+//! Rebuilds the backlogs from the intent log, and puts staged writes into the image.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::Range;
+
+use tidewater_bitmap::Bitmap;
+use tidewater_ownership::CopyId;
+
+use super::backlog::Ledger;
+use super::intents::{Entry, file_name};
+use super::stage::Batch;
+use crate::edit::{BLOCK_BYTES, Edit, Runs, overlap};
+use crate::image::Image;
+use crate::storage::{Directory, Reader, corrupt};
+
+/// The tracking as it was at the crash. The image is durable, and holds every batch.
+#[derive(Debug)]
+pub(crate) struct Recovered {
+    pub sequence: u64,
+    pub views: BTreeMap<CopyId, (Ledger, Bitmap)>,
+}
+
+#[derive(Debug)]
+struct Replay {
+    blocks: u64,
+    sequence: u64,
+    /// How many edits batch `sequence` has, unless it is known to have been applied.
+    last_batch_edits: Option<usize>,
+    views: BTreeMap<CopyId, (Ledger, Bitmap)>,
+    /// Batches that the image may have lost to a power cut, though a peer has them.
+    unsynced: VecDeque<(u64, Runs)>,
+    ever_synced: bool,
+}
+
+/// `sequence_min` is a sequence that the log is known to have reached.
+pub(crate) fn recover(
+    directory: &dyn Directory,
+    image: &Image,
+    salt: u64,
+    sequence_min: u64,
+) -> io::Result<Recovered> {
+    let file = directory.open(&file_name(salt))?.ok_or_else(|| corrupt("no intent log"))?;
+    // Its last entry may be only in the cache, and is about to be acted on.
+    file.sync()?;
+    let mut reader = Reader::new(file, salt);
+    let Some((Entry::Begin { stage_salt, sequence }, _)) = reader.read()? else {
+        return Err(corrupt("the intent log has no beginning"));
+    };
+    let mut replay = Replay::new(image.size_bytes().div_ceil(BLOCK_BYTES), sequence);
+    while let Some((entry, _)) = reader.read()? {
+        replay.step(entry);
+    }
+    let mut log = reader.finish()?;
+    if replay.sequence < sequence_min {
+        return Err(corrupt("the intent log has been cut short"));
+    }
+
+    let last = replay.sequence;
+    for sequence in last..=last.saturating_add(2) {
+        let batch = Batch::recover(directory, stage_salt, sequence)?;
+        if batch.edits.iter().any(|edit| edit.bytes().end > image.size_bytes()) {
+            return Err(corrupt("a staged write lies outside the disk"));
+        }
+        if sequence == last {
+            // Nothing newer has reached the image, so applying all of it again is harmless. Part
+            // of it could undo the rest, and if any is missing it was applied, or never flushed.
+            if replay.last_batch_edits != Some(batch.edits.len()) {
+                continue;
+            }
+        } else if !batch.edits.is_empty() {
+            let entry =
+                Entry::Batch { sequence, runs: batch.edits.iter().map(Edit::blocks).collect() };
+            log.append(&entry, &[])?;
+            log.sync()?;
+            replay.step(entry);
+        }
+        batch.edits.iter().try_for_each(|edit| image.apply(edit))?;
+    }
+    image.sync()?;
+    Ok(replay.finish())
+}
+
+impl Replay {
+    fn new(blocks: u64, sequence: u64) -> Self {
+        let (views, unsynced) = Default::default();
+        Self { blocks, sequence, last_batch_edits: None, views, unsynced, ever_synced: false }
+    }
+
+    fn step(&mut self, entry: Entry) {
+        match entry {
+            Entry::Begin { .. } => {}
+            Entry::Batch { sequence, runs } => {
+                self.views.values().for_each(|view| owe(view, &runs));
+                self.sequence = sequence;
+                self.last_batch_edits = Some(runs.len());
+                self.unsynced.push_back((sequence, runs));
+            }
+            Entry::Synced { sequence } => {
+                self.unsynced.retain(|(batch, _)| *batch > sequence);
+                self.ever_synced = true;
+            }
+            Entry::View { mut ledger, owed } => {
+                ledger.horizon = ledger.horizon.min(self.blocks);
+                let view = (ledger, Bitmap::new(self.blocks));
+                owe(&view, &owed);
+                self.views.insert(ledger.peer, view);
+            }
+            Entry::Owed { peer, runs } => {
+                self.views.get(&peer).into_iter().for_each(|view| owe(view, &runs))
+            }
+            Entry::Settled(settlement) => {
+                let Some(view) = self.views.get_mut(&settlement.ledger.peer) else { return };
+                view.0 = settlement.ledger;
+                view.0.horizon = view.0.horizon.min(self.blocks);
+                clip(&settlement.forget, self.blocks).for_each(|run| view.1.clear(run));
+                owe(view, &settlement.keep);
+            }
+            Entry::Dropped { peer } => drop(self.views.remove(&peer)),
+        }
+    }
+
+    fn finish(mut self) -> Recovered {
+        for view in self.views.values_mut() {
+            self.unsynced.iter().for_each(|(_, runs)| owe(view, runs));
+            if !self.ever_synced {
+                // Writes from before tracking began may have been sent and then lost, unrecorded.
+                view.0 = Ledger { settled: 0, horizon: 0, ..view.0 };
+            }
+        }
+        Recovered { sequence: self.sequence, views: self.views }
+    }
+}
+
+/// Blocks past the horizon are owed anyway. The checkpoint that passes them lists those to keep.
+fn owe((ledger, owed): &(Ledger, Bitmap), runs: &Runs) {
+    clip(runs, ledger.horizon).for_each(|run| owed.set(run));
+}
+
+fn clip(runs: &Runs, end: u64) -> impl Iterator<Item = Range<u64>> {
+    runs.iter().filter_map(move |run| overlap(run, &(0..end)))
+}

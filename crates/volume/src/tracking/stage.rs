@@ -1,0 +1,135 @@
+//! Where acknowledged writes wait for their intent to become durable.
+//!
+//! Batches alternate between two files: one takes writes while the other is being applied. The
+//! files are never synced. They are there for a crash of the agent, which the page cache outlives.
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Instant;
+
+use crate::edit::{Edit, overlap};
+use crate::storage::{Directory, File, Reader, Writer};
+
+pub(crate) const STAGE_FILES: [&str; 2] = ["stage.0", "stage.1"];
+
+/// Longer writes are staged in pieces.
+pub(crate) const PIECE_BYTES_MAX: u64 = 1 << 20;
+const BATCH_BYTES_MAX: u64 = 8 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Staged {
+    Yes,
+    /// Commit, and try again.
+    Full,
+}
+
+#[derive(Debug)]
+pub(crate) struct Batch {
+    pub sequence: u64,
+    pub edits: Vec<Edit>,
+    /// When the first edit came.
+    pub since: Instant,
+}
+
+#[derive(Debug)]
+pub(crate) struct Stage {
+    files: [Arc<dyn File>; 2],
+    salt: u64,
+    writer: Writer,
+    open: Batch,
+    /// Stays until it is in the image.
+    sealed: Option<Arc<Batch>>,
+}
+
+impl Batch {
+    fn new(sequence: u64) -> Self {
+        Self { sequence, edits: Vec::new(), since: Instant::now() }
+    }
+
+    /// As much of batch `sequence` as its file still has.
+    pub(crate) fn recover(directory: &dyn Directory, salt: u64, sequence: u64) -> io::Result<Self> {
+        let mut batch = Self::new(sequence);
+        if let Some(file) = directory.open(Path::new(STAGE_FILES[half(sequence)]))? {
+            let mut reader = Reader::new(file, salt.wrapping_add(sequence));
+            while let Some((bytes, payload)) = reader.read()? {
+                batch.edits.push(Edit::rejoin(bytes, payload));
+            }
+        }
+        Ok(batch)
+    }
+
+    pub(crate) fn weight(&self) -> u64 {
+        self.edits.iter().map(Edit::weight).sum()
+    }
+}
+
+fn half(sequence: u64) -> usize {
+    usize::from(sequence % 2 == 1)
+}
+
+impl Stage {
+    /// An empty stage, whose first batch follows `applied`.
+    pub(crate) fn create(directory: &dyn Directory, salt: u64, applied: u64) -> io::Result<Self> {
+        let [even, odd] = STAGE_FILES.map(|name| directory.create(Path::new(name)));
+        let files = [even?, odd?];
+        let writer = Self::writer(&files, salt, applied + 1);
+        Ok(Self { files, salt, writer, open: Batch::new(applied + 1), sealed: None })
+    }
+
+    fn writer(files: &[Arc<dyn File>; 2], salt: u64, sequence: u64) -> Writer {
+        Writer::new(Arc::clone(&files[half(sequence)]), salt.wrapping_add(sequence))
+    }
+
+    pub(crate) fn push(&mut self, edit: &Edit) -> io::Result<Staged> {
+        if self.writer.length() >= BATCH_BYTES_MAX {
+            return Ok(Staged::Full);
+        }
+        self.writer.append(&edit.bytes(), edit.payload())?;
+        if self.open.edits.is_empty() {
+            self.open.since = Instant::now();
+        }
+        self.open.edits.push(edit.clone());
+        Ok(Staged::Yes)
+    }
+
+    /// Whether the open batch should be committed now, so that the guest never finds it full.
+    pub(crate) fn is_filling(&self) -> bool {
+        self.writer.length() >= BATCH_BYTES_MAX / 8
+    }
+
+    /// The oldest batch that is not in the image. It takes no more edits.
+    pub(crate) fn seal(&mut self) -> Option<Arc<Batch>> {
+        if self.sealed.is_none() && !self.open.edits.is_empty() {
+            let next = self.open.sequence + 1;
+            self.writer = Self::writer(&self.files, self.salt, next);
+            self.sealed = Some(Arc::new(std::mem::replace(&mut self.open, Batch::new(next))));
+        }
+        self.sealed.clone()
+    }
+
+    pub(crate) fn applied(&mut self) {
+        self.sealed = None;
+    }
+
+    /// The sequence that will hold the newest edit.
+    pub(crate) fn newest_sequence(&self) -> u64 {
+        self.open.sequence - u64::from(self.open.edits.is_empty())
+    }
+
+    /// When the oldest edit that is not in the image came.
+    pub(crate) fn waiting_since(&self) -> Option<Instant> {
+        self.batches().find(|batch| !batch.edits.is_empty()).map(|batch| batch.since)
+    }
+
+    /// The edits that touch `bytes`, oldest first.
+    pub(crate) fn edits_in(&self, bytes: &Range<u64>) -> Vec<Edit> {
+        let edits = self.batches().flat_map(|batch| &batch.edits);
+        edits.filter(|edit| overlap(&edit.bytes(), bytes).is_some()).cloned().collect()
+    }
+
+    fn batches(&self) -> impl Iterator<Item = &Batch> {
+        self.sealed.as_deref().into_iter().chain([&self.open])
+    }
+}

@@ -1,0 +1,437 @@
+//! Carries staged writes through the intent log into the image and the peers' backlogs.
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+use tidewater_bitmap::Bitmap;
+use tidewater_ownership::{CopyId, Position};
+
+use super::backlog::{Backlog, Ledger};
+use super::brake::Brake;
+use super::intents::{Entry, Intents, file_name};
+use super::recovery::{Recovered, recover};
+use super::stage::{Batch, STAGE_FILES, Stage, Staged};
+use super::view::View;
+use crate::crash;
+use crate::edit::{BLOCK_BYTES, Edit, Runs};
+use crate::image::Image;
+use crate::state::{Cache, StateFile};
+use crate::storage::{Directory, is_corrupt};
+
+/// How long a write that nobody waits for stays in the stage, gathering company for its sync.
+const LINGER: Duration = Duration::from_millis(5);
+/// How long the image may hold unsynced writes. After a crash, those are sent again.
+const SYNC_INTERVAL: Duration = Duration::from_millis(1500);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// With its log damaged, a copy can't know its sequence. It goes on from well past any it reached.
+const SEQUENCE_LEAP: u64 = 1 << 32;
+
+/// Locks are taken in the order `log`, a backlog, `front`.
+#[derive(Debug)]
+pub struct Tracker {
+    directory: Arc<dyn Directory>,
+    state: Arc<StateFile>,
+    image: Arc<Image>,
+    brake: Arc<Brake>,
+    /// What guests touch. It is never held over a sync.
+    front: Mutex<Front>,
+    /// Held from sealing a batch until it is applied. Whoever has it sees the image between batches.
+    log: Mutex<Log>,
+    commit_due: Condvar,
+    sync_due: Condvar,
+    has_threads: AtomicBool,
+}
+
+#[derive(Debug)]
+struct Front {
+    stage: Stage,
+    views: Vec<Arc<View>>,
+    applied: u64,
+    /// The last batch that the image has durably. `None` until the first sync.
+    synced: Option<u64>,
+    /// Why the last commit failed. New writes are refused until one succeeds.
+    fault: Option<(io::ErrorKind, String)>,
+    hurried: bool,
+    halted: bool,
+}
+
+#[derive(Debug)]
+struct Log {
+    intents: Intents,
+    /// The last batch in the log. It is ahead of the image while a commit is being retried.
+    logged: u64,
+    /// The last `Synced` in the log.
+    synced: Option<u64>,
+    /// [`Brake::written`], up to the last batch applied.
+    weight: u64,
+}
+
+impl Tracker {
+    pub(crate) fn create(
+        directory: &Arc<dyn Directory>,
+        state: &Arc<StateFile>,
+        image: &Arc<Image>,
+        brake: &Arc<Brake>,
+    ) -> io::Result<Arc<Self>> {
+        let fresh = Recovered { sequence: state.get().sequence, views: Default::default() };
+        Self::start(directory, state, image, brake, fresh, false)
+    }
+
+    /// The tracker of a copy that had one when it stopped.
+    pub(crate) fn recover(
+        directory: &Arc<dyn Directory>,
+        state: &Arc<StateFile>,
+        image: &Arc<Image>,
+        brake: &Arc<Brake>,
+    ) -> io::Result<Option<Arc<Self>>> {
+        let Some(salt) = state.get().intents else { return Ok(None) };
+        match recover(&**directory, image, salt, state.get().sequence) {
+            Ok(mut recovered) => {
+                state.update(|state| state.sequence = recovered.sequence)?;
+                let position = state.get().position();
+                for (ledger, _) in recovered.views.values_mut() {
+                    ledger.restarted_at.get_or_insert(position);
+                }
+                Self::start(directory, state, image, brake, recovered, true).map(Some)
+            }
+            Err(error) if is_corrupt(&error) => {
+                tracing::error!(%error, "change tracking is lost; peers will be compared by hash");
+                state.update(|state| {
+                    state.intents = None;
+                    state.sequence = state.sequence.saturating_add(SEQUENCE_LEAP);
+                    state.cache = Cache::Lost;
+                })?;
+                Ok(None)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn start(
+        directory: &Arc<dyn Directory>,
+        state: &Arc<StateFile>,
+        image: &Arc<Image>,
+        brake: &Arc<Brake>,
+        Recovered { sequence, views }: Recovered,
+        is_synced: bool,
+    ) -> io::Result<Arc<Self>> {
+        let weight = brake.written();
+        let views: Vec<_> = (views.into_values())
+            .map(|(ledger, owed)| View::new(Backlog::new(ledger, owed, (sequence, weight)), image))
+            .collect();
+        let stage_salt = fastrand::u64(..);
+        let stage = Stage::create(&**directory, stage_salt, sequence)?;
+        let mut intents = Intents::new(directory, state, stage_salt);
+        intents.rewrite(&views, sequence, is_synced)?;
+        let synced = is_synced.then_some(sequence);
+        let front = Front {
+            stage,
+            views,
+            applied: sequence,
+            synced,
+            fault: None,
+            hurried: false,
+            halted: false,
+        };
+        Ok(Arc::new(Self {
+            directory: Arc::clone(directory),
+            state: Arc::clone(state),
+            image: Arc::clone(image),
+            brake: Arc::clone(brake),
+            front: front.into(),
+            log: Mutex::new(Log { intents, logged: sequence, synced, weight }),
+            commit_due: Condvar::new(),
+            sync_due: Condvar::new(),
+            has_threads: false.into(),
+        }))
+    }
+
+    /// Starts the threads that commit and sync unasked. A simulation does that itself instead.
+    pub fn run_in_background(self: &Arc<Self>) -> io::Result<()> {
+        if !self.has_threads.swap(true, Ordering::Relaxed) {
+            let (committer, syncer) = (Arc::clone(self), Arc::clone(self));
+            std::thread::Builder::new()
+                .name("commit".into())
+                .spawn(move || committer.keep_committing())?;
+            std::thread::Builder::new().name("sync".into()).spawn(move || syncer.keep_syncing())?;
+        }
+        Ok(())
+    }
+
+    pub fn views(&self) -> Vec<Arc<View>> {
+        self.front.lock().views.clone()
+    }
+
+    pub fn view(&self, peer: CopyId) -> Option<Arc<View>> {
+        self.front.lock().views.iter().find(|view| view.peer() == peer).cloned()
+    }
+
+    /// Starts the view of `ledger.peer` over. It is owed `owed`, and all past the horizon.
+    pub fn reset_view(&self, ledger: Ledger, owed: Runs) -> io::Result<Arc<View>> {
+        let dirty = Bitmap::new(self.image.size_bytes().div_ceil(BLOCK_BYTES));
+        owed.iter().for_each(|run| dirty.set(run.clone()));
+        let mut log = self.log.lock();
+        self.finish_batch(&mut log)?;
+        self.record(&mut log, Entry::View { ledger, owed })?;
+        let view = View::new(Backlog::new(ledger, dirty, (log.logged, log.weight)), &self.image);
+        let views = &mut self.front.lock().views;
+        views.retain(|old| old.peer() != ledger.peer);
+        views.push(Arc::clone(&view));
+        Ok(view)
+    }
+
+    /// Drops all views but those of `kept`, and says how many are left.
+    pub fn retain_views(&self, kept: &[CopyId]) -> io::Result<usize> {
+        for peer in self.views().iter().map(|view| view.peer()).filter(|peer| !kept.contains(peer))
+        {
+            let mut log = self.log.lock();
+            self.record(&mut log, Entry::Dropped { peer })?;
+            self.front.lock().views.retain(|view| view.peer() != peer);
+        }
+        Ok(self.front.lock().views.len())
+    }
+
+    /// The peer has made checkpoint `number` durable, so what it covers can be forgotten.
+    pub fn settle(&self, view: &Arc<View>, number: u64) -> io::Result<()> {
+        let mut log = self.log.lock();
+        // A batch that is logged but not in the backlog would be forgotten with the rest.
+        self.finish_batch(&mut log)?;
+        let is_live = self.view(view.peer()).is_some_and(|live| Arc::ptr_eq(&live, view));
+        let Some(settlement) = view.backlog().settle(number).filter(|_| is_live) else {
+            return Ok(());
+        };
+        crash::point("checkpoint-before-settle");
+        self.record(&mut log, Entry::Settled(settlement))?;
+        crash::point("checkpoint-after-settle");
+        Ok(())
+    }
+
+    /// Runs `look` while the image is between batches, and stays so.
+    pub fn between_batches<T>(&self, look: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        let mut log = self.log.lock();
+        self.finish_batch(&mut log)?;
+        look()
+    }
+
+    /// The disk's position once `sequence` has been applied.
+    pub fn position(&self, sequence: u64) -> Position {
+        Position { epoch: self.state.get().memory.won, sequence }
+    }
+
+    pub fn applied_sequence(&self) -> u64 {
+        self.front.lock().applied
+    }
+
+    pub(crate) fn newest_sequence(&self) -> u64 {
+        self.front.lock().stage.newest_sequence()
+    }
+
+    /// Every write that was acknowledged before this instant is in the backlogs.
+    pub fn applied_until(&self) -> Instant {
+        let now = Instant::now();
+        self.front.lock().stage.waiting_since().map_or(now, |since| since.min(now))
+    }
+
+    pub fn fault(&self) -> Option<String> {
+        self.front.lock().fault.clone().map(|(_, message)| message)
+    }
+
+    pub(crate) fn stage(&self, edit: &Edit) -> io::Result<Staged> {
+        let mut front = self.front.lock();
+        if let Some((kind, message)) = &front.fault {
+            return Err(io::Error::new(*kind, message.clone()));
+        }
+        let was_idle = front.stage.waiting_since().is_none();
+        let staged = front.stage.push(edit)?;
+        if staged == Staged::Yes {
+            self.brake.count(edit.weight());
+        }
+        if was_idle || front.stage.is_filling() {
+            self.commit_due.notify_one();
+        }
+        Ok(staged)
+    }
+
+    pub(crate) fn staged_in(&self, bytes: &Range<u64>) -> Vec<Edit> {
+        self.front.lock().stage.edits_in(bytes)
+    }
+
+    /// Somebody is waiting for what is staged.
+    pub(crate) fn hurry(&self) {
+        let mut front = self.front.lock();
+        if front.stage.waiting_since().is_some() {
+            front.hurried = true;
+            self.commit_due.notify_one();
+        }
+    }
+
+    /// Puts all that has been staged into the image. After an error it stays staged.
+    pub fn commit(&self) -> io::Result<()> {
+        let wanted = self.newest_sequence();
+        while self.applied_sequence() < wanted {
+            let mut log = self.log.lock();
+            let mut front = self.front.lock();
+            let Some(batch) = (front.applied < wanted).then(|| front.stage.seal()).flatten() else {
+                break;
+            };
+            drop(front);
+            let result = self.commit_batch(&mut log, &batch);
+            self.front.lock().fault =
+                result.as_ref().err().map(|error| (error.kind(), error.to_string()));
+            result?;
+        }
+        Ok(())
+    }
+
+    /// Makes all that has been committed durable.
+    pub fn sync_image(&self) -> io::Result<()> {
+        let applied = self.applied_sequence();
+        self.image.sync()?;
+        let synced = &mut self.front.lock().synced;
+        *synced = Some(applied).max(*synced);
+        Ok(())
+    }
+
+    /// Tells the log how much of the image is durable, if no other entry has.
+    pub fn record_sync(&self) -> io::Result<()> {
+        let mut log = self.log.lock();
+        let synced = self.front.lock().synced;
+        match synced.filter(|_| synced > log.synced) {
+            Some(sequence) => self.record(&mut log, Entry::Synced { sequence }),
+            None => Ok(()),
+        }
+    }
+
+    fn finish_batch(&self, log: &mut Log) -> io::Result<()> {
+        let mut front = self.front.lock();
+        let unfinished = (front.applied < log.logged).then(|| front.stage.seal()).flatten();
+        drop(front);
+        unfinished.map_or(Ok(()), |batch| self.commit_batch(log, &batch))
+    }
+
+    fn commit_batch(&self, log: &mut Log, batch: &Batch) -> io::Result<()> {
+        let Batch { sequence, ref edits, .. } = *batch;
+        if log.logged < sequence {
+            crash::point("batch-before-intent");
+            let runs = edits.iter().map(Edit::blocks).collect();
+            self.record(log, Entry::Batch { sequence, runs })?;
+            log.logged = sequence;
+            crash::point("batch-after-intent");
+        }
+        let views = self.views();
+        views.iter().for_each(|view| view.backlog().begin(sequence));
+        edits.iter().try_for_each(|edit| self.image.apply(edit))?;
+        log.weight += batch.weight();
+        for view in &views {
+            view.backlog().record(edits, (sequence, log.weight));
+            view.notify();
+        }
+        let synced = {
+            let mut front = self.front.lock();
+            front.stage.applied();
+            front.applied = sequence;
+            front.synced
+        };
+        self.sync_due.notify_one();
+        if let Err(error) = log.intents.compact(&views, sequence, synced) {
+            tracing::warn!(%error, "cannot shorten the intent log");
+        }
+        Ok(())
+    }
+
+    fn record(&self, log: &mut Log, entry: Entry) -> io::Result<()> {
+        let Front { applied, synced, halted, .. } = *self.front.lock();
+        if halted {
+            return Err(io::Error::other("change tracking has stopped"));
+        }
+        if log.intents.is_broken() {
+            if applied < log.logged {
+                return Err(io::Error::other("the intent log waits for a batch to be applied"));
+            }
+            self.image.sync()?;
+            log.intents.rewrite(&self.views(), applied, true)?;
+        }
+        let news =
+            synced.filter(|_| synced > log.synced).map(|sequence| Entry::Synced { sequence });
+        let entries: Vec<_> = news.into_iter().chain([entry]).collect();
+        log.intents.record(&entries)?;
+        log.synced = synced;
+        Ok(())
+    }
+
+    /// Ends tracking for good. No write may be staged or made meanwhile.
+    pub(crate) fn stop(&self) -> io::Result<()> {
+        self.commit()?;
+        let log = self.log.lock();
+        // Durable before any write bypasses the stage, or recovery could put an old one over it.
+        self.state.update(|state| {
+            state.intents = None;
+            state.sequence = log.logged;
+        })?;
+        self.front.lock().halted = true;
+        drop(log);
+        self.halt();
+        Ok(())
+    }
+
+    /// Ends the threads. Once this returns, the tracker writes nothing more.
+    pub(crate) fn halt(&self) {
+        let _log = self.log.lock();
+        self.front.lock().halted = true;
+        self.commit_due.notify_all();
+        self.sync_due.notify_all();
+    }
+
+    pub(crate) fn remove_files(&self) {
+        for name in STAGE_FILES.map(Into::into).into_iter().chain([0, 1].map(file_name)) {
+            // Left behind, it is ignored, and replaced when tracking next starts.
+            let _ = self.directory.remove(Path::new(&name));
+        }
+    }
+
+    fn keep_committing(&self) {
+        loop {
+            let mut front = self.front.lock();
+            while !front.halted {
+                let is_urgent = front.hurried || front.stage.is_filling();
+                match front.stage.waiting_since() {
+                    None => self.commit_due.wait(&mut front),
+                    Some(since) if is_urgent || since.elapsed() >= LINGER => break,
+                    Some(since) => drop(self.commit_due.wait_until(&mut front, since + LINGER)),
+                }
+            }
+            if front.halted {
+                return;
+            }
+            front.hurried = false;
+            drop(front);
+            if let Err(error) = self.commit() {
+                tracing::error!(%error, "cannot commit the guest's writes; will try again");
+                std::thread::sleep(RETRY_INTERVAL);
+            }
+        }
+    }
+
+    fn keep_syncing(&self) {
+        loop {
+            let started = Instant::now();
+            if let Err(error) = self.sync_image().and_then(|()| self.record_sync()) {
+                tracing::warn!(%error, "cannot sync the image");
+            }
+            let mut front = self.front.lock();
+            let synced = front.synced;
+            self.sync_due
+                .wait_while(&mut front, |front| !front.halted && synced == Some(front.applied));
+            if front.halted {
+                return;
+            }
+            drop(front);
+            std::thread::sleep(SYNC_INTERVAL.saturating_sub(started.elapsed()));
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! One peer's backlog, joined to the image that its blocks are read from.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use tidewater_ownership::CopyId;
+use tokio::sync::Notify;
+
+use super::backlog::Backlog;
+use crate::edit::{BLOCK_BYTES, Edit, blocks_of, bytes_of};
+use crate::image::Image;
+
+/// The most separate reads in one claim, so that scattered blocks don't make a claim slow.
+const RUNS_MAX: usize = 128;
+/// A dirty run this long may be part of a trim, which is far quicker to skip than to read.
+const TRIM_BLOCKS_MIN: u64 = 16;
+
+#[derive(Debug)]
+pub struct View {
+    peer: CopyId,
+    image: Arc<Image>,
+    backlog: Mutex<Backlog>,
+    /// The last extent of data that the first pass found, in blocks. Only a hint.
+    extent: Mutex<Range<u64>>,
+    changed: Notify,
+}
+
+/// Blocks that have been taken from a backlog, and must be read with [`View::read`].
+#[derive(Debug, Default)]
+pub struct Claim {
+    holes: Vec<Range<u64>>,
+    data: Vec<Range<u64>>,
+    /// Whether the peer may have these blocks already.
+    pub compare: bool,
+}
+
+impl Claim {
+    pub fn data_bytes(&self) -> u64 {
+        self.data.iter().map(|run| (run.end - run.start) * BLOCK_BYTES).sum()
+    }
+}
+
+impl View {
+    pub(crate) fn new(backlog: Backlog, image: &Arc<Image>) -> Arc<Self> {
+        Arc::new(Self {
+            peer: backlog.ledger().peer,
+            image: Arc::clone(image),
+            backlog: backlog.into(),
+            extent: Mutex::default(),
+            changed: Notify::new(),
+        })
+    }
+
+    pub fn peer(&self) -> CopyId {
+        self.peer
+    }
+
+    pub fn backlog(&self) -> MutexGuard<'_, Backlog> {
+        self.backlog.lock()
+    }
+
+    /// For the one stream that serves the peer: waits for a batch to be applied.
+    pub async fn changed(&self) {
+        self.changed.notified().await;
+    }
+
+    pub(crate) fn notify(&self) {
+        self.changed.notify_one();
+    }
+
+    /// About how much data the first pass has yet to reach.
+    pub fn unswept_data_bytes(&self) -> io::Result<u64> {
+        let unswept = self.backlog().unswept();
+        if unswept.start == 0 {
+            return Ok(self.image.allocated_bytes());
+        }
+        self.image.data_in(self.bytes(unswept)).map(|data| data.map(|it| it.end - it.start)).sum()
+    }
+
+    /// Takes about `bytes_max` of the backlog, whose feed must have been taken under this lock.
+    pub fn claim(&self, backlog: &mut Backlog, bytes_max: u64) -> io::Result<Claim> {
+        let first_pass = !backlog.unswept().is_empty();
+        let mut claim =
+            Claim { compare: first_pass && backlog.ledger().compare, ..Claim::default() };
+        let mut blocks_left = bytes_max.div_ceil(BLOCK_BYTES);
+        backlog.open_claim();
+        while blocks_left > 0 && claim.data.len() + claim.holes.len() < RUNS_MAX {
+            let next = if first_pass {
+                self.take_unswept(backlog, blocks_left)?
+            } else {
+                self.take_dirty(backlog, blocks_left)?
+            };
+            match next {
+                None => break,
+                Some((run, true)) => claim.holes.push(run),
+                Some((run, false)) => {
+                    blocks_left -= run.end - run.start;
+                    claim.data.push(run);
+                }
+            }
+        }
+        Ok(claim)
+    }
+
+    /// The run, and whether it looks like a hole.
+    fn take_unswept(
+        &self,
+        backlog: &mut Backlog,
+        blocks_max: u64,
+    ) -> io::Result<Option<(Range<u64>, bool)>> {
+        let Range { start, end } = backlog.unswept();
+        if start == end {
+            return Ok(None);
+        }
+        let mut extent = self.extent.lock();
+        if !extent.contains(&start) {
+            let data = self.image.data_in(self.bytes(start..end)).next().transpose()?;
+            *extent = data.map_or(end..end, blocks_of);
+        }
+        let is_hole = start < extent.start;
+        let run = start..if is_hole { extent.start } else { extent.end.min(start + blocks_max) };
+        backlog.take(run.clone());
+        Ok(Some((run, is_hole)))
+    }
+
+    fn take_dirty(
+        &self,
+        backlog: &mut Backlog,
+        blocks_max: u64,
+    ) -> io::Result<Option<(Range<u64>, bool)>> {
+        let Some(run) = backlog.take_dirty(blocks_max) else { return Ok(None) };
+        if run.end - run.start >= TRIM_BLOCKS_MIN.min(blocks_max) {
+            let data = self.image.file().seek_data(run.start * BLOCK_BYTES)?;
+            let hole_end = data.map_or(backlog.unswept().end, |offset| offset / BLOCK_BYTES);
+            if hole_end >= run.end {
+                let hole = run.start..hole_end.min(backlog.unswept().end);
+                backlog.take(hole.clone());
+                return Ok(Some((hole, true)));
+            }
+        }
+        Ok(Some((run, false)))
+    }
+
+    /// Reads a claim. The caller closes it, with [`Backlog::close_claim`].
+    pub fn read(&self, claim: &Claim) -> io::Result<Vec<Edit>> {
+        let mut edits = Vec::with_capacity(claim.holes.len() + claim.data.len());
+        for hole in &claim.holes {
+            // A write that landed here just before the claim left no mark, so look again.
+            for data in self.image.data_in(self.bytes(hole.clone())) {
+                self.backlog().mark(blocks_of(data?));
+            }
+            edits.push(Edit::zero(self.bytes(hole.clone())));
+        }
+        if claim.data.len() > 1 {
+            claim.data.iter().for_each(|run| self.image.file().prefetch(self.bytes(run.clone())));
+        }
+        for run in &claim.data {
+            edits.push(self.image.read_edit(self.bytes(run.clone()))?);
+        }
+        Ok(edits)
+    }
+
+    fn bytes(&self, blocks: Range<u64>) -> Range<u64> {
+        bytes_of(blocks, self.image.size_bytes())
+    }
+}

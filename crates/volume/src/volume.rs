@@ -1,0 +1,258 @@
+//! A copy's life: made, opened after a crash, tracked, and closed.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use parking_lot::{Mutex, RwLock};
+use tidewater_ownership::{CopyId, Memory, Position};
+
+use crate::edit::Edit;
+use crate::gate::Gate;
+use crate::image::Image;
+use crate::lockstep::Lockstep;
+use crate::replica::Replica;
+use crate::state::{Cache, Identity, State, StateFile};
+use crate::storage::{Directory, Slot};
+use crate::tracking::{Brake, Tracker};
+
+const IDENTITY_FILE: &str = "identity";
+
+#[derive(Debug)]
+pub struct Volume {
+    identity: Identity,
+    directory: Arc<dyn Directory>,
+    state: Arc<StateFile>,
+    image: Arc<Image>,
+    replica: Replica,
+    gate: Gate,
+    lockstep: Lockstep,
+    pub(crate) brake: Arc<Brake>,
+    pub(crate) tracker: RwLock<Option<Arc<Tracker>>>,
+    /// Held while tracking starts or stops, and while the sequence advances without it.
+    switching: Mutex<()>,
+    lost_writes: bool,
+    written_since_witnessed: AtomicBool,
+    writes: AtomicU64,
+    written_bytes: AtomicU64,
+}
+
+impl Volume {
+    /// Makes a copy in `directory`. An image that is there already is kept as it is.
+    pub fn create(
+        directory: Arc<dyn Directory>,
+        identity: &Identity,
+        size_bytes: u64,
+    ) -> io::Result<Self> {
+        let image = match directory.open(&identity.image)? {
+            Some(image) => image,
+            None if identity.image.is_relative() => directory.create(&identity.image)?,
+            None => return Err(io::ErrorKind::NotFound.into()),
+        };
+        if image.length()? != size_bytes {
+            image.set_length(size_bytes)?;
+        }
+        image.sync()?;
+        StateFile::create(&*directory, State { size_bytes, ..State::default() })?;
+        Slot::create(&*directory, Path::new(IDENTITY_FILE), identity)?;
+        Self::open(directory)?.ok_or_else(|| io::ErrorKind::NotFound.into())
+    }
+
+    /// Which copy `directory` holds, if any.
+    pub fn identify(directory: &dyn Directory) -> io::Result<Option<Identity>> {
+        Ok(Slot::open(directory, Path::new(IDENTITY_FILE))?.map(|(_, identity)| identity))
+    }
+
+    /// Opens the copy in `directory`, if there is one, and finishes what a crash interrupted.
+    /// Its gate is closed.
+    pub fn open(directory: Arc<dyn Directory>) -> io::Result<Option<Self>> {
+        let Some(identity) = Self::identify(&*directory)? else {
+            return Ok(None);
+        };
+        let state = Arc::new(StateFile::open(&*directory)?);
+        let State { size_bytes, cache, .. } = state.get();
+        let file = directory.open(&identity.image)?;
+        let Some(file) = file.filter(|file| file.length().is_ok_and(|bytes| bytes >= size_bytes))
+        else {
+            let image = identity.image.display();
+            return Err(io::Error::other(format!("{image} is missing, or has been cut short")));
+        };
+        let kept = cache == Cache::Empty || cache == cache_of(&*directory, &identity);
+        if !kept {
+            state.update(|state| state.cache = Cache::Lost)?;
+            // Pages whose writing failed look clean. What is served must be what the device has.
+            file.evict(0..size_bytes);
+        }
+        let image = Arc::new(Image::new(file, size_bytes));
+        let replica = Replica::recover(&directory, &state, &image)?;
+        let brake = Arc::new(Brake::default());
+        let tracker = Tracker::recover(&directory, &state, &image, &brake)?;
+        Ok(Some(Self {
+            lost_writes: state.get().cache == Cache::Lost,
+            tracker: RwLock::new(tracker),
+            identity,
+            directory,
+            state,
+            image,
+            replica,
+            brake,
+            gate: Gate::default(),
+            lockstep: Lockstep::default(),
+            switching: Mutex::new(()),
+            written_since_witnessed: false.into(),
+            writes: 0.into(),
+            written_bytes: 0.into(),
+        }))
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.image.size_bytes()
+    }
+
+    pub fn image(&self) -> &Image {
+        &self.image
+    }
+
+    pub fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    pub fn gate(&self) -> &Gate {
+        &self.gate
+    }
+
+    pub fn lockstep(&self) -> &Lockstep {
+        &self.lockstep
+    }
+
+    pub fn brake(&self) -> &Brake {
+        &self.brake
+    }
+
+    pub fn tracker(&self) -> Option<Arc<Tracker>> {
+        self.tracker.read().clone()
+    }
+
+    pub fn memory(&self) -> Memory {
+        self.state.get().memory
+    }
+
+    /// Whether acknowledged, unflushed writes may have been lost before this copy was opened.
+    pub fn lost_writes(&self) -> bool {
+        self.lost_writes
+    }
+
+    /// The guest's writes and their bytes, since this copy was opened.
+    pub fn written(&self) -> (u64, u64) {
+        (self.writes.load(Ordering::Relaxed), self.written_bytes.load(Ordering::Relaxed))
+    }
+
+    /// Where this copy will be after a power cut, at the least.
+    pub fn durable_position(&self) -> Position {
+        self.state.get().position().max(self.replica.durable_position())
+    }
+
+    /// Stores `memory`. Winning an epoch also ends the last one's doubts about the cache.
+    pub fn remember(&self, memory: Memory) -> io::Result<()> {
+        let cache = cache_of(&*self.directory, &self.identity);
+        self.state.update(|state| {
+            if memory.won > state.memory.won {
+                state.cache = cache;
+            }
+            state.memory = memory;
+        })
+    }
+
+    /// Notes, before a standby acknowledges unsynced writes, which cache will hold them.
+    pub fn rely_on_cache(&self) -> io::Result<()> {
+        let cache = cache_of(&*self.directory, &self.identity);
+        self.state.update(|state| state.cache = cache)
+    }
+
+    /// Whether [`Volume::witness`] has anything to do.
+    pub fn needs_witness(&self) -> bool {
+        self.written_since_witnessed.load(Ordering::Relaxed)
+    }
+
+    /// Raises the durable position above that of any snapshot of this directory that was taken
+    /// before the last write. Whoever is told the new position can tell when one is put back.
+    pub fn witness(&self) -> io::Result<()> {
+        let _switching = self.switching.lock();
+        if !self.written_since_witnessed.swap(false, Ordering::Relaxed) {
+            return Ok(());
+        }
+        let sequence = match self.tracker() {
+            Some(tracker) => tracker.commit().map(|()| tracker.applied_sequence())?,
+            None => self.state.get().sequence + 1,
+        };
+        self.state.update(|state| state.sequence = state.sequence.max(sequence))
+    }
+
+    /// Starts tracking writes, unless that is under way, and runs `with` before it can stop.
+    pub fn track<T>(&self, with: impl FnOnce(&Arc<Tracker>) -> io::Result<T>) -> io::Result<T> {
+        let _switching = self.switching.lock();
+        let tracker = match self.tracker() {
+            Some(tracker) => tracker,
+            None => {
+                let tracker =
+                    Tracker::create(&self.directory, &self.state, &self.image, &self.brake)?;
+                self.tracker.write().insert(tracker).clone()
+            }
+        };
+        with(&tracker)
+    }
+
+    /// Forgets what is owed to every peer but `kept`. With no peer left, tracking stops.
+    pub fn track_only(&self, kept: &[CopyId]) -> io::Result<()> {
+        let _switching = self.switching.lock();
+        let Some(tracker) = self.tracker() else { return Ok(()) };
+        if tracker.retain_views(kept)? == 0 {
+            tracker.commit()?;
+            let mut current = self.tracker.write();
+            tracker.stop()?;
+            *current = None;
+            drop(current);
+            tracker.remove_files();
+        }
+        Ok(())
+    }
+
+    /// Answers every request with an error from now on, those that wait included.
+    pub fn refuse(&self) {
+        self.gate.refuse();
+        self.lockstep.abandon();
+        self.brake.release();
+    }
+
+    /// Call with the gate drained for good. The next start will know whether anything was lost.
+    pub fn close(&self) -> io::Result<()> {
+        let flushed = self.replica.settle().and_then(|()| self.flush());
+        if let Some(tracker) = self.tracker() {
+            tracker.halt();
+        }
+        let unreported = self.lost_writes && self.state.get().cache == Cache::Lost;
+        if self.image.failure().is_some() || unreported {
+            self.state.update(|state| state.cache = Cache::Lost)?;
+        } else if flushed.is_ok() {
+            self.state.update(|state| state.cache = Cache::Empty)?;
+        }
+        flushed
+    }
+
+    pub(crate) fn count_write(&self, edit: &Edit) {
+        self.written_since_witnessed.store(true, Ordering::Relaxed);
+        self.writes.fetch_add(1, Ordering::Relaxed);
+        self.written_bytes.fetch_add(edit.payload().len() as u64, Ordering::Relaxed);
+    }
+}
+
+fn cache_of(directory: &dyn Directory, identity: &Identity) -> Cache {
+    let image = directory.cache_identity(&identity.image);
+    let stage = directory.cache_identity(Path::new(IDENTITY_FILE));
+    image.zip(stage).map_or(Cache::Lost, |(image, stage)| Cache::Held(image ^ stage.rotate_left(1)))
+}
