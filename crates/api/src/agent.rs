@@ -43,7 +43,7 @@ pub struct Report {
     pub incarnation: u64,
     /// Rises within an incarnation. A report that was overtaken is ignored.
     pub number: u64,
-    /// The last receipt's stamp, and how long after its arrival this report was measured. That
+    /// The last receipt's stamp, and how many microseconds after its arrival this was measured. That
     /// bounds the report's age on the controller's own clock, however long it was delayed.
     pub echo: Option<(Stamp, u64)>,
     /// The newest state of the registry that this host has ever seen, remembered through

@@ -109,13 +109,16 @@ impl Controllers {
         let mut untried = (0..self.urls.len()).map(|step| (first + step) % self.urls.len());
         let mut attempts = FuturesUnordered::new();
         let mut reasons = Vec::new();
+        let mut overlapped = false;
         loop {
             let newest = untried.next();
             if let Some(index) = newest {
-                let request = build(&self.urls[index], *delivered || !attempts.is_empty());
-                attempts.push(async move { (index, self.attempt(pace, index, request).await) });
+                overlapped |= !attempts.is_empty();
+                let is_retry = *delivered || overlapped;
+                let attempt = self.attempt(pace, index, build(&self.urls[index], is_retry));
+                attempts.push(async move { (index, is_retry, attempt.await) });
             }
-            let (index, outcome) = tokio::select! {
+            let (index, is_retry, outcome) = tokio::select! {
                 biased;
                 ended = attempts.next() => match ended {
                     Some(ended) => ended,
@@ -125,6 +128,14 @@ impl Controllers {
             };
             let verdict = match outcome {
                 Ok(body) => Ok(body),
+                // Only the refusal of a retry rules out the other tries.
+                Err(Failure::Refused(refusal))
+                    if pace == Pace::Patient && overlapped && !is_retry =>
+                {
+                    *delivered = true;
+                    reasons.push(format!("{}: {refusal}", self.urls[index]));
+                    continue;
+                }
                 Err(Failure::Refused(refusal)) => Err(refusal),
                 Err(Failure::Absent(reason)) => {
                     reasons.push(format!("{}: {reason}", self.urls[index]));

@@ -33,6 +33,21 @@ pub enum AlertKind {
     RegistryFrozen,
 }
 
+impl AlertKind {
+    pub const ALL: [Self; 10] = [
+        Self::StandbyLag,
+        Self::StandbyReseeding,
+        Self::StandbyError,
+        Self::CopyQuarantined,
+        Self::CopyMissing,
+        Self::CopyError,
+        Self::HostDown,
+        Self::MoveStuck,
+        Self::CertificateExpiry,
+        Self::RegistryFrozen,
+    ];
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Event {
     #[schema(value_type = String, format = DateTime)]

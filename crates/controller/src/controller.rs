@@ -1,0 +1,245 @@
+//! What the handlers and the duties share, and the three ways in which they use it: catch up and
+//! read, decide and commit, or wait.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use jiff::Timestamp;
+use parking_lot::{Mutex, RwLock};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidewater_ownership::HostName;
+use tidewater_registry::Revision;
+use tidewater_transport::Security;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::config::Config;
+use crate::failure::{Answer, Failure};
+use crate::fleet::{FRESH_SECONDS, UP_SECONDS};
+use crate::store::{Edit, RequestEntry, Store};
+use crate::view::Cluster;
+
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often a waiting request looks at soft state, which changes too often to announce.
+const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const CONFLICTS_MAX: usize = 32;
+const COMMITS_AT_ONCE: usize = 64;
+
+#[derive(Debug)]
+pub(crate) struct Controller {
+    pub config: Config,
+    pub security: Security,
+    /// Where the other controllers reach this one.
+    pub address: String,
+    pub store: Store,
+    pub peers: reqwest::Client,
+    pub cluster: RwLock<Cluster>,
+    /// How far the catalog has got. `None` while it can't be trusted at all.
+    pub mirrored: watch::Sender<Option<Revision>>,
+    /// When the registry last answered.
+    pub confirmed_at: Mutex<Option<Instant>>,
+    pub leader: watch::Sender<Leader>,
+    /// Rung when a host's orders may have changed.
+    bells: Mutex<HashMap<HostName, watch::Sender<()>>>,
+    pub suspect_restore: Notify,
+    pub replan: Notify,
+    /// Held for a round of planning, so that two rounds don't spend the same budget.
+    pub planning: tokio::sync::Mutex<()>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Leader {
+    /// There is none, or it is out of reach.
+    Unknown,
+    This,
+    Other(String),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Caller {
+    /// For the log.
+    pub name: String,
+    pub request: Option<uuid::Uuid>,
+    pub is_retry: bool,
+}
+
+impl Caller {
+    /// For steps that are harmless to repeat.
+    pub(crate) fn without_request(&self) -> Self {
+        Self { request: None, ..self.clone() }
+    }
+}
+
+impl Controller {
+    pub(crate) fn new(config: Config, security: Security, address: String, store: Store) -> Self {
+        Self {
+            peers: tidewater_api::wire::http_client(&security),
+            config,
+            security,
+            address,
+            store,
+            cluster: RwLock::new(Cluster::new(Default::default(), false)),
+            mirrored: watch::Sender::new(None),
+            confirmed_at: Mutex::new(None),
+            leader: watch::Sender::new(Leader::Unknown),
+            bells: Mutex::default(),
+            suspect_restore: Notify::new(),
+            replan: Notify::new(),
+            planning: tokio::sync::Mutex::new(()),
+        }
+    }
+
+    pub(crate) fn read<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T {
+        look(&self.cluster.read())
+    }
+
+    /// Waits until the catalog has every transaction that was committed before the call, so that
+    /// what is read from it next is linearizable.
+    pub(crate) async fn catch_up(&self) -> Answer<()> {
+        let known = *self.mirrored.borrow();
+        let head = self.store.head().await?;
+        if known > Some(head) {
+            self.suspect_restore.notify_one();
+            return Err(Failure::unavailable(
+                "the registry has gone backwards, and is being read again",
+            ));
+        }
+        self.reach(head).await
+    }
+
+    pub(crate) async fn reach(&self, revision: Revision) -> Answer<()> {
+        let mut mirrored = self.mirrored.subscribe();
+        match timeout(CATCH_UP_TIMEOUT, mirrored.wait_for(|now| *now >= Some(revision))).await {
+            Ok(Ok(_)) => Ok(()),
+            _ => Err(Failure::unavailable("this controller has fallen behind the registry")),
+        }
+    }
+
+    pub(crate) async fn read_current<T>(
+        &self,
+        look: impl FnOnce(&Cluster) -> Answer<T>,
+    ) -> Answer<T> {
+        self.catch_up().await?;
+        self.read(look)
+    }
+
+    /// Commits what `decision` makes of the current state, deciding again after a conflict.
+    ///
+    /// The verdict is stored with the change, so a request that arrives again gets the same one.
+    /// That includes the refusal of a retry, which keeps an earlier try from landing afterwards.
+    pub(crate) async fn decide<T: Serialize + DeserializeOwned>(
+        &self,
+        caller: &Caller,
+        decision: impl Fn(&Cluster) -> Answer<(Edit, T)>,
+    ) -> Answer<T> {
+        for _ in 0..CONFLICTS_MAX {
+            self.catch_up().await?;
+            let (mut edit, verdict) = {
+                let cluster = self.cluster.read();
+                if let Some(earlier) =
+                    caller.request.and_then(|id| cluster.catalog.requests.get(&id))
+                {
+                    return serde_json::from_value(earlier.verdict.clone().map_err(Failure)?)
+                        .map_err(|_| {
+                            Failure::invalid("this request id was used for another request")
+                        });
+                }
+                match decision(&cluster) {
+                    Ok((edit, result)) => (edit, Ok(result)),
+                    Err(refusal)
+                        if refusal.is_verdict() && caller.is_retry && caller.request.is_some() =>
+                    {
+                        (cluster.edit(), Err(refusal))
+                    }
+                    Err(failure) => return Err(failure),
+                }
+            };
+            if let Some(id) = &caller.request {
+                let verdict = match &verdict {
+                    Ok(result) => Ok(serde_json::to_value(result).map_err(Failure::invalid)?),
+                    Err(refusal) => Err(refusal.0.clone()),
+                };
+                edit = edit.replace(id, None, &RequestEntry { at: Timestamp::now(), verdict });
+            }
+            if let Some(revision) = self.store.commit(edit, &caller.name).await? {
+                self.reach(revision).await?;
+                return verdict;
+            }
+        }
+        Err(Failure::unavailable("too many other changes came in between"))
+    }
+
+    /// Commits each edit that still can be. What conflicts is for the next round to decide again.
+    pub(crate) async fn commit_all(&self, edits: Vec<Edit>, by: &str) -> Answer<()> {
+        let commits: Vec<_> = edits.into_iter().map(|edit| self.store.commit(edit, by)).collect();
+        let outcomes =
+            stream::iter(commits).buffer_unordered(COMMITS_AT_ONCE).collect::<Vec<_>>().await;
+        let revisions = outcomes.into_iter().collect::<Answer<Vec<_>>>()?;
+        self.reach(revisions.into_iter().flatten().max().unwrap_or_default()).await
+    }
+
+    pub(crate) async fn until<T>(&self, mut look: impl FnMut(&Cluster) -> Option<T>) -> T {
+        let mut mirrored = self.mirrored.subscribe();
+        loop {
+            if let Some(found) = self.read(&mut look) {
+                return found;
+            }
+            tokio::select! {
+                _ = mirrored.changed() => {}
+                () = sleep(LOOK_INTERVAL) => {}
+            }
+        }
+    }
+
+    /// Waits for `condition`, but for no longer than `patience`. Returns whether it holds.
+    pub(crate) async fn briefly(
+        &self,
+        patience: Duration,
+        condition: impl Fn(&Cluster) -> bool,
+    ) -> bool {
+        timeout(patience, self.until(|cluster| condition(cluster).then_some(()))).await.is_ok()
+    }
+
+    /// Gives the hosts time to report to a fresh leader, before their absence counts against them.
+    pub(crate) async fn await_hosts(&self) {
+        self.await_reports(UP_SECONDS, |cluster| {
+            let is_heard = |host| cluster.is_up(host) && !cluster.catalog.awaits(host);
+            cluster.catalog.hosts.keys().all(is_heard)
+        })
+        .await;
+    }
+
+    /// Likewise, before progress and lag are shown: these need reports whose age is known.
+    pub(crate) async fn await_figures(&self) {
+        self.await_reports(FRESH_SECONDS, |cluster| {
+            let busy = cluster.catalog.index.moving.iter().chain(&cluster.catalog.index.protected);
+            cluster.catalog.records(busy).all(|record| {
+                let owner = cluster.presence(&record.owner.host);
+                owner.is_some_and(|owner| owner.measured_since(cluster.fleet.listening_since))
+            })
+        })
+        .await;
+    }
+
+    async fn await_reports(&self, seconds: f64, are_in: impl Fn(&Cluster) -> bool) {
+        self.cluster.write().fleet.notice_pause();
+        let is_over = |it: &Cluster| !it.leading || it.seconds_listening() >= seconds || are_in(it);
+        self.until(|cluster| is_over(cluster).then_some(())).await;
+    }
+
+    /// Only for hosts that are registered, which bounds the table.
+    pub(crate) fn bell(&self, host: &HostName) -> watch::Receiver<()> {
+        self.bells.lock().entry(host.clone()).or_default().subscribe()
+    }
+
+    pub(crate) fn ring<'a>(&self, hosts: impl IntoIterator<Item = &'a HostName>) {
+        let bells = self.bells.lock();
+        hosts.into_iter().filter_map(|host| bells.get(host)).for_each(|bell| bell.send_replace(()));
+    }
+
+    pub(crate) fn ring_all(&self) {
+        self.bells.lock().values().for_each(|bell| bell.send_replace(()));
+    }
+}

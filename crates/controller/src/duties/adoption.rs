@@ -1,0 +1,129 @@
+//! Bringing a restored registry up to what the hosts know.
+//!
+//! Each round mends what one host's report shows to be wrong. Once a round finds nothing, the
+//! host counts as heard, and its disks thaw. Until then no swap on them is judged.
+
+use tidewater_api::agent::{CopyReport, CopyState};
+use tidewater_ownership::{Change, Epoch, Holder, HostName, Origin, Record, Retired};
+
+use crate::clock;
+use crate::fleet::Presence;
+use crate::store::{Edit, Heard, NameEntry, Versioned};
+use crate::view::Cluster;
+
+const RESTORED: &str = "the registry was restored from a backup";
+
+pub(super) fn adopt(cluster: &Cluster) -> Vec<Edit> {
+    let mut edits = Vec::new();
+    for host in cluster.awaited_hosts() {
+        // An older report may predate an epoch that the lost registry gave out.
+        let presence = cluster.presence(host);
+        let Some(presence) =
+            presence.filter(|it| it.measured_since(cluster.fleet.generation_since))
+        else {
+            continue;
+        };
+        let mut mends: Vec<_> =
+            presence.copies.values().filter_map(|copy| adopt_copy(cluster, host, copy)).collect();
+        if mends.is_empty() {
+            mends = distrust(cluster, host);
+        }
+        edits.extend(mends);
+    }
+    edits
+}
+
+/// Takes back what the backup says about the disks that `host` owns, and may be untrue by now.
+/// If there is nothing to take back, marks the host as heard.
+pub(crate) fn distrust(cluster: &Cluster, host: &HostName) -> Vec<Edit> {
+    let owned = cluster.catalog.on_host(host).filter(|record| record.owner.host == *host);
+    let mends: Vec<_> =
+        owned.filter_map(|it| distrust_record(cluster, it, cluster.presence(host))).collect();
+    if !mends.is_empty() {
+        return mends;
+    }
+    let heard = Heard::In(cluster.catalog.mark().generation);
+    vec![cluster.edit().put(host, &heard).note(format!("the records agree with {host} again"))]
+}
+
+fn distrust_record(
+    cluster: &Cluster,
+    record: &Versioned<Record>,
+    owner: Option<&Presence>,
+) -> Option<Edit> {
+    if record.standby.as_ref().is_some_and(|standby| standby.in_sync_from.is_some()) {
+        return Some(amend(
+            cluster.edit(),
+            record,
+            "its standby is no longer listed in sync",
+            |record| {
+                record.standby.iter_mut().for_each(|standby| standby.in_sync_from = None);
+            },
+        ));
+    }
+    let job = record.moving.as_ref()?;
+    let is_forgotten = job.admitted
+        && cluster.is_serving(record)
+        && owner.is_some_and(|owner| !owner.moves.contains_key(&job.id));
+    let fail = Change::Fail { id: job.id, reason: RESTORED.to_owned() };
+    (job.may_seize || is_forgotten).then(|| change(cluster, record, fail)).flatten()
+}
+
+fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Edit> {
+    let (holder, won) = (Holder { host: host.clone(), copy: copy.copy }, copy.memory.won);
+    let Some(record) = cluster.catalog.disks.get(&copy.disk) else {
+        return (won > Epoch::UNBORN).then(|| recreate(cluster, holder, copy));
+    };
+    // Even a copy that no longer serves: its epoch proves that the recorded owner must not.
+    if won > record.epoch && !record.deleted {
+        let adopt = Change::Adopt { owner: holder, epoch: won, size_bytes: copy.size_bytes };
+        return change(cluster, record, adopt);
+    }
+    let is_queued = record.moving.as_ref().is_some_and(|job| job.to == holder);
+    if record.role(copy.copy).is_some() || is_queued || copy.state == CopyState::Missing {
+        return None;
+    }
+    let owned = (won > Epoch::UNBORN).then_some(won);
+    let retired = Retired { holder, owned, since: clock::unix_seconds(), discard: record.deleted };
+    let note = format!("a copy on {host} that is newer than the backup is retired");
+    Some(amend(cluster.edit(), record, &note, |record| record.retired.push(retired)))
+}
+
+/// For a disk that was made after the backup.
+fn recreate(cluster: &Cluster, owner: Holder, copy: &CopyReport) -> Edit {
+    let origin = match copy.imported_path.clone() {
+        Some(path) => Origin::Import { copy: copy.copy, path },
+        None => Origin::Zeroes,
+    };
+    let mut record = Record::new(copy.disk, copy.name.clone(), copy.size_bytes, origin, owner);
+    (record.epoch, record.unbroken_since) = (copy.memory.won, copy.memory.won);
+    let Some(namesake) = cluster.catalog.named(&copy.name) else {
+        return cluster.edit().create(&record);
+    };
+    // The older of the two had been deleted. Its bytes are kept, under a name of its own.
+    let aside = |record: &Record| {
+        let name: String = record.name.as_str().chars().take(80).collect();
+        format!("{name}.{}", record.id.simple()).parse().expect("a name with hex digits added")
+    };
+    if record.id < namesake.id {
+        record.name = aside(&record);
+        return cluster.edit().create(&record);
+    }
+    let name = aside(namesake);
+    let edit =
+        cluster.edit().replace(&record.id, None, &record).put(&record.name, &NameEntry(record.id));
+    let edit = edit.replace(&name, None, &NameEntry(namesake.id));
+    amend(edit, namesake, &format!("renamed to {name}"), |record| record.name = name)
+}
+
+fn change(cluster: &Cluster, record: &Versioned<Record>, change: Change) -> Option<Edit> {
+    cluster.edit().change(&cluster.catalog, record, &[change], None).ok().map(|(edit, _)| edit)
+}
+
+/// For repairs that give no copy any right, and so need no [`Change`].
+fn amend(edit: Edit, read: &Versioned<Record>, note: &str, mend: impl FnOnce(&mut Record)) -> Edit {
+    let mut record = read.value.clone();
+    record.version += 1;
+    mend(&mut record);
+    edit.replace(&read.id, Some(read), &record).note(format!("disk {}: {note}", read.name))
+}

@@ -1,0 +1,80 @@
+//! Keeping the alerts current, and pushing them to Alertmanagers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use jiff::Timestamp;
+use reqwest::Url;
+use serde_json::{Value, json};
+use tidewater_api::Alert;
+use tokio::time::{Instant, sleep};
+
+use crate::controller::Controller;
+use crate::fleet::AlertKey;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const REPEAT_INTERVAL: Duration = Duration::from_secs(20);
+/// An Alertmanager ends an alert by itself, unless this or the next leader repeats it in time.
+const ALERT_LIFETIME: Duration = Duration::from_secs(90);
+const PUSH_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) async fn run(controller: &Controller) {
+    let check = async {
+        loop {
+            refresh_alerts(controller);
+            sleep(CHECK_INTERVAL).await;
+        }
+    };
+    let pushes = controller.config.alertmanagers.iter().map(|url| push(controller, url));
+    tokio::join!(check, join_all(pushes));
+}
+
+pub(crate) fn refresh_alerts(controller: &Controller) {
+    controller.cluster.write().fleet.notice_pause();
+    let own_expiry = controller.security.expires_at();
+    let mut cluster = controller.cluster.upgradable_read();
+    let firing = cluster.firing(own_expiry);
+    cluster.with_upgraded(|cluster| cluster.set_alerts(firing));
+}
+
+async fn push(controller: &Controller, base: &Url) {
+    let url = format!("{}/api/v2/alerts", base.as_str().trim_end_matches('/'));
+    let (mut pushed, mut pushed_at) = (BTreeMap::<AlertKey, Alert>::new(), Instant::now());
+    loop {
+        sleep(CHECK_INTERVAL / 2).await;
+        let is_due = !pushed.is_empty() && pushed_at.elapsed() >= REPEAT_INTERVAL;
+        let Some(firing) = controller.read(|cluster| {
+            let alerts = &cluster.fleet.alerts;
+            (is_due || !alerts.keys().eq(pushed.keys())).then(|| alerts.clone())
+        }) else {
+            continue;
+        };
+        let now = Timestamp::now();
+        let resolved = pushed.iter().filter(|(key, _)| !firing.contains_key(key));
+        let body: Vec<_> = (firing.values().map(|alert| posting(alert, now + ALERT_LIFETIME)))
+            .chain(resolved.map(|(_, alert)| posting(alert, now)))
+            .collect();
+        let answer = controller.peers.post(&url).timeout(PUSH_TIMEOUT).json(&body).send().await;
+        match answer.and_then(reqwest::Response::error_for_status) {
+            Ok(_) => (pushed, pushed_at) = (firing, Instant::now()),
+            Err(error) => {
+                tracing::warn!(%error, "cannot push alerts");
+                sleep(PUSH_TIMEOUT).await;
+            }
+        }
+    }
+}
+
+fn posting(alert: &Alert, ends_at: Timestamp) -> Value {
+    let mut labels =
+        json!({ "alertname": format!("tidewater_{}", alert.kind), "kind": alert.kind });
+    if let Some(disk) = &alert.disk {
+        labels["disk"] = json!(disk);
+    }
+    if let Some(host) = &alert.host {
+        labels["host"] = json!(host);
+    }
+    let annotations = json!({ "summary": alert.message });
+    json!({ "labels": labels, "annotations": annotations, "startsAt": alert.since, "endsAt": ends_at })
+}

@@ -1,0 +1,119 @@
+//! What can wait a while: final tallies, witnessed positions, and retention.
+
+use std::time::Duration;
+
+use jiff::SignedDuration;
+use tidewater_ownership::{Change, HostName, Position, Retired, Role};
+use tidewater_registry::Transaction;
+use tokio::time::sleep;
+
+use crate::clock;
+use crate::config::Config;
+use crate::controller::Controller;
+use crate::store::{Edit, Ending, Entry, EvacuationEntry, MoveEntry, RequestEntry, WitnessEntry};
+use crate::view::Cluster;
+
+const TICK: Duration = Duration::from_millis(500);
+const TICKS_PER_WITNESS: usize = 240;
+const TICKS_PER_RETENTION: usize = 4;
+const TICKS_PER_PRUNING: usize = 120;
+/// How long a move's source has to report its final tally.
+const TALLY_PATIENCE: SignedDuration = SignedDuration::from_secs(60);
+/// A request that is held up for longer than this could be obeyed twice.
+const KEEP_REQUESTS: SignedDuration = SignedDuration::from_hours(24);
+
+pub(super) async fn run(controller: &Controller) {
+    for tick in 1_usize.. {
+        sleep(TICK).await;
+        forget_ended_moves(&mut controller.cluster.write());
+        let edits = controller.read(|cluster| {
+            let mut edits = final_tallies(cluster);
+            // A few hosts in each tick, so that the registry sees no bursts.
+            let due = cluster.catalog.hosts.keys().skip(tick % TICKS_PER_WITNESS);
+            edits.extend(due.step_by(TICKS_PER_WITNESS).filter_map(|host| witness(cluster, host)));
+            if tick.is_multiple_of(TICKS_PER_RETENTION) {
+                edits.extend(expired_copies(cluster, &controller.config));
+            }
+            if tick.is_multiple_of(TICKS_PER_PRUNING) {
+                edits.extend(old_history(cluster, controller.config.keep_history));
+            }
+            edits
+        });
+        if let Err(error) = controller.commit_all(edits, "controller").await {
+            tracing::warn!(%error, "cannot keep house");
+        }
+    }
+}
+
+fn forget_ended_moves(Cluster { catalog, fleet, .. }: &mut Cluster) {
+    fleet.progress.retain(|id, _| {
+        let entry = catalog.moves.get(id);
+        entry.is_some_and(|it| {
+            it.ending.as_ref().is_none_or(|it| clock::age(it.at) < TALLY_PATIENCE)
+        })
+    });
+}
+
+/// Only the source knows the pause, and what an aborted move had sent.
+fn final_tallies(cluster: &Cluster) -> Vec<Edit> {
+    let completed = cluster.fleet.progress.keys().filter_map(|id| {
+        let entry = cluster.catalog.moves.get(id)?;
+        let (ending, tally) = (entry.ending.as_ref()?, cluster.tally(entry));
+        (tally != ending.tally).then(|| {
+            let ending = Some(Ending { tally, ..ending.clone() });
+            cluster.edit().replace(id, Some(entry), &MoveEntry { ending, ..entry.value.clone() })
+        })
+    });
+    completed.collect()
+}
+
+/// Never lower than what is stored, since that is part of what was witnessed.
+fn witness(cluster: &Cluster, host: &HostName) -> Option<Edit> {
+    let copies = cluster.catalog.on_host(host).flat_map(|record| record.copies());
+    let live = copies
+        .filter(|(it, role)| it.host == *host && !matches!(role, Role::Retired | Role::Discarded));
+    let positions = live.filter_map(|(holder, _)| Some((holder.copy, cluster.witnessed(holder)?)));
+    let entry = WitnessEntry(positions.filter(|(_, at)| *at > Position::default()).collect());
+    let stored = cluster.catalog.witnesses.get(host);
+    let is_same = stored.map_or(entry.0.is_empty(), |stored| stored.value == entry);
+    (!is_same).then(|| cluster.edit().replace(host, stored, &entry))
+}
+
+/// Nothing is discarded while the owner is not serving: it may be all that is left of the disk.
+fn expired_copies(cluster: &Cluster, config: &Config) -> Vec<Edit> {
+    let now = clock::unix_seconds();
+    let is_expired = |retired: &&Retired| {
+        let keep = if retired.owned.is_some() { config.keep_stale } else { config.keep_abandoned };
+        !retired.discard && now.saturating_sub(retired.since) > keep.unsigned_abs().as_secs()
+    };
+    let discards = cluster.catalog.records(&cluster.catalog.index.retaining).filter_map(|record| {
+        let copy = record.retired.iter().find(is_expired)?.holder.copy;
+        cluster
+            .is_serving(record)
+            .then(|| cluster.revise(record, &[Change::Discard { copy }]).ok())?
+    });
+    discards.collect()
+}
+
+fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<Edit> {
+    let catalog = &cluster.catalog;
+    let is_old =
+        |evacuation: &EvacuationEntry| evacuation.ended_at.is_some_and(|at| clock::age(at) > keep);
+    let evacuations = catalog.evacuations.values().filter(|it| is_old(it)).map(|it| it.id.as_str());
+    // An evacuation's moves go with it.
+    let moves = catalog.moves.iter().filter(|(_, entry)| {
+        let evacuation = entry.job.evacuation.as_ref().and_then(|id| catalog.evacuations.get(id));
+        entry.ending.as_ref().is_some_and(|ending| clock::age(ending.at) > keep)
+            && evacuation.is_none_or(|it| is_old(it))
+    });
+    let requests = catalog.requests.iter().filter(|(_, it)| clock::age(it.at) > KEEP_REQUESTS);
+    let mut edits = deletions::<EvacuationEntry>(cluster, evacuations.collect());
+    edits.extend(deletions::<MoveEntry>(cluster, moves.map(|(id, _)| id).collect()));
+    edits.extend(deletions::<RequestEntry>(cluster, requests.map(|(id, _)| id).collect()));
+    edits
+}
+
+fn deletions<T: Entry>(cluster: &Cluster, ids: Vec<&T::Id>) -> Vec<Edit> {
+    let batches = ids.chunks(Transaction::OPERATIONS_MAX - 1);
+    batches.map(|ids| ids.iter().fold(cluster.edit(), |edit, id| edit.delete::<T>(id))).collect()
+}

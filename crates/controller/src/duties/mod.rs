@@ -1,0 +1,33 @@
+//! What a controller does without being asked. Each mirrors the registry and stands for election;
+//! the leader does the rest. Leading is no lock: every write is conditional on what it was
+//! decided from, so a leader that was replaced without knowing it does no harm.
+
+mod adoption;
+mod alerting;
+mod election;
+mod housekeeping;
+mod mirror;
+mod planning;
+mod upkeep;
+
+pub(crate) use adoption::distrust;
+pub(crate) use alerting::refresh_alerts;
+pub(crate) use planning::plan_once;
+
+use crate::controller::Controller;
+
+/// Never ends.
+pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
+    // Apart, so that a long round of planning never holds up the orders that follow a swap.
+    let mut mirror = tokio::task::JoinSet::new();
+    let shared = controller.clone();
+    mirror.spawn(async move { mirror::run(&shared).await });
+    election::run(controller, async || {
+        tokio::join!(
+            planning::run(controller),
+            alerting::run(controller),
+            housekeeping::run(controller)
+        );
+    })
+    .await;
+}

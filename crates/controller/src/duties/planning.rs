@@ -1,0 +1,127 @@
+//! The leader's main loop: look at the cluster, decide, commit.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use tidewater_ownership::{Change, HostName, Move};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{adoption, upkeep};
+use crate::controller::Controller;
+use crate::failure::{Answer, Failure};
+use crate::fleet::FRESH_SECONDS;
+use crate::planner::{self, Decision, Step};
+use crate::store::Edit;
+use crate::view::{Cluster, new_holder, new_move};
+
+const ROUND_INTERVAL_MAX: Duration = Duration::from_millis(250);
+const ROUND_INTERVAL_MIN: Duration = Duration::from_millis(25);
+/// Grants that differ by less than a tenth are not worth new orders, nor others more often than this.
+const REGRANT_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) async fn run(controller: &Controller) {
+    let mut granted_at = Instant::now();
+    loop {
+        if let Err(error) = plan_once(controller).await {
+            tracing::warn!(%error, "cannot plan");
+        }
+        controller.cluster.write().announce();
+        regrant(controller, &mut granted_at);
+        sleep(ROUND_INTERVAL_MIN).await;
+        let _ = timeout(ROUND_INTERVAL_MAX, controller.replan.notified()).await;
+    }
+}
+
+pub(crate) async fn plan_once(controller: &Controller) -> Answer<()> {
+    let _turn = controller.planning.lock().await;
+    controller.catch_up().await?;
+    controller.cluster.write().fleet.notice_pause();
+    let stillborn = controller.read(upkeep::stillborn);
+    for (disk, reason) in &stillborn {
+        controller.cluster.write().fleet.note_stillbirth(*disk, reason.clone());
+    }
+    let (edits, waiting) = controller.read(|cluster| {
+        let mut edits = adoption::adopt(cluster);
+        edits.extend(upkeep::edits(cluster, &stillborn));
+        // A fresh leader would take hosts that have yet to report for dead ones.
+        let knows_hosts = || {
+            cluster.seconds_listening() >= FRESH_SECONDS
+                || cluster.catalog.hosts.keys().all(|host| cluster.is_up(host))
+        };
+        if cluster.catalog.active_evacuations().next().is_none() || !knows_hosts() {
+            return (edits, HashMap::new());
+        }
+        let (sites, disks) = cluster.snapshot(None);
+        let plan = planner::plan(sites, disks);
+        let mut waiting: HashMap<_, _> =
+            plan.waiting.iter().map(|(disk, wait)| (*disk, wait.to_string())).collect();
+        for together in &plan.decisions {
+            match together.iter().try_fold(cluster.edit(), |edit, it| carry_out(cluster, edit, it))
+            {
+                Ok(edit) => edits.push(edit),
+                Err(why) => waiting.extend(together.iter().map(|it| (it.disk, why.to_string()))),
+            }
+        }
+        (edits, waiting)
+    });
+    controller.cluster.write().fleet.waiting = waiting;
+    controller.commit_all(edits, "controller").await
+}
+
+fn carry_out(cluster: &Cluster, edit: Edit, decision: &Decision) -> Answer<Edit> {
+    let unknown = || Failure::conflict("the disk is not being evacuated");
+    let record = cluster.catalog.disks.get(&decision.disk).ok_or_else(unknown)?;
+    let mut changes = Vec::new();
+    let mut job_id = record.moving.as_ref().map(|job| job.id);
+    for step in &decision.steps {
+        let id = job_id.ok_or_else(unknown);
+        changes.push(match step {
+            Step::Start { to, rank, held } => {
+                let evacuation =
+                    cluster.catalog.evacuation_of(&record.owner.host).ok_or_else(unknown)?;
+                let job = Move {
+                    admitted: false,
+                    held: *held,
+                    rank: *rank,
+                    give_up_seconds: evacuation.give_up_seconds,
+                    evacuation: Some(evacuation.id.clone()),
+                    ..new_move(record, to)
+                };
+                job_id = Some(job.id);
+                Change::StartMove(job)
+            }
+            Step::Redirect(to) => Change::Redirect { id: id?, to: new_holder(to) },
+            Step::Admit => Change::Admit(id?),
+            Step::LetGo => Change::LetGo(id?),
+            Step::RehomeStandby(to) => Change::RehomeStandby(Some(new_holder(to))),
+        });
+    }
+    // Nothing is started or admitted after a pause or a cancellation has been answered.
+    let edit = match cluster.catalog.evacuation_of(&record.owner.host) {
+        Some(evacuation) => edit.expect(evacuation.id.as_str(), Some(evacuation)),
+        None => edit,
+    };
+    cluster.revise_within(edit, record, &changes, None)
+}
+
+fn regrant(controller: &Controller, granted_at: &mut Instant) {
+    let changed: Vec<HostName> = {
+        let grants = controller.read(Cluster::rack_grants);
+        let current = &mut controller.cluster.write().fleet.grants;
+        let differs_by = |divisor: u64| {
+            grants.len() != current.len()
+                || grants.iter().any(|(host, new)| {
+                    current.get(host).is_none_or(|old| old.abs_diff(*new) > new.max(old) / divisor)
+                })
+        };
+        // All change together, so that a rack's grants never add up to more than its cap.
+        if !(differs_by(3) || differs_by(10) && granted_at.elapsed() >= REGRANT_INTERVAL) {
+            return;
+        }
+        let former = std::mem::replace(current, grants);
+        let hosts = former.keys().chain(current.keys());
+        hosts.filter(|host| former.get(*host) != current.get(*host)).cloned().collect()
+    };
+    *granted_at = Instant::now();
+    controller.ring(&changed);
+}

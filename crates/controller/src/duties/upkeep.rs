@@ -1,0 +1,130 @@
+//! Ending what cannot go on, and finishing what is done. It depends on no request staying alive,
+//! so a controller that dies midway leaves nothing behind.
+
+use jiff::Timestamp;
+use tidewater_api::EvacuationState;
+use tidewater_ownership::{Change, DiskId, Move, Record};
+
+use crate::store::{Edit, EvacuationEntry, HostEntry, Versioned};
+use crate::view::Cluster;
+
+const PROMOTION_STALL_SECONDS: f64 = 30.0;
+
+/// The unborn disks that will never be made, and why.
+pub(super) fn stillborn(cluster: &Cluster) -> Vec<(DiskId, String)> {
+    let unborn = cluster.catalog.records(&cluster.catalog.index.unborn);
+    let doomed = unborn.filter(|it| cluster.catalog.freezing(it).is_none()).filter_map(|record| {
+        let host = &record.owner.host;
+        let error = cluster.copy_report(&record.owner).and_then(|copy| copy.error.clone());
+        let down = || cluster.is_known_down(host).then(|| format!("{host} went down"));
+        Some((record.id, error.or_else(down)?))
+    });
+    doomed.collect()
+}
+
+pub(super) fn edits(cluster: &Cluster, stillborn: &[(DiskId, String)]) -> Vec<Edit> {
+    let catalog = &cluster.catalog;
+    let mut edits = Vec::new();
+    // A refusal, as for a frozen disk, only means "not in this round".
+    for record in catalog.records(stillborn.iter().map(|(disk, _)| disk)) {
+        if catalog.index.unborn.contains(&record.id) {
+            edits.extend(cluster.revise(record, &[Change::Delete]));
+        }
+    }
+    for (record, job) in cluster.moves_under_way() {
+        if let Some(reason) = why_abort(cluster, record, job) {
+            let abort = [Change::Abort(job.id)];
+            edits.extend(cluster.revise_within(cluster.edit(), record, &abort, Some(&reason)));
+        } else if let Some(reason) = why_fail(cluster, record, job) {
+            edits.extend(cluster.revise(record, &[Change::Fail { id: job.id, reason }]));
+        }
+    }
+    for record in catalog.records(&catalog.index.rehoming) {
+        let replacement = record.standby.as_ref().and_then(|it| it.replacement.as_ref());
+        if let Some(ready) = replacement.filter(|it| cluster.is_caught_up(record, it)) {
+            edits.extend(cluster.revise(record, &[Change::ReplaceStandby { with: ready.copy }]));
+        }
+    }
+    for evacuation in catalog.active_evacuations() {
+        let cordons = cordons(cluster, evacuation);
+        if cordons.is_empty() {
+            edits.extend(conclusion(cluster, evacuation));
+        }
+        edits.extend(cordons);
+    }
+    edits
+}
+
+fn why_abort(cluster: &Cluster, record: &Record, job: &Move) -> Option<String> {
+    if job.may_seize {
+        return why_promotion_fails(cluster, record, job);
+    }
+    let id = job.evacuation.as_ref()?;
+    if cluster.catalog.evacuations.get(id).is_none_or(|it| it.state.is_final()) {
+        return Some("its evacuation was cancelled".to_owned());
+    }
+    let mut siblings = cluster.catalog.of_vm(record.vm.as_ref()?);
+    let spared = siblings.find(|it| it.moving.is_none() && cluster.is_spared(id, it.id))?;
+    Some(format!("the move of {}, a disk of the same VM, was aborted", spared.name))
+}
+
+fn why_promotion_fails(cluster: &Cluster, record: &Record, job: &Move) -> Option<String> {
+    let is_in_sync = record.standby.as_ref().is_some_and(|it| it.in_sync_from.is_some());
+    let advanced = cluster.fleet.progress.get(&job.id)?.advanced.max(cluster.fleet.listening_since);
+    if cluster.is_owner_lost(record) && !is_in_sync {
+        let owner = &record.owner.host;
+        Some(format!("{owner} does not serve it, and the standby may lack flushed writes"))
+    } else if cluster.is_known_down(&job.to.host) {
+        Some(format!("{} went down", job.to.host))
+    } else if cluster.fleet.now() - advanced >= PROMOTION_STALL_SECONDS {
+        Some(format!("the handoff made no progress for {PROMOTION_STALL_SECONDS} s"))
+    } else {
+        None
+    }
+}
+
+fn why_fail(cluster: &Cluster, record: &Record, job: &Move) -> Option<String> {
+    let seconds = job.give_up_seconds;
+    if cluster.silent_seconds(record, job) < seconds.max(1) as f64 {
+        return None;
+    }
+    let (from, to) = (&record.owner.host, &job.to.host);
+    let error = cluster.move_report(record, job).and_then(|report| report.error.as_ref());
+    let cause = error.map(|error| format!(" ({error})")).unwrap_or_default();
+    Some(format!("gave up after {seconds} s without contact between {from} and {to}{cause}"))
+}
+
+/// The cordons outlast the evacuation, since its hosts are about to be powered off.
+fn cordons(cluster: &Cluster, evacuation: &Versioned<EvacuationEntry>) -> Vec<Edit> {
+    let cordon = |host| {
+        let entry = cluster.catalog.hosts.get(host).filter(|entry| !entry.cordoned)?;
+        let cordoned = HostEntry { cordoned: true, ..entry.value.clone() };
+        let edit = cluster.edit().expect(evacuation.id.as_str(), Some(evacuation));
+        Some(edit.replace(host, Some(entry), &cordoned).note(format!("{host} is cordoned")))
+    };
+    evacuation.hosts.iter().filter_map(cordon).collect()
+}
+
+fn conclusion(cluster: &Cluster, evacuation: &Versioned<EvacuationEntry>) -> Option<Edit> {
+    let id = evacuation.id.as_str();
+    let remains = cluster.remains(evacuation);
+    let stays =
+        |record: &&Versioned<Record>| record.moving.is_none() && cluster.is_spared(id, record.id);
+    let is_certain = evacuation.hosts.iter().all(|host| !cluster.catalog.awaits(host));
+    if !is_certain || !remains.standbys.is_empty() || !remains.disks.values().all(stays) {
+        return None;
+    }
+    let error = remains.disks.values().next().map(|first| {
+        let count = remains.disks.len();
+        format!("{count} disks, such as {}, stay because their moves were aborted", first.name)
+    });
+    let state = if error.is_some() { EvacuationState::Failed } else { EvacuationState::Completed };
+    let ended_at = Some(Timestamp::now());
+    let ended = EvacuationEntry { state, error, ended_at, ..evacuation.value.clone() };
+    Some(
+        cluster
+            .edit()
+            .replace(id, Some(evacuation), &ended)
+            .note(format!("evacuation {id} is {state}")),
+    )
+}

@@ -1,0 +1,265 @@
+//! Soft state: what the leader has heard from the hosts. A new leader starts with none.
+
+mod events;
+mod lag;
+mod presence;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::time::{Duration, Instant};
+
+pub(crate) use events::{EventLog, event};
+pub(crate) use lag::{LAG_SECONDS_MAX, Lag};
+pub(crate) use presence::{FRESH_SECONDS, Presence, Seconds, UP_SECONDS};
+use tidewater_api::agent::{CopyReport, CopyState, Errand, Phase, Report, Stamp, Verified};
+use tidewater_api::{Alert, AlertKind, MoveState};
+use tidewater_ownership::{
+    CopyId, DiskId, DiskName, HostName, MoveId, Position, Record, Role, Tally,
+};
+
+use crate::store::Catalog;
+
+const STILLBIRTHS_KEPT: usize = 1024;
+
+#[derive(Debug)]
+pub(crate) struct Fleet {
+    clock: u64,
+    started: Instant,
+    /// Before this, no report could have been heard: silence counts only from here.
+    pub listening_since: Seconds,
+    last_awake: Seconds,
+    /// When this leader learnt of the registry's generation.
+    pub generation_since: Seconds,
+    pub hosts: HashMap<HostName, Presence>,
+    pub progress: HashMap<MoveId, Progress>,
+    pub lags: HashMap<CopyId, Lag>,
+    pub witnessed: HashMap<CopyId, Position>,
+    pub errands: HashMap<HostName, BTreeMap<u64, PendingErrand>>,
+    /// Why the latest disks that could not be made were deleted.
+    stillbirths: VecDeque<(DiskId, String)>,
+
+    /// Each host's share of its rack's uplink, in bytes per second.
+    pub grants: HashMap<HostName, u64>,
+    /// Why the planner leaves a disk where it is.
+    pub waiting: HashMap<DiskId, String>,
+    pub alerts: BTreeMap<AlertKey, Alert>,
+    pub events: EventLog,
+    /// The hosts whose last event says that they are up.
+    pub announced_up: BTreeSet<HostName>,
+}
+
+pub(crate) type AlertKey = (AlertKind, Option<DiskName>, Option<HostName>);
+
+/// What outlasts a single report of a move.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Progress {
+    /// Never goes down.
+    pub tally: Tally,
+    pub handed_over: bool,
+    /// When it was admitted, or this leader first saw it.
+    pub since: Seconds,
+    /// When the source was last in touch with the destination.
+    pub contact: Seconds,
+    /// When it last sent anything.
+    pub advanced: Seconds,
+    pub announced: Option<MoveState>,
+}
+
+#[derive(Debug)]
+pub(crate) struct PendingErrand {
+    pub errand: Errand,
+    pub outcome: Option<Result<Verified, String>>,
+}
+
+pub(crate) fn higher_tally(one: Tally, other: Tally) -> Tally {
+    Tally {
+        passes: one.passes.max(other.passes),
+        bytes_sent: one.bytes_sent.max(other.bytes_sent),
+        pause_micros: one.pause_micros.max(other.pause_micros),
+    }
+}
+
+pub(crate) fn has_point(standby: &CopyReport) -> bool {
+    // A standby that has just won the disk is no replica, a moment before the mirror knows.
+    match standby.state {
+        CopyState::Replica => standby.point_taken_at.is_some(),
+        CopyState::Serving | CopyState::Closed => true,
+        CopyState::Stale | CopyState::Quarantined | CopyState::Missing => false,
+    }
+}
+
+impl Fleet {
+    pub(crate) fn new(catalog: &Catalog) -> Self {
+        let clock = fastrand::u64(..);
+        let jobs = catalog.records(&catalog.index.moving).filter_map(|it| it.moving.as_ref());
+        Self {
+            clock,
+            started: Instant::now(),
+            listening_since: 0.0,
+            last_awake: 0.0,
+            generation_since: 0.0,
+            hosts: HashMap::new(),
+            progress: jobs.map(|job| (job.id, Progress::new(0.0))).collect(),
+            lags: HashMap::new(),
+            witnessed: HashMap::new(),
+            errands: HashMap::new(),
+            stillbirths: VecDeque::new(),
+            grants: HashMap::new(),
+            waiting: HashMap::new(),
+            alerts: BTreeMap::new(),
+            events: EventLog::new(clock),
+            announced_up: BTreeSet::new(),
+        }
+    }
+
+    pub(crate) fn now(&self) -> Seconds {
+        self.started.elapsed().as_secs_f64()
+    }
+
+    /// To be called often. A long gap means that this process was paused, and heard nothing.
+    pub(crate) fn notice_pause(&mut self) {
+        let now = self.now();
+        if now - std::mem::replace(&mut self.last_awake, now) > FRESH_SECONDS {
+            self.listening_since = now;
+        }
+    }
+
+    pub(crate) fn stamp(&self) -> Stamp {
+        let micros = self.started.elapsed().as_micros().try_into().unwrap_or(u64::MAX);
+        Stamp { clock: self.clock, micros }
+    }
+
+    /// Takes in a report, of which only what the records let that host speak for has any effect.
+    /// Returns whether there is now something to decide.
+    pub(crate) fn hear(&mut self, catalog: &Catalog, host: &HostName, mut report: Report) -> bool {
+        let now = self.now();
+        let measured = report.echo.filter(|(stamp, _)| stamp.clock == self.clock).map(|echo| {
+            Duration::from_micros(echo.0.micros.saturating_add(echo.1)).as_secs_f64().min(now)
+        });
+        let previous = self.hosts.get(host);
+        if previous.is_some_and(|previous| previous.overtook(&report, measured)) {
+            return false;
+        }
+        for (id, outcome) in report.errands.drain(..) {
+            if let Some(pending) = self.errands.get_mut(host).and_then(|all| all.get_mut(&id)) {
+                pending.outcome = Some(outcome);
+            }
+        }
+        let presence = Presence::new(report, now, measured, previous);
+        let changed_phase = presence.moves.values().any(|report| {
+            let before = previous.and_then(|previous| previous.moves.get(&report.id));
+            before.is_none_or(|before| before.phase != report.phase)
+        });
+        let stillborn = presence.troubled.iter().any(|copy| {
+            presence.copies.get(copy).is_some_and(|it| catalog.index.unborn.contains(&it.disk))
+        });
+        self.hear_copies(catalog, host, &presence);
+        self.hear_standbys(catalog, host, &presence);
+        self.hear_moves(catalog, host, &presence);
+        self.hosts.insert(host.clone(), presence);
+        changed_phase || stillborn
+    }
+
+    fn hear_copies(&mut self, catalog: &Catalog, host: &HostName, presence: &Presence) {
+        for report in presence.copies.values() {
+            let Some(record) = catalog.disks.get(&report.disk) else { continue };
+            let part = record.copies().find(|(it, _)| it.copy == report.copy && it.host == *host);
+            match part.map(|(_, role)| role) {
+                Some(Role::Standby) => {
+                    self.lags.entry(report.copy).or_default().observe_point(has_point(report));
+                    if has_point(report) {
+                        self.witness(report.copy, report.durable);
+                    }
+                }
+                Some(Role::Owner | Role::Incoming) => self.witness(report.copy, report.durable),
+                Some(Role::Retired | Role::Discarded) | None => {}
+            }
+        }
+    }
+
+    fn hear_standbys(&mut self, catalog: &Catalog, host: &HostName, presence: &Presence) {
+        for report in presence.standbys.values() {
+            let speaks_for_it = catalog.disks.get(&report.disk).is_some_and(|record| {
+                record.owner.host == *host
+                    && record.epoch == report.epoch
+                    && record.role(report.copy) == Some(Role::Standby)
+            });
+            if !speaks_for_it || report.seeded != Some(true) {
+                continue;
+            }
+            self.witness(report.copy, report.durable);
+            if let (Some(measured), Some(lag_seconds)) = (presence.measured, report.lag_seconds) {
+                self.lags.entry(report.copy).or_default().observe(measured, lag_seconds);
+            }
+        }
+    }
+
+    fn hear_moves(&mut self, catalog: &Catalog, host: &HostName, presence: &Presence) {
+        for report in presence.moves.values() {
+            let is_source = catalog.moves.get(&report.id).is_some_and(|it| it.from == *host);
+            let Some(progress) = self.progress.get_mut(&report.id).filter(|_| is_source) else {
+                continue;
+            };
+            if report.tally.bytes_sent > progress.tally.bytes_sent {
+                progress.advanced = presence.received;
+            }
+            progress.tally = higher_tally(progress.tally, report.tally);
+            progress.handed_over |= report.phase == Phase::HandedOver;
+            progress.contact = progress.since.max(presence.received - report.peer_silent_seconds);
+        }
+    }
+
+    fn witness(&mut self, copy: CopyId, position: Position) {
+        let highest = self.witnessed.entry(copy).or_default();
+        *highest = position.max(*highest);
+    }
+
+    /// Starts and ends the soft state of the copies and the move in a record that has changed.
+    pub(crate) fn follow(&mut self, before: Option<&Record>, after: Option<&Record>) {
+        let now = self.now();
+        let old_job = before.and_then(|record| record.moving.as_ref());
+        if let Some(job) = after.and_then(|record| record.moving.as_ref()) {
+            let progress = self.progress.entry(job.id).or_insert(Progress::new(now));
+            if old_job.is_none_or(|old| (old.admitted, &old.to) != (job.admitted, &job.to)) {
+                *progress = Progress { since: now, contact: now, advanced: now, ..*progress };
+            }
+        }
+        for holder in after.into_iter().flat_map(Record::standby_holders) {
+            if before.is_none_or(|before| before.role(holder.copy).is_none()) {
+                let promoted = old_job.filter(|job| job.successor == holder.copy);
+                let old = promoted.and_then(|job| self.lags.get(&job.to.copy));
+                self.lags.insert(holder.copy, old.map_or(Lag::NEW, |old| old.inherited()));
+            }
+        }
+        for (holder, _) in before.into_iter().flat_map(Record::copies) {
+            let role = after.and_then(|after| after.role(holder.copy));
+            if role != Some(Role::Standby) {
+                self.lags.remove(&holder.copy);
+            }
+            if role.is_none() {
+                self.witnessed.remove(&holder.copy);
+            }
+        }
+    }
+
+    pub(crate) fn note_stillbirth(&mut self, disk: DiskId, reason: String) {
+        self.stillbirths.truncate(STILLBIRTHS_KEPT);
+        self.stillbirths.push_front((disk, reason));
+    }
+
+    pub(crate) fn stillbirth(&self, disk: DiskId) -> Option<&str> {
+        self.stillbirths.iter().find(|(id, _)| *id == disk).map(|(_, reason)| reason.as_str())
+    }
+}
+
+impl Progress {
+    fn new(now: Seconds) -> Self {
+        Self {
+            tally: Tally::default(),
+            handed_over: false,
+            since: now,
+            contact: now,
+            advanced: now,
+            announced: None,
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! One host's latest report.
+
+use std::collections::{BTreeMap, HashMap};
+
+use tidewater_api::agent::{CopyReport, CopyState, MoveReport, Report, StandbyReport};
+use tidewater_ownership::{CopyId, DiskName, MoveId};
+
+/// On the leader's monotonic clock, since it took office.
+pub(crate) type Seconds = f64;
+
+/// A host is up for this long after a report.
+pub(crate) const UP_SECONDS: Seconds = 5.0;
+/// A report that is older proves nothing about the present.
+pub(crate) const FRESH_SECONDS: Seconds = 3.0;
+
+#[derive(Debug)]
+pub(crate) struct Presence {
+    pub received: Seconds,
+    /// The report was measured no earlier than this, however long it was delayed.
+    pub measured: Option<Seconds>,
+    incarnation: u64,
+    number: u64,
+    former_incarnation: Option<u64>,
+    pub certificate_expires_at: Option<u64>,
+    pub capacity_bytes: u64,
+    pub free_bytes: u64,
+    pub guests: BTreeMap<DiskName, u32>,
+    pub forwarded_bytes_per_second: u64,
+    pub copies: HashMap<CopyId, CopyReport>,
+    /// The copies that may deserve an alert.
+    pub troubled: Vec<CopyId>,
+    pub moves: HashMap<MoveId, MoveReport>,
+    pub standbys: HashMap<CopyId, StandbyReport>,
+}
+
+impl Presence {
+    pub(super) fn new(
+        report: Report,
+        received: Seconds,
+        measured: Option<Seconds>,
+        previous: Option<&Self>,
+    ) -> Self {
+        let former_incarnation = previous.and_then(|previous| {
+            let restarted = previous.incarnation != report.incarnation;
+            if restarted { Some(previous.incarnation) } else { previous.former_incarnation }
+        });
+        let troubled = report.copies.iter().filter(|copy| {
+            copy.error.is_some()
+                || matches!(copy.state, CopyState::Quarantined | CopyState::Missing)
+        });
+        Self {
+            received,
+            measured,
+            incarnation: report.incarnation,
+            number: report.number,
+            former_incarnation,
+            certificate_expires_at: report.certificate_expires_at,
+            capacity_bytes: report.capacity_bytes,
+            free_bytes: report.free_bytes,
+            guests: report.guests,
+            forwarded_bytes_per_second: report.forwarded_bytes_per_second,
+            troubled: troubled.map(|copy| copy.copy).collect(),
+            copies: report.copies.into_iter().map(|it| (it.copy, it)).collect(),
+            moves: report.moves.into_iter().map(|it| (it.id, it)).collect(),
+            standbys: report.standbys.into_iter().map(|it| (it.copy, it)).collect(),
+        }
+    }
+
+    /// Whether `report` was sent before this one. Incarnations have no order, so one that was
+    /// replaced counts again only on proof that it has outlived its replacement's last report.
+    pub(super) fn overtook(&self, report: &Report, measured: Option<Seconds>) -> bool {
+        if report.incarnation == self.incarnation {
+            return report.number <= self.number;
+        }
+        self.former_incarnation == Some(report.incarnation)
+            && measured.is_none_or(|measured| measured <= self.received)
+    }
+
+    pub(crate) fn is_up(&self, now: Seconds) -> bool {
+        now - self.received < UP_SECONDS
+    }
+
+    pub(crate) fn is_fresh(&self, now: Seconds) -> bool {
+        self.measured_since(now - FRESH_SECONDS)
+    }
+
+    pub(crate) fn measured_since(&self, moment: Seconds) -> bool {
+        self.measured.is_some_and(|measured| measured >= moment)
+    }
+}

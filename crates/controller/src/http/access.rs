@@ -1,0 +1,43 @@
+//! Who may ask for what, and which controller can answer it.
+
+use axum::http::Method;
+use tidewater_transport::Role;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Venue {
+    /// It needs only the registry, or is about this process.
+    Here,
+    /// The leader knows more, but what was decided can be told, and changed, without one.
+    LeaderIfAny,
+    Leader,
+}
+
+fn segments(path: &str) -> Vec<&str> {
+    path.split('/').skip(1).take(6).collect()
+}
+
+pub(super) fn venue(method: &Method, path: &str) -> Venue {
+    match segments(path)[..] {
+        ["v1", "agents", _, "swap"]
+        | ["v1", "disks", _, "location"]
+        | ["v1", "registry", "backup"] => Venue::Here,
+        ["v1", "disks" | "moves", ..] if method == Method::GET => Venue::LeaderIfAny,
+        ["v1", "moves", _, _] => Venue::LeaderIfAny,
+        ["v1", ..] => Venue::Leader,
+        _ => Venue::Here,
+    }
+}
+
+/// Whatever is not known to be a read is taken for a change.
+pub(super) fn allows(role: Role, name: &str, method: &Method, path: &str) -> bool {
+    match (role, &segments(path)[..]) {
+        (Role::Guest, _) => false,
+        (_, ["v1", "agents", host, ..]) => role == Role::Host && *host == name,
+        (Role::Operator | Role::Controller, _) => true,
+        (_, ["v1", "registry", ..]) => false,
+        (Role::Viewer, _) | (Role::Host, ["healthz"] | ["v1", "disks", _, "location"]) => {
+            method == Method::GET
+        }
+        (Role::Host, _) => false,
+    }
+}

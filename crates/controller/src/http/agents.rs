@@ -1,0 +1,177 @@
+//! Reports in, orders out.
+
+use std::time::Duration;
+
+use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
+use bytes::Bytes;
+use serde::Deserialize;
+use tidewater_api::agent::{Orders, PROTOCOL_VERSION, Receipt, Registration, RegistryMark, Report};
+use tidewater_ownership::HostName;
+use tokio::time::{Instant, timeout_at};
+use utoipa_axum::routes;
+
+use super::reply::{Reply, Routes, Shared};
+use crate::controller::{Caller, Controller};
+use crate::failure::{Answer, Failure};
+use crate::store::{Edit, Heard, HostEntry};
+use crate::view::Cluster;
+
+const POLL_SECONDS: std::ops::Range<u64> = 18..22;
+const REGISTRATION_BYTES_MAX: usize = 4096;
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(report)).routes(routes!(orders))
+}
+
+/// A host's heartbeat.
+#[utoipa::path(post, path = "/v1/agents/{host}/report", tag = "agents", params(("host" = String, Path)),
+    request_body = Object, responses((status = OK, body = Object)))]
+async fn report(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(host): Path<HostName>,
+    body: Bytes,
+) -> Reply<Receipt> {
+    let report = parse(&host, &body)?;
+    notice_restore(&controller, &host, &report).await?;
+    let is_registered = |cluster: &Cluster| {
+        cluster.catalog.hosts.get(&host).is_some_and(|it| it.registration == report.registration)
+    };
+    if !controller.read(is_registered) {
+        let register = |cluster: &Cluster| Ok((register(cluster, &host, &report)?, ()));
+        controller.decide(&caller.without_request(), register).await?;
+    }
+    let Cluster { catalog, fleet, .. } = &mut *controller.cluster.write();
+    if fleet.hear(catalog, &host, report) || catalog.awaits(&host) {
+        controller.replan.notify_one();
+    }
+    Ok(Json(Receipt { stamp: fleet.stamp() }))
+}
+
+fn parse(host: &HostName, body: &[u8]) -> Answer<Report> {
+    #[derive(Deserialize)]
+    struct Versioned {
+        protocol_version: u32,
+    }
+    let report = serde_json::from_slice::<Report>(body);
+    let version = match &report {
+        Ok(report) => report.protocol_version,
+        Err(_) => {
+            serde_json::from_slice::<Versioned>(body).map_err(Failure::invalid)?.protocol_version
+        }
+    };
+    if version != PROTOCOL_VERSION {
+        return Err(Failure::conflict(format!(
+            "{host} speaks protocol {version}, and this controller {PROTOCOL_VERSION}. Upgrade the older"
+        )));
+    }
+    report.map_err(Failure::invalid)
+}
+
+/// Begins a new generation if the report proves that the registry has gone backwards.
+async fn notice_restore(controller: &Controller, host: &HostName, report: &Report) -> Answer<()> {
+    let proof = |cluster: &Cluster| {
+        let catalog = &cluster.catalog;
+        let has_won_more = !catalog.awaits(host)
+            && report.copies.iter().any(|copy| {
+                catalog.disks.get(&copy.disk).is_some_and(|record| {
+                    let mut holders = record.copies().map(|(holder, _)| holder);
+                    copy.memory.won > record.epoch
+                        && !record.deleted
+                        && holders.any(|holder| holder.copy == copy.copy && holder.host == *host)
+                })
+            });
+        let has_seen_more = catalog
+            .generation
+            .as_ref()
+            .is_some_and(|generation| generation.is_disproved_by(report.seen, catalog.revision));
+        (has_won_more || has_seen_more)
+            .then(|| catalog.mark().generation.max(report.seen.generation))
+    };
+    // Mostly it is just the mirror that is a moment behind.
+    if controller.read(proof).is_some()
+        && let Some(spoiled) = controller.read_current(|cluster| Ok(proof(cluster))).await?
+    {
+        controller.store.begin_generation(spoiled, &format!("{host} knows more than it")).await?;
+        controller.catch_up().await?;
+    }
+    Ok(())
+}
+
+fn register(cluster: &Cluster, host: &HostName, report: &Report) -> Answer<Edit> {
+    let new = &report.registration;
+    let texts = [&new.rack, &new.peer_address, &new.nbd_address];
+    let bytes =
+        texts.iter().map(|text| text.len()).sum::<usize>() + new.data_directory.as_os_str().len();
+    if bytes > REGISTRATION_BYTES_MAX || texts.iter().any(|text| text.is_empty()) {
+        return Err(Failure::invalid("a host's rack or address is empty, or far too long"));
+    }
+    let known = cluster.catalog.hosts.get(host);
+    if let Some(old) = known.map(|it| &it.registration).filter(|old| !is_same_agent(old, new)) {
+        let at = &old.peer_address;
+        if cluster.is_up(host) {
+            return Err(Failure::conflict(format!(
+                "another agent is running as {host}, at {at}. Give this one another --name, or \
+                 stop the other and wait 5 seconds"
+            )));
+        } else if !cluster.is_known_down(host) {
+            return Err(Failure::unavailable(format!("the agent at {at} may still be {host}")));
+        }
+    }
+    let entry =
+        HostEntry { registration: new.clone(), cordoned: known.is_some_and(|it| it.cordoned) };
+    let mut edit =
+        cluster.edit().replace(host, known, &entry).note(format!("{host} joins as {new:?}"));
+    let was_removed = cluster.catalog.heard.get(host).is_some_and(|it| it.value == Heard::Removed);
+    let knows_nothing = known.is_none() && report.seen == RegistryMark::default();
+    if was_removed || (knows_nothing && cluster.catalog.awaits(host)) {
+        edit = edit.put(host, &Heard::In(cluster.catalog.mark().generation));
+    }
+    Ok(edit)
+}
+
+/// Two agents can share neither an address nor, on one machine, a directory.
+fn is_same_agent(old: &Registration, new: &Registration) -> bool {
+    let machine =
+        |it: &'_ Registration| it.peer_address.rsplit_once(':').map(|(name, _)| name.to_owned());
+    old.peer_address == new.peer_address
+        || (old.data_directory == new.data_directory && machine(old) == machine(new))
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+struct Known {
+    /// That of the orders which the agent has.
+    token: Option<u64>,
+}
+
+/// All that a host should be doing, once that differs from what it has or after about 20 seconds.
+#[utoipa::path(get, path = "/v1/agents/{host}/orders", tag = "agents", params(("host" = String, Path), Known),
+    responses((status = OK, body = Object)))]
+async fn orders(
+    State(controller): Shared,
+    Path(host): Path<HostName>,
+    Query(known): Query<Known>,
+) -> Reply<Orders> {
+    let deadline = Instant::now() + Duration::from_secs(fastrand::u64(POLL_SECONDS));
+    controller.catch_up().await?;
+    // A restored registry's orders would be out of date, and a stranger has yet to report.
+    let is_ready = |it: &Cluster| it.catalog.hosts.contains_key(&host) && !it.catalog.awaits(&host);
+    let unheard = || Failure::unavailable(format!("it waits for a report from {host}"));
+    if !controller.briefly(deadline - Instant::now(), is_ready).await {
+        return Err(unheard());
+    }
+    let mut bell = controller.bell(&host);
+    loop {
+        let is_loaded = controller.mirrored.borrow().is_some();
+        let orders = controller.read(|it| (is_loaded && is_ready(it)).then(|| it.orders(&host)));
+        let is_over = Instant::now() >= deadline;
+        match orders {
+            Some(orders) if is_over || Some(orders.token) != known.token => {
+                return Ok(Json(orders));
+            }
+            None if is_over => return Err(unheard()),
+            _ => drop(timeout_at(deadline, bell.changed()).await),
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! The host for a copy that an operator asks for.
+
+use std::time::Duration;
+
+use tidewater_ownership::{DiskName, HostName, Record};
+
+use crate::controller::Controller;
+use crate::failure::{Answer, Failure};
+use crate::planner::{self, Purpose};
+use crate::view::Cluster;
+
+const REPORT_PATIENCE: Duration = Duration::from_millis(1500);
+
+/// A guest may have filled the disk since the last report. Waits for the next one, but only if
+/// that could decide whether there is room.
+pub(super) async fn await_sizes(controller: &Controller, disk: &DiskName, to: Option<&HostName>) {
+    controller.await_hosts().await;
+    let asked_at = controller.read(|cluster| cluster.fleet.now());
+    let is_known = |cluster: &Cluster| {
+        let Some(record) = cluster.catalog.named(disk) else { return true };
+        let fits =
+            |host| cluster.presence(host).is_none_or(|it| it.free_bytes >= record.size_bytes);
+        let owner =
+            cluster.presence(&record.owner.host).filter(|_| cluster.is_up(&record.owner.host));
+        owner.is_none_or(|owner| owner.received > asked_at)
+            || to.map_or_else(|| cluster.fleet.hosts.keys().all(fits), fits)
+    };
+    controller.briefly(REPORT_PATIENCE, is_known).await;
+}
+
+pub(super) fn choose(
+    cluster: &Cluster,
+    record: &Record,
+    to: Option<&HostName>,
+    purpose: Purpose,
+) -> Answer<HostName> {
+    let (name, disk, sites) = (&record.name, cluster.planner_disk(record), cluster.sites());
+    let Some(to) = to else {
+        let place = planner::place(&sites, &disk, purpose);
+        return place.map_err(|why| Failure::conflict(format!("no host can take {name}: {why}")));
+    };
+    if *to == record.owner.host {
+        return Err(Failure::conflict(format!("{name} is already on {to}. Choose another host")));
+    }
+    cluster.expect_usable(to)?;
+    let room = sites.hosts.get(to).map_or(0, planner::Site::room_bytes);
+    match disk.bytes_needed_on(to) {
+        needed if needed > room => Err(Failure::conflict(format!(
+            "{to} has no room for {name}: it needs {needed} bytes, and {room} are free and not \
+             promised. Free some space, or choose another host"
+        ))),
+        _ => Ok(to.clone()),
+    }
+}

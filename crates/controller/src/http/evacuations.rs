@@ -1,0 +1,216 @@
+//! Ordering and steering evacuations. The leader's planning carries them out.
+
+use std::collections::BTreeSet;
+
+use axum::extract::{Path, State};
+use axum::{Extension, Json};
+use jiff::Timestamp;
+use tidewater_api::{Blocked, Evacuation, EvacuationState, Move, MoveState, StartEvacuation};
+use tidewater_ownership::Change;
+use utoipa_axum::routes;
+
+use super::reply::{Reply, Routes, Shared};
+use crate::controller::{Caller, Controller};
+use crate::duties::plan_once;
+use crate::failure::{Answer, Failure};
+use crate::planner::{self, Wait};
+use crate::store::{EvacuationEntry, MoveEntry};
+use crate::view::{Cluster, GIVE_UP_SECONDS, new_move};
+
+pub(super) fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_evacuations, evacuate))
+        .routes(routes!(show_evacuation))
+        .routes(routes!(pause_evacuation))
+        .routes(routes!(resume_evacuation))
+        .routes(routes!(cancel_evacuation))
+}
+
+/// Evacuations, oldest first, without their moves.
+#[utoipa::path(get, path = "/v1/evacuations", tag = "evacuations", responses((status = OK, body = [Evacuation])))]
+async fn list_evacuations(State(controller): Shared) -> Reply<Vec<Evacuation>> {
+    controller.await_figures().await;
+    let all = controller.read_current(|cluster| {
+        let entries = cluster.catalog.evacuations.values();
+        Ok(entries.map(|it| Evacuation { moves: Vec::new(), ..cluster.evacuation(it) }).collect())
+    });
+    let mut all: Vec<_> = all.await?;
+    all.sort_by_key(|evacuation| evacuation.started_at);
+    Ok(Json(all))
+}
+
+/// One evacuation.
+#[utoipa::path(get, path = "/v1/evacuations/{id}", tag = "evacuations", params(("id" = String, Path)),
+    responses((status = OK, body = Evacuation)))]
+async fn show_evacuation(State(controller): Shared, Path(id): Path<String>) -> Reply<Evacuation> {
+    controller.await_figures().await;
+    controller.read_current(|it| Ok(Json(it.evacuation(it.evacuation_entry(&id)?)))).await
+}
+
+/// Cordons hosts, and moves every disk and standby off them. If one evacuation already covers
+/// all those hosts, that one is the answer.
+#[utoipa::path(post, path = "/v1/evacuations", tag = "evacuations", responses((status = OK, body = Evacuation)))]
+async fn evacuate(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Json(request): Json<StartEvacuation>,
+) -> Reply<Evacuation> {
+    controller.await_hosts().await;
+    if request.dry_run {
+        return controller.read_current(|it| Ok(Json(rehearse(it, &propose(it, &request)?)))).await;
+    }
+    let decision = controller.decide(&caller, |cluster| {
+        let entry = propose(cluster, &request)?;
+        let mut others =
+            entry.hosts.iter().filter_map(|it| Some((it, cluster.catalog.evacuation_of(it)?)));
+        if let Some((host, other)) = others.next() {
+            if entry.hosts.iter().all(|host| other.hosts.contains(host)) {
+                return Ok((cluster.edit(), other.id.clone()));
+            }
+            let id = &other.id;
+            return Err(Failure::conflict(format!(
+                "{host} is already part of evacuation {id}. Leave it out"
+            )));
+        }
+        if let Some(Blocked { disk, reason }) = rehearse(cluster, &entry).blocked.first() {
+            return Err(Failure::conflict(format!("cannot evacuate {disk}, since {reason}")));
+        }
+        let note = format!("evacuation {} of {:?} is ordered", entry.id, entry.hosts);
+        Ok((cluster.edit().replace(entry.id.as_str(), None, &entry).note(note), entry.id))
+    });
+    planned(&controller, &decision.await?).await
+}
+
+async fn planned(controller: &Controller, id: &str) -> Reply<Evacuation> {
+    plan_once(controller).await?;
+    // Again, for what conflicted with the first round's cordons or with an agent's swap.
+    plan_once(controller).await?;
+    controller.read(|cluster| Ok(Json(cluster.evacuation(cluster.evacuation_entry(id)?))))
+}
+
+fn propose(cluster: &Cluster, request: &StartEvacuation) -> Answer<EvacuationEntry> {
+    let mut hosts = BTreeSet::new();
+    for host in &request.hosts {
+        cluster.host_entry(host)?;
+        hosts.insert(host);
+    }
+    for rack in &request.racks {
+        let mut members =
+            cluster.catalog.hosts.iter().filter(|(_, it)| it.registration.rack == *rack).peekable();
+        members.peek().ok_or_else(|| {
+            Failure::not_found(format!(
+                "no host is in rack {rack}. `tidewater host list` shows the racks"
+            ))
+        })?;
+        hosts.extend(members.map(|(host, _)| host));
+    }
+    if hosts.is_empty() {
+        return Err(Failure::invalid("name the hosts or racks to evacuate"));
+    }
+    Ok(EvacuationEntry {
+        id: format!("{:012x}", uuid::Uuid::new_v4().as_u64_pair().1 & 0xffff_ffff_ffff),
+        hosts: hosts.into_iter().cloned().collect(),
+        state: EvacuationState::Running,
+        hold: request.hold,
+        all_at_once: request.all_at_once,
+        give_up_seconds: request.give_up_seconds.unwrap_or(GIVE_UP_SECONDS),
+        started_at: Timestamp::now(),
+        ended_at: None,
+        error: None,
+    })
+}
+
+/// What the planner would do first, with nothing changed.
+fn rehearse(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuation {
+    let (sites, disks) = cluster.snapshot(Some(entry));
+    let mut plan = planner::plan(sites.clone(), disks);
+    let remains = cluster.remains(entry);
+    let mut rehearsal = Evacuation { state: EvacuationState::Planned, ..cluster.evacuation(entry) };
+    plan.disks.retain(|disk| remains.disks.contains_key(&disk.id));
+    plan.disks.sort_by_key(|disk| disk.job.as_ref().map(|job| job.rank));
+    rehearsal.moves.extend(plan.disks.iter().filter_map(|disk| {
+        let record = remains.disks.get(&disk.id).filter(|record| record.moving.is_none())?;
+        let job = new_move(record, &disk.job.as_ref()?.to);
+        let shown = cluster.show_move(&MoveEntry::new(record, job, None));
+        Some(Move { state: MoveState::Queued, bytes_remaining: disk.allocated_bytes, ..shown })
+    }));
+    for (disk, wait) in &plan.waiting {
+        if let Some(record) = remains.disks.get(disk).or(remains.standbys.get(disk))
+            && matches!(wait, Wait::NoDestination(_) | Wait::NoStandbyHost(_))
+        {
+            rehearsal.blocked.push(Blocked { disk: record.name.clone(), reason: wait.to_string() });
+        }
+    }
+    Evacuation { seconds_left: planner::seconds_left(&sites, &plan.disks), ..rehearsal }
+}
+
+/// Admits no more moves. Those that were admitted carry on.
+#[utoipa::path(post, path = "/v1/evacuations/{id}/pause", tag = "evacuations", params(("id" = String, Path)),
+    responses((status = OK, body = Evacuation)))]
+async fn pause_evacuation(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+) -> Reply<Evacuation> {
+    set_state(&controller, &caller, &id, EvacuationState::Paused).await?;
+    planned(&controller, &id).await
+}
+
+/// Admits moves again.
+#[utoipa::path(post, path = "/v1/evacuations/{id}/resume", tag = "evacuations", params(("id" = String, Path)),
+    responses((status = OK, body = Evacuation)))]
+async fn resume_evacuation(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+) -> Reply<Evacuation> {
+    set_state(&controller, &caller, &id, EvacuationState::Running).await?;
+    planned(&controller, &id).await
+}
+
+/// Aborts its moves, and leaves its standbys where they are. Its hosts stay cordoned.
+#[utoipa::path(post, path = "/v1/evacuations/{id}/cancel", tag = "evacuations", params(("id" = String, Path)),
+    responses((status = OK, body = Evacuation)))]
+async fn cancel_evacuation(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+) -> Reply<Evacuation> {
+    set_state(&controller, &caller, &id, EvacuationState::Cancelled).await?;
+    let edits = controller.read(|cluster| {
+        let standbys = cluster.remains(cluster.evacuation_entry(&id)?).standbys.into_values();
+        let rehoming = standbys.filter(|record| record.standby_holders().count() > 1);
+        Answer::Ok(
+            rehoming.flat_map(|it| cluster.revise(it, &[Change::RehomeStandby(None)])).collect(),
+        )
+    });
+    controller.commit_all(edits?, &caller.name).await?;
+    planned(&controller, &id).await
+}
+
+async fn set_state(
+    controller: &Controller,
+    caller: &Caller,
+    id: &str,
+    state: EvacuationState,
+) -> Answer<()> {
+    let decision = controller.decide(caller, |cluster| {
+        let entry = cluster.evacuation_entry(id)?;
+        if entry.state.is_final() && entry.state != state {
+            let ended = entry.state;
+            return Err(Failure::conflict(format!(
+                "evacuation {id} has ended as {ended}. Start a new one"
+            )));
+        }
+        let ended_at = entry.ended_at.or(state.is_final().then(Timestamp::now));
+        let changed = EvacuationEntry { state, ended_at, ..entry.value.clone() };
+        Ok((
+            cluster
+                .edit()
+                .replace(id, Some(entry), &changed)
+                .note(format!("evacuation {id} is {state}")),
+            (),
+        ))
+    });
+    decision.await
+}

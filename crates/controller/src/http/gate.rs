@@ -1,0 +1,173 @@
+//! What every request passes through: authorization, bounds, and the way to the leader.
+
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use axum::extract::{Request, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use tidewater_api::wire::{REQUEST_ID_HEADER, RETRY_HEADER, base_url};
+use tidewater_transport::Role;
+use tokio::time::{Instant, timeout};
+
+use super::access::{self, Venue};
+use super::reply::Shared;
+use super::server::Peer;
+use crate::controller::{Caller, Controller, Leader};
+use crate::failure::{Answer, Failure};
+
+/// `ROLE NAME` of whoever a controller passes a request on for. Only controllers are believed.
+const CALLER_HEADER: &str = "tidewater-caller";
+/// Marks the answer of a controller that was taken for the leader, and is not.
+const NOT_LEADER: StatusCode = StatusCode::MISDIRECTED_REQUEST;
+const BODY_BYTES_MAX: usize = 512 << 10;
+const REPORT_BYTES_MAX: usize = 8 << 20;
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+/// Long enough for an election.
+const LEADER_PATIENCE: Duration = Duration::from_secs(4);
+const FORWARD_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(super) async fn admit(
+    State(controller): Shared,
+    request: Request,
+    next: Next,
+) -> Answer<Response> {
+    let (mut parts, body) = request.into_parts();
+    let mut caller = authorize(&parts)?;
+    let limit =
+        if parts.uri.path().ends_with("/report") { REPORT_BYTES_MAX } else { BODY_BYTES_MAX };
+    let Ok(Ok(body)) = timeout(BODY_TIMEOUT, to_bytes(body, limit)).await else {
+        let why = format!(
+            "a request's body must be at most {limit} bytes, and arrive in {BODY_TIMEOUT:?}"
+        );
+        return Err(Failure::invalid(why));
+    };
+
+    let venue = access::venue(&parts.method, parts.uri.path());
+    let mut leader = controller.leader.subscribe();
+    let mut deadline = None;
+    loop {
+        let known = leader.borrow_and_update().clone();
+        match known {
+            Leader::This => break,
+            _ if venue == Venue::Here => break,
+            // Two controllers that each take the other for the leader must not play ball.
+            _ if parts.headers.contains_key(CALLER_HEADER) => {
+                return Ok(NOT_LEADER.into_response());
+            }
+            Leader::Other(address) => {
+                let answer = tokio::select! {
+                    answer = forward(&controller, &address, &parts, &caller, &body) => answer,
+                    _ = leader.changed() => None,
+                };
+                if let Some(answer) = answer {
+                    return Ok(answer);
+                }
+                caller.is_retry = true;
+            }
+            Leader::Unknown => {}
+        }
+        let deadline = *deadline.get_or_insert_with(|| Instant::now() + LEADER_PATIENCE);
+        let _ = timeout(FORWARD_RETRY_DELAY, leader.clone().changed()).await;
+        if Instant::now() > deadline {
+            match venue {
+                Venue::LeaderIfAny => break,
+                _ => return Err(Failure::unavailable("it cannot reach a leader")),
+            }
+        }
+    }
+
+    parts.extensions.insert(caller);
+    let answer = next.run(Request::from_parts(parts, Body::from(body)));
+    let deposed = async {
+        // Soft state is dropped with the office, so whatever waits on it has to start over.
+        let led = venue != Venue::Here && *leader.borrow() == Leader::This;
+        if !led || leader.changed().await.is_err() {
+            std::future::pending().await
+        }
+    };
+    tokio::select! {
+        biased;
+        () = deposed => Err(Failure::unavailable("it no longer leads")),
+        answer = answer => as_problem(answer).await,
+    }
+}
+
+fn header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
+    headers.get(name)?.to_str().ok()
+}
+
+fn authorize(parts: &Parts) -> Answer<Caller> {
+    let peer = parts.extensions.get::<Peer>().and_then(|peer| peer.0.as_deref());
+    let (method, path) = (&parts.method, parts.uri.path());
+    let name = match peer {
+        None => "anyone".to_owned(),
+        Some(peer) => {
+            let passed_on =
+                header(&parts.headers, CALLER_HEADER).filter(|_| peer.role == Role::Controller);
+            let (role, name) = match passed_on.and_then(|caller| caller.split_once(' ')) {
+                Some((role, name)) => (role.parse().map_err(Failure::invalid)?, name),
+                None => (peer.role, peer.name.as_str()),
+            };
+            if !access::allows(role, name, method, path) {
+                tracing::warn!(by = format!("{role} {name}"), %method, path, "refused");
+                return Err(Failure::forbidden(format!(
+                    "{role} {name} may not {method} {path}. Use a certificate with another role"
+                )));
+            }
+            format!("{role} {name}")
+        }
+    };
+    let request = match header(&parts.headers, REQUEST_ID_HEADER) {
+        Some(id) => {
+            id.parse().map_err(|_| Failure::invalid("an idempotency key must be a UUID"))?
+        }
+        // Passing a request on may take more than one try.
+        None => uuid::Uuid::new_v4(),
+    };
+    Ok(Caller { name, request: Some(request), is_retry: parts.headers.contains_key(RETRY_HEADER) })
+}
+
+/// `None` if the leader gave no answer.
+async fn forward(
+    controller: &Controller,
+    leader: &str,
+    parts: &Parts,
+    caller: &Caller,
+    body: &Bytes,
+) -> Option<Response> {
+    let url = format!("{}{}", base_url(leader, &controller.security), parts.uri.path_and_query()?);
+    let json = HeaderValue::from_static("application/json");
+    let mut request = controller.peers.request(parts.method.clone(), url).body(body.clone());
+    request = request
+        .header(CALLER_HEADER, &caller.name)
+        .header(REQUEST_ID_HEADER, caller.request?.to_string());
+    if let Some(content_type) = parts.headers.get(CONTENT_TYPE) {
+        request = request.header(CONTENT_TYPE, content_type);
+    }
+    if caller.is_retry {
+        request = request.header(RETRY_HEADER, "1");
+    }
+    let answer = request.send().await.ok().filter(|answer| answer.status() != NOT_LEADER)?;
+    let response = Response::builder().status(answer.status()).header(CONTENT_TYPE, json);
+    response.body(answer.bytes().await.ok()?.into()).ok()
+}
+
+/// The router turns requests down in plain text, which clients could not tell from a stranger's.
+async fn as_problem(answer: Response) -> Answer<Response> {
+    let is_json = header(answer.headers(), CONTENT_TYPE.as_str()) == Some("application/json");
+    if is_json || !answer.status().is_client_error() {
+        return Ok(answer);
+    }
+    let text = to_bytes(answer.into_body(), 4096).await.unwrap_or_default();
+    Err(match String::from_utf8_lossy(&text) {
+        text if text.is_empty() => {
+            Failure::not_found("there is no such call. /openapi.json lists them")
+        }
+        text => Failure::invalid(text),
+    })
+}

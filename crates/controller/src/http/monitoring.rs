@@ -1,0 +1,92 @@
+//! The cluster's health, its events, and its registry as a whole.
+
+use std::time::Duration;
+
+use axum::extract::{Query, State};
+use axum::response::IntoResponse;
+use axum::{Extension, Json};
+use tidewater_api::{Alert, EventCursor, Events, Status};
+use utoipa_axum::routes;
+
+use super::reply::{Reply, Routes, Shared};
+use crate::controller::Caller;
+use crate::duties::refresh_alerts;
+use crate::failure::{Answer, Failure};
+use crate::store::Backup;
+
+const REGISTRY_SILENCE_MAX: Duration = Duration::from_secs(5);
+const EVENT_PATIENCE: Duration = Duration::from_secs(20);
+
+pub(super) fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(health))
+        .routes(routes!(metrics))
+        .routes(routes!(status))
+        .routes(routes!(alerts))
+        .routes(routes!(events))
+        .routes(routes!(backup_registry))
+        .routes(routes!(begin_generation))
+}
+
+/// Whether this controller has loaded the registry, and can still reach it.
+#[utoipa::path(get, path = "/healthz", tag = "monitoring", responses((status = OK, body = String)))]
+async fn health(State(controller): Shared) -> Answer<&'static str> {
+    let is_recent =
+        controller.confirmed_at.lock().is_some_and(|at| at.elapsed() < REGISTRY_SILENCE_MAX);
+    is_recent.then_some("ok\n").ok_or_else(|| Failure::unavailable("the registry is out of reach"))
+}
+
+/// This controller's metrics. Only the leader's cover the cluster.
+#[utoipa::path(get, path = "/metrics", tag = "monitoring", responses((status = OK, body = String)))]
+async fn metrics(State(controller): Shared) -> impl IntoResponse {
+    let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    ([("content-type", content_type)], controller.read(super::metrics::render))
+}
+
+/// The cluster at a glance.
+#[utoipa::path(get, path = "/v1/status", tag = "monitoring", responses((status = OK, body = Status)))]
+async fn status(State(controller): Shared) -> Reply<Status> {
+    controller.read_current(|cluster| Ok(Json(cluster.status(&controller.address)))).await
+}
+
+/// The alerts that are firing now.
+#[utoipa::path(get, path = "/v1/alerts", tag = "monitoring", responses((status = OK, body = [Alert])))]
+async fn alerts(State(controller): Shared) -> Reply<Vec<Alert>> {
+    // A fresh leader must not give the all-clear for hosts that it has yet to miss.
+    controller.await_hosts().await;
+    controller.await_figures().await;
+    refresh_alerts(&controller);
+    Ok(Json(controller.read(|cluster| cluster.fleet.alerts.values().cloned().collect())))
+}
+
+/// The events after a cursor, once there are any or after 20 seconds.
+#[utoipa::path(get, path = "/v1/events", tag = "monitoring", params(EventCursor),
+    responses((status = OK, body = Events)))]
+async fn events(
+    State(controller): Shared,
+    Query(EventCursor { after }): Query<EventCursor>,
+) -> Json<Events> {
+    let news = controller.until(|cluster| {
+        let news = cluster.fleet.events.after(after.as_deref());
+        (Some(&news.cursor) != after.as_ref()).then_some(news)
+    });
+    let news = tokio::time::timeout(EVENT_PATIENCE, news).await;
+    Json(news.unwrap_or_else(|_| controller.read(|it| it.fleet.events.after(after.as_deref()))))
+}
+
+/// The whole registry at one revision.
+#[utoipa::path(get, path = "/v1/registry/backup", tag = "registry", responses((status = OK, body = Object)))]
+async fn backup_registry(State(controller): Shared) -> Reply<Backup> {
+    Ok(Json(Backup::take(&*controller.store.registry).await?))
+}
+
+/// Says that the registry was restored: each disk is frozen until its hosts have reported.
+#[utoipa::path(post, path = "/v1/registry/generation", tag = "registry", responses((status = OK, body = Status)))]
+async fn begin_generation(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+) -> Reply<Status> {
+    let spoiled = controller.read_current(|cluster| Ok(cluster.catalog.mark().generation)).await?;
+    controller.store.begin_generation(spoiled, &format!("{} says so", caller.name)).await?;
+    status(State(controller)).await
+}

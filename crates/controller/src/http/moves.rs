@@ -1,0 +1,190 @@
+//! Starting, showing and steering single moves.
+
+use std::time::Duration;
+
+use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
+use tidewater_api::{Move, MoveFilter, MoveState, Page, Paging, SetRate, StartMove};
+use tidewater_ownership::{self as ownership, Change, MoveId, Refusal};
+use utoipa_axum::routes;
+
+use super::destination;
+use super::reply::{Reply, Routes, Shared, after, page};
+use crate::clock;
+use crate::controller::{Caller, Controller};
+use crate::failure::{Answer, Failure};
+use crate::planner::Purpose;
+use crate::view::{Cluster, GIVE_UP_SECONDS, new_move};
+
+/// How long a completed move is held back for its source's last word, which has the pause.
+const TALLY_PATIENCE: Duration = Duration::from_millis(300);
+
+pub(super) fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_moves, start_move))
+        .routes(routes!(show_move))
+        .routes(routes!(complete_move))
+        .routes(routes!(abort_move))
+        .routes(routes!(limit_move))
+}
+
+/// Moves, oldest first.
+#[utoipa::path(get, path = "/v1/moves", tag = "moves", params(MoveFilter, Paging),
+    responses((status = OK, body = Page<Move>)))]
+async fn list_moves(
+    State(controller): Shared,
+    Query(filter): Query<MoveFilter>,
+    Query(paging): Query<Paging>,
+) -> Reply<Page<Move>> {
+    let range = after(&paging, |cursor| {
+        let (started_at, id) = cursor.split_once('_')?;
+        Some((started_at.parse::<jiff::Timestamp>().ok()?, id.parse::<MoveId>().ok()?))
+    })?;
+    controller.await_figures().await;
+    let moves = controller.read_current(|cluster| {
+        let catalog = &cluster.catalog;
+        let entries =
+            catalog.index.history.range(range).filter_map(|(_, id)| catalog.moves.get(id));
+        let entries = entries.filter(|entry| {
+            filter.disk.as_ref().is_none_or(|disk| entry.name == *disk)
+                && (filter.evacuation.is_none() || filter.evacuation == entry.job.evacuation)
+                && filter.active.is_none_or(|active| active == entry.ending.is_none())
+        });
+        let moves = entries.map(|entry| cluster.show_move(entry));
+        let moves = moves.filter(|it| {
+            filter.host.as_ref().is_none_or(|host| [&it.from, &it.to].contains(&host))
+        });
+        Ok(page(&paging, moves, |it| format!("{}_{}", it.started_at, it.id)))
+    });
+    moves.await.map(Json)
+}
+
+/// One move, with its map of what is left to send.
+#[utoipa::path(get, path = "/v1/moves/{id}", tag = "moves", params(("id" = String, Path)),
+    responses((status = OK, body = Move)))]
+async fn show_move(State(controller): Shared, Path(id): Path<MoveId>) -> Reply<Move> {
+    controller.await_figures().await;
+    controller.catch_up().await?;
+    let has_last_word = |cluster: &Cluster| {
+        let ending = cluster.catalog.moves.get(&id).and_then(|entry| entry.ending.as_ref());
+        ending.is_none_or(|it| {
+            it.state != MoveState::Completed || clock::age(it.at).unsigned_abs() > TALLY_PATIENCE
+        }) || cluster.fleet.progress.get(&id).is_none_or(|progress| progress.handed_over)
+    };
+    controller.briefly(TALLY_PATIENCE, has_last_word).await;
+    shown(&controller, id)
+}
+
+fn shown(controller: &Controller, id: MoveId) -> Reply<Move> {
+    controller.read(|cluster| {
+        let entry = cluster.move_entry(id)?;
+        let report =
+            cluster.under_way(entry).and_then(|(record, job)| cluster.move_report(record, job));
+        let dirty_map = report.map(|report| report.dirty_map.clone()).unwrap_or_default();
+        Ok(Json(Move { dirty_map, ..cluster.show_move(entry) }))
+    })
+}
+
+/// Starts a move at once, ahead of any evacuation's.
+#[utoipa::path(post, path = "/v1/moves", tag = "moves", responses((status = OK, body = Move)))]
+async fn start_move(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Json(request): Json<StartMove>,
+) -> Reply<Move> {
+    check_limit(request.limit_bytes_per_second)?;
+    let disk = &request.disk;
+    destination::await_sizes(&controller, disk, request.to.as_ref()).await;
+    let decision = controller.decide(&caller, |cluster| {
+        let record = cluster.record(disk)?;
+        if let Some(job) = &record.moving {
+            return Err(Failure::conflict(format!(
+                "cannot move {disk}: {}",
+                Refusal::Moving(job.id)
+            )));
+        }
+        let to = destination::choose(cluster, record, request.to.as_ref(), Purpose::Move)?;
+        let job = ownership::Move {
+            held: request.hold,
+            limit_bytes_per_second: request.limit_bytes_per_second,
+            give_up_seconds: request.give_up_seconds.unwrap_or(GIVE_UP_SECONDS),
+            ..new_move(record, &to)
+        };
+        let id = job.id;
+        Ok((cluster.revise(record, &[Change::StartMove(job)])?, id))
+    });
+    shown(&controller, decision.await?)
+}
+
+fn check_limit(bytes_per_second: Option<u64>) -> Answer<()> {
+    match bytes_per_second {
+        Some(0) => {
+            Err(Failure::invalid("a limit of 0 would stop the guest. Give a higher one, or none"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Lets a held move hand over.
+#[utoipa::path(post, path = "/v1/moves/{id}/complete", tag = "moves", params(("id" = String, Path)),
+    responses((status = OK, body = Move)))]
+async fn complete_move(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<MoveId>,
+) -> Reply<Move> {
+    steer(&controller, &caller, id, Change::LetGo(id), &[MoveState::Completed]).await
+}
+
+/// Leaves the disk with its source. Refused once the handoff has been decided.
+#[utoipa::path(post, path = "/v1/moves/{id}/abort", tag = "moves", params(("id" = String, Path)),
+    responses((status = OK, body = Move)))]
+async fn abort_move(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<MoveId>,
+) -> Reply<Move> {
+    steer(&controller, &caller, id, Change::Abort(id), &[MoveState::Aborted, MoveState::Failed])
+        .await
+}
+
+/// Changes or lifts the cap on a move's bytes.
+#[utoipa::path(put, path = "/v1/moves/{id}/limit", tag = "moves", params(("id" = String, Path)),
+    responses((status = OK, body = Move)))]
+async fn limit_move(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<MoveId>,
+    Json(SetRate { bytes_per_second }): Json<SetRate>,
+) -> Reply<Move> {
+    check_limit(bytes_per_second)?;
+    steer(&controller, &caller, id, Change::SetLimit { id, bytes_per_second }, &[]).await
+}
+
+/// A move that has ended in one of the `wanted` states is already where the change would take it.
+async fn steer(
+    controller: &Controller,
+    caller: &Caller,
+    id: MoveId,
+    change: Change,
+    wanted: &[MoveState],
+) -> Reply<Move> {
+    let decision = controller.decide(caller, |cluster| {
+        let entry = cluster.move_entry(id)?;
+        if let Some((record, _)) = cluster.under_way(entry) {
+            return Ok((cluster.revise(record, std::slice::from_ref(&change))?, ()));
+        }
+        match cluster.show_move(entry).state {
+            state if wanted.contains(&state) => Ok((cluster.edit(), ())),
+            MoveState::Completed => Err(Failure::conflict(format!(
+                "move {id} has already handed {} over to {}. To undo that, start a move back",
+                entry.name, entry.job.to.host
+            ))),
+            state => {
+                Err(Failure::conflict(format!("move {id} has ended as {state}. Start a new one")))
+            }
+        }
+    });
+    decision.await?;
+    shown(controller, id)
+}

@@ -1,0 +1,61 @@
+//! Connections: how many, how slow, and whose.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::{Extension, Router};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tidewater_transport::{Connection, Identity, Listener, Lobby, Security};
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+
+const HANDSHAKES_MAX: usize = 4096;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// An agent keeps two or three, so this is room for about 10,000 hosts.
+const CONNECTIONS_MAX: usize = 32_768;
+/// Also ends a connection that stays idle.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+const BUFFER_BYTES_MAX: usize = 64 << 10;
+/// Ends a connection whose client does not read its answers.
+const UNREAD_TIMEOUT_MILLIS: u32 = 30_000;
+
+/// Who a connection proved to be. Nobody, without TLS.
+#[derive(Clone, Debug)]
+pub(super) struct Peer(pub Option<Arc<Identity>>);
+
+/// Dropping this ends every connection.
+pub(super) async fn serve(listener: TcpListener, router: Router, security: Security) {
+    let listener = Listener::from(listener);
+    let lobby = Lobby::new(HANDSHAKES_MAX, HANDSHAKE_TIMEOUT);
+    let mut connections = JoinSet::new();
+    loop {
+        let connection = tokio::select! {
+            Some(_) = connections.join_next() => continue,
+            connection = listener.accept(), if connections.len() < CONNECTIONS_MAX => connection,
+        };
+        let _ = rustix::net::sockopt::set_tcp_user_timeout(&connection, UNREAD_TIMEOUT_MILLIS);
+        let (router, security, lobby) = (router.clone(), security.clone(), lobby.clone());
+        connections.spawn(async move {
+            match lobby.admit(security.accept(connection)).await {
+                Ok(connection) => converse(connection, router, &security).await,
+                Err(error) => tracing::debug!(%error, "a client failed its handshake"),
+            }
+        });
+    }
+}
+
+async fn converse(connection: Connection, router: Router, security: &Security) {
+    let revoked = security.revoked(connection.peer());
+    let peer = Peer(connection.peer().cloned().map(Arc::new));
+    let service = TowerToHyperService::new(tower_layer::Layer::layer(&Extension(peer), router));
+    let conversation = hyper::server::conn::http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(BUFFER_BYTES_MAX)
+        .serve_connection(TokioIo::new(connection), service);
+    tokio::select! {
+        _ = conversation => {}
+        () = revoked => {}
+    }
+}

@@ -1,0 +1,141 @@
+//! Adding, removing and promoting standbys.
+
+use std::time::Duration;
+
+use axum::extract::{Path, State};
+use axum::{Extension, Json};
+use tidewater_api::{AddStandby, Disk, MoveState};
+use tidewater_ownership::{Change, DiskName, Mode, Move, MoveId, Record, Refusal};
+use utoipa_axum::routes;
+
+use super::destination;
+use super::reply::{Reply, Routes, Shared};
+use crate::controller::Caller;
+use crate::failure::{Answer, Failure};
+use crate::planner::Purpose;
+use crate::store::{Edit, Versioned};
+use crate::view::{Cluster, new_holder, new_move};
+
+/// How long an owner that is up gets to show that it is alive and serving.
+const OWNER_PATIENCE: Duration = Duration::from_millis(2500);
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(add_standby, remove_standby)).routes(routes!(promote_standby))
+}
+
+/// Starts to seed a standby, in another rack if there is one.
+#[utoipa::path(post, path = "/v1/disks/{disk}/standby", tag = "standbys", params(("disk" = String, Path)),
+    responses((status = OK, body = Disk)))]
+async fn add_standby(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(disk): Path<DiskName>,
+    Json(request): Json<AddStandby>,
+) -> Reply<Disk> {
+    destination::await_sizes(&controller, &disk, request.to.as_ref()).await;
+    let mode = if request.sync { Mode::Sync } else { Mode::Async };
+    let decision = controller.decide(&caller, |cluster| {
+        let record = cluster.record(&disk)?;
+        if let Some(standby) = &record.standby {
+            let why = Refusal::HasStandby(standby.holder.host.clone());
+            return Err(Failure::conflict(format!("cannot add a standby to {disk}: {why}")));
+        }
+        let host = destination::choose(cluster, record, request.to.as_ref(), Purpose::Standby)?;
+        Ok((cluster.revise(record, &[Change::AddStandby { holder: new_holder(&host), mode }])?, ()))
+    });
+    decision.await?;
+    controller.read(|cluster| Ok(Json(cluster.disk(cluster.record(&disk)?))))
+}
+
+/// Deletes the standby.
+#[utoipa::path(delete, path = "/v1/disks/{disk}/standby", tag = "standbys", params(("disk" = String, Path)),
+    responses((status = OK, body = Disk)))]
+async fn remove_standby(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(disk): Path<DiskName>,
+) -> Reply<Disk> {
+    let remove = [Change::RemoveStandby];
+    controller.decide(&caller, |it| Ok((it.revise(it.record(&disk)?, &remove)?, ()))).await?;
+    controller.read(|cluster| Ok(Json(cluster.disk(cluster.record(&disk)?))))
+}
+
+/// Makes the standby the owner, and waits for that. Refused if a flushed write could be lost.
+#[utoipa::path(post, path = "/v1/disks/{disk}/standby/promote", tag = "standbys", params(("disk" = String, Path)),
+    responses((status = OK, body = Disk)))]
+async fn promote_standby(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(disk): Path<DiskName>,
+) -> Reply<Disk> {
+    controller.await_hosts().await;
+    // An owner that has just died still counts as up. That matters only if its move is in the way.
+    let asked_at = controller.read_current(|cluster| Ok(cluster.fleet.now())).await?;
+    let is_alive = |cluster: &Cluster, record: &Record| {
+        let has_reported =
+            cluster.presence(&record.owner.host).is_some_and(|it| it.measured_since(asked_at));
+        cluster.is_serving(record) && (record.moving.is_none() || has_reported)
+    };
+    let is_clear = |cluster: &Cluster| {
+        cluster.catalog.named(&disk).is_none_or(|record| {
+            is_alive(cluster, record) || cluster.is_owner_lost(record) || record.standby.is_none()
+        })
+    };
+    controller.briefly(OWNER_PATIENCE, is_clear).await;
+
+    let decision = controller.decide(&caller, |cluster| {
+        let record = cluster.record(&disk)?;
+        promotion(cluster, record, is_alive(cluster, record))
+    });
+    let id = decision.await?;
+    // The leader's upkeep aborts a promotion that cannot succeed, so this ends.
+    let ending = controller.until(|it| it.catalog.moves.get(&id)?.ending.clone()).await;
+    if ending.state != MoveState::Completed {
+        return Err(refusal(&disk, ending.error.as_deref().unwrap_or("it was aborted")));
+    }
+    controller.read(|cluster| Ok(Json(cluster.disk(cluster.record(&disk)?))))
+}
+
+fn promotion(
+    cluster: &Cluster,
+    record: &Versioned<Record>,
+    is_owner_alive: bool,
+) -> Answer<(Edit, MoveId)> {
+    let (disk, owner) = (&record.name, &record.owner.host);
+    let standby = record.standby.as_ref();
+    let standby = standby.ok_or_else(|| {
+        Failure::conflict(format!("cannot promote {disk}: {}", Refusal::NoStandby))
+    })?;
+    if let Some(job) = record.moving.as_ref().filter(|job| job.may_seize) {
+        return Ok((cluster.edit(), job.id));
+    }
+    cluster.expect_thawed(record)?;
+    if !is_owner_alive && standby.in_sync_from.is_none() {
+        let kind = if standby.mode == Mode::Sync { "not in sync" } else { "asynchronous" };
+        let why = format!(
+            "{owner} does not serve it, and the standby is {kind}, so it may lack flushed writes"
+        );
+        return Err(refusal(disk, &why));
+    }
+    cluster.expect_up(&standby.holder.host)?;
+    if !is_owner_alive && !cluster.is_seeded(record, &standby.holder) {
+        return Err(refusal(
+            disk,
+            &format!("{owner} does not serve it, and the standby has lost its data"),
+        ));
+    }
+    let in_the_way =
+        record.moving.as_ref().filter(|_| !is_owner_alive).map(|job| Change::Abort(job.id));
+    let job = Move { may_seize: true, rank: 0, ..new_move(record, &standby.holder.host) };
+    let id = job.id;
+    let changes: Vec<_> = in_the_way.into_iter().chain([Change::StartMove(job)]).collect();
+    let reason = Some("the standby was promoted instead");
+    Ok((cluster.revise_within(cluster.edit(), record, &changes, reason)?, id))
+}
+
+fn refusal(disk: &DiskName, why: &str) -> Failure {
+    Failure::conflict(format!(
+        "cannot promote {disk}: {why}. Bring its hosts back, or make a new disk from the standby's \
+         point with `tidewater disk recover {disk} --as NEW`"
+    ))
+}

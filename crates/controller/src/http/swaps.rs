@@ -1,0 +1,121 @@
+//! The calls that a guest may be waiting on. They go straight to the registry, so they need
+//! neither a leader nor a mirror that is up to date.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use tidewater_api::agent::{Located, RegistryMark, SwapAnswer, SwapRequest};
+use tidewater_ownership::{DiskName, HostName, Record};
+use tidewater_registry::Revision;
+use utoipa_axum::routes;
+
+use super::reply::{Reply, Routes, Shared};
+use crate::controller::{CONFLICTS_MAX, Controller};
+use crate::failure::{Answer, Failure};
+use crate::store::{Edit, Generation, NameEntry, Versioned};
+use crate::view::no_such_disk;
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(swap)).routes(routes!(locate))
+}
+
+/// One compare-and-swap on a disk's record, for a copy on the host that asks.
+#[utoipa::path(post, path = "/v1/agents/{host}/swap", tag = "agents", params(("host" = String, Path)),
+    request_body = Object, responses((status = OK, body = Object)))]
+async fn swap(
+    State(controller): Shared,
+    Path(host): Path<HostName>,
+    Json(request): Json<SwapRequest>,
+) -> Reply<SwapAnswer> {
+    let not_its_own = || Failure::forbidden(format!("{host} may ask only for its own copies"));
+    let asker = request.change.asker().ok_or_else(not_its_own)?;
+    let store = &controller.store;
+    for _ in 0..CONFLICTS_MAX {
+        let ((generation, head), record) =
+            tokio::try_join!(present(&controller), store.get::<Record>(&request.disk))?;
+        if generation.is_disproved_by(request.seen, head) {
+            let spoiled = generation.number.max(request.seen.generation);
+            store.begin_generation(spoiled, &format!("{host} knows more than it")).await?;
+            continue;
+        }
+        expect_heard(&controller, &host, &request, record.as_deref())?;
+        let gone = || Failure::not_found(format!("disk {} has been deleted", request.disk));
+        let record = record.ok_or_else(gone)?;
+        if record.copies().any(|(holder, _)| holder.copy == asker && holder.host != host) {
+            return Err(not_its_own());
+        }
+        let changes = std::slice::from_ref(&request.change);
+        let applied = controller
+            .read(|it| Edit::new(Some(&generation)).change(&it.catalog, &record, changes, None));
+        let (won, record, revision) = match applied {
+            Err(_) => (false, record.value, head.max(record.version)),
+            Ok((edit, after)) => match store.commit(edit, &format!("host {host}")).await? {
+                Some(revision) => (true, after, revision),
+                None => continue,
+            },
+        };
+        return Ok(Json(SwapAnswer {
+            won,
+            located: located(&controller, record, &generation, revision),
+        }));
+    }
+    Err(Failure::unavailable("too many other changes came in between"))
+}
+
+/// After a restore, any of these hosts may have won an epoch that the record knows nothing of.
+fn expect_heard(
+    controller: &Controller,
+    host: &HostName,
+    request: &SwapRequest,
+    record: Option<&Record>,
+) -> Answer<()> {
+    let named = record.into_iter().flat_map(Record::copies).map(|(holder, _)| &holder.host);
+    let mut involved = named.chain(&request.rivals).chain([host]);
+    controller.read(|it| involved.find(|host| it.catalog.awaits(host))).map_or(Ok(()), |awaited| {
+        let why = format!("the registry was restored, and {awaited} has not reported since");
+        Err(Failure::unavailable(why))
+    })
+}
+
+/// A disk's record as it is now, and the addresses of the hosts in it.
+#[utoipa::path(get, path = "/v1/disks/{disk}/location", tag = "agents", params(("disk" = String, Path)),
+    responses((status = OK, body = Object)))]
+async fn locate(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<Located> {
+    let store = &controller.store;
+    let ((generation, head), name) =
+        tokio::try_join!(present(&controller), store.get::<NameEntry>(&disk))?;
+    let record = match name {
+        Some(name) => store.get::<Record>(&name.0).await?,
+        None => None,
+    };
+    let record = record.filter(|record| !record.deleted).ok_or_else(|| no_such_disk(&disk))?;
+    let revision = head.max(record.version);
+    Ok(Json(located(&controller, record.value, &generation, revision)))
+}
+
+/// The generation and the head as they are now. The mirror is of that generation afterwards, so
+/// that it can tell which hosts are awaited; if it lags, that errs on the side of waiting.
+async fn present(controller: &Controller) -> Answer<(Versioned<Generation>, Revision)> {
+    let store = &controller.store;
+    let known = *controller.mirrored.borrow();
+    let (generation, head) =
+        tokio::try_join!(store.get::<Generation>(Generation::ID), store.head())?;
+    let unready = || Failure::unavailable("it has not loaded the registry yet");
+    let generation = generation.ok_or_else(unready)?;
+    if known > Some(head) {
+        controller.suspect_restore.notify_one();
+        return Err(unready());
+    }
+    controller.reach(generation.version).await?;
+    let is_mirrored = controller.read(|it| it.catalog.mark().generation == generation.number);
+    is_mirrored.then_some((generation, head)).ok_or_else(unready)
+}
+
+fn located(
+    controller: &Controller,
+    record: Record,
+    generation: &Generation,
+    at: Revision,
+) -> Located {
+    let peers = controller.read(|cluster| cluster.catalog.peers([&record]));
+    Located { mark: RegistryMark { generation: generation.number, revision: at.0 }, record, peers }
+}

@@ -1,0 +1,33 @@
+//! How long an evacuation will take.
+
+use std::collections::BTreeMap;
+
+use super::model::{Disk, Sites};
+
+/// A guest that writes more than this share of the link is taken to be slowed to it.
+const WRITE_SHARE_MAX: f64 = 0.9;
+
+/// The time on the narrowest link, or `None` if a link has no rate, neither given nor measured.
+///
+/// With the share `x` of a disk copied, uniform writes at `w` take `w x` of a link `b`. So the
+/// copy takes `-ln(1 - w/b) / (w/b)` times as long as that of an idle disk.
+pub fn seconds_left(sites: &Sites, disks: &[Disk]) -> Option<f64> {
+    let mut measured = BTreeMap::new();
+    for disk in disks {
+        let rate = disk.job.as_ref().map_or(0, |job| job.bytes_per_second);
+        *measured.entry(&disk.owner).or_insert(0.0) += rate as f64;
+    }
+    let (mut by_source, mut by_rack) = (BTreeMap::new(), BTreeMap::new());
+    for disk in disks.iter().filter(|disk| disk.bytes_remaining() > 0) {
+        let uplink = sites.hosts.get(&disk.owner)?.uplink.map(|uplink| uplink as f64);
+        let link = uplink.or(measured.get(&disk.owner).copied()).filter(|link| *link > 0.0)?;
+        let share = (disk.write_bytes_per_second as f64 / link).clamp(1e-9, WRITE_SHARE_MAX);
+        let bytes = disk.bytes_remaining() as f64 * -(-share).ln_1p() / share;
+        *by_source.entry(&disk.owner).or_insert(0.0) += bytes / link;
+        let cap = disk.job.as_ref().and_then(|job| sites.cap_between(&disk.owner, &job.to));
+        if let Some((rack, cap)) = cap {
+            *by_rack.entry(rack).or_insert(0.0) += bytes / cap.max(1) as f64;
+        }
+    }
+    Some(by_source.into_values().chain(by_rack.into_values()).fold(0.0, f64::max))
+}

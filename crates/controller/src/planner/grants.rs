@@ -1,0 +1,60 @@
+//! Sharing a rack's uplink among its hosts.
+
+/// What one host would send to other racks, in bytes per second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Demand {
+    pub standbys: u64,
+    pub moves: u64,
+}
+
+/// Moves keep a fifth of the uplink, whatever standbys want.
+const MOVES_SHARE_DIVISOR: u64 = 5;
+
+/// One grant for each demand, which together never exceed `uplink`. Standbys are served first,
+/// then moves, and what is left is headroom for all.
+pub fn share_uplink(uplink: u64, demands: &[Demand]) -> Vec<u64> {
+    let wanted_by_moves = demands.iter().map(|it| it.moves).fold(0, u64::saturating_add);
+    let kept_for_moves = wanted_by_moves.min(uplink / MOVES_SHARE_DIVISOR);
+    let mut grants = vec![0; demands.len()];
+    let left = fill(&mut grants, uplink - kept_for_moves, demands.iter().map(|it| it.standbys));
+    let left = fill(&mut grants, left + kept_for_moves, demands.iter().map(|it| it.moves));
+    fill(&mut grants, left, demands.iter().map(|_| u64::MAX));
+    grants
+}
+
+/// Shares `budget` max-min fairly, and returns what nobody wants.
+fn fill(grants: &mut [u64], mut budget: u64, wants: impl Iterator<Item = u64>) -> u64 {
+    let mut wants: Vec<_> = wants.zip(grants).collect();
+    wants.sort_by_key(|(want, _)| *want);
+    let sharers = (1..=wants.len() as u64).rev();
+    for ((want, grant), sharers) in wants.into_iter().zip(sharers) {
+        let given = want.min(budget / sharers);
+        *grant += given;
+        budget -= given;
+    }
+    budget
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn standbys_go_first_and_moves_share_the_rest() {
+        let mover = Demand { standbys: 0, moves: 1000 };
+        let grants = share_uplink(1000, &[Demand { standbys: 400, moves: 0 }, mover, mover]);
+        assert_eq!(grants, [400, 300, 300]);
+    }
+
+    #[test]
+    fn standbys_cannot_starve_a_move() {
+        let demands = [Demand { standbys: 5000, moves: 0 }, Demand { standbys: 0, moves: 1000 }];
+        assert_eq!(share_uplink(1000, &demands), [800, 200]);
+    }
+
+    #[test]
+    fn what_nobody_wants_is_headroom() {
+        let demands = [Demand { standbys: 100, moves: 0 }, Demand { standbys: 300, moves: 0 }];
+        assert_eq!(share_uplink(1000, &demands), [400, 600]);
+    }
+}

@@ -1,0 +1,141 @@
+//! The best host for a new copy.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use tidewater_ownership::HostName;
+
+use super::model::{Disk, Site, Sites};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Move,
+    Standby,
+}
+
+/// What ruled each host out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "of the other hosts, {down} are down, {cordoned} cordoned, {full} without room, and \
+     {occupied} hold a copy already. Add a host, free some space, or `tidewater host uncordon` one"
+)]
+pub struct NoPlace {
+    pub down: usize,
+    pub cordoned: usize,
+    pub full: usize,
+    pub occupied: usize,
+}
+
+/// Lower is better, and earlier fields count for more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Cost {
+    /// Moving onto the standby leaves the new standby on the host that was to be left.
+    displaces_standby: bool,
+    unreachable: bool,
+    apart_from_siblings: bool,
+    shares_rack_with_other_copy: bool,
+    lacks_seed: bool,
+    crosses_capped_uplink: bool,
+    other_senders: usize,
+    departs_from_plan: bool,
+    incoming_bytes: u64,
+    tenths_full: u64,
+    copies: u64,
+    /// So that placements made side by side do not all choose the same host.
+    scatter: u64,
+}
+
+/// What is known about the network at this moment.
+pub(super) trait Traffic {
+    fn is_silent(&self, destination: &HostName) -> bool;
+    fn other_senders(&self, source: &HostName, destination: &HostName) -> usize;
+}
+
+struct Quiet;
+
+impl Traffic for Quiet {
+    fn is_silent(&self, _: &HostName) -> bool {
+        false
+    }
+
+    fn other_senders(&self, _: &HostName, _: &HostName) -> usize {
+        0
+    }
+}
+
+/// Chooses a host for an operator's own move or standby.
+pub fn place(sites: &Sites, disk: &Disk, purpose: Purpose) -> Result<HostName, NoPlace> {
+    place_together(sites, &[disk], purpose, &Quiet)
+}
+
+/// Chooses one host for all of `disks`. What they have reserved must not count as incoming.
+pub(super) fn place_together(
+    sites: &Sites,
+    disks: &[&Disk],
+    purpose: Purpose,
+    traffic: &impl Traffic,
+) -> Result<HostName, NoPlace> {
+    let mut no_place = NoPlace::default();
+    let mut best: Option<(Cost, &HostName)> = None;
+    for (host, site) in &sites.hosts {
+        let needed = disks.iter().map(|disk| disk.bytes_needed_on(host));
+        if disks.iter().any(|disk| disk.owner == *host) {
+            continue;
+        } else if !site.up {
+            no_place.down += 1;
+        } else if !site.is_open() {
+            no_place.cordoned += 1;
+        } else if disks.iter().any(|disk| is_occupied(disk, host, purpose)) {
+            no_place.occupied += 1;
+        } else if needed.fold(0, u64::saturating_add) > site.room_bytes() {
+            no_place.full += 1;
+        } else {
+            let costs = disks.iter().map(|disk| cost(sites, disk, (host, site), purpose, traffic));
+            let candidate = costs.max().map(|cost| (cost, host));
+            best = best.into_iter().chain(candidate).min();
+        }
+    }
+    best.map(|(_, host)| host.clone()).ok_or(no_place)
+}
+
+fn is_occupied(disk: &Disk, host: &HostName, purpose: Purpose) -> bool {
+    let is_standby = disk.standby.as_ref() == Some(host);
+    let is_destination = disk.job.as_ref().is_some_and(|job| job.to == *host);
+    disk.replacement.as_ref() == Some(host)
+        || match purpose {
+            Purpose::Standby => is_standby || is_destination,
+            // A move can start toward the standby, but cannot turn to it.
+            Purpose::Move => is_standby && disk.job.is_some() && !is_destination,
+        }
+}
+
+fn cost(
+    sites: &Sites,
+    disk: &Disk,
+    (host, site): (&HostName, &Site),
+    purpose: Purpose,
+    traffic: &impl Traffic,
+) -> Cost {
+    let is_move = purpose == Purpose::Move;
+    let destination = disk.job.as_ref().map(|job| &job.to);
+    let other_copy =
+        if is_move { disk.standby.as_ref() } else { destination.or(Some(&disk.owner)) };
+    let other_rack = other_copy.and_then(|other| sites.hosts.get(other)).map(|other| &other.rack);
+    let is_planned = is_move && destination == Some(host);
+    let mut scatter = DefaultHasher::new();
+    (disk.id, host).hash(&mut scatter);
+    Cost {
+        displaces_standby: disk.standby.as_ref() == Some(host),
+        unreachable: traffic.is_silent(host) || disk.abandoned.contains(host),
+        apart_from_siblings: is_move && disk.siblings.as_ref().is_some_and(|there| there != host),
+        shares_rack_with_other_copy: other_rack == Some(&site.rack),
+        lacks_seed: disk.seeds.iter().all(|(holder, _)| holder != host),
+        crosses_capped_uplink: sites.cap_between(&disk.owner, host).is_some(),
+        other_senders: traffic.other_senders(&disk.owner, host),
+        departs_from_plan: !is_planned,
+        incoming_bytes: site.incoming_bytes,
+        tenths_full: site.capacity_bytes.saturating_sub(site.free_bytes)
+            / (site.capacity_bytes / 10).max(1),
+        copies: site.copies,
+        scatter: scatter.finish(),
+    }
+}

@@ -1,0 +1,77 @@
+//! The registry as one JSON document, which either kind of store can be made from.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use tidewater_registry::{Outcome, Registry, Transaction};
+use tidewater_transport::Security;
+
+use super::entries::{Entry, Generation, HEAD};
+
+const FORMAT: u32 = 1;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Backup {
+    format: u32,
+    entries: BTreeMap<String, Box<RawValue>>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    #[error("this is not a whole backup of a registry ({0})")]
+    Unreadable(String),
+    #[error("the store is not empty. Stop its controllers, and restore into a new one")]
+    Occupied,
+    #[error(transparent)]
+    Open(#[from] tidewater_registry::OpenError),
+    #[error("{0}. Empty the store, and restore again")]
+    Write(#[from] tidewater_registry::Error),
+}
+
+impl Backup {
+    pub(crate) async fn take(registry: &dyn Registry) -> Result<Self, tidewater_registry::Error> {
+        let listing = registry.list("").await?.entries.into_iter();
+        let entries =
+            listing.filter_map(|it| Some((it.key, serde_json::from_slice(&it.value).ok()?)));
+        Ok(Self { format: FORMAT, entries: entries.collect() })
+    }
+}
+
+/// Fills the empty store at `location` from the JSON of a backup. The first controller to start
+/// on it begins a new generation.
+pub async fn restore(location: &str, security: &Security, json: &[u8]) -> Result<(), RestoreError> {
+    let Backup { format, mut entries } = serde_json::from_slice(json)
+        .map_err(|error| RestoreError::Unreadable(error.to_string()))?;
+    if format != FORMAT {
+        return Err(RestoreError::Unreadable(format!("its format is {format}, not {FORMAT}")));
+    }
+    let generation_key = Generation::key(Generation::ID);
+    let mut generation: Generation = entries
+        .remove(&generation_key)
+        .and_then(|json| serde_json::from_str(json.get()).ok())
+        .ok_or_else(|| RestoreError::Unreadable("it names no generation".to_owned()))?;
+    generation.identity = "a backup".to_owned();
+
+    let registry = tidewater_registry::open(location, security.store_client_config()).await?;
+    let claim = Transaction::new().if_absent(HEAD).put(HEAD, "");
+    if registry.commit(claim).await? == Outcome::Conflict {
+        return Err(RestoreError::Occupied);
+    }
+    // The generation goes last: without it, no controller takes the store for a whole one.
+    let generation = serde_json::to_string(&generation).expect("a generation is plain data");
+    let values = entries.into_iter().map(|(key, value)| (key, value.get().to_owned()));
+    let mut values = values.chain([(generation_key, generation)]).peekable();
+    while values.peek().is_some() {
+        let (mut batch, mut bytes) = (Transaction::new().put(HEAD, ""), 0);
+        for (key, value) in values.by_ref().take(Transaction::OPERATIONS_MAX - 1) {
+            bytes += key.len() + value.len();
+            batch = batch.put(key, value);
+            if bytes > Transaction::BYTES_MAX / 2 {
+                break;
+            }
+        }
+        let _unconditional = registry.commit(batch).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,279 @@
+//! The registry in memory, with the indexes that keep any event from scanning all disks.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::hash::Hash;
+use std::str::FromStr;
+
+use jiff::Timestamp;
+use tidewater_api::agent::{RegistryMark, Revocation};
+use tidewater_ownership::{CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Origin, Record};
+use tidewater_registry::Revision;
+
+use super::entries::*;
+
+#[derive(Debug, Default)]
+pub(crate) struct Catalog {
+    /// The version of the head key: this is the registry as it was then.
+    pub revision: Revision,
+    pub generation: Option<Versioned<Generation>>,
+    pub disks: HashMap<DiskId, Versioned<Record>>,
+    pub names: BTreeMap<DiskName, Versioned<NameEntry>>,
+    pub moves: HashMap<MoveId, Versioned<MoveEntry>>,
+    pub evacuations: BTreeMap<String, Versioned<EvacuationEntry>>,
+    pub hosts: BTreeMap<HostName, Versioned<HostEntry>>,
+    pub racks: BTreeMap<String, Versioned<RackEntry>>,
+    pub witnesses: BTreeMap<HostName, Versioned<WitnessEntry>>,
+    pub revocations: BTreeMap<HostName, Versioned<Revocation>>,
+    pub requests: BTreeMap<uuid::Uuid, Versioned<RequestEntry>>,
+    pub heard: BTreeMap<HostName, Versioned<Heard>>,
+    pub index: Index,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Index {
+    by_host: HashMap<HostName, BTreeSet<DiskId>>,
+    by_vm: HashMap<String, BTreeSet<DiskId>>,
+    pub unborn: BTreeSet<DiskId>,
+    pub moving: BTreeSet<DiskId>,
+    pub protected: BTreeSet<DiskId>,
+    pub rehoming: BTreeSet<DiskId>,
+    /// Disks with a retired copy that is not discarded yet.
+    pub retaining: BTreeSet<DiskId>,
+    pub history: BTreeSet<(Timestamp, MoveId)>,
+    /// For each evacuation, each disk's latest move.
+    pub evacuated: HashMap<String, BTreeMap<DiskId, (Timestamp, MoveId)>>,
+}
+
+/// A change that soft state or a waiting agent has to learn of.
+#[derive(Debug)]
+pub(crate) enum News {
+    Disk { id: DiskId, before: Option<Box<Record>> },
+    Host { name: HostName, before: Option<Box<HostEntry>> },
+    MoveEnded(MoveId),
+    Evacuation(String),
+    Racks,
+    Revocations,
+    Generation,
+    Heard(HostName),
+}
+
+type Unreadable = Box<dyn std::error::Error>;
+
+impl Catalog {
+    /// Takes in one key's new value, or its deletion.
+    pub(crate) fn apply(&mut self, key: &str, value: Option<&[u8]>, at: Revision) -> Option<News> {
+        self.try_apply(key, value, at).unwrap_or_else(|error| {
+            tracing::error!(key, %error, "ignoring an entry of the registry that cannot be read");
+            None
+        })
+    }
+
+    fn try_apply(
+        &mut self,
+        key: &str,
+        value: Option<&[u8]>,
+        version: Revision,
+    ) -> Result<Option<News>, Unreadable> {
+        let (prefix, id) = key.split_once('/').unwrap_or((key, ""));
+        let change = (id, value, version);
+        match prefix {
+            HEAD => self.revision = version,
+            Record::PREFIX => return Ok(Some(self.set_disk(id.parse()?, decode(value, version)?))),
+            MoveEntry::PREFIX => return Ok(self.set_move(id.parse()?, decode(value, version)?)),
+            HostEntry::PREFIX => {
+                let before = set(&mut self.hosts, change)?.map(Box::new);
+                return Ok(Some(News::Host { name: id.parse()?, before }));
+            }
+            EvacuationEntry::PREFIX => {
+                set(&mut self.evacuations, change)?;
+                return Ok(Some(News::Evacuation(id.to_owned())));
+            }
+            RackEntry::PREFIX => {
+                set(&mut self.racks, change)?;
+                return Ok(Some(News::Racks));
+            }
+            Revocation::PREFIX => {
+                set(&mut self.revocations, change)?;
+                return Ok(Some(News::Revocations));
+            }
+            Generation::PREFIX => {
+                self.generation = decode(value, version)?;
+                return Ok(Some(News::Generation));
+            }
+            Heard::PREFIX => {
+                set(&mut self.heard, change)?;
+                return Ok(Some(News::Heard(id.parse()?)));
+            }
+            NameEntry::PREFIX => _ = set(&mut self.names, change)?,
+            WitnessEntry::PREFIX => _ = set(&mut self.witnesses, change)?,
+            RequestEntry::PREFIX => _ = set(&mut self.requests, change)?,
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    fn set_disk(&mut self, id: DiskId, after: Option<Versioned<Record>>) -> News {
+        let before = self.disks.remove(&id).map(|stored| Box::new(stored.value));
+        if let Some(before) = &before {
+            self.index.enter(before, false);
+        }
+        if let Some(after) = after {
+            self.index.enter(&after, true);
+            self.disks.insert(id, after);
+        }
+        News::Disk { id, before }
+    }
+
+    fn set_move(&mut self, id: MoveId, after: Option<Versioned<MoveEntry>>) -> Option<News> {
+        let before = self.moves.remove(&id);
+        if let Some(before) = &before {
+            self.index.history.remove(&(before.started_at, id));
+            if let Some(evacuation) = before.job.evacuation.as_ref().filter(|_| after.is_none()) {
+                self.index.evacuated.remove(evacuation);
+            }
+        }
+        let after = after?;
+        let place = (after.started_at, id);
+        self.index.history.insert(place);
+        if let Some(evacuation) = &after.job.evacuation {
+            let of_evacuation = self.index.evacuated.entry(evacuation.clone()).or_default();
+            let latest = of_evacuation.entry(after.disk).or_insert(place);
+            *latest = place.max(*latest);
+        }
+        let ended_now = after.ending.is_some() && before.is_none_or(|it| it.ending.is_none());
+        self.moves.insert(id, after);
+        ended_now.then_some(News::MoveEnded(id))
+    }
+
+    pub(crate) fn mark(&self) -> RegistryMark {
+        let generation = self.generation.as_ref().map_or(0, |generation| generation.number);
+        RegistryMark { generation, revision: self.revision.0 }
+    }
+
+    pub(crate) fn named(&self, name: &DiskName) -> Option<&Versioned<Record>> {
+        self.disks.get(&self.names.get(name)?.0)
+    }
+
+    pub(crate) fn records<'a>(
+        &'a self,
+        ids: impl IntoIterator<Item = &'a DiskId>,
+    ) -> impl Iterator<Item = &'a Versioned<Record>> {
+        ids.into_iter().filter_map(|id| self.disks.get(id))
+    }
+
+    /// Every record that names a copy on `host`.
+    pub(crate) fn on_host(&self, host: &HostName) -> impl Iterator<Item = &Versioned<Record>> {
+        self.records(self.index.by_host.get(host).into_iter().flatten())
+    }
+
+    pub(crate) fn count_on(&self, host: &HostName) -> usize {
+        self.index.by_host.get(host).map_or(0, BTreeSet::len)
+    }
+
+    pub(crate) fn of_vm(&self, vm: &str) -> impl Iterator<Item = &Versioned<Record>> {
+        self.records(self.index.by_vm.get(vm).into_iter().flatten())
+    }
+
+    pub(crate) fn rack_of(&self, host: &HostName) -> Option<&str> {
+        Some(&self.hosts.get(host)?.registration.rack)
+    }
+
+    pub(crate) fn peers<'a>(
+        &self,
+        records: impl IntoIterator<Item = &'a Record>,
+    ) -> BTreeMap<HostName, String> {
+        let hosts = records.into_iter().flat_map(|record| {
+            let queued = record.moving.iter().map(|job| &job.to.host);
+            record.copies().map(|(holder, _)| &holder.host).chain(queued)
+        });
+        let address = |host| Some(self.hosts.get(host)?.registration.peer_address.clone());
+        hosts.filter_map(|host| Some((host.clone(), address(host)?))).collect()
+    }
+
+    pub(crate) fn active_evacuations(&self) -> impl Iterator<Item = &Versioned<EvacuationEntry>> {
+        self.evacuations.values().filter(|evacuation| !evacuation.state.is_final())
+    }
+
+    pub(crate) fn evacuation_of(&self, host: &HostName) -> Option<&Versioned<EvacuationEntry>> {
+        self.active_evacuations().find(|evacuation| evacuation.hosts.contains(host))
+    }
+
+    /// The disk that is being made from `copy` right now.
+    pub(crate) fn recovery_from(&self, copy: CopyId) -> Option<&Versioned<Record>> {
+        self.records(&self.index.unborn).find(|it| it.origin == Origin::Recovery { from: copy })
+    }
+
+    /// Whether `host` may know more than the records do, since the registry was restored.
+    pub(crate) fn awaits(&self, host: &HostName) -> bool {
+        self.generation.as_ref().is_some_and(|generation| {
+            let heard = self.heard.get(host).map(|heard| heard.value);
+            generation.restored
+                && heard != Some(Heard::In(generation.number))
+                && heard != Some(Heard::Removed)
+        })
+    }
+
+    /// A host that keeps `record` frozen.
+    pub(crate) fn freezing<'a>(&self, record: &'a Record) -> Option<&'a HostName> {
+        record.copies().map(|(holder, _)| &holder.host).find(|host| self.awaits(host))
+    }
+}
+
+impl Index {
+    /// Enters `record` in every index that it belongs in, or takes it out of them.
+    fn enter(&mut self, record: &Record, present: bool) {
+        for (holder, _) in record.copies() {
+            enter_under(&mut self.by_host, &holder.host, record.id, present);
+        }
+        if let Some(vm) = record.vm.as_ref().filter(|_| !record.deleted) {
+            enter_under(&mut self.by_vm, vm, record.id, present);
+        }
+        let sets = [
+            (&mut self.unborn, record.epoch == Epoch::UNBORN && !record.deleted),
+            (&mut self.moving, record.moving.is_some()),
+            (&mut self.protected, record.standby.is_some()),
+            (&mut self.rehoming, record.standby_holders().count() > 1),
+            (&mut self.retaining, record.retired.iter().any(|retired| !retired.discard)),
+        ];
+        for (set, belongs) in sets {
+            if belongs && present {
+                set.insert(record.id);
+            } else {
+                set.remove(&record.id);
+            }
+        }
+    }
+}
+
+fn enter_under<K: Clone + Eq + Hash>(
+    index: &mut HashMap<K, BTreeSet<DiskId>>,
+    key: &K,
+    id: DiskId,
+    present: bool,
+) {
+    if present {
+        index.entry(key.clone()).or_default().insert(id);
+    } else if index.get_mut(key).is_some_and(|ids| ids.remove(&id) && ids.is_empty()) {
+        index.remove(key);
+    }
+}
+
+fn decode<T: Entry>(
+    value: Option<&[u8]>,
+    version: Revision,
+) -> Result<Option<Versioned<T>>, Unreadable> {
+    let value = value.map(serde_json::from_slice).transpose()?;
+    Ok(value.map(|value| Versioned { value, version }))
+}
+
+/// Returns the value that was there.
+fn set<K: Ord + FromStr<Err: std::error::Error + 'static>, T: Entry>(
+    table: &mut BTreeMap<K, Versioned<T>>,
+    (id, value, version): (&str, Option<&[u8]>, Revision),
+) -> Result<Option<T>, Unreadable> {
+    let before = match decode(value, version)? {
+        Some(after) => table.insert(id.parse()?, after),
+        None => table.remove(&id.parse()?),
+    };
+    Ok(before.map(|before| before.value))
+}

@@ -1,0 +1,167 @@
+//! What the registry holds: one kind of JSON value under each prefix.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::ops::Deref;
+
+use jiff::Timestamp;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidewater_api::agent::{Registration, RegistryMark, Revocation};
+use tidewater_api::{EvacuationState, Problem};
+use tidewater_ownership::{
+    CopyId, DiskId, DiskName, HostName, Move, MoveId, Position, Record, Tally,
+};
+use tidewater_registry::Revision;
+
+/// Every transaction writes this key, so its version tells how far a mirror has to get.
+pub(crate) const HEAD: &str = "head";
+
+pub(crate) trait Entry: Serialize + DeserializeOwned {
+    const PREFIX: &str;
+    type Id: Display + ?Sized;
+
+    fn key(id: &Self::Id) -> String {
+        format!("{}/{id}", Self::PREFIX)
+    }
+}
+
+macro_rules! entries {
+    ($($prefix:literal / $id:ty => $value:ty,)+) => {$(
+        impl Entry for $value {
+            const PREFIX: &str = $prefix;
+            type Id = $id;
+        }
+    )+};
+}
+
+entries! {
+    "disk" / DiskId => Record,
+    "name" / DiskName => NameEntry,
+    "move" / MoveId => MoveEntry,
+    "evacuation" / str => EvacuationEntry,
+    "host" / HostName => HostEntry,
+    "rack" / str => RackEntry,
+    "witness" / HostName => WitnessEntry,
+    "revoked" / HostName => Revocation,
+    "request" / uuid::Uuid => RequestEntry,
+    "generation" / str => Generation,
+    "heard" / HostName => Heard,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Versioned<T> {
+    pub value: T,
+    pub version: Revision,
+}
+
+impl<T> Deref for Versioned<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.value
+    }
+}
+
+/// Exists for as long as the disk is not deleted.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct NameEntry(pub DiskId);
+
+/// Written with the record when a move starts, and again when it ends. In between, the record
+/// knows better than `job`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct MoveEntry {
+    pub disk: DiskId,
+    pub name: DiskName,
+    pub vm: Option<String>,
+    pub from: HostName,
+    pub job: Move,
+    pub started_at: Timestamp,
+    pub ending: Option<Ending>,
+}
+
+impl MoveEntry {
+    pub(crate) fn new(record: &Record, job: Move, ending: Option<Ending>) -> Self {
+        Self {
+            disk: record.id,
+            name: record.name.clone(),
+            vm: record.vm.clone(),
+            from: record.owner.host.clone(),
+            job,
+            started_at: Timestamp::now(),
+            ending,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Ending {
+    pub state: tidewater_api::MoveState,
+    pub error: Option<String>,
+    pub tally: Tally,
+    pub at: Timestamp,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct EvacuationEntry {
+    pub id: String,
+    pub hosts: Vec<HostName>,
+    pub state: EvacuationState,
+    pub hold: bool,
+    pub all_at_once: bool,
+    pub give_up_seconds: u64,
+    pub started_at: Timestamp,
+    pub ended_at: Option<Timestamp>,
+    pub error: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct HostEntry {
+    pub registration: Registration,
+    pub cordoned: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct RackEntry {
+    pub uplink_bytes_per_second: u64,
+}
+
+/// The highest positions at which one host's copies have been seen.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct WitnessEntry(pub BTreeMap<CopyId, Position>);
+
+/// What became of an operator's request, for when it arrives again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RequestEntry {
+    pub at: Timestamp,
+    pub verdict: Result<serde_json::Value, Problem>,
+}
+
+/// One stretch of the registry's life in which nothing went backwards.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Generation {
+    pub number: u64,
+    /// The store's identity when the generation began.
+    pub identity: String,
+    /// Whether hosts may know more than the records do, until they are [`Heard`].
+    pub restored: bool,
+}
+
+impl Generation {
+    pub(crate) const ID: &str = "current";
+
+    /// Whether a host that has `seen` this mark knew a registry that is not this one at `head`.
+    /// One that was never restored has had no other generation, so it was started from nothing.
+    pub(crate) fn is_disproved_by(&self, seen: RegistryMark, head: Revision) -> bool {
+        seen > RegistryMark { generation: self.number, revision: head.0 }
+            || (!self.restored && ![0, self.number].contains(&seen.generation))
+    }
+}
+
+/// Why a restored registry need not wait for a host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Heard {
+    /// The records were brought up to its report in this generation.
+    In(u64),
+    Removed,
+}

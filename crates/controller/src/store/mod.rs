@@ -1,0 +1,106 @@
+//! Hard state: the registry's entries, read and written by their types.
+
+mod backup;
+mod catalog;
+mod edit;
+mod entries;
+
+use std::sync::Arc;
+
+pub(crate) use backup::Backup;
+pub use backup::{RestoreError, restore};
+pub(crate) use catalog::{Catalog, News};
+pub(crate) use edit::Edit;
+pub(crate) use entries::*;
+use tidewater_registry::{Outcome, Registry, Revision};
+
+use crate::clock;
+use crate::failure::{Answer, Failure};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Store {
+    pub registry: Arc<dyn Registry>,
+}
+
+impl Store {
+    pub(crate) async fn get<T: Entry>(&self, id: &T::Id) -> Answer<Option<Versioned<T>>> {
+        let Some(entry) = self.registry.get(&T::key(id)).await? else { return Ok(None) };
+        let value = serde_json::from_slice(&entry.value).map_err(|error| {
+            let advice = "Restore the registry from a backup";
+            Failure::unavailable(format!("cannot read the entry {} ({error}). {advice}", entry.key))
+        })?;
+        Ok(Some(Versioned { value, version: entry.version }))
+    }
+
+    /// The revision of the latest transaction.
+    pub(crate) async fn head(&self) -> Answer<Revision> {
+        Ok(self.registry.get(HEAD).await?.map(|entry| entry.version).unwrap_or_default())
+    }
+
+    /// Returns `None` on a conflict. Every change is logged here, with who asked for it.
+    pub(crate) async fn commit(&self, edit: Edit, by: &str) -> Answer<Option<Revision>> {
+        let (transaction, notes) = edit.finish();
+        match self.registry.commit(transaction).await {
+            Ok(Outcome::Committed(revision)) => {
+                notes.iter().for_each(|note| tracing::info!(by, %revision, "{note}"));
+                Ok(Some(revision))
+            }
+            Ok(Outcome::Conflict) => Ok(None),
+            Err(error) => {
+                if error.may_have_applied() {
+                    notes.iter().for_each(|note| tracing::warn!(by, "perhaps: {note}"));
+                }
+                Err(error.into())
+            }
+        }
+    }
+
+    /// Makes sure that there is a generation, and that it belongs to this store.
+    pub(crate) async fn check_generation(&self) -> Answer<()> {
+        loop {
+            let identity = self.registry.status().await?.identity;
+            let is_used = self.head().await? != Revision::default();
+            match self.get::<Generation>(Generation::ID).await? {
+                Some(current) if current.identity == identity => return Ok(()),
+                Some(current) => {
+                    return self.begin_generation(current.number, "the store is another").await;
+                }
+                None if is_used => {
+                    return Err(Failure::conflict(
+                        "the registry was only partly restored. Restore it into an empty store",
+                    ));
+                }
+                None => {
+                    let first =
+                        Generation { number: clock::unix_seconds(), identity, restored: false };
+                    self.commit(Edit::new(None).put(Generation::ID, &first), "controller").await?;
+                }
+            }
+        }
+    }
+
+    /// Freezes every disk until its hosts have reported, unless someone else has done so since
+    /// the generation `spoiled`.
+    ///
+    /// A restored store forgets which numbers came after its backup, so the clock helps to find
+    /// an unused one. If that fails, the first host to have seen a higher one gets here again.
+    pub(crate) async fn begin_generation(&self, spoiled: u64, why: &str) -> Answer<()> {
+        loop {
+            let identity = self.registry.status().await?.identity;
+            let current = self.get::<Generation>(Generation::ID).await?;
+            if current.as_ref().is_some_and(|it| it.restored && it.number > spoiled) {
+                return Ok(());
+            }
+            let highest = current.as_ref().map_or(0, |it| it.number).max(spoiled);
+            let number = highest.saturating_add(1).max(clock::unix_seconds());
+            let edit = Edit::new(current.as_ref())
+                .put(Generation::ID, &Generation { number, identity, restored: true })
+                .note(format!(
+                    "the registry was restored, since {why}: generation {number} begins"
+                ));
+            if self.commit(edit, "controller").await?.is_some() {
+                return Ok(());
+            }
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! What needs an operator's attention, and what to do about it.
+
+use std::collections::BTreeMap;
+
+use jiff::{SignedDuration, Timestamp};
+use tidewater_api::agent::{CopyReport, CopyState};
+use tidewater_api::{Alert, AlertKind, Event, EventKind, MoveState};
+use tidewater_ownership::{Holder, HostName, Record, Role};
+
+use super::Cluster;
+use crate::clock;
+use crate::fleet::{AlertKey, LAG_SECONDS_MAX, UP_SECONDS, event};
+
+const CERTIFICATE_NOTICE: SignedDuration = SignedDuration::from_hours(30 * 24);
+const STUCK_SECONDS: f64 = 60.0;
+
+#[derive(Default)]
+struct Firing(BTreeMap<AlertKey, String>);
+
+impl Firing {
+    fn about_disk(&mut self, kind: AlertKind, record: &Record, host: &HostName, message: String) {
+        self.0.insert((kind, Some(record.name.clone()), Some(host.clone())), message);
+    }
+
+    fn about_host(&mut self, kind: AlertKind, host: Option<&HostName>, message: String) {
+        self.0.insert((kind, None, host.cloned()), message);
+    }
+
+    fn about_certificate(&mut self, host: Option<&HostName>, expires_at: Option<Timestamp>) {
+        let is_near = |at: &Timestamp| at.duration_since(Timestamp::now()) < CERTIFICATE_NOTICE;
+        if let Some(at) = expires_at.filter(is_near) {
+            let holder = host.map_or("the leading controller", HostName::as_str);
+            let advice = "Renew it in place with `tidewater tls issue`";
+            let message = format!("the certificate of {holder} expires at {at}. {advice}");
+            self.about_host(AlertKind::CertificateExpiry, host, message);
+        }
+    }
+}
+
+impl Cluster {
+    /// The alerts whose conditions hold now, each with its message.
+    pub(crate) fn firing(&self, own_expiry: Option<Timestamp>) -> BTreeMap<AlertKey, String> {
+        let mut firing = Firing::default();
+        firing.about_certificate(None, own_expiry);
+        for host in self.catalog.hosts.keys() {
+            self.check_host(host, &mut firing);
+        }
+        for record in self.catalog.records(&self.catalog.index.protected) {
+            if let Some(standby) = &record.standby {
+                self.check_standby(record, &standby.holder, &mut firing);
+            }
+        }
+        for (record, job) in self.moves_under_way() {
+            if self.silent_seconds(record, job) >= STUCK_SECONDS
+                && self.move_state(record, job) == MoveState::Copying
+            {
+                let (id, to) = (job.id, &job.to.host);
+                let message = format!(
+                    "move {id} has had no contact between {} and {to} for over a minute. Check \
+                     both, or run `tidewater move abort {id}`",
+                    record.owner.host
+                );
+                firing.about_disk(AlertKind::MoveStuck, record, to, message);
+            }
+        }
+        let awaited: Vec<_> = self.awaited_hosts().map(HostName::as_str).collect();
+        if let Some(first) = awaited.first() {
+            let message = format!(
+                "the registry was restored, and the disks of {} hosts, such as {first}, are frozen \
+                 until these report. Run `tidewater host remove` for any that is gone for good",
+                awaited.len()
+            );
+            firing.about_host(AlertKind::RegistryFrozen, None, message);
+        }
+        firing.0
+    }
+
+    fn check_host(&self, host: &HostName, firing: &mut Firing) {
+        let is_expected = self.catalog.hosts.get(host).is_some_and(|entry| entry.cordoned)
+            && !self.is_up(host)
+            && self.catalog.on_host(host).flat_map(|record| record.copies()).all(
+                |(holder, role)| {
+                    holder.host != *host || matches!(role, Role::Retired | Role::Discarded)
+                },
+            );
+        if self.is_known_down(host) && !is_expected {
+            let message = format!("{host} has stopped reporting. Check its agent and its network");
+            firing.about_host(AlertKind::HostDown, Some(host), message);
+        }
+        let Some(presence) = self.presence(host) else { return };
+        let expires_at = presence.certificate_expires_at.map(clock::from_unix_seconds);
+        firing.about_certificate(Some(host), expires_at);
+        for copy in presence.troubled.iter().filter_map(|copy| presence.copies.get(copy)) {
+            self.check_copy(host, copy, firing);
+        }
+    }
+
+    fn check_copy(&self, host: &HostName, copy: &CopyReport, firing: &mut Firing) {
+        let Some(record) = self.catalog.disks.get(&copy.disk) else { return };
+        let disk = &record.name;
+        let advice = match record.role(copy.copy) {
+            Some(Role::Owner) => format!(
+                "Put its data back, or run `tidewater standby promote {disk}`, or failing that \
+                 `tidewater disk recover {disk} --as NEW`"
+            ),
+            Some(Role::Standby) => {
+                "If it does not catch up, remove the standby and add it again".to_owned()
+            }
+            Some(Role::Incoming) => {
+                "If it does not catch up, abort the move and start it again".to_owned()
+            }
+            _ => return,
+        };
+        let (kind, what) = match (copy.state, &copy.error) {
+            (CopyState::Quarantined, _) => {
+                (AlertKind::CopyQuarantined, "came back older than it was".to_owned())
+            }
+            (CopyState::Missing, _) => (AlertKind::CopyMissing, "is missing".to_owned()),
+            (_, Some(error)) if record.role(copy.copy) != Some(Role::Standby) => {
+                let message = format!("the copy of {disk} on {host} has failed: {error}");
+                return firing.about_disk(AlertKind::CopyError, record, host, message);
+            }
+            _ => return,
+        };
+        firing.about_disk(
+            kind,
+            record,
+            host,
+            format!("the copy of {disk} on {host} {what}. {advice}"),
+        );
+    }
+
+    fn check_standby(&self, record: &Record, standby: &Holder, firing: &mut Firing) {
+        let (disk, owner, host) = (&record.name, &record.owner.host, &standby.host);
+        let is_seeded = self.is_seeded(record, standby);
+        let has_lost_point = !is_seeded && self.had_point(standby) == Some(true);
+        if has_lost_point {
+            let message = format!(
+                "the standby of {disk} on {host} has lost its point, and protects nothing until it \
+                 is seeded again. Find out what happened to that host's storage"
+            );
+            firing.about_disk(AlertKind::StandbyReseeding, record, host, message);
+        }
+        // A first seeding is expected to take long, as long as it is under way.
+        let counts =
+            is_seeded || has_lost_point || self.is_known_down(owner) || self.is_known_down(host);
+        let could_tell = self.seconds_listening() >= UP_SECONDS
+            || self.presence(owner).is_some_and(|it| it.measured_since(self.fleet.listening_since));
+        let lag_seconds = self.lag_seconds(record, standby);
+        let is_late = counts && could_tell && lag_seconds > LAG_SECONDS_MAX;
+        if is_late {
+            let message = format!(
+                "the standby of {disk} on {host} may be {lag_seconds:.1} s behind {owner}. Check \
+                 both hosts and the link between them"
+            );
+            firing.about_disk(AlertKind::StandbyLag, record, host, message);
+        }
+        // A connection that breaks for a moment is no news, but a standby's own trouble is.
+        let is_own = self.copy_report(standby).is_some_and(|copy| copy.error.is_some());
+        let is_lasting = is_own || is_late || !is_seeded;
+        if let Some(error) = self.standby_error(record, standby).filter(|_| is_lasting) {
+            let message = format!("the standby of {disk} on {host} cannot advance: {error}");
+            firing.about_disk(AlertKind::StandbyError, record, host, message);
+        }
+    }
+
+    /// Keeps the start of each alert that goes on, and announces those that start or end.
+    pub(crate) fn set_alerts(&mut self, firing: BTreeMap<AlertKey, String>) {
+        let mut former = std::mem::take(&mut self.fleet.alerts);
+        for (key, message) in firing {
+            let since = former.remove(&key).map(|alert| alert.since);
+            let (kind, disk, host) = key.clone();
+            let alert =
+                Alert { kind, disk, host, since: since.unwrap_or_else(Timestamp::now), message };
+            if since.is_none() {
+                self.announce_alert(&alert, "firing");
+            }
+            self.fleet.alerts.insert(key, alert);
+        }
+        former.values().for_each(|alert| self.announce_alert(alert, "resolved"));
+    }
+
+    fn announce_alert(&mut self, alert: &Alert, state: &str) {
+        tracing::warn!(kind = %alert.kind, state, "{}", alert.message);
+        let event = event(EventKind::Alert, state, format!("{}: {}", alert.kind, alert.message));
+        self.fleet.events.push(Event {
+            disk: alert.disk.clone(),
+            host: alert.host.clone(),
+            ..event
+        });
+    }
+}

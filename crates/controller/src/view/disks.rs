@@ -1,0 +1,75 @@
+//! Disks as operators see them.
+
+use tidewater_api::agent::{CopyState, IMAGE_FILE, copy_directory};
+use tidewater_api::{CopyRole, Disk, DiskCopy, DiskFilter};
+use tidewater_ownership::{Holder, HostName, Record, Role};
+
+use super::Cluster;
+
+impl Cluster {
+    pub(crate) fn disk(&self, record: &Record) -> Disk {
+        let owner = self.copy_report(&record.owner);
+        Disk {
+            name: record.name.clone(),
+            id: record.id,
+            size_bytes: record.size_bytes,
+            epoch: record.epoch,
+            owner: record.owner.host.clone(),
+            attach_uri: self.uri(&record.owner.host, format_args!("follow/{}", record.name)),
+            copies: record.copies().filter_map(|part| self.copy(record, part)).collect(),
+            standby: self.standby(record),
+            vm: record.vm.clone(),
+            moving: record.moving.as_ref().map(|job| job.id),
+            serving: self.is_serving(record),
+            allocated_bytes: owner.map_or(0, |copy| copy.allocated_bytes),
+            write_bytes_per_second: owner.map_or(0, |copy| copy.write_bytes_per_second),
+            recovered_from: None,
+        }
+    }
+
+    fn copy(&self, record: &Record, (holder, role): (&Holder, Role)) -> Option<DiskCopy> {
+        let (role, epoch) = match role {
+            Role::Owner => (CopyRole::Owner, record.epoch),
+            Role::Incoming => (CopyRole::Incoming, record.epoch),
+            Role::Standby => (CopyRole::Standby, record.epoch),
+            Role::Retired => {
+                (CopyRole::Stale, record.retired.iter().find(|it| it.holder == *holder)?.owned?)
+            }
+            Role::Discarded => return None,
+        };
+        let path = record.imported_path(holder.copy).cloned().or_else(|| {
+            let data_directory = &self.catalog.hosts.get(&holder.host)?.registration.data_directory;
+            Some(copy_directory(data_directory, holder.copy).join(IMAGE_FILE))
+        });
+        let problem = self.copy_report(holder).and_then(|copy| {
+            copy.error.clone().or(match copy.state {
+                CopyState::Quarantined => Some("quarantined".to_owned()),
+                CopyState::Missing => Some("missing".to_owned()),
+                _ => None,
+            })
+        });
+        Some(DiskCopy {
+            host: holder.host.clone(),
+            role,
+            epoch,
+            uri: self.uri(&holder.host, &record.name),
+            path: path.unwrap_or_default(),
+            problem,
+        })
+    }
+
+    fn uri(&self, host: &HostName, export: impl std::fmt::Display) -> String {
+        let address = self.catalog.hosts.get(host).map(|it| it.registration.nbd_address.as_str());
+        format!("nbd://{}/{export}", address.unwrap_or(host.as_str()))
+    }
+
+    pub(crate) fn matches(record: &Record, filter: &DiskFilter) -> bool {
+        let is_on = |host: &HostName| {
+            record.copies().any(|(it, role)| it.host == *host && role != Role::Discarded)
+        };
+        filter.host.as_ref().is_none_or(is_on)
+            && (filter.vm.is_none() || filter.vm == record.vm)
+            && filter.standby.is_none_or(|wanted| wanted == record.standby.is_some())
+            && filter.prefix.as_ref().is_none_or(|prefix| record.name.as_str().starts_with(prefix))
+    }
+}

@@ -1,0 +1,100 @@
+//! What an evacuation has left to do.
+
+use std::collections::{BTreeMap, HashSet};
+
+use tidewater_api::{Blocked, Evacuation, MoveState};
+use tidewater_ownership::{DiskId, HostName, Record};
+
+use super::Cluster;
+use crate::failure::{Answer, Failure};
+use crate::planner;
+use crate::store::{EvacuationEntry, MoveEntry, Versioned};
+
+#[derive(Debug, Default)]
+pub(crate) struct Remains<'a> {
+    /// Owned by its hosts, or on their way to one.
+    pub disks: BTreeMap<DiskId, &'a Versioned<Record>>,
+    pub standbys: BTreeMap<DiskId, &'a Versioned<Record>>,
+}
+
+impl Cluster {
+    pub(crate) fn evacuation_entry(&self, id: &str) -> Answer<&Versioned<EvacuationEntry>> {
+        let missing =
+            || Failure::not_found(format!("there is no evacuation {id}. Check the list of them"));
+        self.catalog.evacuations.get(id).ok_or_else(missing)
+    }
+
+    pub(crate) fn remains(&self, evacuation: &EvacuationEntry) -> Remains<'_> {
+        let mut remains = Remains::default();
+        for host in &evacuation.hosts {
+            for record in self.catalog.on_host(host).filter(|record| !record.deleted) {
+                let is_coming = record.moving.as_ref().is_some_and(|job| job.to.host == *host);
+                if record.owner.host == *host || is_coming {
+                    remains.disks.insert(record.id, record);
+                }
+                if record.standby_holders().any(|holder| holder.host == *host) {
+                    remains.standbys.insert(record.id, record);
+                }
+            }
+        }
+        remains
+    }
+
+    fn latest_moves(&self, evacuation: &str) -> impl Iterator<Item = &Versioned<MoveEntry>> {
+        let latest = self.catalog.index.evacuated.get(evacuation).into_iter().flatten();
+        latest.filter_map(|(_, (_, id))| self.catalog.moves.get(id))
+    }
+
+    /// Whether an operator aborted the evacuation's move of this disk, which then stays.
+    pub(crate) fn is_spared(&self, evacuation: &str, disk: DiskId) -> bool {
+        let latest = self.catalog.index.evacuated.get(evacuation).and_then(|all| all.get(&disk));
+        let ending = latest.and_then(|(_, id)| self.catalog.moves.get(id)?.ending.as_ref());
+        ending.is_some_and(|ending| ending.state == MoveState::Aborted)
+    }
+
+    pub(crate) fn evacuation(&self, entry: &EvacuationEntry) -> Evacuation {
+        let is_active = !entry.state.is_final();
+        let remains = if is_active { self.remains(entry) } else { Remains::default() };
+        let mut moves: BTreeMap<_, _> =
+            self.latest_moves(&entry.id).map(|it| (it.disk, it)).collect();
+        for (id, record) in &remains.disks {
+            let under_way = record.moving.as_ref().and_then(|job| self.catalog.moves.get(&job.id));
+            moves.extend(under_way.map(|under_way| (*id, under_way)));
+        }
+        let mut moves: Vec<_> = moves.into_values().collect();
+        moves.sort_by_key(|entry| (entry.job.rank, entry.started_at));
+        let moves: Vec<_> = moves.into_iter().map(|entry| self.show_move(entry)).collect();
+
+        let unmoved = remains.disks.values().chain(remains.standbys.values());
+        let blocked = unmoved.filter(|record| record.moving.is_none()).filter_map(|record| {
+            let reason = match self.is_spared(&entry.id, record.id) {
+                true => "its move was aborted",
+                false => self.fleet.waiting.get(&record.id)?,
+            };
+            Some(Blocked { disk: record.name.clone(), reason: reason.to_owned() })
+        });
+        let disks: Vec<_> =
+            remains.disks.values().map(|record| self.planner_disk(record)).collect();
+        let sources: HashSet<&HostName> = disks.iter().map(|disk| &disk.owner).collect();
+        let destinations = disks.iter().filter_map(|disk| Some(&disk.job.as_ref()?.to));
+        let sites = self.sites_of(sources.into_iter().chain(destinations));
+        Evacuation {
+            id: entry.id.clone(),
+            state: entry.state,
+            hosts: entry.hosts.clone(),
+            disks_left: remains.disks.len() as u64,
+            standbys_left: remains.standbys.len() as u64,
+            bytes_sent: moves.iter().map(|it| it.bytes_sent).fold(0, u64::saturating_add),
+            bytes_remaining: disks
+                .iter()
+                .map(|it| it.bytes_remaining())
+                .fold(0, u64::saturating_add),
+            seconds_left: planner::seconds_left(&sites, &disks).filter(|_| is_active),
+            blocked: blocked.collect(),
+            moves,
+            started_at: entry.started_at,
+            ended_at: entry.ended_at,
+            error: entry.error.clone(),
+        }
+    }
+}

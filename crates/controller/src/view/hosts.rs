@@ -1,0 +1,83 @@
+//! Hosts, racks and the whole cluster as operators see them.
+
+use std::collections::BTreeMap;
+
+use tidewater_api::{Host, Rack, Status};
+use tidewater_ownership::{HostName, Role};
+
+use super::Cluster;
+use crate::clock;
+use crate::store::HostEntry;
+
+impl Cluster {
+    pub(crate) fn host(&self, name: &HostName, entry: &HostEntry) -> Host {
+        let (mut disks, mut standbys, mut incoming) = (0, 0, 0);
+        for (holder, role) in self.catalog.on_host(name).flat_map(|record| record.copies()) {
+            let is = |wanted| u64::from(holder.host == *name && role == wanted);
+            disks += is(Role::Owner);
+            standbys += is(Role::Standby);
+            incoming += is(Role::Incoming);
+        }
+        let (presence, up) = (self.presence(name), self.is_up(name));
+        let guests =
+            presence.iter().flat_map(|it| it.guests.values()).map(|it| u64::from(*it)).sum();
+        let registration = &entry.registration;
+        Host {
+            name: name.clone(),
+            rack: registration.rack.clone(),
+            up,
+            cordoned: entry.cordoned || self.catalog.evacuation_of(name).is_some(),
+            // A host that is only cut off from the controllers may still have its guests.
+            safe_to_power_off: up && disks + standbys + incoming + guests == 0,
+            disks,
+            standbys,
+            incoming,
+            guests,
+            capacity_bytes: presence.map_or(0, |it| it.capacity_bytes),
+            free_bytes: presence.map_or(0, |it| it.free_bytes),
+            uplink_bytes_per_second: registration.uplink_bytes_per_second,
+            peer_address: registration.peer_address.clone(),
+            nbd_address: registration.nbd_address.clone(),
+            last_report_seconds: presence.map(|it| self.fleet.now() - it.received),
+            certificate_expires_at: presence
+                .and_then(|it| it.certificate_expires_at.map(clock::from_unix_seconds)),
+        }
+    }
+
+    pub(crate) fn racks(&self) -> Vec<Rack> {
+        let mut sizes: BTreeMap<_, u64> = self.catalog.racks.keys().map(|name| (name, 0)).collect();
+        for host in self.catalog.hosts.values() {
+            *sizes.entry(&host.registration.rack).or_default() += 1;
+        }
+        let rack = |(name, hosts): (&String, u64)| Rack {
+            name: name.clone(),
+            uplink_bytes_per_second: self
+                .catalog
+                .racks
+                .get(name)
+                .map(|it| it.uplink_bytes_per_second),
+            hosts,
+        };
+        sizes.into_iter().map(rack).collect()
+    }
+
+    pub(crate) fn awaited_hosts(&self) -> impl Iterator<Item = &HostName> {
+        self.catalog.hosts.keys().filter(|host| self.catalog.awaits(host))
+    }
+
+    pub(crate) fn status(&self, leader: &str) -> Status {
+        let mark = self.catalog.mark();
+        Status {
+            leader: leader.to_owned(),
+            generation: mark.generation,
+            revision: mark.revision,
+            awaited_hosts: self.awaited_hosts().cloned().collect(),
+            hosts: self.catalog.hosts.len() as u64,
+            hosts_up: self.catalog.hosts.keys().filter(|host| self.is_up(host)).count() as u64,
+            disks: self.catalog.names.len() as u64,
+            standbys: self.catalog.index.protected.len() as u64,
+            moves: self.catalog.index.moving.len() as u64,
+            alerts: self.fleet.alerts.len() as u64,
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Hard and soft state side by side, and all that follows from the two. Nothing here does I/O.
+
+mod alerts;
+mod disks;
+mod evacuations;
+mod hosts;
+mod moves;
+mod news;
+mod orders;
+mod revise;
+mod snapshot;
+mod standbys;
+
+pub(crate) use revise::{GIVE_UP_SECONDS, new_holder, new_move};
+use tidewater_api::agent::{CopyReport, CopyState};
+use tidewater_ownership::{DiskName, Holder, HostName, Position, Record};
+
+use crate::failure::{Answer, Failure};
+use crate::fleet::{Fleet, Presence, Seconds, UP_SECONDS};
+use crate::store::{Catalog, HostEntry, Versioned};
+
+#[derive(Debug)]
+pub(crate) struct Cluster {
+    pub catalog: Catalog,
+    /// Empty unless this controller leads.
+    pub fleet: Fleet,
+    pub leading: bool,
+}
+
+impl Cluster {
+    pub(crate) fn new(catalog: Catalog, leading: bool) -> Self {
+        Self { fleet: Fleet::new(&catalog), catalog, leading }
+    }
+
+    pub(crate) fn record(&self, name: &DiskName) -> Answer<&Versioned<Record>> {
+        self.catalog.named(name).ok_or_else(|| no_such_disk(name))
+    }
+
+    pub(crate) fn host_entry(&self, name: &HostName) -> Answer<&Versioned<HostEntry>> {
+        self.catalog.hosts.get(name).ok_or_else(|| {
+            Failure::not_found(format!(
+                "there is no host {name}. `tidewater host list` shows those whose agents have joined"
+            ))
+        })
+    }
+
+    pub(crate) fn presence(&self, host: &HostName) -> Option<&Presence> {
+        self.fleet.hosts.get(host)
+    }
+
+    pub(crate) fn is_up(&self, host: &HostName) -> bool {
+        self.presence(host).is_some_and(|presence| presence.is_up(self.fleet.now()))
+    }
+
+    /// How long this leader has been listening. Until a host has had time to report, its silence
+    /// means nothing.
+    pub(crate) fn seconds_listening(&self) -> Seconds {
+        self.fleet.now() - self.fleet.listening_since
+    }
+
+    pub(crate) fn is_known_down(&self, host: &HostName) -> bool {
+        !self.is_up(host) && self.seconds_listening() >= UP_SECONDS
+    }
+
+    /// The copy as its host last reported it, however long ago.
+    pub(crate) fn copy_report(&self, holder: &Holder) -> Option<&CopyReport> {
+        self.presence(&holder.host)?.copies.get(&holder.copy)
+    }
+
+    pub(crate) fn is_serving(&self, record: &Record) -> bool {
+        let state = self.copy_report(&record.owner).map(|copy| copy.state);
+        self.is_up(&record.owner.host) && state == Some(CopyState::Serving)
+    }
+
+    /// Whether the owner can't serve, and won't by just waiting a moment.
+    pub(crate) fn is_owner_lost(&self, record: &Record) -> bool {
+        let state = self.copy_report(&record.owner).map(|copy| copy.state);
+        self.is_known_down(&record.owner.host)
+            || matches!(state, Some(CopyState::Missing | CopyState::Quarantined))
+    }
+
+    pub(crate) fn allocated_bytes(&self, holder: &Holder) -> u64 {
+        self.copy_report(holder).map_or(0, |copy| copy.allocated_bytes)
+    }
+
+    /// The highest position at which the copy has been seen, by this leader or an earlier one.
+    pub(crate) fn witnessed(&self, holder: &Holder) -> Option<Position> {
+        self.stored_witness(holder).max(self.fleet.witnessed.get(&holder.copy).copied())
+    }
+
+    fn stored_witness(&self, holder: &Holder) -> Option<Position> {
+        self.catalog.witnesses.get(&holder.host)?.0.get(&holder.copy).copied()
+    }
+}
+
+pub(crate) fn no_such_disk(name: &DiskName) -> Failure {
+    Failure::not_found(format!(
+        "there is no disk {name}. `tidewater disk list` shows those there are"
+    ))
+}

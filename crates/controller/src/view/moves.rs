@@ -1,0 +1,157 @@
+//! Moves as operators see them. The registry says whether a move has ended, and how; only the
+//! states in between come from its source's report.
+
+use tidewater_api::agent::{MoveReport, Phase};
+use tidewater_api::{Move, MoveState};
+use tidewater_ownership::{self as ownership, MoveId, Record, Tally};
+
+use super::Cluster;
+use crate::failure::{Answer, Failure};
+use crate::fleet::{FRESH_SECONDS, Seconds, higher_tally};
+use crate::store::{MoveEntry, Versioned};
+
+impl Cluster {
+    pub(crate) fn move_entry(&self, id: MoveId) -> Answer<&Versioned<MoveEntry>> {
+        self.catalog.moves.get(&id).ok_or_else(|| {
+            Failure::not_found(format!(
+                "there is no move {id}. `tidewater move list` shows them all"
+            ))
+        })
+    }
+
+    /// The record and its move, unless that has ended.
+    pub(crate) fn under_way(
+        &self,
+        entry: &MoveEntry,
+    ) -> Option<(&Versioned<Record>, &ownership::Move)> {
+        let record = self.catalog.disks.get(&entry.disk)?;
+        Some((record, record.moving.as_ref().filter(|job| job.id == entry.job.id)?))
+    }
+
+    pub(crate) fn moves_under_way(
+        &self,
+    ) -> impl Iterator<Item = (&Versioned<Record>, &ownership::Move)> {
+        let records = self.catalog.records(&self.catalog.index.moving);
+        records.filter_map(|record| Some((record, record.moving.as_ref()?)))
+    }
+
+    /// The source's latest word on this try of the move, if it is up.
+    pub(crate) fn move_report(
+        &self,
+        record: &Record,
+        job: &ownership::Move,
+    ) -> Option<&MoveReport> {
+        let report = self.presence(&record.owner.host)?.moves.get(&job.id)?;
+        (job.admitted && report.to == job.to.copy && self.is_up(&record.owner.host))
+            .then_some(report)
+    }
+
+    pub(crate) fn move_state(&self, record: &Record, job: &ownership::Move) -> MoveState {
+        if !job.admitted {
+            return MoveState::Queued;
+        }
+        // A new epoch means that the source has started over since it reported.
+        let is_current = self
+            .presence(&record.owner.host)
+            .is_some_and(|it| it.is_fresh(self.fleet.now()))
+            && self.copy_report(&record.owner).is_some_and(|copy| copy.memory.won == record.epoch);
+        match self.move_report(record, job).filter(|_| is_current).map(|report| report.phase) {
+            None | Some(Phase::Copying) => MoveState::Copying,
+            Some(Phase::Mirroring) => MoveState::Mirroring,
+            Some(Phase::Ready) => MoveState::Ready,
+            Some(Phase::Switching | Phase::HandedOver) => MoveState::Switching,
+        }
+    }
+
+    /// For how long the move has been without one of its ends.
+    pub(crate) fn silent_seconds(&self, record: &Record, job: &ownership::Move) -> Seconds {
+        let Some(progress) = self.fleet.progress.get(&job.id).filter(|_| job.admitted) else {
+            return 0.0;
+        };
+        let now = self.fleet.now();
+        let heard = self.presence(&record.owner.host).map_or(0.0, |source| source.received);
+        let (reported, last_word) = match self.move_report(record, job) {
+            Some(report) => (report.peer_silent_seconds, heard),
+            None => (0.0, progress.contact),
+        };
+        if now - last_word.max(self.fleet.listening_since) < FRESH_SECONDS {
+            reported
+        } else {
+            now - progress.contact.max(self.fleet.listening_since)
+        }
+    }
+
+    pub(crate) fn tally(&self, entry: &MoveEntry) -> Tally {
+        let stored = entry.ending.as_ref().map(|ending| ending.tally).unwrap_or_default();
+        self.fleet.progress.get(&entry.job.id).map_or(stored, |it| higher_tally(stored, it.tally))
+    }
+
+    pub(crate) fn show_move(&self, entry: &MoveEntry) -> Move {
+        let under_way = self.under_way(entry);
+        let job = under_way.map_or(&entry.job, |(_, job)| job);
+        let tally = self.tally(entry);
+        let ending = entry.ending.as_ref();
+        let mut shown = Move {
+            id: job.id,
+            disk: entry.name.clone(),
+            from: entry.from.clone(),
+            to: job.to.host.clone(),
+            state: ending.map_or(MoveState::Failed, |ending| ending.state),
+            passes: tally.passes,
+            bytes_sent: tally.bytes_sent,
+            bytes_remaining: 0,
+            pause_ms: tally.pause_micros as f64 / 1000.0,
+            error: ending.and_then(|ending| ending.error.clone()),
+            held: job.held,
+            limit_bytes_per_second: job.limit_bytes_per_second,
+            copy_bytes_per_second: 0,
+            dirty_bytes_per_second: 0,
+            throttled: 0.0,
+            seconds_left: None,
+            waiting: None,
+            vm: entry.vm.clone(),
+            evacuation: job.evacuation.clone(),
+            started_at: entry.started_at,
+            ended_at: ending.map(|ending| ending.at),
+            dirty_map: Vec::new(),
+        };
+        let Some((record, job)) = under_way else { return shown };
+        shown.state = self.move_state(record, job);
+        shown.bytes_remaining = self.bytes_remaining(record, job);
+        shown.waiting = self.why_waiting(record, job, shown.state);
+        if let Some(report) = self.move_report(record, job) {
+            let gain = report.copy_bytes_per_second.saturating_sub(report.dirty_bytes_per_second);
+            shown.seconds_left = (gain > 0).then(|| report.bytes_remaining as f64 / gain as f64);
+            shown.copy_bytes_per_second = report.copy_bytes_per_second;
+            shown.dirty_bytes_per_second = report.dirty_bytes_per_second;
+            shown.throttled = report.throttled;
+            shown.error.clone_from(&report.error);
+        }
+        shown
+    }
+
+    pub(super) fn bytes_remaining(&self, record: &Record, job: &ownership::Move) -> u64 {
+        // Until it has sent anything, a source may not have counted what there is to send.
+        let has_begun = |it: &&MoveReport| it.bytes_remaining > 0 || it.tally.bytes_sent > 0;
+        let report = self.move_report(record, job).filter(has_begun);
+        report.map_or_else(|| self.allocated_bytes(&record.owner), |report| report.bytes_remaining)
+    }
+
+    fn why_waiting(
+        &self,
+        record: &Record,
+        job: &ownership::Move,
+        state: MoveState,
+    ) -> Option<String> {
+        let silent_seconds = self.silent_seconds(record, job);
+        if self.leading && self.is_known_down(&record.owner.host) {
+            Some(format!("{} is down", record.owner.host))
+        } else if self.leading && silent_seconds >= 1.0 {
+            Some(format!("no contact with {} for {silent_seconds:.0} s", job.to.host))
+        } else {
+            let held = (job.held && state == MoveState::Ready)
+                .then(|| format!("held until `tidewater move complete {}`", job.id));
+            self.fleet.waiting.get(&record.id).cloned().or(held)
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! What each host is told.
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use tidewater_api::agent::{Orders, RackGrant};
+use tidewater_ownership::{CopyId, HostName, Position, Role};
+
+use super::Cluster;
+
+/// What a host that sends nothing out of its capped rack may use until the next grant.
+const IDLE_GRANT_DIVISOR: u64 = 100;
+
+impl Cluster {
+    /// The token is a hash of the contents, so it means the same to the next leader.
+    pub(crate) fn orders(&self, host: &HostName) -> Orders {
+        let records: Vec<_> = self.catalog.on_host(host).map(|it| it.value.clone()).collect();
+        let peers = self.catalog.peers(&records);
+        let errands = self.fleet.errands.get(host).into_iter().flatten();
+        let mut orders = Orders {
+            token: 0,
+            mark: self.catalog.mark(),
+            rack_grant: self.rack_grant(host, peers.keys()),
+            witnessed: self.witnessed_on(host),
+            errands: errands.map(|(id, pending)| (*id, pending.errand.clone())).collect(),
+            revoked: self.catalog.revocations.values().map(|it| it.value.clone()).collect(),
+            records,
+            peers,
+        };
+        let mut hasher = DefaultHasher::new();
+        (orders.mark.generation, &orders.records, &orders.peers).hash(&mut hasher);
+        let grant = orders.rack_grant.as_ref();
+        grant.map(|grant| (grant.bytes_per_second, &grant.other_racks)).hash(&mut hasher);
+        orders.errands.iter().for_each(|(id, _)| id.hash(&mut hasher));
+        orders.revoked.iter().for_each(|it| (&it.name, it.at_unix_seconds).hash(&mut hasher));
+        orders.token = hasher.finish();
+        orders
+    }
+
+    fn rack_grant<'a>(
+        &self,
+        host: &HostName,
+        peers: impl Iterator<Item = &'a HostName>,
+    ) -> Option<RackGrant> {
+        let rack = self.catalog.rack_of(host)?;
+        let cap = self.catalog.racks.get(rack)?.uplink_bytes_per_second;
+        let granted = self.fleet.grants.get(host).copied().unwrap_or(cap / IDLE_GRANT_DIVISOR);
+        Some(RackGrant {
+            bytes_per_second: granted.min(cap).max(1),
+            other_racks: peers
+                .filter(|it| self.catalog.rack_of(it) != Some(rack))
+                .cloned()
+                .collect(),
+        })
+    }
+
+    fn witnessed_on(&self, host: &HostName) -> BTreeMap<CopyId, Position> {
+        let mut witnessed = BTreeMap::new();
+        for record in self.catalog.on_host(host) {
+            for (holder, role) in record.copies().filter(|(holder, _)| holder.host == *host) {
+                let replicas = record.standby_holders().filter(|_| role == Role::Owner);
+                let highest = replicas.chain([holder]).filter_map(|it| self.witnessed(it)).max();
+                witnessed.extend(highest.map(|position| (holder.copy, position)));
+            }
+        }
+        witnessed
+    }
+}

@@ -1,0 +1,115 @@
+//! The rules that every change by a controller keeps to, beyond those of the record itself.
+
+use tidewater_ownership::{Change, CopyId, Holder, HostName, Move, MoveId, Record, Role};
+
+use super::Cluster;
+use crate::clock;
+use crate::failure::{Answer, Failure};
+use crate::store::{Edit, Versioned};
+
+pub(crate) const GIVE_UP_SECONDS: u64 = 600;
+
+/// Ids come from the system's generator, since a repeat would confuse two copies.
+fn random_id() -> u64 {
+    let (high, low) = uuid::Uuid::new_v4().as_u64_pair();
+    high ^ low.rotate_left(32)
+}
+
+pub(crate) fn new_holder(host: &HostName) -> Holder {
+    Holder { host: host.clone(), copy: CopyId(random_id()) }
+}
+
+/// An admitted move that ranks by its time of arrival. One to the standby's host uses that copy.
+pub(crate) fn new_move(record: &Record, to: &HostName) -> Move {
+    let standby = record.standby.as_ref().map(|it| &it.holder).filter(|it| it.host == *to);
+    Move {
+        id: MoveId(random_id()),
+        to: standby.cloned().unwrap_or_else(|| new_holder(to)),
+        successor: CopyId(random_id()),
+        admitted: true,
+        held: false,
+        may_seize: false,
+        limit_bytes_per_second: None,
+        give_up_seconds: GIVE_UP_SECONDS,
+        evacuation: None,
+        rank: jiff::Timestamp::now().as_millisecond().unsigned_abs(),
+        started_at: clock::unix_seconds(),
+    }
+}
+
+impl Cluster {
+    pub(crate) fn edit(&self) -> Edit {
+        Edit::of(&self.catalog)
+    }
+
+    pub(crate) fn revise(&self, record: &Versioned<Record>, changes: &[Change]) -> Answer<Edit> {
+        self.revise_within(self.edit(), record, changes, None)
+    }
+
+    /// Adds `changes` to `edit`. A move that they abort is given `reason`.
+    pub(crate) fn revise_within(
+        &self,
+        mut edit: Edit,
+        record: &Versioned<Record>,
+        changes: &[Change],
+        reason: Option<&str>,
+    ) -> Answer<Edit> {
+        self.expect_thawed(record)?;
+        let refuse = |why| Failure::conflict(format!("cannot change disk {}: {why}", record.name));
+        let mut changes = changes.to_vec();
+        let apply = |record: Record, change| record.apply(change, 0).map(|applied| applied.record);
+        let after = changes.iter().try_fold(record.value.clone(), apply).map_err(refuse)?;
+
+        let is_new = |(holder, role): &(&Holder, Role)| {
+            matches!(role, Role::Incoming | Role::Standby) && record.role(holder.copy).is_none()
+        };
+        for (new, _) in after.copies().filter(is_new) {
+            // A cordon that lands first makes this conflict, so no evacuation overlooks the copy.
+            edit = edit.expect(&new.host, Some(self.host_entry(&new.host)?));
+            // The new copy takes over these bytes as its seed.
+            let seeds = after.retired.iter().filter(|it| it.holder.host == new.host && !it.discard);
+            changes.extend(seeds.map(|seed| Change::Discard { copy: seed.holder.copy }));
+        }
+        let (edit, after) = edit.change(&self.catalog, record, &changes, reason).map_err(refuse)?;
+        for (holder, _) in after.copies().filter(|(_, role)| *role == Role::Discarded) {
+            if let Some(recovery) = self.catalog.recovery_from(holder.copy) {
+                return Err(Failure::conflict(format!(
+                    "disk {} is being recovered from the copy of {} on {}. Wait for that to end",
+                    recovery.name, record.name, holder.host
+                )));
+            }
+        }
+        Ok(edit)
+    }
+
+    pub(crate) fn expect_thawed(&self, record: &Record) -> Answer<()> {
+        self.catalog.freezing(record).map_or(Ok(()), |host| {
+            Err(Failure::conflict(format!(
+                "disk {} is frozen: the registry was restored, and {host} has not reported since. \
+                 Start its agent, or if it is gone for good, run `tidewater host remove {host}`",
+                record.name
+            )))
+        })
+    }
+
+    /// For a host that an operator named. A cordon only steers placement, so it is no obstacle.
+    pub(crate) fn expect_usable(&self, host: &HostName) -> Answer<()> {
+        self.host_entry(host)?;
+        if let Some(evacuation) = self.catalog.evacuation_of(host) {
+            return Err(Failure::conflict(format!(
+                "{host} is being evacuated. Choose another host, or cancel evacuation {}",
+                evacuation.id
+            )));
+        }
+        self.expect_up(host)
+    }
+
+    pub(crate) fn expect_up(&self, host: &HostName) -> Answer<()> {
+        if self.is_up(host) {
+            return Ok(());
+        }
+        Err(Failure::conflict(format!(
+            "{host} is down. Start its agent, and check that it can reach a controller"
+        )))
+    }
+}

@@ -1,0 +1,206 @@
+//! The cluster in the planner's terms.
+
+use std::collections::{BTreeMap, HashMap};
+
+use tidewater_api::{EvacuationState, MoveState};
+use tidewater_ownership::{Epoch, HostName, Record};
+
+use super::Cluster;
+use crate::planner::{Demand, Disk, Job, Order, Site, Sites, Stage, share_uplink};
+use crate::store::EvacuationEntry;
+
+impl Cluster {
+    /// Every host, with what is on its way there.
+    pub(crate) fn sites(&self) -> Sites {
+        let mut sites = self.sites_of(self.catalog.hosts.keys());
+        let mut expect = |host: &HostName, bytes: u64| {
+            if let Some(site) = sites.hosts.get_mut(host) {
+                site.incoming_bytes = site.incoming_bytes.saturating_add(bytes);
+            }
+        };
+        for (record, job) in self.moves_under_way() {
+            expect(&job.to.host, self.planner_disk(record).bytes_incoming());
+        }
+        for record in self.catalog.records(&self.catalog.index.protected) {
+            for holder in record.standby_holders().filter(|it| self.point_taken_at(it).is_none()) {
+                let lacking = self
+                    .allocated_bytes(&record.owner)
+                    .saturating_sub(self.allocated_bytes(holder));
+                expect(&holder.host, lacking);
+            }
+        }
+        mark_evacuating(&mut sites, self.catalog.active_evacuations().flat_map(|it| &it.hosts));
+        sites
+    }
+
+    pub(super) fn sites_of<'a>(&self, hosts: impl Iterator<Item = &'a HostName>) -> Sites {
+        let site = |host: &HostName| {
+            let (entry, presence) = (self.catalog.hosts.get(host)?, self.presence(host));
+            let other_traffic = presence.map_or(0, |presence| {
+                let standbys = presence.standbys.values().map(|it| it.bytes_per_second);
+                standbys.fold(presence.forwarded_bytes_per_second, u64::saturating_add)
+            });
+            let site = Site {
+                rack: entry.registration.rack.clone(),
+                up: self.is_up(host) && !self.catalog.awaits(host),
+                cordoned: entry.cordoned,
+                evacuating: false,
+                capacity_bytes: presence.map_or(0, |it| it.capacity_bytes),
+                free_bytes: presence.map_or(0, |it| it.free_bytes),
+                incoming_bytes: 0,
+                copies: self.catalog.count_on(host) as u64,
+                uplink: entry.registration.uplink_bytes_per_second,
+                other_traffic,
+            };
+            Some((host.clone(), site))
+        };
+        let caps =
+            self.catalog.racks.iter().map(|(name, it)| (name.clone(), it.uplink_bytes_per_second));
+        Sites { hosts: hosts.filter_map(site).collect(), rack_uplinks: caps.collect() }
+    }
+
+    /// A disk by itself, with no evacuation's wishes.
+    pub(crate) fn planner_disk(&self, record: &Record) -> Disk {
+        let kept = || record.retired.iter().filter(|retired| !retired.discard);
+        let seeds = kept().filter(|retired| retired.owned.is_some()).map(|it| &it.holder);
+        let abandoned = kept().filter(|retired| retired.owned.is_none());
+        let standby = record.standby.as_ref();
+        let job = record.moving.as_ref().map(|job| Job {
+            to: job.to.host.clone(),
+            planned: job.evacuation.is_some(),
+            stage: match self.move_state(record, job) {
+                MoveState::Queued => Stage::Queued,
+                MoveState::Ready | MoveState::Switching => Stage::Ready,
+                _ => Stage::Copying,
+            },
+            held: job.held,
+            rank: job.rank,
+            limit_bytes_per_second: job.limit_bytes_per_second,
+            bytes_remaining: self.bytes_remaining(record, job),
+            bytes_per_second: self
+                .move_report(record, job)
+                .map_or(0, |it| it.copy_bytes_per_second),
+            seconds_admitted: self
+                .fleet
+                .progress
+                .get(&job.id)
+                .map_or(0.0, |it| self.fleet.now() - it.since),
+            silent_seconds: self.silent_seconds(record, job),
+        });
+        Disk {
+            id: record.id,
+            vm: record.vm.clone(),
+            owner: record.owner.host.clone(),
+            allocated_bytes: self.allocated_bytes(&record.owner),
+            write_bytes_per_second: self
+                .copy_report(&record.owner)
+                .map_or(0, |it| it.write_bytes_per_second),
+            standby: standby.map(|it| it.holder.host.clone()),
+            replacement: standby.and_then(|it| Some(it.replacement.as_ref()?.host.clone())),
+            seeds: seeds
+                .map(|holder| (holder.host.clone(), self.allocated_bytes(holder)))
+                .collect(),
+            abandoned: abandoned.map(|retired| retired.holder.host.clone()).collect(),
+            siblings: self.siblings_host(record),
+            order: None,
+            standby_must_leave: false,
+            job,
+        }
+    }
+
+    fn siblings_host(&self, record: &Record) -> Option<HostName> {
+        let hosts =
+            self.catalog.of_vm(record.vm.as_ref()?).filter(|it| it.id != record.id).map(|it| {
+                it.moving
+                    .as_ref()
+                    .filter(|job| job.admitted)
+                    .map_or(&it.owner.host, |job| &job.to.host)
+            });
+        hosts.filter(|host| **host != record.owner.host).min().cloned()
+    }
+
+    /// All that the planner needs for the evacuations under way, and for `proposed` as well.
+    pub(crate) fn snapshot(&self, proposed: Option<&EvacuationEntry>) -> (Sites, Vec<Disk>) {
+        let mut sites = self.sites();
+        mark_evacuating(&mut sites, proposed.iter().flat_map(|it| &it.hosts));
+        let moving =
+            self.moves_under_way().map(|(record, _)| (record.id, self.planner_disk(record)));
+        let mut disks: BTreeMap<_, _> = moving.collect();
+        for evacuation in self.catalog.active_evacuations().map(|it| &it.value).chain(proposed) {
+            let paused = evacuation.state == EvacuationState::Paused;
+            let order =
+                Order { paused, hold: evacuation.hold, all_at_once: evacuation.all_at_once };
+            let remains = self.remains(evacuation);
+            for (id, record) in remains.disks {
+                if evacuation.hosts.contains(&record.owner.host)
+                    && record.epoch > Epoch::UNBORN
+                    && !self.is_spared(&evacuation.id, id)
+                {
+                    disks.entry(id).or_insert_with(|| self.planner_disk(record)).order =
+                        Some(order);
+                }
+            }
+            for (id, record) in remains.standbys.into_iter().filter(|_| !paused) {
+                disks.entry(id).or_insert_with(|| self.planner_disk(record)).standby_must_leave =
+                    true;
+            }
+        }
+        (sites, disks.into_values().collect())
+    }
+
+    /// For each capped rack, the share of every host that sends out of it.
+    pub(crate) fn rack_grants(&self) -> HashMap<HostName, u64> {
+        if self.catalog.racks.is_empty() {
+            return HashMap::new();
+        }
+        let mut demands = BTreeMap::<(&str, u64), BTreeMap<&HostName, Demand>>::new();
+        let mut want = |from, to: &HostName, standbys: u64, moves: u64| {
+            let rack =
+                self.catalog.rack_of(from).filter(|rack| self.catalog.rack_of(to) != Some(rack))?;
+            let cap = self.catalog.racks.get(rack)?.uplink_bytes_per_second;
+            let link =
+                self.catalog.hosts.get(from)?.registration.uplink_bytes_per_second.unwrap_or(cap);
+            let demand = demands.entry((rack, cap)).or_default().entry(from).or_default();
+            demand.standbys = demand.standbys.saturating_add(standbys).min(link);
+            demand.moves = demand.moves.saturating_add(moves).min(link);
+            Some(())
+        };
+        // A steady stream gets half as much again as it uses, so that it can grow.
+        let steady = |rate: u64| rate.saturating_add(rate / 2).saturating_add(1 << 16);
+        for (record, job) in self.moves_under_way() {
+            if job.admitted && self.is_up(&record.owner.host) {
+                let wanted = match self.move_report(record, job) {
+                    Some(report) if report.peer_silent_seconds >= 1.0 => steady(0),
+                    Some(report) if self.move_state(record, job) == MoveState::Ready => {
+                        steady(report.copy_bytes_per_second.max(report.dirty_bytes_per_second))
+                    }
+                    _ => job.limit_bytes_per_second.unwrap_or(u64::MAX),
+                };
+                want(&record.owner.host, &job.to.host, 0, wanted);
+            }
+        }
+        for record in self.catalog.records(&self.catalog.index.protected) {
+            for holder in record.standby_holders().filter(|_| self.is_up(&record.owner.host)) {
+                let rate = self.standby_report(record, holder).map_or(0, |it| it.bytes_per_second);
+                let (standbys, bulk) = match self.standby_report(record, holder) {
+                    _ if !self.is_up(&holder.host) => (steady(0), 0),
+                    Some(report) if report.caught_up => (steady(rate), 0),
+                    Some(report) if report.seeded == Some(true) => (u64::MAX, 0),
+                    _ => (0, u64::MAX),
+                };
+                want(&record.owner.host, &holder.host, standbys, bulk);
+            }
+        }
+        let shares = demands.into_iter().flat_map(|((_, cap), hosts)| {
+            let grants = share_uplink(cap, &hosts.values().copied().collect::<Vec<_>>());
+            hosts.into_keys().cloned().zip(grants)
+        });
+        shares.collect()
+    }
+}
+
+fn mark_evacuating<'a>(sites: &mut Sites, hosts: impl Iterator<Item = &'a HostName>) {
+    for host in hosts {
+        sites.hosts.entry(host.clone()).and_modify(|site| site.evacuating = true);
+    }
+}
