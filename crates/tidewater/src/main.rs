@@ -1,7 +1,10 @@
 //! The one binary: the two daemons, the operator's commands, and the demo.
 
+mod access;
 mod arguments;
 mod commands;
+mod daemon;
+mod demo;
 mod exit;
 mod output;
 mod tables;
@@ -9,9 +12,11 @@ mod wait;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
+use tokio::runtime::Builder;
 
 use crate::arguments::{Arguments, Command};
+use crate::daemon::stop_requested;
 use crate::output::Output;
 
 fn main() -> ExitCode {
@@ -25,15 +30,28 @@ fn run(Arguments { command, access, .. }: Arguments, output: &Output) -> anyhow:
     match command {
         Command::Operate(command) => {
             let client = access.client()?;
-            single_threaded(command.run(&client, output))
+            run_on(Builder::new_current_thread(), command.run(&client, output))
+        }
+        Command::Controller(daemon) => {
+            let (security, config) = (access.security()?, daemon.prepare());
+            let serve =
+                async { Ok(tidewater_controller::run(config, security, stop_requested()?).await?) };
+            run_on(Builder::new_multi_thread(), serve)
+        }
+        Command::Demo(demo) => run_on(Builder::new_multi_thread(), demo.run(output)),
+        Command::Registry(command) => {
+            run_on(Builder::new_current_thread(), command.run(&access, output))
         }
         Command::Tls(command) => command.run(output),
-        Command::Manual(command) => command.run(<Arguments as clap::CommandFactory>::command()),
+        Command::Manual(command) => command.run(Arguments::command()),
     }
 }
 
-fn single_threaded(work: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+fn run_on(
+    mut runtime: Builder,
+    work: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let runtime = runtime.enable_all().build()?;
     let outcome = runtime.block_on(work);
     // A name that is still being resolved must not keep the process alive.
     runtime.shutdown_background();

@@ -1,12 +1,13 @@
 //! Each command's flags, beside what it does.
 
-mod cluster;
 mod disks;
 mod evacuations;
+mod events;
 mod hook;
 mod hosts;
 mod manual;
 mod moves;
+mod registry;
 mod tls;
 mod values;
 
@@ -14,6 +15,7 @@ use clap::Subcommand;
 use tidewater_api::Client;
 
 pub(crate) use self::manual::ManualCommand;
+pub(crate) use self::registry::RegistryCommand;
 pub(crate) use self::tls::TlsCommand;
 use crate::output::Output;
 
@@ -45,10 +47,7 @@ pub(crate) enum OperatorCommand {
     /// List the alerts that are firing now
     Alerts,
     /// Print what happens in the cluster, as it happens
-    Events(cluster::Follow),
-    /// Back the registry up, and say when it was restored
-    #[command(subcommand)]
-    Registry(cluster::RegistryCommand),
+    Events(events::Follow),
 }
 
 impl OperatorCommand {
@@ -64,7 +63,6 @@ impl OperatorCommand {
             Self::Standby(command) => command.run(client, output).await,
             Self::Alerts => output.show(&client.alerts().await?),
             Self::Events(command) => command.run(client, output).await,
-            Self::Registry(command) => command.run(client, output).await,
         }
     }
 }

@@ -1,0 +1,94 @@
+//! Finding the cluster, and choosing between TLS and none.
+
+use std::env;
+use std::path::PathBuf;
+
+use clap::Args;
+use tidewater_api::Client;
+use tidewater_transport::Security;
+
+use crate::exit::BadUsage;
+
+pub(crate) const EVERY_COMMAND: &str = "For every command";
+
+/// Where the cluster is, and who we are to it.
+#[derive(Debug, Args)]
+#[command(next_help_heading = EVERY_COMMAND)]
+pub(crate) struct Access {
+    /// The controllers, with commas between
+    #[arg(long = "controller", env = "TIDEWATER_CONTROLLER", global = true)]
+    #[arg(value_name = "IP:PORT", value_delimiter = ',', value_parser = address)]
+    controllers: Vec<String>,
+    /// A directory made by `tidewater tls issue` [env: TIDEWATER_TLS]
+    #[arg(long, global = true, value_name = "DIR")]
+    tls: Option<PathBuf>,
+    /// No TLS and no authentication [env: TIDEWATER_INSECURE=1]
+    #[arg(long, global = true)]
+    insecure: bool,
+}
+
+impl Access {
+    pub(crate) fn client(&self) -> anyhow::Result<Client> {
+        if self.controllers.is_empty() {
+            let advice = "give --controller IP:PORT[,IP:PORT...], or set TIDEWATER_CONTROLLER";
+            return Err(BadUsage(format!("the cluster's address is unknown: {advice}")).into());
+        }
+        Ok(Client::new(self.controllers.clone(), &self.security()?))
+    }
+
+    pub(crate) fn security(&self) -> anyhow::Result<Security> {
+        let inherited = (
+            env::var_os("TIDEWATER_TLS").filter(|value| !value.is_empty()).map(PathBuf::from),
+            env::var("TIDEWATER_INSECURE").is_ok_and(|value| value == "1" || value == "true"),
+        );
+        Ok(match certificates((self.tls.clone(), self.insecure), inherited)? {
+            Some(directory) => Security::load(directory)?,
+            None => Security::insecure(),
+        })
+    }
+}
+
+/// A `--tls` directory, and whether `--insecure` was asked for.
+type Choice = (Option<PathBuf>, bool);
+
+/// A flag overrides the environment. Nothing is ever insecure by default, or by a tie.
+fn certificates(flags: Choice, inherited: Choice) -> Result<Option<PathBuf>, BadUsage> {
+    let problem = match (flags, inherited) {
+        ((Some(directory), false), _) | ((None, false), (Some(directory), false)) => {
+            return Ok(Some(directory));
+        }
+        ((None, true), _) | ((None, false), (None, true)) => return Ok(None),
+        ((Some(_), true), _) => "--tls and --insecure contradict each other: give only one",
+        ((None, false), (Some(_), true)) => {
+            "TIDEWATER_TLS and TIDEWATER_INSECURE contradict each other: unset one"
+        }
+        ((None, false), (None, false)) => {
+            "give --tls DIR (`tidewater tls issue` makes one), or --insecure to do without TLS \
+             and authentication"
+        }
+    };
+    Err(BadUsage(problem.to_owned()))
+}
+
+fn address(text: &str) -> Result<String, &'static str> {
+    let text = text.trim();
+    match text.rsplit_once(':') {
+        Some((host, port)) if port.parse::<u16>().is_ok() && !host.contains('/') => Ok(text.into()),
+        _ => Err("write an address and a port, such as 10.0.0.1:7400"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_unopposed_request_turns_tls_off() {
+        let directory = || Some(PathBuf::from("certificates"));
+        assert_eq!(certificates((directory(), false), (None, true)).unwrap(), directory());
+        assert_eq!(certificates((None, true), (directory(), false)).unwrap(), None);
+        assert!(certificates((None, false), (None, false)).is_err());
+        assert!(certificates((None, false), (directory(), true)).is_err());
+        assert!(certificates((directory(), true), (None, false)).is_err());
+    }
+}

@@ -1,0 +1,63 @@
+//! `registry`.
+
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
+use std::path::{self, Path, PathBuf};
+
+use anyhow::Context;
+use clap::Subcommand;
+use serde_json::{Value, json};
+use tempfile::NamedTempFile;
+
+use crate::access::Access;
+use crate::output::Output;
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum RegistryCommand {
+    /// Save the whole registry, as it is at one instant
+    Backup { file: PathBuf },
+    /// Fill a new, empty store from a backup. Start the controllers on it afterwards
+    Restore {
+        file: PathBuf,
+        /// As for `tidewater controller`
+        #[arg(long, value_name = "DIR|etcd://IP:PORT[,IP:PORT...]")]
+        store: String,
+    },
+    /// After restoring the store by other means: freeze each disk until its hosts have reported
+    NewGeneration,
+}
+
+impl RegistryCommand {
+    pub(crate) async fn run(self, access: &Access, output: &Output) -> anyhow::Result<()> {
+        match self {
+            Self::Backup { file } => {
+                let shown = file.display();
+                save(&access.client()?.backup_registry().await?, &file)
+                    .with_context(|| format!("cannot write the backup to {shown}"))?;
+                output.answer(&json!({ "path": file }), format!("Saved the registry in {shown}."))
+            }
+            Self::Restore { file, store } => {
+                let backup =
+                    fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+                tidewater_controller::restore(&store, &access.security()?, &backup).await?;
+                let text = format!("Restored. Start the controllers with --store {store}.");
+                output.answer(&json!({ "store": store }), text)
+            }
+            Self::NewGeneration => output.show(&access.client()?.new_generation().await?),
+        }
+    }
+}
+
+/// A crash leaves the last backup or this one, never a part.
+fn save(backup: &Value, file: &Path) -> anyhow::Result<()> {
+    let file = path::absolute(file)?;
+    let directory = file.parent().context("give a file's name")?;
+    let draft = NamedTempFile::new_in(directory)?;
+    let mut writer = BufWriter::new(draft.as_file());
+    serde_json::to_writer(&mut writer, backup)?;
+    writer.flush()?;
+    drop(writer);
+    draft.as_file().sync_all()?;
+    draft.persist(&file)?;
+    Ok(File::open(directory)?.sync_all()?)
+}

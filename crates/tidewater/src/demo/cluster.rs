@@ -1,0 +1,140 @@
+//! A controller and a few agents on this machine: real processes, with TLS.
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{env, io};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
+use tempfile::TempDir;
+use tidewater_api::{Client, HostFilter};
+use tidewater_transport::{Role, Security, authority};
+
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+const LOG_LINES_SHOWN: usize = 8;
+
+/// Dropping it ends its processes, and then removes its files.
+#[derive(Debug)]
+pub(super) struct Cluster {
+    processes: Vec<Process>,
+    directory: TempDir,
+    pub(super) controller: SocketAddr,
+}
+
+#[derive(Debug)]
+struct Process {
+    name: &'static str,
+    child: Child,
+    log: PathBuf,
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+impl Cluster {
+    /// `hosts` are names and racks, and `uplink` is in bytes a second.
+    pub(super) fn start(
+        parent: &Path,
+        hosts: &[(&'static str, &str)],
+        uplink: u64,
+    ) -> Result<Self> {
+        let directory = tempfile::Builder::new().prefix("tidewater-demo-").tempdir_in(parent);
+        let directory = directory.context("cannot make a directory: choose one with --under")?;
+        let addresses = free_addresses(1 + 2 * hosts.len())?;
+        let mut cluster = Self { processes: Vec::new(), directory, controller: addresses[0] };
+        authority::init(&cluster.path("authority"))?;
+
+        let (controller, uplink) = (cluster.controller.to_string(), format!("{uplink}B"));
+        let flags = ["controller", "--listen", &controller, "--store"];
+        cluster.spawn(Role::Controller, "controller", &flags)?;
+        for ((name, rack), pair) in hosts.iter().zip(addresses[1..].chunks(2)) {
+            let (listen, nbd) = (pair[0].to_string(), pair[1].to_string());
+            let flags = [
+                ["agent", "--name", name, "--rack", rack].as_slice(),
+                &["--controller", &controller, "--listen", &listen, "--nbd", &nbd],
+                &["--uplink", &uplink, "--data"],
+            ]
+            .concat();
+            cluster.spawn(Role::Host, name, &flags)?;
+        }
+        Ok(cluster)
+    }
+
+    pub(super) async fn wait_until_up(&mut self) -> Result<Client> {
+        let operator = Security::load(self.issue(Role::Operator, "demo")?)?;
+        let client = Client::new(vec![self.controller.to_string()], &operator);
+        let started = Instant::now();
+        loop {
+            for Process { name, child, .. } in &mut self.processes {
+                if let Some(status) = child.try_wait()? {
+                    bail!("{name} did not start ({status})");
+                }
+            }
+            let hosts = client.hosts(&HostFilter::default()).await.unwrap_or_default();
+            if hosts.iter().filter(|host| host.up).count() + 1 == self.processes.len() {
+                return Ok(client);
+            }
+            ensure!(started.elapsed() < START_TIMEOUT, "the hosts did not come up");
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    /// A directory for `--tls`.
+    pub(super) fn issue(&self, role: Role, name: &str) -> Result<PathBuf> {
+        let out = self.path(&format!("tls/{role}-{name}"));
+        let (address, validity) = ([self.controller.ip().to_string()], authority::DEFAULT_VALIDITY);
+        authority::issue(&self.path("authority"), role, name, &address, validity, &out)?;
+        Ok(out)
+    }
+
+    pub(super) fn path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    /// The end of each log, since the files are about to go.
+    pub(super) fn last_words(&self) -> String {
+        let tail = |Process { name, log, .. }: &Process| {
+            let log = fs::read_to_string(log).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            let tail = &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..];
+            format!("--- {name}\n{}\n", tail.join("\n"))
+        };
+        self.processes.iter().map(tail).collect()
+    }
+
+    /// The last of `flags` is given the process's own directory.
+    fn spawn(&mut self, role: Role, name: &'static str, flags: &[&str]) -> Result<()> {
+        let log = self.path(&format!("{name}.log"));
+        let mut command = Command::new(env::current_exe()?);
+        command.args(flags).arg(self.path(name)).arg("--tls").arg(self.issue(role, name)?);
+        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(File::create(&log)?);
+        // Ctrl-C reaches only the demo, which cleans up in order. If it is killed, they follow.
+        command.process_group(0);
+        let parent = getpid();
+        // SAFETY: between fork and exec, this makes only system calls, and allocates nothing.
+        unsafe {
+            command.pre_exec(move || {
+                set_parent_process_death_signal(Some(Signal::KILL))?;
+                let is_orphan = getppid() != Some(parent);
+                if is_orphan { Err(io::ErrorKind::Interrupted.into()) } else { Ok(()) }
+            });
+        }
+        self.processes.push(Process { name, child: command.spawn()?, log });
+        Ok(())
+    }
+}
+
+/// On a loopback address of the demo's own, where nobody takes a port before its process does.
+fn free_addresses(count: usize) -> io::Result<Vec<SocketAddr>> {
+    let address = Ipv4Addr::new(127, 77, fastrand::u8(..), fastrand::u8(1..255));
+    let held: io::Result<Vec<_>> = (0..count).map(|_| TcpListener::bind((address, 0))).collect();
+    held?.iter().map(TcpListener::local_addr).collect()
+}

@@ -1,0 +1,188 @@
+//! `demo`: a cluster on this machine, one of whose hosts is evacuated under its guests.
+
+mod cluster;
+mod guest;
+mod report;
+
+use std::env;
+use std::path::{self, PathBuf};
+use std::pin::pin;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use clap::Args;
+use futures_util::future::try_join_all;
+use tidewater_api::units::{parse_rate, parse_size, show_link_rate, show_size};
+use tidewater_api::{
+    Client, CreateDisk, Evacuation, EvacuationState, Host, HostFilter, MoveState, StartEvacuation,
+};
+use tidewater_ownership::DiskName;
+use tidewater_transport::{Role, Security};
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+
+use self::cluster::Cluster;
+use self::guest::{DISK_BYTES, Guest, PIECE_BYTES, Pattern};
+use self::report::{Report, Verified};
+use crate::daemon::stop_requested;
+use crate::output::{Output, remark};
+use crate::wait;
+
+const SOURCE: &str = "ash";
+const HOSTS: [(&str, &str); 3] = [(SOURCE, "north"), ("birch", "north"), ("cedar", "south")];
+const DISKS: [(&str, Pattern); 3] = [
+    ("database", Pattern::Random),
+    ("archive", Pattern::Sequential),
+    ("mail", Pattern::FlushHeavy),
+];
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Debug, Args)]
+pub(crate) struct Demo {
+    /// Leave the cluster up afterwards, until Ctrl-C
+    #[arg(long)]
+    keep: bool,
+    /// The data on each of the three disks. It takes six times this much space
+    #[arg(long, value_name = "SIZE", default_value = "256M", value_parser = parse_size)]
+    data: u64,
+    /// What each host may send
+    #[arg(long, value_name = "RATE", default_value = "600Mbit", value_parser = parse_rate)]
+    uplink: u64,
+    /// Where to keep the cluster's files [default: the temporary directory]
+    #[arg(long, value_name = "DIR")]
+    under: Option<PathBuf>,
+}
+
+/// A disk with a guest writing to it.
+#[derive(Debug)]
+struct Machine {
+    disk: DiskName,
+    pattern: Pattern,
+    /// Changed to migrate the guest, and dropped to stop it.
+    attach_uri: watch::Sender<String>,
+    guest: JoinHandle<Result<Guest>>,
+}
+
+impl Demo {
+    pub(crate) async fn run(self, output: &Output) -> Result<()> {
+        let mut stop = pin!(stop_requested()?);
+        let parent = path::absolute(self.under.clone().unwrap_or_else(env::temp_dir))?;
+        let uplink = show_link_rate(self.uplink);
+        remark(format_args!("Starting a controller and three hosts, with TLS and {uplink} each."));
+        let mut cluster = Cluster::start(&parent, &HOSTS, self.uplink)?;
+        let report = tokio::select! {
+            report = self.evacuate(&mut cluster) => report,
+            () = &mut stop => return Err(anyhow!("interrupted; the cluster has been removed")),
+        };
+        output.show(&report.inspect_err(|_| remark(cluster.last_words()))?)?;
+        if self.keep {
+            remark(how_to_use(&cluster)?);
+            stop.await;
+        }
+        Ok(())
+    }
+
+    async fn evacuate(&self, cluster: &mut Cluster) -> Result<Report> {
+        let client = &cluster.wait_until_up().await?;
+        let hosts = client.hosts(&HostFilter::default()).await?;
+        let pieces = self.data.clamp(1, DISK_BYTES).div_ceil(PIECE_BYTES.into());
+        let disk_data_bytes = pieces * u64::from(PIECE_BYTES);
+        let (size, data) = (show_size(DISK_BYTES), show_size(disk_data_bytes));
+        remark(format_args!("Making three {size} disks on {SOURCE}, with {data} over each."));
+        let boots = DISKS.map(|(disk, pattern)| boot(cluster, client, disk, pattern, pieces));
+        let machines = try_join_all(boots).await?;
+
+        remark(format_args!("Their guests are writing. Now: tidewater evacuate --host {SOURCE}"));
+        let order = StartEvacuation { hosts: vec![SOURCE.parse()?], ..Default::default() };
+        let ordered_at = Instant::now();
+        let mut evacuation = client.evacuate(&order).await?;
+        let migrate = |evacuation: &Evacuation| migrate_guests(evacuation, &machines, &hosts);
+        wait::until_ended(client, &mut evacuation, PATIENCE, migrate).await?;
+        let seconds = ordered_at.elapsed().as_secs_f64();
+        ensure!(evacuation.state == EvacuationState::Completed, "{evacuation:?}");
+
+        remark("Reading every block back from the new owners.");
+        let checks = machines.into_iter().map(|machine| verify(client, machine, &evacuation));
+        let data_bytes = disk_data_bytes * DISKS.len() as u64;
+        Ok(Report {
+            seconds,
+            wire_limit_seconds: data_bytes as f64 / self.uplink as f64,
+            data_bytes,
+            uplink_bytes_per_second: self.uplink,
+            disks: try_join_all(checks).await?,
+        })
+    }
+}
+
+async fn boot(
+    cluster: &Cluster,
+    client: &Client,
+    name: &str,
+    pattern: Pattern,
+    pieces: u64,
+) -> Result<Machine> {
+    let (disk, host) = (name.parse::<DiskName>()?, SOURCE.parse()?);
+    let request = CreateDisk { name: disk.clone(), size_bytes: DISK_BYTES, host, vm: None };
+    let uri = client.create_disk(&request).await?.attach_uri;
+    let security = Security::load(cluster.issue(Role::Guest, name)?)?;
+    let mut guest = Guest::new(pattern, pieces.try_into()?, security);
+    guest.fill(&uri).await?;
+    let (attach_uri, told) = watch::channel(uri);
+    let guest = tokio::spawn(async move { guest.run(told).await.map(|()| guest) });
+    Ok(Machine { disk, pattern, attach_uri, guest })
+}
+
+/// The hypervisor's part. A guest rides out the handoff on the old host, and then follows its disk.
+fn migrate_guests(evacuation: &Evacuation, machines: &[Machine], hosts: &[Host]) {
+    for job in evacuation.moves.iter().filter(|job| job.state == MoveState::Completed) {
+        let machine = machines.iter().find(|machine| machine.disk == job.disk);
+        if let (Some(machine), Some(host)) = (machine, hosts.iter().find(|it| it.name == job.to)) {
+            let uri = format!("nbd://{}/follow/{}", host.nbd_address, job.disk);
+            machine.attach_uri.send_if_modified(|old| std::mem::replace(old, uri) != *old);
+        }
+    }
+}
+
+async fn verify(client: &Client, machine: Machine, evacuation: &Evacuation) -> Result<Verified> {
+    let Machine { disk, pattern, attach_uri, guest } = machine;
+    drop(attach_uri);
+    let guest = guest.await??;
+    let job = evacuation.moves.iter().find(|job| job.disk == disk).context("a disk was left")?;
+    // The host's own copy, which never forwards.
+    let copy = client.disk(&disk).await?.copies.into_iter().find(|copy| copy.host == job.to);
+    guest.verify(&copy.context("the new owner has no copy")?.uri).await?;
+    let job = client.show_move(job.id).await?;
+    Ok(Verified {
+        disk,
+        pattern,
+        owner: job.to,
+        bytes_sent: job.bytes_sent,
+        writes: guest.writes,
+        pause_ms: job.pause_ms,
+        slowest_write_ms: guest.slowest_write.as_secs_f64() * 1000.0,
+    })
+}
+
+fn how_to_use(cluster: &Cluster) -> Result<String> {
+    let binary = env::current_exe()?;
+    Ok(format!(
+        "
+The cluster stays up until Ctrl-C. In another terminal:
+
+    alias tidewater={binary}
+    export TIDEWATER_CONTROLLER={controller} TIDEWATER_TLS={operator}
+    tidewater host list
+    tidewater host uncordon {SOURCE}
+    tidewater move start database --to {SOURCE} --wait
+    tidewater standby add mail --sync
+    tidewater disk show mail
+
+To attach QEMU or libnbd to a disk, use its certificates in {guests}.
+The logs are in {logs}",
+        binary = binary.display(),
+        controller = cluster.controller,
+        operator = cluster.path("tls/operator-demo").display(),
+        guests = cluster.path("tls/guest-DISK").display(),
+        logs = cluster.path("").display(),
+    ))
+}
