@@ -18,8 +18,8 @@ pub mod wire;
 
 pub use inbound::{Inbound, Step};
 pub use link::{Class, Link};
-pub use message::{Frame, Go, Message, Reply, Welcome};
-pub use mirror::{Gauges, Heir, Mirror, Purpose, Status, Wishes};
+pub use message::{Content, Frame, Go, Message, Reply, Span, Welcome};
+pub use mirror::{Debts, Gauges, Heir, Mirror, Purpose, Status, Wishes, bequest};
 pub use outbound::{Error, Item, Outbound, Pace};
 pub use receive::{Custodian, receive};
 pub use verify::Comparison;

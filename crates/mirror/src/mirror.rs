@@ -64,6 +64,9 @@ pub struct Heir {
     pub point: Point,
 }
 
+/// The blocks that each of some peers is owed.
+pub type Debts = Vec<(Ledger, Runs)>;
+
 #[derive(Debug)]
 pub(crate) enum Command {
     Prepare(Epoch, oneshot::Sender<()>),
@@ -72,7 +75,7 @@ pub(crate) enum Command {
     Go {
         id: MoveId,
         tally: Tally,
-        standbys: Vec<(Ledger, Runs)>,
+        standbys: Debts,
         verdict: oneshot::Sender<Record>,
     },
     Verify(oneshot::Sender<Comparison>),
@@ -93,6 +96,34 @@ pub struct Mirror {
 pub(crate) fn unix_millis() -> u64 {
     let since = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     u64::try_from(since.as_millis()).unwrap_or(u64::MAX)
+}
+
+/// What "go" tells `destination` that the other peers are owed, and what a `successor` may assume.
+/// The gate must be drained, and the stage committed. `None` if nothing is tracked.
+pub fn bequest(
+    volume: &Volume,
+    destination: CopyId,
+    successor: Option<CopyId>,
+    unix_millis: u64,
+) -> Option<(Debts, Option<Heir>)> {
+    let tracker = volume.tracker()?;
+    let blocks = volume.size_bytes().div_ceil(BLOCK_BYTES);
+    let mut standbys = Vec::new();
+    for view in tracker.views().iter().filter(|view| view.peer() != destination) {
+        let backlog = view.backlog();
+        let owed: Runs = backlog.owed_in(0..blocks).take(INHERITED_RUNS_MAX + 1).collect();
+        if owed.len() <= INHERITED_RUNS_MAX {
+            standbys.push((backlog.ledger(), owed));
+        }
+    }
+    let heir = successor.map(|copy| {
+        let (lineage, position) = (fastrand::u64(..), tracker.position(tracker.applied_sequence()));
+        let ledger = Ledger { settled: 1, horizon: blocks, ..Ledger::new(copy, lineage, false) };
+        standbys.push((ledger, Runs::new()));
+        let point = Point { position, taken_at: unix_millis };
+        Heir { checkpoint: Checkpoint { lineage, number: 1, position }, point }
+    });
+    Some((standbys, heir))
 }
 
 impl Mirror {
@@ -159,25 +190,7 @@ impl Mirror {
         paused_for: Duration,
         successor: Option<CopyId>,
     ) -> Option<(Option<Heir>, oneshot::Receiver<Record>)> {
-        let tracker = self.volume.tracker()?;
-        let blocks = self.volume.size_bytes().div_ceil(BLOCK_BYTES);
-        let mut standbys = Vec::new();
-        for view in tracker.views().iter().filter(|view| view.peer() != self.peer) {
-            let backlog = view.backlog();
-            let owed: Runs = backlog.owed_in(0..blocks).take(INHERITED_RUNS_MAX + 1).collect();
-            if owed.len() <= INHERITED_RUNS_MAX {
-                standbys.push((backlog.ledger(), owed));
-            }
-        }
-        let heir = successor.map(|copy| {
-            let (lineage, position) =
-                (fastrand::u64(..), tracker.position(tracker.applied_sequence()));
-            let ledger =
-                Ledger { settled: 1, horizon: blocks, ..Ledger::new(copy, lineage, false) };
-            standbys.push((ledger, Runs::new()));
-            let point = Point { position, taken_at: unix_millis() };
-            Heir { checkpoint: Checkpoint { lineage, number: 1, position }, point }
-        });
+        let (standbys, heir) = bequest(&self.volume, self.peer, successor, unix_millis())?;
         let Gauges { passes, .. } = self.gauges();
         let pause_micros = u64::try_from(paused_for.as_micros()).unwrap_or(u64::MAX);
         let tally = Tally { passes, bytes_sent: 0, pause_micros };

@@ -17,10 +17,6 @@ use crate::image::Image;
 use crate::state::{Cache, Checkpoint, Point, Staging, State, StateFile};
 use crate::storage::{Directory, is_corrupt};
 
-/// Unsynced points are made durable and folded once they weigh this much.
-const UNFOLDED_BYTES_MAX: u64 = 32 << 20;
-/// A journal segment is retired from this size on, and must be by the larger one.
-const SEGMENT_BYTES: Range<u64> = 32 << 20..512 << 20;
 /// Staging stops this far short of a full file system, so that a fold can always finish.
 const RESERVE_BYTES: u64 = 8 << 20;
 
@@ -170,7 +166,9 @@ impl Replica {
                 _ => {}
             }
             self.points.lock().newest = Some(point);
-            let is_heavy = matches!(&inner.stage, Stage::Journal(journal) if journal.unfolded_bytes() > UNFOLDED_BYTES_MAX);
+            let bytes_max = self.directory.limits().unfolded_bytes;
+            let is_heavy =
+                matches!(&inner.stage, Stage::Journal(it) if it.unfolded_bytes() > bytes_max);
             if durably || is_heavy { self.fold(inner) } else { Ok(()) }
         })
     }
@@ -282,11 +280,12 @@ impl Replica {
         let Some(point) = journal.fold(&mut inner.image)? else { return Ok(()) };
         self.points.lock().durable = Some(point);
         let (bytes, is_at_point) = (journal.segment_bytes(), !journal.has_uncommitted());
-        if bytes >= SEGMENT_BYTES.end {
+        let segment_bytes = self.directory.limits().segment_bytes;
+        if bytes >= 16 * segment_bytes {
             self.image.sync()?;
             self.finish_retiring(inner)?;
         }
-        if bytes >= SEGMENT_BYTES.start && is_at_point && inner.retiring.is_none() {
+        if bytes >= segment_bytes && is_at_point && inner.retiring.is_none() {
             self.journal(inner)?.rotate();
             inner.retiring = Some(point);
         }

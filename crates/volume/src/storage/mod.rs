@@ -3,6 +3,7 @@
 //! What is assumed of a disk: a synced write survives; of unsynced writes, any subset of 512-byte
 //! sectors may; and a change to a directory survives once the directory is synced.
 
+mod limits;
 mod local;
 mod records;
 mod slot;
@@ -13,6 +14,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
+pub use limits::Limits;
 pub use local::LocalDirectory;
 pub use records::{Reader, Writer};
 pub use slot::Slot;
@@ -75,6 +77,10 @@ pub trait Directory: Debug + Send + Sync {
     /// The same number only for as long as unsynced writes to `name` are sure to be kept.
     /// `None` if that can't be told.
     fn cache_identity(&self, name: &Path) -> Option<u64>;
+
+    fn limits(&self) -> Limits {
+        Limits::default()
+    }
 }
 
 pub(crate) fn corrupt(what: impl std::fmt::Display) -> io::Error {

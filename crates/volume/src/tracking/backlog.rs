@@ -16,9 +16,7 @@ use tidewater_ownership::{CopyId, Position};
 
 use super::feed::Feed;
 use crate::edit::{BLOCK_BYTES, Edit, Runs, overlap};
-
-/// A feed that outgrows this turns into dirty blocks, so a slow peer never fills memory.
-const FEED_BYTES_MAX: u64 = 64 << 20;
+use crate::storage::Limits;
 
 /// The part of a backlog that is kept on disk, apart from its blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +73,7 @@ pub struct Backlog {
     cuts: VecDeque<Cut>,
     /// Present while writes are mirrored instead of marked.
     feed: Option<Feed>,
+    feed_bytes_max: u64,
     /// Claims that have been taken, and not yet read, or not yet compared by the peer.
     open_claims: usize,
     /// The last batch that is wholly in the image, and [`super::Brake::written`] up to it.
@@ -86,7 +85,7 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    pub(crate) fn new(ledger: Ledger, dirty: Bitmap, applied: (u64, u64)) -> Self {
+    pub(crate) fn new(ledger: Ledger, dirty: Bitmap, applied: (u64, u64), limits: Limits) -> Self {
         let blocks = dirty.len();
         dirty.clear(ledger.horizon..blocks);
         Self {
@@ -98,6 +97,7 @@ impl Backlog {
             sent: RangeSet::default(),
             cuts: VecDeque::new(),
             feed: None,
+            feed_bytes_max: limits.feed_bytes,
             open_claims: 0,
             applied,
             begun: applied.0,
@@ -280,7 +280,7 @@ impl Backlog {
             }
             self.sent.insert(blocks);
         }
-        if self.fed_bytes() > FEED_BYTES_MAX {
+        if self.fed_bytes() > self.feed_bytes_max {
             self.stop_mirroring();
         }
     }

@@ -17,12 +17,6 @@ use crate::edit::Runs;
 use crate::state::StateFile;
 use crate::storage::{Directory, Writer};
 
-/// A log may outgrow twice its snapshot by this much.
-const SLACK_BYTES: u64 = 8 << 20;
-/// How many blocks one slice of a snapshot spans, at most. A slice is skipped if it is clean.
-const SLICE_BLOCKS: u64 = 1 << 17;
-const SLICE_RUNS_MIN: usize = 1 << 14;
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
     /// Always the first. Batches up to `sequence` have been applied.
@@ -118,7 +112,7 @@ impl Intents {
         self.successor = None;
         let mut successor = self.begin(views, sequence)?;
         while !successor.left.is_empty() {
-            successor.copy_slice()?;
+            successor.copy_slice(self.directory.limits().slice_blocks)?;
         }
         self.switch_to(successor, synced.then_some(sequence))
     }
@@ -133,13 +127,13 @@ impl Intents {
         let length = self.current.as_ref().map_or(0, Writer::length);
         let mut successor = match self.successor.take() {
             Some(successor) => successor,
-            None if length > 2 * self.snapshot_bytes + SLACK_BYTES => {
+            None if length > 2 * self.snapshot_bytes + self.directory.limits().log_slack_bytes => {
                 self.begin(views, sequence)?
             }
             None => return Ok(()),
         };
         successor.left.retain(|(view, _)| views.iter().any(|live| Arc::ptr_eq(live, view)));
-        successor.copy_slice()?;
+        successor.copy_slice(self.directory.limits().slice_blocks)?;
         if successor.left.is_empty() && synced >= Some(successor.sequence) {
             return self.switch_to(successor, synced);
         }
@@ -177,13 +171,13 @@ impl Intents {
 }
 
 impl Successor {
-    fn copy_slice(&mut self) -> io::Result<()> {
+    fn copy_slice(&mut self, slice_blocks: u64) -> io::Result<()> {
         let Some((view, from)) = self.left.last_mut() else { return Ok(()) };
         let backlog = view.backlog();
         let end = backlog.unswept().start;
         let mut runs = Runs::new();
-        while *from < end && runs.len() < SLICE_RUNS_MIN {
-            let slice = *from..end.min(*from + SLICE_BLOCKS);
+        while *from < end && runs.len() as u64 <= slice_blocks / 8 {
+            let slice = *from..end.min(*from + slice_blocks);
             *from = slice.end;
             runs.extend(backlog.owed_in(slice));
         }

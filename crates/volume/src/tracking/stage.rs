@@ -16,7 +16,6 @@ pub(crate) const STAGE_FILES: [&str; 2] = ["stage.0", "stage.1"];
 
 /// Longer writes are staged in pieces.
 pub(crate) const PIECE_BYTES_MAX: u64 = 1 << 20;
-const BATCH_BYTES_MAX: u64 = 8 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Staged {
@@ -38,6 +37,7 @@ pub(crate) struct Stage {
     files: [Arc<dyn File>; 2],
     salt: u64,
     writer: Writer,
+    batch_bytes_max: u64,
     open: Batch,
     /// Stays until it is in the image.
     sealed: Option<Arc<Batch>>,
@@ -75,7 +75,8 @@ impl Stage {
         let [even, odd] = STAGE_FILES.map(|name| directory.create(Path::new(name)));
         let files = [even?, odd?];
         let writer = Self::writer(&files, salt, applied + 1);
-        Ok(Self { files, salt, writer, open: Batch::new(applied + 1), sealed: None })
+        let (open, batch_bytes_max) = (Batch::new(applied + 1), directory.limits().batch_bytes);
+        Ok(Self { files, salt, writer, batch_bytes_max, open, sealed: None })
     }
 
     fn writer(files: &[Arc<dyn File>; 2], salt: u64, sequence: u64) -> Writer {
@@ -83,7 +84,7 @@ impl Stage {
     }
 
     pub(crate) fn push(&mut self, edit: &Edit) -> io::Result<Staged> {
-        if self.writer.length() >= BATCH_BYTES_MAX {
+        if self.writer.length() >= self.batch_bytes_max {
             return Ok(Staged::Full);
         }
         self.writer.append(&edit.bytes(), edit.payload())?;
@@ -96,7 +97,7 @@ impl Stage {
 
     /// Whether the open batch should be committed now, so that the guest never finds it full.
     pub(crate) fn is_filling(&self) -> bool {
-        self.writer.length() >= BATCH_BYTES_MAX / 8
+        self.writer.length() >= self.batch_bytes_max / 8
     }
 
     /// The oldest batch that is not in the image. It takes no more edits.

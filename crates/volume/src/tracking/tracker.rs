@@ -122,7 +122,10 @@ impl Tracker {
     ) -> io::Result<Arc<Self>> {
         let weight = brake.written();
         let views: Vec<_> = (views.into_values())
-            .map(|(ledger, owed)| View::new(Backlog::new(ledger, owed, (sequence, weight)), image))
+            .map(|(ledger, owed)| {
+                Backlog::new(ledger, owed, (sequence, weight), directory.limits())
+            })
+            .map(|backlog| View::new(backlog, image))
             .collect();
         let stage_salt = fastrand::u64(..);
         let stage = Stage::create(&**directory, stage_salt, sequence)?;
@@ -178,7 +181,9 @@ impl Tracker {
         let mut log = self.log.lock();
         self.finish_batch(&mut log)?;
         self.record(&mut log, Entry::View { ledger, owed })?;
-        let view = View::new(Backlog::new(ledger, dirty, (log.logged, log.weight)), &self.image);
+        let backlog =
+            Backlog::new(ledger, dirty, (log.logged, log.weight), self.directory.limits());
+        let view = View::new(backlog, &self.image);
         let views = &mut self.front.lock().views;
         views.retain(|old| old.peer() != ledger.peer);
         views.push(Arc::clone(&view));
@@ -227,7 +232,8 @@ impl Tracker {
         self.front.lock().applied
     }
 
-    pub(crate) fn newest_sequence(&self) -> u64 {
+    /// The sequence that holds the newest write, or will.
+    pub fn newest_sequence(&self) -> u64 {
         self.front.lock().stage.newest_sequence()
     }
 

@@ -1,0 +1,32 @@
+//! The sizes at which a volume's files and buffers turn over.
+
+/// The defaults suit real devices. Simulated storage shrinks them, so that a few kilobytes of
+/// writes take every path that gigabytes would.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// A batch takes no more writes from this size on.
+    pub batch_bytes: u64,
+    /// A feed that outgrows this turns into dirty blocks, so a slow peer never fills memory.
+    pub feed_bytes: u64,
+    /// The intent log may outgrow twice its snapshot by this much.
+    pub log_slack_bytes: u64,
+    /// A snapshot is copied in slices of this many blocks, an eighth as many runs at a time.
+    pub slice_blocks: u64,
+    /// A standby's unsynced points are made durable and folded once they weigh this much.
+    pub unfolded_bytes: u64,
+    /// A journal segment is retired from this size on, and must be by sixteen times this.
+    pub segment_bytes: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            batch_bytes: 8 << 20,
+            feed_bytes: 64 << 20,
+            log_slack_bytes: 8 << 20,
+            slice_blocks: 1 << 17,
+            unfolded_bytes: 32 << 20,
+            segment_bytes: 32 << 20,
+        }
+    }
+}
