@@ -286,10 +286,7 @@ impl Tracker {
                 break;
             };
             drop(front);
-            let result = self.commit_batch(&mut log, &batch);
-            self.front.lock().fault =
-                result.as_ref().err().map(|error| (error.kind(), error.to_string()));
-            result?;
+            self.commit_batch(&mut log, &batch)?;
         }
         Ok(())
     }
@@ -321,6 +318,12 @@ impl Tracker {
     }
 
     fn commit_batch(&self, log: &mut Log, batch: &Batch) -> io::Result<()> {
+        let result = self.log_and_apply(log, batch);
+        self.front.lock().fault = result.as_ref().err().map(|it| (it.kind(), it.to_string()));
+        result
+    }
+
+    fn log_and_apply(&self, log: &mut Log, batch: &Batch) -> io::Result<()> {
         let Batch { sequence, ref edits, .. } = *batch;
         if log.logged < sequence {
             crash::point("batch-before-intent");
