@@ -70,6 +70,8 @@ impl Volume {
         let Some(identity) = Self::identify(&*directory)? else {
             return Ok(None);
         };
+        // A process that died while making this copy may have left its names only in the cache.
+        directory.sync()?;
         let state = Arc::new(StateFile::open(&*directory)?);
         let State { size_bytes, cache, .. } = state.get();
         let file = directory.open(&identity.image)?;
