@@ -14,7 +14,7 @@ use super::frozen::Watched;
 use crate::crash;
 use crate::edit::Edit;
 use crate::state::Point;
-use crate::storage::{Directory, File, Reader, Writer, corrupt};
+use crate::storage::{Directory, File, Reader, Writer, corrupt, match_device};
 
 pub(super) const JOURNAL_FILES: [&str; 2] = ["journal.0", "journal.1"];
 
@@ -65,7 +65,7 @@ impl Journal {
             let file = directory.open(Path::new(JOURNAL_FILES[half(segment)]))?;
             let file = file.ok_or_else(|| corrupt("a standby's journal is missing"))?;
             // Nothing is folded unless it could be folded again after a power cut.
-            file.sync()?;
+            match_device(&*file)?;
             let mut reader = Reader::new(file, salt.wrapping_add(segment));
             let (mut edits, mut weight) = (Vec::new(), 0);
             while let Some((entry, payload)) = reader.read()? {

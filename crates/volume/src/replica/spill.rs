@@ -13,7 +13,7 @@ use super::frozen::Watched;
 use crate::crash;
 use crate::edit::{BLOCK_BYTES, Edit, Runs, blocks_of, bytes_of, overlap, pieces, within};
 use crate::image::Image;
-use crate::storage::{Directory, Reader, Writer, corrupt};
+use crate::storage::{Directory, Reader, Writer, corrupt, match_device};
 
 pub(super) const SPILL_FILES: [&str; 2] = ["spill", "spill.index"];
 
@@ -55,6 +55,7 @@ impl Spill {
             return Err(corrupt("a standby's spill has been cut short"));
         }
         data.set_length(size_bytes)?;
+        match_device(&*data)?;
         let present = Bitmap::new(size_bytes.div_ceil(BLOCK_BYTES));
         let mut reader = Reader::new(Arc::clone(&index), salt);
         while reader.offset() < index_bytes {

@@ -335,6 +335,10 @@ impl Replica {
                 self.directory.remove(Path::new(name))?;
             }
         }
+        if self.point().map(|it| it.position) > point.map(|it| it.position) {
+            // A failed sync took points that had been acknowledged.
+            self.state.update(|state| state.cache = Cache::Lost)?;
+        }
         let mut points = self.points.lock();
         // An idle standby's point gets younger without being stored again.
         let same = points.newest.filter(|it| Some(it.position) == point.map(|it| it.position));

@@ -12,7 +12,7 @@ use super::intents::{Entry, file_name};
 use super::stage::Batch;
 use crate::edit::{BLOCK_BYTES, Edit, Runs, overlap};
 use crate::image::Image;
-use crate::storage::{Directory, Reader, corrupt};
+use crate::storage::{Directory, Reader, corrupt, match_device};
 
 /// The tracking as it was at the crash. The image is durable, and holds every batch.
 #[derive(Debug)]
@@ -42,7 +42,7 @@ pub(crate) fn recover(
 ) -> io::Result<Recovered> {
     let file = directory.open(&file_name(salt))?.ok_or_else(|| corrupt("no intent log"))?;
     // Its last entry may be only in the cache, and is about to be acted on.
-    file.sync()?;
+    match_device(&*file)?;
     let mut reader = Reader::new(file, salt);
     let Some((Entry::Begin { stage_salt, sequence }, _)) = reader.read()? else {
         return Err(corrupt("the intent log has no beginning"));
