@@ -9,6 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::edit::{Edit, in_memory};
+use crate::state::{Cache, StateFile};
 use crate::storage::{File, data_in};
 
 #[derive(Debug)]
@@ -22,11 +23,20 @@ pub struct Image {
     synced: Mutex<u64>,
     /// A failed sync may have dropped any unsynced write, and the next would succeed regardless.
     failure: OnceLock<String>,
+    /// The state of the copy whose image this is. A failure of either is one of both.
+    state: Option<Arc<StateFile>>,
 }
 
 impl Image {
-    pub(crate) fn new(file: Arc<dyn File>, size_bytes: u64) -> Self {
-        Self { file, size_bytes, edits: 1.into(), synced: 0.into(), failure: OnceLock::new() }
+    pub(crate) fn new(file: Arc<dyn File>, size_bytes: u64, state: Option<Arc<StateFile>>) -> Self {
+        Self {
+            file,
+            size_bytes,
+            edits: 1.into(),
+            synced: 0.into(),
+            failure: OnceLock::new(),
+            state,
+        }
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -39,7 +49,7 @@ impl Image {
 
     /// Why this image takes no more writes. Only opening the volume anew clears it.
     pub fn failure(&self) -> Option<&str> {
-        self.failure.get().map(String::as_str)
+        self.failure.get().map(String::as_str).or_else(|| self.state.as_ref()?.failure())
     }
 
     pub fn read(&self, bytes: Range<u64>) -> io::Result<Vec<u8>> {
@@ -88,6 +98,10 @@ impl Image {
             let covered = self.edits();
             if let Err(error) = self.file.sync() {
                 let _ = self.failure.set(format!("syncing the image failed: {error}"));
+                if let Some(state) = &self.state {
+                    // The kernel has told of it once, and will not tell the next process.
+                    let _ = state.update(|state| state.cache = Cache::Lost);
+                }
                 return Err(error);
             }
             *synced = covered;
@@ -95,7 +109,7 @@ impl Image {
         Ok(())
     }
 
-    fn check(&self) -> io::Result<()> {
+    pub(crate) fn check(&self) -> io::Result<()> {
         self.failure().map_or(Ok(()), |failure| Err(io::Error::other(failure)))
     }
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -91,30 +92,41 @@ impl State {
 pub(crate) struct StateFile {
     slot: Mutex<Slot<State>>,
     durable: Mutex<State>,
+    failure: OnceLock<String>,
 }
 
 impl StateFile {
     pub(crate) fn create(directory: &dyn Directory, state: State) -> io::Result<Self> {
         let slot = Slot::create(directory, Path::new(STATE_FILE), &state)?;
-        Ok(Self { slot: slot.into(), durable: state.into() })
+        Ok(Self { slot: slot.into(), durable: state.into(), failure: OnceLock::new() })
     }
 
     pub(crate) fn open(directory: &dyn Directory) -> io::Result<Self> {
-        let (slot, state) = Slot::open(directory, Path::new(STATE_FILE))?
+        let (mut slot, state) = Slot::open(directory, Path::new(STATE_FILE))?
             .ok_or_else(|| io::Error::other("the copy's state file is missing"))?;
-        Ok(Self { slot: slot.into(), durable: Mutex::new(state) })
+        // What was read may be what a failed sync left in the cache, or the one undamaged copy.
+        slot.store(&state)?;
+        Ok(Self { slot: slot.into(), durable: Mutex::new(state), failure: OnceLock::new() })
     }
 
     pub(crate) fn get(&self) -> State {
         *self.durable.lock()
     }
 
+    /// Why the copy must change nothing more until it is opened anew.
+    pub(crate) fn failure(&self) -> Option<&str> {
+        self.failure.get().map(String::as_str)
+    }
+
+    /// After an error the device may hold either state, so no file that either names may change.
     pub(crate) fn update(&self, change: impl FnOnce(&mut State)) -> io::Result<()> {
         let mut slot = self.slot.lock();
         let mut state = self.get();
         change(&mut state);
         if state != self.get() {
-            slot.store(&state)?;
+            slot.store(&state).inspect_err(|error| {
+                self.failure.get_or_init(|| format!("storing the copy's state failed: {error}"));
+            })?;
             *self.durable.lock() = state;
         }
         Ok(())

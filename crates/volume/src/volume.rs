@@ -86,7 +86,7 @@ impl Volume {
             // Pages whose writing failed look clean. What is served must be what the device has.
             file.evict(0..size_bytes);
         }
-        let image = Arc::new(Image::new(file, size_bytes));
+        let image = Arc::new(Image::new(file, size_bytes, Some(Arc::clone(&state))));
         let replica = Replica::recover(&directory, &state, &image)?;
         let brake = Arc::new(Brake::default());
         let tracker = Tracker::recover(&directory, &state, &image, &brake)?;
@@ -161,10 +161,9 @@ impl Volume {
 
     /// Stores `memory`. Winning an epoch also ends the last one's doubts about the cache.
     pub fn remember(&self, memory: Memory) -> io::Result<()> {
-        let cache = cache_of(&*self.directory, &self.identity);
         self.state.update(|state| {
             if memory.won > state.memory.won {
-                state.cache = cache;
+                state.cache = self.cache();
             }
             state.memory = memory;
         })
@@ -172,8 +171,7 @@ impl Volume {
 
     /// Notes, before a standby acknowledges unsynced writes, which cache will hold them.
     pub fn rely_on_cache(&self) -> io::Result<()> {
-        let cache = cache_of(&*self.directory, &self.identity);
-        self.state.update(|state| state.cache = cache)
+        self.state.update(|state| state.cache = self.cache())
     }
 
     /// Whether [`Volume::witness`] has anything to do.
@@ -198,6 +196,7 @@ impl Volume {
     /// Starts tracking writes, unless that is under way, and runs `with` before it can stop.
     pub fn track<T>(&self, with: impl FnOnce(&Arc<Tracker>) -> io::Result<T>) -> io::Result<T> {
         let _switching = self.switching.lock();
+        self.image.check()?;
         let tracker = match self.tracker() {
             Some(tracker) => tracker,
             None => {
@@ -244,6 +243,11 @@ impl Volume {
             self.state.update(|state| state.cache = Cache::Empty)?;
         }
         flushed
+    }
+
+    fn cache(&self) -> Cache {
+        let is_sound = self.image.failure().is_none();
+        if is_sound { cache_of(&*self.directory, &self.identity) } else { Cache::Lost }
     }
 
     pub(crate) fn count_write(&self, edit: &Edit) {

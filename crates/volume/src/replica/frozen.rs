@@ -144,7 +144,7 @@ impl Frozen {
     }
 
     fn check(&self) -> Result<(), Error> {
-        if self.severed.load(Ordering::SeqCst) {
+        if self.severed.load(Ordering::SeqCst) || self.image.failure().is_some() {
             return Err(Error::Severed(
                 "the standby can no longer keep this reader's point".into(),
             ));

@@ -35,7 +35,7 @@ impl Spill {
         data.set_length(size_bytes)?;
         directory.sync()?;
         let present = Bitmap::new(size_bytes.div_ceil(BLOCK_BYTES));
-        let (data, index) = (Image::new(data, size_bytes), Writer::new(index?, salt));
+        let (data, index) = (Image::new(data, size_bytes, None), Writer::new(index?, salt));
         Ok(Self { data, salt, present, unlisted: RangeSet::default(), index })
     }
 
@@ -66,7 +66,7 @@ impl Spill {
         // Whatever follows must not be taken for the continuation of what is written next.
         index.set_length(reader.offset())?;
         index.sync()?;
-        let (data, index) = (Image::new(data, size_bytes), reader.finish()?);
+        let (data, index) = (Image::new(data, size_bytes, None), reader.finish()?);
         Ok(Self { data, salt, present, unlisted: RangeSet::default(), index })
     }
 

@@ -93,6 +93,7 @@ impl Replica {
     /// and equal to the newest point, if there is one. A catch-up stays staged.
     pub fn settle(&self) -> io::Result<()> {
         let inner = &mut *self.inner.lock();
+        self.image.check()?;
         if matches!(inner.stage, Stage::Journal(_) | Stage::Unknown) {
             self.reload(inner)?;
         }
@@ -218,6 +219,7 @@ impl Replica {
     /// A reader of the newest point. It is cut off once it pins more than `pinned_bytes_max`.
     pub fn freeze(&self, pinned_bytes_max: u64) -> io::Result<Option<Arc<Frozen>>> {
         let inner = &mut *self.inner.lock();
+        self.image.check()?;
         if matches!(inner.stage, Stage::Unknown) {
             self.reload(inner)?;
             // A stream that was under way has lost its place.
@@ -251,6 +253,7 @@ impl Replica {
     /// Runs a step of the stream. After an error, nothing more is taken until `settle`.
     fn with<T>(&self, step: impl FnOnce(&mut Inner) -> io::Result<T>) -> io::Result<T> {
         let inner = &mut *self.inner.lock();
+        self.image.check()?;
         if matches!(inner.stage, Stage::Unknown) {
             return Err(io::Error::other("the copy is recovering from an earlier error"));
         }

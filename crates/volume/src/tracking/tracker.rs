@@ -248,6 +248,7 @@ impl Tracker {
     }
 
     pub(crate) fn stage(&self, edit: &Edit) -> io::Result<Staged> {
+        self.image.check()?;
         let mut front = self.front.lock();
         if let Some((kind, message)) = &front.fault {
             return Err(io::Error::new(*kind, message.clone()));

@@ -159,7 +159,8 @@ impl View {
         for run in &claim.data {
             edits.push(self.image.read_edit(self.bytes(run.clone()))?);
         }
-        Ok(edits)
+        // After a failed sync, what was read may be older than what was written.
+        self.image.check().map(|()| edits)
     }
 
     fn bytes(&self, blocks: Range<u64>) -> Range<u64> {
