@@ -166,7 +166,9 @@ impl Intents {
         self.state.update(|state| state.intents = Some(salt))?;
         self.snapshot_bytes = writer.length();
         self.current = Some(writer);
-        self.directory.remove(Path::new(&file_name(salt ^ 1)))
+        // The switch has happened, whatever becomes of this. Left behind, the old log is ignored.
+        let _ = self.directory.remove(Path::new(&file_name(salt ^ 1)));
+        Ok(())
     }
 }
 

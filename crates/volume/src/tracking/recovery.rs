@@ -58,16 +58,18 @@ pub(crate) fn recover(
 
     let last = replay.sequence;
     for sequence in last..=last.saturating_add(2) {
-        let batch = Batch::recover(directory, stage_salt, sequence)?;
+        let mut batch = Batch::recover(directory, stage_salt, sequence)?;
         if batch.edits.iter().any(|edit| edit.bytes().end > image.size_bytes()) {
             return Err(corrupt("a staged write lies outside the disk"));
         }
         if sequence == last {
             // Nothing newer has reached the image, so applying all of it again is harmless. Part
             // of it could undo the rest, and if any is missing it was applied, or never flushed.
-            if replay.last_batch_edits != Some(batch.edits.len()) {
+            let Some(count) = replay.last_batch_edits.filter(|it| *it <= batch.edits.len()) else {
                 continue;
-            }
+            };
+            // One more is a write that was refused, though enough of it reached the stage.
+            batch.edits.truncate(count);
         } else if !batch.edits.is_empty() {
             let entry =
                 Entry::Batch { sequence, runs: batch.edits.iter().map(Edit::blocks).collect() };
