@@ -22,6 +22,10 @@ pub trait BlockDevice: Send + Sync + 'static {
     /// Requests may overlap in time, and finish in any order. The caller has passed each through
     /// [`Request::check`], and polls it to its end, even if the guest has gone.
     fn execute(&self, request: Request) -> impl Future<Output = Result<Reply, Error>> + Send;
+
+    /// The guest has gone without waiting for its answers. Requests that have not touched the disk
+    /// should end now, or they could land over what it writes when it is back.
+    fn hang_up(&self) {}
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

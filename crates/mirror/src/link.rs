@@ -70,10 +70,11 @@ impl Link {
         Duration::from_secs_f64((steps * step - bucket.level).max(0.0) / rate)
     }
 
-    pub fn charge(&self, class: Class, bytes: u64, now: Instant) {
+    /// `overhead` is the bytes on the link for each of `bytes`.
+    pub fn charge(&self, class: Class, bytes: u64, overhead: f64, now: Instant) {
         let mut bucket = self.0.lock();
         let Some((_, step)) = bucket.fill(now) else { return };
-        let bytes = bytes as f64;
+        let bytes = bytes as f64 * overhead;
         bucket.level -= bytes;
         let earned =
             if matches!(class, Class::Bulk { .. }) { -bytes } else { bytes / BULK_GUARANTEE };
@@ -124,7 +125,7 @@ mod tests {
             for (index, (class, demand)) in senders.into_iter().enumerate().rev() {
                 let offered = demand * RATE as f64 * tick as f64 / 1000.0;
                 while sent[index] < offered && link.delay(class, now).is_zero() {
-                    link.charge(class, 200_000, now);
+                    link.charge(class, 200_000, 1.0, now);
                     sent[index] += 200_000.0;
                 }
             }

@@ -181,19 +181,22 @@ impl Mirror {
     }
 
     /// Says "go", if nothing is dirty. The gate must be drained, and the stage committed. With a
-    /// `successor`, the new owner will keep that copy as its standby.
+    /// `successor`, the new owner will keep that copy as its standby. `bytes_before` is what
+    /// this mirror sent before the move.
     ///
     /// Returns at once, with what the successor may assume, and the destination's verdict to come.
     pub fn go(
         &self,
         id: MoveId,
         paused_for: Duration,
+        bytes_before: u64,
         successor: Option<CopyId>,
     ) -> Option<(Option<Heir>, oneshot::Receiver<Record>)> {
         let (standbys, heir) = bequest(&self.volume, self.peer, successor, unix_millis())?;
-        let Gauges { passes, .. } = self.gauges();
+        let Gauges { passes, bytes_sent, .. } = self.gauges();
         let pause_micros = u64::try_from(paused_for.as_micros()).unwrap_or(u64::MAX);
-        let tally = Tally { passes, bytes_sent: 0, pause_micros };
+        let tally =
+            Tally { passes, bytes_sent: bytes_sent.saturating_sub(bytes_before), pause_micros };
         let (verdict, coming) = oneshot::channel();
         self.commands
             .lock()

@@ -110,7 +110,6 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                     let mut tally = go.tally;
                     let micros = u64::try_from(arrived.elapsed().as_micros()).unwrap_or(0);
                     tally.pause_micros = tally.pause_micros.saturating_add(micros);
-                    tally.bytes_sent = tally.bytes_sent.max(custodian.bytes_received());
                     let record =
                         custodian.commit(go.checkpoint.position.epoch, go.id, tally).await?;
                     crash::point("destination-before-verdict");

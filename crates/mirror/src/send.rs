@@ -47,6 +47,7 @@ struct Stream<'a> {
     limit: Link,
     /// Bytes on the link for each byte of a frame.
     overhead: f64,
+    started: Instant,
     /// A reply has come.
     replied: Notify,
     verdict: RefCell<Option<oneshot::Sender<Record>>>,
@@ -95,6 +96,7 @@ impl Mirror {
             outbound: outbound.into(),
             limit: Link::default(),
             overhead,
+            started: Instant::now(),
             replied: Notify::new(),
             verdict: None.into(),
         };
@@ -266,6 +268,10 @@ impl Stream<'_> {
             let mut gauges = self.mirror.gauges.lock();
             (gauges.passes, gauges.bytes_sent) = (ledger.passes, ledger.bytes_sent);
             gauges.bytes_remaining = bytes_remaining;
+            // A stream that waits its turn on the link has a peer all the same.
+            if outbound.is_at_rest() && self.started.elapsed() > LOST_AFTER {
+                gauges.heard_at = now;
+            }
             if let Some(as_of) = outbound.standby_as_of() {
                 (gauges.as_of, gauges.has_point) = (Some(as_of), Some(true));
             }
@@ -395,9 +401,8 @@ impl Stream<'_> {
     }
 
     fn charge(&self, wishes: &Wishes, class: Class, bytes: u64, now: Instant) {
-        let on_the_link = bytes_in(Duration::from_secs_f64(self.overhead), bytes);
-        wishes.links.iter().for_each(|link| link.charge(class, on_the_link, now));
-        self.limit.charge(class, bytes, now);
+        wishes.links.iter().for_each(|link| link.charge(class, bytes, self.overhead, now));
+        self.limit.charge(class, bytes, 1.0, now);
     }
 
     async fn wait_for_link(&self) {

@@ -29,11 +29,15 @@ pub(crate) struct Access {
 
 impl Access {
     pub(crate) fn client(&self) -> anyhow::Result<Client> {
+        Ok(Client::new(self.controllers()?, &self.security()?))
+    }
+
+    pub(crate) fn controllers(&self) -> anyhow::Result<Vec<String>> {
         if self.controllers.is_empty() {
             let advice = "give --controller IP:PORT[,IP:PORT...], or set TIDEWATER_CONTROLLER";
             return Err(BadUsage(format!("the cluster's address is unknown: {advice}")).into());
         }
-        Ok(Client::new(self.controllers.clone(), &self.security()?))
+        Ok(self.controllers.clone())
     }
 
     pub(crate) fn security(&self) -> anyhow::Result<Security> {

@@ -29,6 +29,8 @@ pub(crate) enum Command {
     Demo(Demo),
     /// Run a controller: the API, placement and alerts
     Controller(Daemon<tidewater_controller::Config>),
+    /// Run an agent: one host's disks, guests and mirrors
+    Agent(Daemon<tidewater_agent::Config>),
     #[command(flatten)]
     Operate(OperatorCommand),
     /// Back the registry up, and restore it

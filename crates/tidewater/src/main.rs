@@ -38,6 +38,14 @@ fn run(Arguments { command, access, .. }: Arguments, output: &Output) -> anyhow:
                 async { Ok(tidewater_controller::run(config, security, stop_requested()?).await?) };
             run_on(Builder::new_multi_thread(), serve)
         }
+        Command::Agent(daemon) => {
+            let (controllers, security) = (access.controllers()?, access.security()?);
+            let config = daemon.prepare();
+            let serve = async {
+                Ok(tidewater_agent::run(config, controllers, security, stop_requested()?).await?)
+            };
+            run_on(Builder::new_current_thread(), serve)
+        }
         Command::Demo(demo) => run_on(Builder::new_multi_thread(), demo.run(output)),
         Command::Registry(command) => {
             run_on(Builder::new_current_thread(), command.run(&access, output))

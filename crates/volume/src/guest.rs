@@ -145,7 +145,8 @@ impl Volume {
         Ok(buffer)
     }
 
-    fn extents(&self, bytes: Range<u64>) -> io::Result<Vec<Extent>> {
+    /// Which parts of `bytes` are holes. It blocks.
+    pub fn extents(&self, bytes: Range<u64>) -> io::Result<Vec<Extent>> {
         self.commit()?;
         extents(self.image().data_in(bytes.clone()), bytes)
     }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{CopyId, DiskId, DiskName, Epoch, Memory, Position};
 
-use crate::storage::{Directory, Slot};
+use crate::storage::{Directory, Slot, corrupt};
 
 const STATE_FILE: &str = "state";
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_ownership::{CopyId, Memory, Position};
+use tidewater_ownership::{CopyId, HostName, Memory, Position};
 
 use crate::edit::Edit;
 use crate::gate::Gate;
@@ -17,6 +17,7 @@ use crate::state::{Cache, Identity, State, StateFile};
 use crate::storage::{Directory, Slot};
 use crate::tracking::{Brake, Tracker};
 
+const RIVAL_FILE: &str = "rival";
 const IDENTITY_FILE: &str = "identity";
 
 #[derive(Debug)]
@@ -78,7 +79,8 @@ impl Volume {
         let Some(file) = file.filter(|file| file.length().is_ok_and(|bytes| bytes >= size_bytes))
         else {
             let image = identity.image.display();
-            return Err(io::Error::other(format!("{image} is missing, or has been cut short")));
+            let message = format!("{image} is missing, or has been cut short");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         };
         let kept = cache == Cache::Empty || cache == cache_of(&*directory, &identity);
         if !kept {
@@ -174,6 +176,20 @@ impl Volume {
         self.state.update(|state| state.cache = self.cache())
     }
 
+    /// The last host that this copy was about to hand over to.
+    pub fn rival(&self) -> Option<HostName> {
+        let found = Slot::open(&*self.directory, Path::new(RIVAL_FILE));
+        found.ok().flatten().map(|(_, host)| host)
+    }
+
+    /// Call before "go". Only `host` can tell a registry restored from backup how that ended.
+    pub fn note_rival(&self, host: HostName) -> io::Result<()> {
+        if self.rival().as_ref() != Some(&host) {
+            Slot::create(&*self.directory, Path::new(RIVAL_FILE), &host)?;
+        }
+        Ok(())
+    }
+
     /// Whether [`Volume::witness`] has anything to do.
     pub fn needs_witness(&self) -> bool {
         self.written_since_witnessed.load(Ordering::Relaxed)
@@ -232,6 +248,7 @@ impl Volume {
 
     /// Call with the gate drained for good. The next start will know whether anything was lost.
     pub fn close(&self) -> io::Result<()> {
+        self.replica.sever_readers();
         let flushed = self.replica.settle().and_then(|()| self.flush());
         if let Some(tracker) = self.tracker() {
             tracker.halt();

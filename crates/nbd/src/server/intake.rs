@@ -198,6 +198,7 @@ impl<'a, Device: BlockDevice> Intake<'a, Device> {
             Err(error)
                 if error.kind() == io::ErrorKind::UnexpectedEof && self.header.is_empty() =>
             {
+                self.device.hang_up();
                 return Poll::Ready(Ok(None));
             }
             filled => filled?,

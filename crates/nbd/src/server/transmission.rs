@@ -47,6 +47,7 @@ pub(super) async fn run(
     let mut stop = pin!(tokio::task::unconstrained(stop).fuse());
     let start = |piece, request| async move { (piece, device.execute(request).await) };
     let mut session = Session {
+        device,
         stream: Ok(BufReader::with_capacity(RECEIVE_BUFFER_BYTES, stream)),
         dialect,
         intake: Intake::new(device, dialect),
@@ -60,6 +61,7 @@ pub(super) async fn run(
 }
 
 struct Session<'a, Stream, Device, Running> {
+    device: &'a Device,
     /// Closed at the first failure, which takes its place.
     stream: io::Result<BufReader<Stream>>,
     dialect: Dialect,
@@ -102,6 +104,8 @@ where
             let over = stopped || self.stream.is_err() || (self.client_finished && all_sent);
             if over && self.running.is_empty() {
                 return Poll::Ready(());
+            } else if over {
+                self.device.hang_up();
             }
             // Whatever made room may have let the intake go on, and nothing else would wake it.
             if !progressed && self.outbox.len() == unsent {

@@ -42,6 +42,8 @@ struct Inner {
     stage: Stage,
     /// The point at which the journal's previous segment ended, until that is retired.
     retiring: Option<Point>,
+    /// The image has passed to a guest or to another copy, so it has no point to offer.
+    is_resigned: bool,
 }
 
 #[derive(Debug)]
@@ -68,6 +70,7 @@ impl Replica {
                 image: Watched::new(image),
                 stage: Stage::Unknown,
                 retiring: None,
+                is_resigned: false,
             }),
             points: Mutex::default(),
         };
@@ -226,15 +229,21 @@ impl Replica {
             inner.stage = Stage::Unknown;
         }
         self.fold(inner).inspect_err(|_| inner.stage = Stage::Unknown)?;
-        let Some(point) = self.point() else { return Ok(None) };
+        let Some(point) = self.point().filter(|_| !inner.is_resigned) else { return Ok(None) };
         inner.image.freeze(&*self.directory, point, pinned_bytes_max).map(Some)
     }
 
-    /// The image is about to be written by a guest, or handed to another copy. Cuts off its frozen
-    /// readers, and drops an unfinished catch-up.
-    pub fn resign(&self) -> io::Result<()> {
+    pub(crate) fn sever_readers(&self) {
         let inner = &mut *self.inner.lock();
         inner.image.sever_all();
+        inner.is_resigned = true;
+    }
+
+    /// The image is about to be written by a guest. Cuts off its frozen
+    /// readers, and drops an unfinished catch-up.
+    pub fn resign(&self) -> io::Result<()> {
+        self.sever_readers();
+        let inner = &mut *self.inner.lock();
         if matches!(inner.stage, Stage::Spill(_)) {
             self.state
                 .update(|state| (state.checkpoint, state.staging) = (None, Staging::Nothing))?;

@@ -1,0 +1,39 @@
+//! What an agent is started with.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use tidewater_api::units::parse_rate;
+use tidewater_ownership::HostName;
+
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "agent")]
+pub struct Config {
+    /// This host's name in the cluster
+    #[arg(long, value_name = "HOST")]
+    pub name: HostName,
+    /// The rack that it stands in
+    #[arg(long)]
+    pub rack: String,
+    /// Where it keeps its copies of disks
+    #[arg(long, value_name = "DIR")]
+    pub data: PathBuf,
+    /// Where other agents reach it
+    #[arg(long, value_name = "IP:PORT")]
+    pub listen: SocketAddr,
+    /// The address to give other agents, if not that of --listen
+    #[arg(long, value_name = "NAME:PORT")]
+    pub advertise: Option<String>,
+    /// Where guests reach it over TCP
+    #[arg(long, value_name = "IP:PORT")]
+    pub nbd: SocketAddr,
+    /// A Unix socket for guests too. Whoever may open it may use every disk
+    #[arg(long, value_name = "PATH")]
+    pub nbd_socket: Option<PathBuf>,
+    /// What its link can send, such as 25Gbit
+    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
+    pub uplink: Option<u64>,
+    /// A directory whose images `disk import` may adopt
+    #[arg(long, value_name = "DIR")]
+    pub allow_import: Vec<PathBuf>,
+}

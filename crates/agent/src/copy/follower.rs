@@ -1,0 +1,104 @@
+//! A copy's start and end, and in between, following the record.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_ownership::{Epoch, Event, Position, Record, Role, Standing};
+use tidewater_volume::{Volume, unblock};
+
+use super::state::{Copy, replicas};
+use super::{handoff, outgoing, standby};
+use crate::context::{Briefing, Context, News};
+use crate::greeting::{Answer, Wish, dial};
+
+/// How long a starting owner waits for a replica to say where it has got to.
+const PROBE_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a stopping copy waits for its guests' requests.
+const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
+
+pub(crate) fn start(context: &Arc<Context>, news: &News, volume: Volume) -> Arc<Copy> {
+    if volume.memory().standing != Standing::Live {
+        volume.refuse();
+    }
+    let copy = Arc::new(Copy::new(context, news, volume));
+    copy.spawn(follow(Arc::clone(&copy)));
+    copy.spawn(standby::keep_in_step(Arc::clone(&copy)));
+    copy.spawn(standby::seize_if_asked(Arc::clone(&copy)));
+    copy
+}
+
+/// Ends all of a copy's work, and makes its image durable. Guests' requests are left waiting.
+pub(crate) async fn stop(copy: &Copy) -> io::Result<()> {
+    copy.stopped.cancel();
+    let _custody = copy.custody.lock().await;
+    copy.volume.gate().close();
+    let is_drained =
+        tokio::time::timeout(DRAIN_PATIENCE, copy.volume.gate().drained()).await.is_ok();
+    copy.stop_intake().await;
+    outgoing::keep_only(copy, &[]).await;
+    if !is_drained {
+        return Err(io::Error::other("a guest's request is still under way"));
+    }
+    let volume = Arc::clone(&copy.volume);
+    unblock(move || volume.close()).await
+}
+
+async fn follow(copy: Arc<Copy>) {
+    let (mut news, mut tenure) = (copy.news.subscribe(), copy.tenure.subscribe());
+    loop {
+        tenure.mark_unchanged();
+        let briefing = news.borrow_and_update().clone();
+        if let Some(briefing) = briefing {
+            obey(&copy, &briefing).await;
+        }
+        tokio::select! {
+            _ = news.changed() => {}
+            _ = tenure.changed() => {}
+        }
+    }
+}
+
+async fn obey(copy: &Arc<Copy>, briefing: &Briefing) {
+    let record = &*briefing.record;
+    if record.role(copy.id()) == Some(Role::Owner) && !copy.may_own() {
+        // Only orders name the witnesses, and they follow every change of the record.
+        let Some(witnessed) = &briefing.witnessed else { return };
+        let witnessed = witnessed.get(&copy.id()).copied().unwrap_or_default();
+        let seen = witnessed.max(probe(copy, record).await);
+        let position = copy.volume.durable_position();
+        if position < seen && !copy.may_own() {
+            tracing::error!(%position, %seen, "rolled back");
+            copy.handle(Event::RolledBack).await;
+        }
+    }
+    copy.handle(Event::Saw(record.clone())).await;
+
+    let memory = copy.volume.memory();
+    // A record from before this copy won the disk would have it drop the standbys it inherited.
+    let is_owner =
+        record.owner.copy == copy.id() && record.epoch > Epoch::UNBORN && !record.deleted;
+    if memory.standing != Standing::Live {
+        outgoing::keep_only(copy, &[]).await;
+    } else if copy.has_opened() && is_owner {
+        outgoing::align(copy, record).await;
+        handoff::align(copy, record);
+    }
+}
+
+/// The furthest that any replica in reach has got.
+async fn probe(copy: &Arc<Copy>, record: &Record) -> Position {
+    let mut probes = tokio::task::JoinSet::new();
+    for holder in replicas(record) {
+        let (copy, holder) = (Arc::clone(copy), holder.clone());
+        probes.spawn(tokio::time::timeout(PROBE_PATIENCE, async move {
+            dial(&copy.context, &holder, &copy.greeting(&holder, Wish::Probe { from: copy.id() }))
+                .await
+        }));
+    }
+    let positions = probes.join_all().await.into_iter().filter_map(|answer| match answer {
+        Ok(Ok((_, Answer::Probe(position)))) => Some(position),
+        _ => None,
+    });
+    positions.max().unwrap_or_default()
+}

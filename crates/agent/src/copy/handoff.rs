@@ -1,0 +1,155 @@
+//! The source's side of a handoff, from a level mirror to a verdict.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_mirror::Mirror;
+use tidewater_ownership::{Action, Epoch, Event, Move, MoveId, Record, Tally};
+use tidewater_volume::{crash, unblock};
+use tokio::time::timeout;
+use tracing::Instrument;
+
+use super::state::{Copy, Departure};
+use crate::context::Backoff;
+
+/// How long the gate may be closed before "go".
+const DRAIN_PATIENCE: Duration = Duration::from_millis(350);
+/// How long after "go" the source waits before it asks for the disk back.
+const VERDICT_PATIENCE: Duration = Duration::from_millis(1200);
+
+/// Starts on the record's move, if that is new.
+pub(super) fn align(copy: &Arc<Copy>, record: &Record) {
+    let job = record.moving.as_ref().filter(|job| job.admitted);
+    let mut departure = copy.departure.lock();
+    departure.take_if(|it| job.is_none_or(|job| (job.id, &job.to) != (it.id, &it.to)));
+    let Some(job) = job.filter(|_| departure.is_none()) else { return };
+    let Some(mirror) = copy.mirror(job.to.copy) else { return };
+    let bytes_before = if record.is_promotion(job) { mirror.gauges().bytes_sent } else { 0 };
+    let (id, to) = (job.id, job.to.clone());
+    let handoff = Handoff { copy: Arc::clone(copy), id, mirror: Arc::clone(&mirror), bytes_before };
+    *departure =
+        Some(Departure { id, to, mirror, bytes_before, is_switching: false, handed_over: None });
+    copy.spawn(handoff.run().instrument(tracing::info_span!("move", %id)));
+}
+
+struct Handoff {
+    copy: Arc<Copy>,
+    id: MoveId,
+    mirror: Arc<Mirror>,
+    bytes_before: u64,
+}
+
+impl Handoff {
+    async fn run(self) {
+        let (mut news, mut status) = (self.copy.news.subscribe(), self.mirror.status());
+        let mut backoff = Backoff::up_to(Duration::from_secs(2));
+        while let Some(job) = self.job() {
+            self.copy.context.report_due.notify_one();
+            if status.borrow_and_update().is_level && !job.held {
+                self.attempt().await;
+                backoff.pause().await;
+                continue;
+            }
+            tokio::select! {
+                _ = news.changed() => {}
+                _ = status.changed() => {}
+            }
+        }
+    }
+
+    /// The move, for as long as it is this copy's to make.
+    fn job(&self) -> Option<Move> {
+        let job = self.copy.news.record()?.moving.clone()?;
+        let is_ours = job.id == self.id && job.to.copy == self.mirror.peer();
+        (is_ours && !self.copy.volume.gate().is_refusing()).then_some(job)
+    }
+
+    async fn attempt(&self) -> Option<()> {
+        let Self { copy, mirror, .. } = self;
+        // All that can be done while the guest runs is done first. Both ends check that they can
+        // reach a controller, since a closed gate opens only through one.
+        let epoch = copy.volume.memory().won;
+        let located = copy.context.locate(&copy.volume.identity().name);
+        let (located, prepared) = tokio::join!(located, mirror.prepare(epoch));
+        copy.news.learn(located.ok()?);
+        prepared?;
+        let (job, record) = (self.job()?, copy.news.record()?);
+        let (volume, rival) = (Arc::clone(&copy.volume), job.to.host.clone());
+        unblock(move || volume.note_rival(rival)).await.ok()?;
+
+        let mut status = mirror.status();
+        let squeezed = tokio::select! {
+            squeezed = mirror.squeeze() => squeezed?,
+            () = async { drop(status.wait_for(|status| !status.is_level).await) } => return None,
+        };
+        crash::point("source-before-drain");
+        if copy.volume.memory().won != epoch
+            || !copy.handle(Event::Switch).await.contains(&Action::Drain)
+        {
+            return None;
+        }
+        // From here the gate is closed, and every way out ends in a verdict or in giving up.
+        let closed_at = Instant::now();
+        self.update(|departure| departure.is_switching = true);
+        let verdict = self.switch(&record, &job, epoch, closed_at, squeezed).await;
+        if let Some(record) = verdict {
+            copy.news.overhear(record.clone());
+            copy.handle(Event::Saw(record)).await;
+        }
+        copy.handle(Event::GaveUp).await;
+        let is_back = copy.volume.gate().decided().await;
+
+        let (gauges, pause) = (mirror.gauges(), closed_at.elapsed());
+        let tally = Tally {
+            passes: gauges.passes,
+            bytes_sent: gauges.bytes_sent.saturating_sub(self.bytes_before),
+            pause_micros: u64::try_from(pause.as_micros()).unwrap_or(u64::MAX),
+        };
+        tracing::info!(?pause, handed_over = !is_back, "the handoff has ended");
+        self.update(|departure| {
+            departure.is_switching = false;
+            departure.handed_over = (!is_back).then(|| (Instant::now(), tally));
+        });
+        Some(())
+    }
+
+    async fn switch(
+        &self,
+        record: &Record,
+        job: &Move,
+        epoch: Epoch,
+        closed_at: Instant,
+        squeezed: impl Sized,
+    ) -> Option<Record> {
+        let Self { copy, mirror, .. } = self;
+        let volume = Arc::clone(&copy.volume);
+        let drained = async {
+            volume.gate().drained().await;
+            unblock(move || volume.commit()).await
+        };
+        timeout(DRAIN_PATIENCE, drained).await.ok()?.ok()?;
+        drop(squeezed);
+        crash::point("source-before-go");
+        if !mirror.status().borrow().is_level
+            || !copy.handle(Event::Drained).await.contains(&Action::SayGo(epoch))
+        {
+            return None;
+        }
+        let successor = record.is_promotion(job).then_some(job.successor);
+        let (heir, verdict) =
+            mirror.go(self.id, closed_at.elapsed(), self.bytes_before, successor)?;
+        *copy.heir.lock() = heir;
+        let mut news = copy.news.subscribe();
+        let has_ended =
+            news.wait_for(|news| news.as_ref().is_some_and(|it| it.record.moving.is_none()));
+        tokio::select! {
+            biased;
+            verdict = timeout(VERDICT_PATIENCE, verdict) => verdict.ok()?.ok(),
+            () = async { drop(has_ended.await) } => copy.news.record().map(Arc::unwrap_or_clone),
+        }
+    }
+
+    fn update(&self, change: impl FnOnce(&mut Departure)) {
+        self.copy.departure.lock().as_mut().filter(|departure| departure.id == self.id).map(change);
+    }
+}

@@ -1,0 +1,96 @@
+//! A replica's side of a stream: who may write to it, and its part in a handoff.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use tidewater_mirror::{Custodian, receive};
+use tidewater_ownership::{Action, Epoch, Event, MoveId, Record, Standing, Tally};
+use tidewater_transport::{Connection, on_own_thread};
+use tidewater_volume::crash;
+use tokio::sync::oneshot;
+use tracing::Instrument;
+
+use super::state::{Copy, Intake};
+use crate::greeting::{Answer, answer};
+
+/// Takes a stream from the owner that `record` names, in place of any other.
+pub(crate) async fn take_stream(
+    copy: Arc<Copy>,
+    record: &Record,
+    epoch: Epoch,
+    mut connection: Connection,
+) -> io::Result<()> {
+    let mut custody = copy.custody.lock().await;
+    // A fence is for good, so it is raised no higher than the registry has been seen to go.
+    copy.step(&mut custody, Event::Connected(epoch.min(record.epoch)), None).await;
+    if !custody.accepts_stream(epoch) || copy.stopped.is_cancelled() {
+        let memory = custody.memory();
+        drop(custody);
+        let is_fenced = epoch < memory.fence.max(memory.won) && memory.standing == Standing::Live;
+        let refusal = Answer::Refused("the copy can't take a stream now".into());
+        return answer(&mut connection, if is_fenced { &Answer::Fenced } else { &refusal }).await;
+    }
+    copy.stop_intake().await;
+
+    let stop = copy.stopped.child_token();
+    let (receiver, stopped) = (Receiver(Arc::clone(&copy)), stop.clone());
+    let revoked = copy.context.security.revoked(connection.peer());
+    let running = on_own_thread("receive", connection, async move |mut connection| {
+        answer(&mut connection, &Answer::Mirror).await?;
+        let stop = async {
+            tokio::select! {
+                () = stopped.cancelled() => {}
+                () = revoked => {}
+            }
+        };
+        let result = receive(connection, &receiver.0.volume, &receiver, stop).await;
+        *receiver.0.heard_at.lock() = None;
+        result
+    });
+    let ended = async move {
+        if let Err(error) = running.await.flatten() {
+            tracing::info!(%error, "the stream ended");
+        }
+    };
+    let task = tokio::spawn(ended.instrument(copy.span()));
+    *copy.intake.lock() = Some(Intake { epoch, stop, task });
+    Ok(())
+}
+
+struct Receiver(Arc<Copy>);
+
+impl Custodian for Receiver {
+    async fn prepare(&self, from: Epoch) -> io::Result<()> {
+        crash::point("destination-before-prepare");
+        let located = self.0.context.locate(&self.0.volume.identity().name).await;
+        let briefing = located
+            .map_err(|error| io::Error::other(format!("no controller in reach: {error}")))?;
+        let is_current = briefing.record.epoch == from;
+        self.0.news.learn(briefing);
+        if is_current {
+            self.0.handle(Event::Prepare(from)).await;
+        }
+        Ok(())
+    }
+
+    async fn commit(&self, from: Epoch, id: MoveId, tally: Tally) -> io::Result<Record> {
+        let refused = || io::Error::other("the copy can't take the disk now");
+        let (verdict, coming) = oneshot::channel();
+        let actions = self.0.handle_and_tell(Event::Go { from, id, tally }, Some(verdict)).await;
+        if !actions.iter().any(|action| matches!(action, Action::Swap(_))) {
+            return Err(refused());
+        }
+        coming.await.map_err(|_| refused())
+    }
+
+    fn heard(&self, bytes_received: u64) {
+        *self.0.heard_at.lock() = Some(Instant::now());
+        self.0.bytes_received.store(bytes_received, Ordering::Relaxed);
+    }
+
+    fn bytes_received(&self) -> u64 {
+        self.0.bytes_received.load(Ordering::Relaxed)
+    }
+}

@@ -1,0 +1,19 @@
+//! One copy of a disk, at work on this host.
+//!
+//! [`custody`] carries out what the ownership state machine decides. The other modules are what
+//! raises its events: [`follower`] for the record, [`handoff`] and [`outgoing`] on an owner,
+//! [`intake`] on a replica, and [`standby`] on both ends of a sync standby.
+
+mod custody;
+mod follower;
+mod handoff;
+mod intake;
+mod outgoing;
+mod standby;
+mod state;
+mod status;
+
+pub(crate) use follower::{start, stop};
+pub(crate) use intake::take_stream;
+pub(crate) use state::{Copy, Tenure};
+pub(crate) use status::{Meters, verify};

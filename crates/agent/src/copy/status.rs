@@ -1,0 +1,172 @@
+//! What a copy has to report.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_api::agent::{
+    Comparison, CopyReport, CopyState, MoveReport, Phase, Report, StandbyReport, Verified,
+};
+use tidewater_mirror::{Gauges, Status};
+use tidewater_ownership::{CopyId, Epoch, Standing, Tally};
+
+use super::state::{Copy, Departure, replicas};
+use crate::meter::Meter;
+
+/// How long a completed move's final tally is repeated for.
+const TALLY_KEPT: Duration = Duration::from_secs(5);
+const MAP_SLICES: u64 = 128;
+
+/// One copy's rates, from report to report.
+#[derive(Debug, Default)]
+pub(crate) struct Meters {
+    writes: Meter,
+    written: Meter,
+    held: Meter,
+    sent: HashMap<CopyId, Meter>,
+}
+
+impl Copy {
+    pub(crate) fn report(&self, report: &mut Report, meters: &mut Meters, now: Instant) {
+        let (volume, identity) = (&self.volume, self.volume.identity());
+        let memory = volume.memory();
+        let state = match memory.standing {
+            Standing::Stale => CopyState::Stale,
+            Standing::Quarantined => CopyState::Quarantined,
+            Standing::Live if volume.gate().is_open() => CopyState::Serving,
+            Standing::Live if self.may_own() || memory.won > Epoch::UNBORN => CopyState::Closed,
+            Standing::Live => CopyState::Replica,
+        };
+        let (writes, written_bytes) = volume.written();
+        let write_bytes_per_second = meters.written.rate(written_bytes, now);
+        let fault = volume.tracker().and_then(|tracker| tracker.fault());
+        let point = volume.replica().point().filter(|_| memory.won == Epoch::UNBORN);
+        report.copies.push(CopyReport {
+            disk: identity.disk,
+            name: identity.name.clone(),
+            copy: identity.copy,
+            size_bytes: volume.size_bytes(),
+            imported_path: Some(identity.image.clone()).filter(|path| path.is_absolute()),
+            state,
+            memory,
+            durable: volume.durable_position(),
+            allocated_bytes: volume.image().allocated_bytes(),
+            write_bytes_per_second,
+            writes_per_second: meters.writes.rate(writes, now),
+            point_taken_at: point.map(|point| point.taken_at),
+            error: volume
+                .image()
+                .failure()
+                .map(str::to_owned)
+                .or(fault)
+                .or(self.error.lock().clone()),
+        });
+
+        let held_micros = u64::try_from(volume.brake().held().as_micros()).unwrap_or(u64::MAX);
+        let throttled = (meters.held.rate(held_micros, now) as f64 / 1e6).min(1.0);
+        let departure = self.departure.lock().clone();
+        if let Some(mut moving) = departure.and_then(|it| self.report_move(&it, meters, now)) {
+            (moving.dirty_bytes_per_second, moving.throttled) = (write_bytes_per_second, throttled);
+            report.moves.push(moving);
+        }
+        let record = self.news.record().filter(|_| memory.standing == Standing::Live);
+        let standbys = record.iter().flat_map(|record| record.standby_holders());
+        report.standbys.extend(standbys.filter_map(|it| self.report_standby(it.copy, meters, now)));
+        meters.sent.retain(|peer, _| self.mirror(*peer).is_some());
+    }
+
+    fn report_move(
+        &self,
+        departure: &Departure,
+        meters: &mut Meters,
+        now: Instant,
+    ) -> Option<MoveReport> {
+        let Departure { id, to, mirror, bytes_before, is_switching, handed_over } = departure;
+        let (gauges, status) = (mirror.gauges(), *mirror.status().borrow());
+        let is_held = self.news.record()?.moving.as_ref().is_some_and(|job| job.held);
+        let bytes_sent = gauges.bytes_sent.saturating_sub(*bytes_before);
+        let mut tally = Tally { passes: gauges.passes, bytes_sent, pause_micros: 0 };
+        let phase = match handed_over {
+            Some((at, _)) if now.saturating_duration_since(*at) > TALLY_KEPT => return None,
+            Some((_, last)) => {
+                tally = *last;
+                Phase::HandedOver
+            }
+            None if *is_switching => Phase::Switching,
+            None if self.volume.gate().is_refusing() => return None,
+            None if status.is_level && is_held => Phase::Ready,
+            None if status.is_mirroring => Phase::Mirroring,
+            None => Phase::Copying,
+        };
+        let view = self.volume.tracker().and_then(|tracker| tracker.view(to.copy));
+        Some(MoveReport {
+            disk: self.volume.identity().disk,
+            id: *id,
+            to: to.copy,
+            phase,
+            tally,
+            bytes_remaining: gauges.bytes_remaining,
+            copy_bytes_per_second: meters
+                .sent
+                .entry(to.copy)
+                .or_default()
+                .rate(gauges.bytes_sent, now),
+            dirty_bytes_per_second: 0,
+            throttled: 0.0,
+            peer_silent_seconds: now.saturating_duration_since(gauges.heard_at).as_secs_f64(),
+            dirty_map: view.map(|view| view.backlog().map(MAP_SLICES)).unwrap_or_default(),
+            error: self.stream_error(to.copy, &gauges, status),
+        })
+    }
+
+    fn report_standby(
+        &self,
+        copy: CopyId,
+        meters: &mut Meters,
+        now: Instant,
+    ) -> Option<StandbyReport> {
+        let mirror = self.mirror(copy)?;
+        let (gauges, status) = (mirror.gauges(), *mirror.status().borrow());
+        Some(StandbyReport {
+            disk: self.volume.identity().disk,
+            copy,
+            epoch: self.volume.memory().won,
+            seeded: gauges.has_point,
+            caught_up: status.is_level && !status.is_lost,
+            lag_seconds: gauges
+                .as_of
+                .map(|as_of| now.saturating_duration_since(as_of).as_secs_f64()),
+            durable: gauges.durable,
+            bytes_per_second: meters.sent.entry(copy).or_default().rate(gauges.bytes_sent, now),
+            bytes_remaining: gauges.bytes_remaining,
+            error: self.stream_error(copy, &gauges, status),
+        })
+    }
+
+    /// Why the last stream ended, until a later one has got somewhere.
+    fn stream_error(&self, peer: CopyId, gauges: &Gauges, status: Status) -> Option<String> {
+        let outgoing = self.outgoing.lock();
+        let mut error = outgoing.get(&peer)?.error.lock();
+        error.take_if(|(at, _)| status.is_connected && gauges.heard_at > *at);
+        error.clone().map(|(_, text)| text)
+    }
+}
+
+/// Compares each replica with the owner.
+pub(crate) async fn verify(copy: Arc<Copy>) -> Result<Verified, String> {
+    let record =
+        copy.news.record().filter(|_| copy.has_opened()).ok_or("the owner is not serving yet")?;
+    let mut compared = Vec::new();
+    for holder in replicas(&record) {
+        let host = holder.host.clone();
+        let lost = || format!("the copy on {host} is out of reach; try again when it is back");
+        let mirror = copy.mirror(holder.copy).ok_or_else(lost)?;
+        let mut status = mirror.status();
+        let connected = async { drop(status.wait_for(|status| status.is_connected).await) };
+        tokio::time::timeout(Duration::from_secs(3), connected).await.map_err(|_| lost())?;
+        let tidewater_mirror::Comparison { bytes_compared, bytes_different } =
+            mirror.verify().await.ok_or_else(lost)?;
+        compared.push(Comparison { host, bytes_compared, bytes_different });
+    }
+    Ok(Verified { compared })
+}

@@ -1,0 +1,225 @@
+//! Keeps this host's copies of one disk as its record says they should be.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_ownership::{Change, CopyId, Epoch, Origin, Record, Role};
+use tidewater_volume::{Volume, unblock};
+use tokio::sync::{Notify, watch};
+use tokio_util::sync::CancellationToken;
+
+use crate::context::{Context, News};
+use crate::copy::{self, Copy};
+use crate::provision::Shelf;
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Finds any copy on this host.
+pub(crate) type Finder = Arc<dyn Fn(CopyId) -> Option<Arc<Copy>> + Send + Sync>;
+
+#[derive(Debug)]
+pub(crate) struct Disk {
+    context: Arc<Context>,
+    pub news: News,
+    pub copies: watch::Sender<BTreeMap<CopyId, Arc<Copy>>>,
+    /// The copies that should be here and aren't, and why.
+    pub missing: Mutex<BTreeMap<CopyId, String>>,
+    /// A copy needs looking at.
+    pub attention: Notify,
+    /// Held while the copies are being changed.
+    busy: tokio::sync::Mutex<()>,
+    /// Fires once the copies found at start-up have been opened.
+    pub opened: CancellationToken,
+}
+
+impl Disk {
+    pub(crate) fn new(context: &Arc<Context>) -> Self {
+        Self {
+            context: Arc::clone(context),
+            news: News::default(),
+            copies: watch::Sender::default(),
+            missing: Mutex::default(),
+            attention: Notify::new(),
+            opened: CancellationToken::new(),
+            busy: tokio::sync::Mutex::new(()),
+        }
+    }
+
+    pub(crate) fn copy(&self, id: CopyId) -> Option<Arc<Copy>> {
+        self.copies.borrow().get(&id).cloned()
+    }
+
+    /// Waits for a copy that the record names to be opened or made. `None` if that failed.
+    pub(crate) async fn await_copy(&self, id: CopyId) -> Option<Arc<Copy>> {
+        let is_settled = |copies: &BTreeMap<_, _>| {
+            copies.contains_key(&id) || self.missing.lock().contains_key(&id)
+        };
+        self.copies.subscribe().wait_for(is_settled).await.ok()?.get(&id).cloned()
+    }
+
+    /// The parts that `record` gives this host.
+    pub(crate) fn roles(&self, record: &Record) -> Vec<(CopyId, Role)> {
+        let here = record.copies().filter(|(holder, _)| holder.host == *self.context.name());
+        here.map(|(holder, role)| (holder.copy, role)).collect()
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.copies.borrow().is_empty() && self.busy.try_lock().is_ok()
+    }
+
+    /// Opens the copies `found` at start-up, and from then on follows the record.
+    pub(crate) async fn run(self: Arc<Self>, found: Vec<CopyId>, find: Finder) {
+        let mut news = self.news.subscribe();
+        let mut releasing = BTreeSet::new();
+        let mut busy = self.busy.lock().await;
+        for id in found {
+            let shelf = self.shelf();
+            match unblock(move || shelf.open(id)).await {
+                Ok(volume) => volume.into_iter().for_each(|volume| self.adopt(volume)),
+                Err(error) => tracing::error!(copy = %id, %error, "cannot open a copy"),
+            }
+        }
+        self.opened.cancel();
+        loop {
+            news.mark_unchanged();
+            if let Some(record) = self.news.record() {
+                self.reconcile(&record, &find, &mut releasing).await;
+            }
+            drop(busy);
+            let is_retrying = !self.missing.lock().is_empty();
+            tokio::select! {
+                _ = news.changed() => {}
+                () = self.attention.notified() => {}
+                () = tokio::time::sleep(RETRY_INTERVAL), if is_retrying => {}
+            }
+            busy = self.busy.lock().await;
+        }
+    }
+
+    async fn reconcile(
+        &self,
+        record: &Arc<Record>,
+        find: &Finder,
+        releasing: &mut BTreeSet<CopyId>,
+    ) {
+        let roles = self.roles(record);
+        self.missing.lock().retain(|id, _| {
+            roles.iter().any(|(copy, role)| copy == id && *role != Role::Discarded)
+        });
+        // The live come first, since they may take over the bytes of the discarded.
+        for &(id, role) in roles.iter().filter(|(_, role)| *role != Role::Discarded) {
+            if self.copy(id).is_some_and(|copy| copy.volume.image().failure().is_some()) {
+                tracing::error!(disk = %record.name, "a sync failed; opening the copy anew, as after a crash");
+                self.close(id).await;
+            }
+            let has_failed_for_good =
+                record.epoch == Epoch::UNBORN && self.missing.lock().contains_key(&id);
+            if self.copy(id).is_some() || has_failed_for_good {
+                continue;
+            }
+            match self.provide(record, id, role, find).await {
+                Ok(volume) => self.adopt(volume),
+                Err(error) => {
+                    if self.missing.lock().insert(id, error.to_string()).is_none() {
+                        tracing::error!(disk = %record.name, copy = %id, ?role, %error, "no copy");
+                    }
+                    self.copies.send_modify(|_| {});
+                }
+            }
+            self.context.report_due.notify_one();
+        }
+        for &(id, _) in roles.iter().filter(|(_, role)| *role == Role::Discarded) {
+            if !releasing.contains(&id) && self.discard(record, id).await {
+                releasing.insert(id);
+            }
+        }
+        releasing.retain(|id| record.role(*id).is_some());
+    }
+
+    async fn provide(
+        &self,
+        record: &Arc<Record>,
+        id: CopyId,
+        role: Role,
+        find: &Finder,
+    ) -> io::Result<Volume> {
+        let (shelf, record) = (self.shelf(), Arc::clone(record));
+        let is_replica = matches!(role, Role::Incoming | Role::Standby);
+        let opener = shelf.clone();
+        match unblock(move || opener.open(id)).await {
+            Ok(Some(volume)) => return Ok(volume),
+            // A replica holds nothing that can't be sent again.
+            Err(error) if is_replica && error.kind() == io::ErrorKind::InvalidData => {
+                tracing::error!(disk = %record.name, %error, "starting a damaged replica over");
+            }
+            Err(error) => return Err(error),
+            Ok(None) => {}
+        }
+        if is_replica {
+            let is_seed = |&(seed, role): &(CopyId, Role)| {
+                role == Role::Discarded && record.imported_path(seed).is_none()
+            };
+            let seeds = self.roles(&record).into_iter().filter(is_seed);
+            let Some(seed) = seeds.filter_map(|(seed, _)| self.copy(seed)).next_back() else {
+                return unblock(move || shelf.create_empty(&record, id)).await;
+            };
+            let is_sound = self.close(seed.id()).await;
+            let (seed, heir) =
+                (seed.id(), seed.heir.lock().filter(|_| is_sound && role == Role::Standby));
+            return unblock(move || shelf.create_from_seed(&record, id, seed, heir)).await;
+        }
+        if record.epoch > Epoch::UNBORN {
+            return Err(io::Error::other("the copy's directory is gone"));
+        }
+        let source = if let Origin::Recovery { from } = record.origin { find(from) } else { None };
+        unblock(move || match (&record.origin, source) {
+            (Origin::Zeroes, _) => shelf.create_empty(&record, id),
+            (Origin::Import { path, .. }, _) => shelf.import(&record, id, path),
+            (Origin::Recovery { .. }, Some(source)) => shelf.recover(&record, id, &source.volume),
+            (Origin::Recovery { .. }, None) => {
+                Err(io::Error::other("the copy to recover from is gone"))
+            }
+        })
+        .await
+    }
+
+    /// Deletes a copy that has its tombstone. Says whether the registry is being told so.
+    async fn discard(&self, record: &Record, id: CopyId) -> bool {
+        self.close(id).await;
+        let shelf = self.shelf();
+        if let Err(error) = unblock(move || shelf.delete(id)).await {
+            tracing::error!(disk = %record.name, copy = %id, %error, "cannot delete a copy");
+            self.missing.lock().insert(id, format!("cannot delete the copy: {error}"));
+            return false;
+        }
+        let (context, disk) = (Arc::clone(&self.context), record.id);
+        tokio::spawn(
+            async move { context.swap(disk, Change::Release { copy: id }, Vec::new()).await },
+        );
+        true
+    }
+
+    fn adopt(&self, volume: Volume) {
+        let copy = copy::start(&self.context, &self.news, volume);
+        self.missing.lock().remove(&copy.id());
+        self.copies.send_modify(|copies| drop(copies.insert(copy.id(), copy)));
+    }
+
+    /// Says whether the copy's image was left durable.
+    async fn close(&self, id: CopyId) -> bool {
+        let Some(copy) = self.copy(id) else { return false };
+        copy.volume.refuse();
+        // A request that is still inside could write to an image that another copy has taken over.
+        copy.volume.gate().drained().await;
+        let closed = copy::stop(&copy).await;
+        self.copies.send_modify(|copies| drop(copies.remove(&id)));
+        closed.inspect_err(|error| tracing::warn!(copy = %id, %error, "closed uncleanly")).is_ok()
+    }
+
+    fn shelf(&self) -> Shelf {
+        Shelf(Arc::clone(&self.context))
+    }
+}

@@ -1,0 +1,181 @@
+//! Which export a name means, and who may open it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_device::{BlockDevice, Error, Reply, Request};
+use tidewater_nbd::{Peer, Refusal};
+use tidewater_ownership::{DiskName, Record, Role};
+use tidewater_transport::Role as Holder;
+use tidewater_volume::unblock;
+use tokio::time::timeout;
+
+use super::follow::Follower;
+use super::own::{FrozenPoint, OwnCopy};
+use crate::context::Briefing;
+use crate::disk::Disk;
+use crate::host::{Attachment, Host};
+
+const FOLLOW: &str = "follow/";
+/// How long a guest waits for an agent that is starting, or a copy that is being made.
+const PATIENCE: Duration = Duration::from_secs(4);
+/// A frozen reader is disconnected once this much has been set aside for it.
+const PINNED_BYTES_MAX: u64 = 4 << 30;
+
+#[derive(Debug)]
+pub(crate) struct Exports(pub Arc<Host>);
+
+#[derive(Debug)]
+pub(crate) struct Export {
+    kind: Kind,
+    _attachment: Attachment,
+}
+
+#[derive(Debug)]
+enum Kind {
+    Own(OwnCopy),
+    Frozen(FrozenPoint),
+    Follow(Box<Follower>),
+}
+
+/// A guest's certificate opens its own disk, and an operator's opens any.
+fn may_open(peer: &Peer, disk: &DiskName) -> bool {
+    peer.identity()
+        .is_none_or(|peer| peer.role == Holder::Operator || peer.is(Holder::Guest, disk.as_str()))
+}
+
+impl tidewater_nbd::Exports for Exports {
+    type Device = Export;
+
+    fn list(&self, peer: &Peer) -> Vec<String> {
+        let is_served = |disk: &Disk, record: &Record| {
+            disk.roles(record).iter().any(|(_, role)| matches!(role, Role::Owner | Role::Standby))
+        };
+        let records =
+            self.0.records().filter(|(disk, it)| is_served(disk, it) && may_open(peer, &it.name));
+        let mut names: Vec<_> = records.map(|(_, record)| record.name.to_string()).collect();
+        names.sort();
+        names
+            .into_iter()
+            .flat_map(|name| [format!("{FOLLOW}{name}"), name].into_iter().rev())
+            .collect()
+    }
+
+    async fn open(&self, export: &str, peer: &Peer) -> Result<Export, Refusal> {
+        let followed = export.strip_prefix(FOLLOW);
+        let name: DiskName = followed
+            .unwrap_or(export)
+            .parse()
+            .map_err(|error| Refusal::NotFound(format!("{error}")))?;
+        if !may_open(peer, &name) {
+            return Err(Refusal::Forbidden(format!(
+                "only a guest certificate named {name} opens that disk"
+            )));
+        }
+        let kind = if followed.is_some() {
+            Kind::Follow(Box::new(Follower::new(&self.0, self.locate(&name).await?)))
+        } else {
+            let starting = || {
+                Refusal::Unavailable(format!("{name} is not ready here; is a controller in reach?"))
+            };
+            timeout(PATIENCE, self.open_own(&name)).await.map_err(|_| starting())??
+        };
+        Ok(Export { kind, _attachment: self.0.attach(&name) })
+    }
+}
+
+impl Exports {
+    fn find(&self, name: &DiskName) -> Option<(Arc<Disk>, Arc<Record>)> {
+        self.0.records().find(|(_, record)| record.name == *name)
+    }
+
+    async fn locate(&self, name: &DiskName) -> Result<Briefing, Refusal> {
+        let known = self.find(name);
+        let is_serving = |(disk, record): &(Arc<Disk>, Arc<Record>)| {
+            disk.copy(record.owner.copy).is_some_and(|copy| copy.volume.gate().is_open())
+        };
+        let briefing = known.as_ref().and_then(|(disk, _)| disk.news.briefing());
+        if let Some(briefing) = briefing.clone().filter(|_| known.as_ref().is_some_and(is_serving))
+        {
+            return Ok(briefing);
+        }
+        match self.0.context.locate(name).await {
+            Ok(briefing) => Ok(briefing),
+            Err(error) if error.is_not_found() => Err(Refusal::NotFound(error.to_string())),
+            Err(error) => {
+                briefing.ok_or_else(|| Refusal::Unavailable(format!("cannot find {name}: {error}")))
+            }
+        }
+    }
+
+    async fn open_own(&self, name: &DiskName) -> Result<Kind, Refusal> {
+        let host = self.0.context.name();
+        let absent = || {
+            Refusal::NotFound(format!(
+                "{host} has no copy of {name}; {FOLLOW}{name} finds the disk wherever it is"
+            ))
+        };
+        drop(self.0.has_orders.subscribe().wait_for(|has_orders| *has_orders).await);
+        let (disk, record) = self.find(name).ok_or_else(absent)?;
+        // The record lists a host's live copy first, and its newest retired one last.
+        let roles = disk.roles(&record);
+        let live =
+            roles.first().filter(|(_, role)| !matches!(role, Role::Retired | Role::Discarded));
+        let (id, role) =
+            *live.or(roles.iter().rfind(|(_, role)| *role == Role::Retired)).ok_or_else(absent)?;
+        let Some(copy) = disk.await_copy(id).await else {
+            let why = disk.missing.lock().get(&id).cloned().unwrap_or_default();
+            return Err(Refusal::Unavailable(format!("{host} has lost its copy of {name}: {why}")));
+        };
+        if role != Role::Standby || (copy.may_own() && copy.ownership().await.is_some()) {
+            return Ok(Kind::Own(OwnCopy::new(copy)));
+        }
+
+        let witnessed =
+            disk.news.briefing().and_then(|briefing| briefing.witnessed?.get(&id).copied());
+        if Some(copy.volume.durable_position()) < witnessed {
+            return Err(Refusal::Unavailable(format!(
+                "the standby of {name} has lost ground, and is catching up"
+            )));
+        }
+        let volume = Arc::clone(&copy.volume);
+        match unblock(move || volume.replica().freeze(PINNED_BYTES_MAX)).await {
+            Ok(Some(frozen)) => Ok(Kind::Frozen(FrozenPoint(frozen))),
+            Ok(None) => {
+                Err(Refusal::Unavailable(format!("the standby of {name} has no point yet")))
+            }
+            Err(error) => {
+                Err(Refusal::Unavailable(format!("cannot read the standby of {name}: {error}")))
+            }
+        }
+    }
+}
+
+/// Calls the same method on whichever kind of export this is.
+macro_rules! on_any {
+    ($export:expr, $device:ident => $call:expr) => {
+        match &$export.kind {
+            Kind::Own($device) => $call,
+            Kind::Frozen($device) => $call,
+            Kind::Follow($device) => $call,
+        }
+    };
+}
+
+impl BlockDevice for Export {
+    fn size_bytes(&self) -> u64 {
+        on_any!(self, device => device.size_bytes())
+    }
+
+    fn is_read_only(&self) -> bool {
+        on_any!(self, device => device.is_read_only())
+    }
+
+    async fn execute(&self, request: Request) -> Result<Reply, Error> {
+        on_any!(self, device => device.execute(request).await)
+    }
+
+    fn hang_up(&self) {
+        on_any!(self, device => device.hang_up());
+    }
+}

@@ -1,0 +1,249 @@
+//! The disk, wherever it is: passes one connection's requests to the current owner.
+//!
+//! A request that the owner refuses, or doesn't answer, is tried again on a new route. Two things
+//! make that safe. Its first try can't land later: a former owner's gate refuses for good, and the
+//! same owner ends the session's last attempt before it serves the next. And the connection is
+//! dropped if the owner may have lost acknowledged writes, so no flush succeeds as if it hadn't.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tidewater_device::{BlockDevice, Error, Reply, Request};
+use tidewater_mirror::{Class, Link};
+use tidewater_nbd::{Client, ClientError};
+use tidewater_ownership::{CopyId, Epoch, Record};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::context::{Backoff, Briefing, News};
+use crate::copy::Copy;
+use crate::greeting::{Answer, Greeting, Wish, dial, overhead};
+use crate::host::Host;
+
+/// After this long without an answer, the registry is asked whether the owner has changed.
+const DOUBT: Duration = Duration::from_millis(500);
+/// After this long without any, the connection is replaced, in case only it is broken.
+const SILENCE_MAX: Duration = Duration::from_secs(8);
+
+#[derive(Debug)]
+pub(super) struct Follower {
+    host: Arc<Host>,
+    news: News,
+    size_bytes: u64,
+    /// As it was when the guest connected.
+    unbroken_since: Epoch,
+    session: u64,
+    attempts: AtomicU64,
+    route: Mutex<Option<Arc<Route>>>,
+    /// Held by the request that is looking for the owner, or asking after it.
+    searching: tokio::sync::Mutex<()>,
+    hung_up: CancellationToken,
+}
+
+#[derive(Debug)]
+enum Route {
+    Local(Arc<Copy>),
+    Remote(Remote),
+}
+
+#[derive(Debug)]
+struct Remote {
+    owner: CopyId,
+    client: Client,
+    links: Vec<Arc<Link>>,
+    overhead: f64,
+    heard_at: Mutex<Instant>,
+    abandoned: CancellationToken,
+}
+
+fn severed(why: &str) -> Error {
+    Error::Severed(why.into())
+}
+
+impl Follower {
+    pub(super) fn new(host: &Arc<Host>, briefing: Briefing) -> Self {
+        let Record { size_bytes, unbroken_since, .. } = *briefing.record;
+        let news = News::default();
+        news.learn(briefing);
+        Self {
+            host: Arc::clone(host),
+            news,
+            size_bytes,
+            unbroken_since,
+            session: fastrand::u64(..),
+            attempts: 0.into(),
+            route: None.into(),
+            searching: tokio::sync::Mutex::new(()),
+            hung_up: CancellationToken::new(),
+        }
+    }
+
+    /// The newest record that this connection or this host has heard of.
+    fn record(&self) -> Arc<Record> {
+        let known = || self.news.record().expect("known from the start");
+        if let Some(briefing) = self.host.disk(known().id).and_then(|disk| disk.news.briefing()) {
+            self.news.learn(briefing);
+        }
+        known()
+    }
+
+    async fn refresh(&self) -> Result<(), Error> {
+        let record = self.record();
+        match self.host.context.locate(&record.name).await {
+            Ok(briefing) if briefing.record.id == record.id => self.news.learn(briefing),
+            Err(error) if !error.is_not_found() => {}
+            _ => return Err(severed("the disk has been deleted")),
+        }
+        Ok(())
+    }
+
+    /// A route other than `failed`.
+    async fn search(&self, failed: Option<&Arc<Route>>) -> Result<Arc<Route>, Error> {
+        let _searching = self.searching.lock().await;
+        let current = self.route.lock().clone();
+        if let Some(route) =
+            current.filter(|route| failed.is_none_or(|failed| !Arc::ptr_eq(failed, route)))
+        {
+            return Ok(route);
+        }
+        if let Some(Route::Remote(remote)) = self.route.lock().take().as_deref() {
+            remote.abandoned.cancel();
+        }
+        let mut backoff = Backoff::up_to(Duration::from_millis(250));
+        for tries in 0.. {
+            let record = self.record();
+            let found = tokio::select! {
+                found = self.connect(&record) => found,
+                replaced = self.until_replaced(record.owner.copy) => replaced.map(|()| None)?,
+            };
+            match found {
+                Some((_, since)) if since > self.unbroken_since => break,
+                Some((route, _)) => {
+                    return Ok(Arc::clone(self.route.lock().insert(Arc::new(route))));
+                }
+                None if self.record().owner != record.owner => {}
+                None if tries == 0 => self.refresh().await?,
+                None => tokio::join!(self.refresh(), backoff.pause()).0?,
+            }
+        }
+        tracing::warn!(disk = %self.record().name, "the owner may have lost unflushed writes; dropping a guest");
+        Err(severed("the owner may have lost unflushed writes"))
+    }
+
+    /// A route to the owner that `record` names, and since when it has lost no write.
+    async fn connect(&self, record: &Record) -> Option<(Route, Epoch)> {
+        let (context, owner) = (&self.host.context, &record.owner);
+        if owner.host == *context.name() {
+            let copy = self.host.disk(record.id)?.copy(owner.copy)?;
+            return copy.ownership().await.map(|since| (Route::Local(copy), since));
+        }
+        let wish = Wish::Forward {
+            session: self.session,
+            attempt: self.attempts.fetch_add(1, Ordering::Relaxed),
+        };
+        let greeting =
+            Greeting { disk: record.id, name: record.name.clone(), copy: owner.copy, wish };
+        let (connection, Answer::Forward { unbroken_since }) =
+            dial(context, owner, &greeting).await.ok()?
+        else {
+            return None;
+        };
+        let remote = Remote {
+            owner: owner.copy,
+            links: context.links_to(&owner.host),
+            overhead: overhead(&connection),
+            client: Client::over(connection),
+            heard_at: Instant::now().into(),
+            abandoned: CancellationToken::new(),
+        };
+        Some((Route::Remote(remote), unbroken_since))
+    }
+
+    async fn until_replaced(&self, owner: CopyId) -> Result<(), Error> {
+        loop {
+            sleep(DOUBT).await;
+            self.refresh().await?;
+            if self.record().owner.copy != owner {
+                return Ok(());
+            }
+        }
+    }
+
+    /// `None` if the request must be tried elsewhere.
+    async fn forward(&self, remote: &Remote, request: &Request) -> Option<Result<Reply, Error>> {
+        if let Request::Write { data, .. } = request {
+            let bytes = data.len() as u64;
+            self.host.forwarded_bytes.fetch_add(bytes, Ordering::Relaxed);
+            let now = Instant::now();
+            remote
+                .links
+                .iter()
+                .for_each(|link| link.charge(Class::Guest, bytes, remote.overhead, now));
+        }
+        let sent_at = Instant::now();
+        let mut answer = std::pin::pin!(
+            remote.abandoned.run_until_cancelled(remote.client.execute(request.clone()))
+        );
+        let answer = loop {
+            if let Ok(answer) = timeout(DOUBT, &mut answer).await {
+                break answer?;
+            }
+            let silence = sent_at.max(*remote.heard_at.lock()).elapsed();
+            if let (true, Ok(_asking)) = (silence >= DOUBT, self.searching.try_lock()) {
+                let is_gone = tokio::select! {
+                    answer = &mut answer => break answer?,
+                    refreshed = self.refresh() => refreshed.is_err(),
+                };
+                if is_gone || silence >= SILENCE_MAX || self.record().owner.copy != remote.owner {
+                    return None;
+                }
+            }
+        };
+        *remote.heard_at.lock() = Instant::now();
+        match answer {
+            Ok(reply) => Some(Ok(reply)),
+            Err(ClientError::Disconnected) => None,
+            Err(ClientError::Device(error)) => Some(Err(error)),
+        }
+    }
+}
+
+impl BlockDevice for Follower {
+    fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    fn is_read_only(&self) -> bool {
+        false
+    }
+
+    async fn execute(&self, request: Request) -> Result<Reply, Error> {
+        let gone = || severed("the guest has gone");
+        let mut route = self.route.lock().clone();
+        loop {
+            let answer = match route.as_deref() {
+                None => None,
+                Some(Route::Local(copy)) => {
+                    Some(copy.volume.execute(request.clone(), self.hung_up.cancelled()).await)
+                }
+                Some(Route::Remote(remote)) => {
+                    let forwarded =
+                        self.hung_up.run_until_cancelled(self.forward(remote, &request));
+                    Box::pin(forwarded).await.ok_or_else(gone)?
+                }
+            };
+            match answer {
+                None | Some(Err(Error::NotOwner | Error::Severed(_))) => {}
+                Some(answer) => return answer,
+            }
+            let searched = self.hung_up.run_until_cancelled(self.search(route.as_ref()));
+            route = Some(Box::pin(searched).await.ok_or_else(gone)??);
+        }
+    }
+
+    fn hang_up(&self) {
+        self.hung_up.cancel();
+    }
+}

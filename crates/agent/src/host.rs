@@ -1,0 +1,106 @@
+//! The disks that this host has a part in, and the guests attached to it.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use parking_lot::Mutex;
+use tidewater_api::agent::Verified;
+use tidewater_ownership::{CopyId, DiskId, DiskName, Record};
+use tokio::sync::watch;
+use tokio::task::AbortHandle;
+
+use crate::context::Context;
+use crate::copy::Copy;
+use crate::disk::Disk;
+
+#[derive(Debug)]
+pub(crate) struct Host {
+    pub context: Arc<Context>,
+    disks: Mutex<HashMap<DiskId, (Arc<Disk>, AbortHandle)>>,
+    /// Whether any orders have come since the start. It is sent anew with all orders.
+    pub has_orders: watch::Sender<bool>,
+    guests: Mutex<BTreeMap<DiskName, u32>>,
+    pub forwarded_bytes: AtomicU64,
+    /// The errands in the orders, and the results of those that have ended.
+    pub errands: Mutex<BTreeMap<u64, Option<Result<Verified, String>>>>,
+}
+
+/// Counts one guest's connection for as long as it is held.
+#[derive(Debug)]
+pub(crate) struct Attachment {
+    pub host: Arc<Host>,
+    pub disk: DiskName,
+}
+
+impl Host {
+    pub(crate) fn new(context: Arc<Context>) -> Arc<Self> {
+        Arc::new(Self {
+            context,
+            disks: Mutex::default(),
+            has_orders: watch::Sender::new(false),
+            guests: Mutex::default(),
+            forwarded_bytes: 0.into(),
+            errands: Mutex::default(),
+        })
+    }
+
+    /// The disk's keeper. If there is none yet, one starts by opening the copies `found`.
+    pub(crate) fn keep(self: &Arc<Self>, id: DiskId, found: Vec<CopyId>) -> Arc<Disk> {
+        let mut disks = self.disks.lock();
+        let (disk, _) = disks.entry(id).or_insert_with(|| {
+            let (disk, host) = (Arc::new(Disk::new(&self.context)), Arc::clone(self));
+            let find = Arc::new(move |id| host.copies().into_iter().find(|copy| copy.id() == id));
+            let task = self.context.runtime.spawn(Arc::clone(&disk).run(found, find));
+            (disk, task.abort_handle())
+        });
+        Arc::clone(disk)
+    }
+
+    /// Forgets the disks that have nothing here, apart from those that are `wanted`.
+    pub(crate) fn prune(&self, wanted: impl Fn(&DiskId) -> bool) {
+        let mut disks = self.disks.lock();
+        let idle = disks.extract_if(|id, (disk, _)| {
+            !wanted(id) && disk.news.record().is_some() && disk.is_idle()
+        });
+        idle.for_each(|(_, (_, task))| task.abort());
+    }
+
+    pub(crate) fn disk(&self, id: DiskId) -> Option<Arc<Disk>> {
+        self.disks.lock().get(&id).map(|(disk, _)| Arc::clone(disk))
+    }
+
+    pub(crate) fn disks(&self) -> Vec<Arc<Disk>> {
+        self.disks.lock().values().map(|(disk, _)| Arc::clone(disk)).collect()
+    }
+
+    /// The disks that have not been deleted, as far as this host has heard.
+    pub(crate) fn records(&self) -> impl Iterator<Item = (Arc<Disk>, Arc<Record>)> {
+        let known =
+            self.disks().into_iter().filter_map(|disk| disk.news.record().map(|it| (disk, it)));
+        known.filter(|(_, record)| !record.deleted)
+    }
+
+    pub(crate) fn copies(&self) -> Vec<Arc<Copy>> {
+        let of = |disk: Arc<Disk>| disk.copies.borrow().values().cloned().collect::<Vec<_>>();
+        self.disks().into_iter().flat_map(of).collect()
+    }
+
+    pub(crate) fn attach(self: &Arc<Self>, disk: &DiskName) -> Attachment {
+        *self.guests.lock().entry(disk.clone()).or_default() += 1;
+        self.context.report_due.notify_one();
+        Attachment { host: Arc::clone(self), disk: disk.clone() }
+    }
+
+    pub(crate) fn guests(&self) -> BTreeMap<DiskName, u32> {
+        self.guests.lock().clone()
+    }
+}
+
+impl Drop for Attachment {
+    fn drop(&mut self) {
+        let mut guests = self.host.guests.lock();
+        guests.entry(self.disk.clone()).and_modify(|count| *count -= 1);
+        guests.retain(|_, count| *count > 0);
+    }
+}

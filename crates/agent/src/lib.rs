@@ -1,0 +1,21 @@
+//! One host. It wires volumes, exports and mirrors together, and follows the registry.
+//!
+//! Decisions and bookkeeping share one thread. Each guest's connection and each stream has a
+//! thread of its own, so a slow disk or peer delays nobody else.
+
+mod config;
+mod context;
+mod copy;
+mod disk;
+mod greeting;
+mod guests;
+mod host;
+mod meter;
+mod orders;
+mod peers;
+mod provision;
+mod report;
+mod start;
+
+pub use config::Config;
+pub use start::{Error, run};

@@ -1,0 +1,76 @@
+//! Asks the controller for this host's orders, and hands them out.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_api::agent::{Errand, Orders};
+use tidewater_ownership::DiskId;
+use tidewater_transport::Revocation;
+
+use crate::context::{Backoff, Briefing};
+use crate::copy;
+use crate::host::Host;
+
+const RETRY_MAX: Duration = Duration::from_secs(1);
+
+pub(crate) async fn follow(host: Arc<Host>) {
+    let context = &host.context;
+    let (mut token, mut backoff) = (None, Backoff::up_to(RETRY_MAX));
+    loop {
+        match context.client.orders(context.name(), token).await {
+            Ok(orders) => {
+                backoff = Backoff::up_to(RETRY_MAX);
+                token = Some(orders.token);
+                obey(&host, orders);
+            }
+            // Reports fail too, and say why.
+            Err(_) => backoff.pause().await,
+        }
+    }
+}
+
+fn obey(host: &Arc<Host>, orders: Orders) {
+    let Orders { mark, records, peers, witnessed, rack_grant, errands, revoked, .. } = orders;
+    let context = &host.context;
+    context.note(mark, peers);
+    context.set_rack_grant(rack_grant);
+    context.security.set_revoked(revoked.into_iter().filter_map(|revocation| {
+        let revoked_at =
+            jiff::Timestamp::from_second(revocation.at_unix_seconds.try_into().ok()?).ok()?;
+        Some(Revocation { role: revocation.role.parse().ok()?, name: revocation.name, revoked_at })
+    }));
+
+    let wanted: HashSet<_> = records.iter().map(|record| record.id).collect();
+    for record in records {
+        let seen = record.copies().filter_map(|(holder, _)| witnessed.get_key_value(&holder.copy));
+        let witnessed = Some(seen.map(|(copy, position)| (*copy, *position)).collect());
+        let disk = host.keep(record.id, Vec::new());
+        disk.news.learn(Briefing {
+            generation: mark.generation,
+            record: Arc::new(record),
+            witnessed,
+        });
+    }
+    host.prune(|id| wanted.contains(id));
+    host.has_orders.send_replace(true);
+
+    let mut known = host.errands.lock();
+    known.retain(|id, _| errands.iter().any(|(listed, _)| listed == id));
+    for (id, Errand::Verify(disk)) in errands {
+        known.entry(id).or_insert_with(|| {
+            tokio::spawn(verify(Arc::clone(host), id, disk));
+            None
+        });
+    }
+}
+
+async fn verify(host: Arc<Host>, errand: u64, disk: DiskId) {
+    let owner = host.disk(disk).and_then(|disk| disk.copy(disk.news.record()?.owner.copy));
+    let result = match owner {
+        Some(owner) => copy::verify(owner).await,
+        None => Err("the disk's owner is not on this host; try again".into()),
+    };
+    host.errands.lock().entry(errand).and_modify(|slot| *slot = Some(result));
+    host.context.report_due.notify_one();
+}

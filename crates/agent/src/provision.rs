@@ -1,0 +1,193 @@
+//! Makes, opens and deletes the directories of copies. Everything here blocks.
+
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use tidewater_api::agent::{IMAGE_FILE, copy_directory};
+use tidewater_device::SECTOR_BYTES;
+use tidewater_mirror::Heir;
+use tidewater_ownership::{CopyId, Epoch, Record};
+use tidewater_volume::storage::{Directory, LocalDirectory};
+use tidewater_volume::{Edit, Identity, Volume, pieces};
+
+use crate::context::Context;
+
+/// The copies' directories under one `--data`.
+#[derive(Clone, Debug)]
+pub(crate) struct Shelf(pub Arc<Context>);
+
+fn refuse(reason: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidInput, reason)
+}
+
+fn sync_directory(path: &Path) -> io::Result<()> {
+    fs::File::open(path)?.sync_all()
+}
+
+impl Shelf {
+    pub(crate) fn root(data: &Path) -> PathBuf {
+        copy_directory(data, CopyId(0)).with_file_name("")
+    }
+
+    /// The copies that say what they are. The rest wait until a record names them.
+    pub(crate) fn list(&self) -> io::Result<Vec<Identity>> {
+        let mut identities = Vec::new();
+        for entry in fs::read_dir(Self::root(&self.0.config.data))? {
+            let directory = LocalDirectory(entry?.path());
+            match Volume::identify(&directory) {
+                Ok(identity) => {
+                    identities.extend(identity.filter(|it| self.path(it.copy) == directory.0))
+                }
+                Err(error) => {
+                    tracing::error!(path = %directory.0.display(), %error, "unreadable copy")
+                }
+            }
+        }
+        Ok(identities)
+    }
+
+    pub(crate) fn open(&self, copy: CopyId) -> io::Result<Option<Volume>> {
+        Volume::open(Arc::new(LocalDirectory(self.path(copy))))
+    }
+
+    pub(crate) fn create_empty(&self, record: &Record, copy: CopyId) -> io::Result<Volume> {
+        self.create(self.clear(copy)?, record, copy)
+    }
+
+    /// A replica that starts from the image of `seed`, a copy that is closed and discarded.
+    /// The sender compares by hash, unless `heir` says what the image is.
+    pub(crate) fn create_from_seed(
+        &self,
+        record: &Record,
+        copy: CopyId,
+        seed: CopyId,
+        heir: Option<Heir>,
+    ) -> io::Result<Volume> {
+        let directory = self.clear(copy)?;
+        let is_seeded =
+            fs::rename(self.path(seed).join(IMAGE_FILE), directory.0.join(IMAGE_FILE)).is_ok();
+        let volume = self.create(directory, record, copy)?;
+        if let Some(Heir { checkpoint, point }) = heir.filter(|_| is_seeded) {
+            volume.replica().assume(checkpoint, point)?;
+        }
+        Ok(volume)
+    }
+
+    /// Adopts an operator's image in place.
+    pub(crate) fn import(&self, record: &Record, copy: CopyId, path: &Path) -> io::Result<Volume> {
+        let (config, shown) = (&self.0.config, path.display());
+        let image = fs::canonicalize(path);
+        let is_anywhere = !self.0.security.is_tls();
+        let allowed =
+            config.allow_import.iter().filter_map(|directory| fs::canonicalize(directory).ok());
+        let is_under = |directory: PathBuf| image.as_deref().unwrap_or(path).starts_with(directory);
+        if !is_anywhere && !allowed.into_iter().any(is_under) {
+            return Err(refuse(format!(
+                "{shown} is outside the directories that {} may import from; start its agent with \
+                 --allow-import DIR",
+                config.name
+            )));
+        }
+        let image = image.map_err(|error| {
+            refuse(format!("cannot import {shown} on {}: {error}", config.name))
+        })?;
+        let file = fs::symlink_metadata(&image)?;
+        if !file.is_file() || image.starts_with(Self::root(&config.data)) {
+            return Err(refuse(format!(
+                "{shown} must be a regular file, and none of the agent's own"
+            )));
+        }
+        if file.len() == 0 || !file.len().is_multiple_of(SECTOR_BYTES) || file.len() > 64 << 40 {
+            let bytes = file.len();
+            return Err(refuse(format!(
+                "{shown} has {bytes} bytes; a disk has a multiple of 512, from 512 to 64T"
+            )));
+        }
+        let is_same = |other: &fs::Metadata| (other.dev(), other.ino()) == (file.dev(), file.ino());
+        let imported = self.list()?.into_iter().filter(|other| other.image.is_absolute());
+        if let Some(other) =
+            imported.into_iter().find(|it| fs::metadata(&it.image).is_ok_and(|it| is_same(&it)))
+        {
+            return Err(refuse(format!("{shown} already holds a copy of disk {}", other.name)));
+        }
+        let identity = Identity { disk: record.id, name: record.name.clone(), copy, image };
+        Volume::create(Arc::new(self.clear(copy)?), &identity, file.len())
+    }
+
+    /// A new disk with the bytes of `source`: a standby's point, or a former owner's image.
+    pub(crate) fn recover(
+        &self,
+        record: &Record,
+        copy: CopyId,
+        source: &Volume,
+    ) -> io::Result<Volume> {
+        let frozen = if source.memory().won == Epoch::UNBORN {
+            source.replica().freeze(u64::MAX)?
+        } else {
+            None
+        };
+        if frozen.is_none()
+            && (source.memory().asked == Epoch::UNBORN || !source.gate().is_refusing())
+        {
+            return Err(refuse("that copy has no point to recover from".into()));
+        }
+        source.commit()?;
+        let directory = self.clear(copy)?;
+        let image = directory.create(Path::new(IMAGE_FILE))?;
+        let size_bytes = source.size_bytes().min(record.size_bytes);
+        let mut offset = 0;
+        while offset < size_bytes {
+            let extents = match &frozen {
+                Some(frozen) => frozen.extents(offset..size_bytes).map_err(io::Error::other)?,
+                None => source.extents(offset..size_bytes)?,
+            };
+            for extent in extents {
+                let bytes = offset..offset + extent.length;
+                offset = bytes.end;
+                for piece in pieces(bytes, 1 << 20).take_while(|_| !extent.hole) {
+                    let data = match &frozen {
+                        Some(frozen) => frozen.read(piece.clone()).map_err(io::Error::other)?,
+                        None => source.image().read(piece.clone())?,
+                    };
+                    for edit in Edit::sparse(piece.start, &data.into()) {
+                        image.write_at(&[edit.payload()], edit.bytes().start)?;
+                    }
+                }
+            }
+        }
+        self.create(directory, record, copy)
+    }
+
+    /// An imported image is not in the directory, so it stays.
+    pub(crate) fn delete(&self, copy: CopyId) -> io::Result<()> {
+        match fs::remove_dir_all(self.path(copy)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.and_then(|()| sync_directory(&Self::root(&self.0.config.data))),
+        }
+    }
+
+    fn create(
+        &self,
+        directory: LocalDirectory,
+        record: &Record,
+        copy: CopyId,
+    ) -> io::Result<Volume> {
+        let identity =
+            Identity { disk: record.id, name: record.name.clone(), copy, image: IMAGE_FILE.into() };
+        Volume::create(Arc::new(directory), &identity, record.size_bytes)
+    }
+
+    /// An empty directory, so that a new disk never shows an old one's bytes.
+    fn clear(&self, copy: CopyId) -> io::Result<LocalDirectory> {
+        self.delete(copy)?;
+        fs::DirBuilder::new().mode(0o700).create(self.path(copy))?;
+        sync_directory(&Self::root(&self.0.config.data))?;
+        Ok(LocalDirectory(self.path(copy)))
+    }
+
+    fn path(&self, copy: CopyId) -> PathBuf {
+        copy_directory(&self.0.config.data, copy)
+    }
+}

@@ -1,0 +1,175 @@
+//! The host's heartbeat.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use tidewater_api::agent::{
+    CopyReport, CopyState, PROTOCOL_VERSION, Registration, RegistryMark, Report, Stamp,
+};
+use tidewater_api::{ClientError, ProblemKind};
+use tidewater_ownership::{CopyId, Memory, Position};
+use tidewater_volume::unblock;
+use tokio::time::{sleep, timeout};
+
+use crate::copy::Meters;
+use crate::disk::Disk;
+use crate::host::Host;
+use crate::meter::Meter;
+
+const INTERVAL: Duration = Duration::from_secs(1);
+/// While there is a standby's lag or a move's progress to tell of.
+const BUSY_INTERVAL: Duration = Duration::from_millis(250);
+const INTERVAL_MIN: Duration = Duration::from_millis(10);
+/// A report doesn't wait longer than this for a slow disk.
+const WITNESS_PATIENCE: Duration = Duration::from_millis(50);
+
+struct Reporter {
+    host: Arc<Host>,
+    registration: Registration,
+    incarnation: u64,
+    number: u64,
+    receipt: Option<(Stamp, Instant)>,
+    meters: HashMap<CopyId, Meters>,
+    forwarded: Meter,
+}
+
+/// Reports for ever, unless the cluster turns this agent away before it has taken a report.
+/// `store_seen` is told of each newer state of the registry.
+pub(crate) async fn keep_reporting(
+    host: Arc<Host>,
+    registration: Registration,
+    store_seen: impl Fn(RegistryMark),
+) -> ClientError {
+    let context = Arc::clone(&host.context);
+    let mut reporter = Reporter {
+        host,
+        registration,
+        incarnation: fastrand::u64(..),
+        number: 0,
+        receipt: None,
+        meters: HashMap::new(),
+        forwarded: Meter::default(),
+    };
+    let (mut witnessing, mut is_failing) = (None, false);
+    loop {
+        let round =
+            witnessing.get_or_insert_with(|| tokio::spawn(witness(Arc::clone(&reporter.host))));
+        if timeout(WITNESS_PATIENCE, round).await.is_ok() {
+            witnessing = None;
+        }
+        let report = reporter.measure();
+        store_seen(report.seen);
+        match context.client.report(context.name(), &report).await {
+            Ok(receipt) => {
+                if std::mem::take(&mut is_failing) || reporter.receipt.is_none() {
+                    tracing::info!("in touch with a controller");
+                }
+                reporter.receipt = Some((receipt.stamp, Instant::now()));
+                *context.reported_at.lock() = Some(Instant::now());
+            }
+            Err(
+                error @ ClientError::Refused {
+                    kind: ProblemKind::Invalid | ProblemKind::Conflict | ProblemKind::Forbidden,
+                    ..
+                },
+            ) if reporter.receipt.is_none() => {
+                return error;
+            }
+            Err(error) if !std::mem::replace(&mut is_failing, true) => {
+                tracing::warn!(%error, "cannot report to a controller; guests and mirrors carry on");
+            }
+            Err(_) => {}
+        }
+        let is_busy = is_failing || !report.moves.is_empty() || !report.standbys.is_empty();
+        sleep(INTERVAL_MIN).await;
+        let _ =
+            timeout(if is_busy { BUSY_INTERVAL } else { INTERVAL }, context.report_due.notified())
+                .await;
+    }
+}
+
+/// Advances the position of each copy that has been written, so that a rollback would show.
+async fn witness(host: Arc<Host>) {
+    let mut copies = host.copies();
+    copies.retain(|copy| copy.volume.needs_witness());
+    let rounds = copies.into_iter().map(|copy| unblock(move || copy.volume.witness()));
+    for error in rounds
+        .collect::<tokio::task::JoinSet<_>>()
+        .join_all()
+        .await
+        .into_iter()
+        .filter_map(Result::err)
+    {
+        tracing::debug!(%error, "cannot store a copy's position");
+    }
+}
+
+impl Reporter {
+    fn measure(&mut self) -> Report {
+        let (host, context, now) = (&self.host, &self.host.context, Instant::now());
+        let space = rustix::fs::statvfs(&context.config.data).ok();
+        let micros = |since: Instant| {
+            u64::try_from(now.saturating_duration_since(since).as_micros()).unwrap_or(0)
+        };
+        let ended = |(id, result): (&u64, &Option<_>)| Some((*id, result.clone()?));
+        self.number += 1;
+        let mut report = Report {
+            protocol_version: PROTOCOL_VERSION,
+            registration: self.registration.clone(),
+            incarnation: self.incarnation,
+            number: self.number,
+            echo: self.receipt.map(|(stamp, at)| (stamp, micros(at))),
+            seen: *context.seen.lock(),
+            certificate_expires_at: context
+                .security
+                .expires_at()
+                .and_then(|at| at.as_second().try_into().ok()),
+            capacity_bytes: space.as_ref().map_or(0, |space| space.f_blocks * space.f_frsize),
+            free_bytes: space.as_ref().map_or(0, |space| space.f_bavail * space.f_frsize),
+            guests: host.guests(),
+            forwarded_bytes_per_second: self
+                .forwarded
+                .rate(host.forwarded_bytes.load(Ordering::Relaxed), now),
+            copies: Vec::new(),
+            moves: Vec::new(),
+            standbys: Vec::new(),
+            errands: host.errands.lock().iter().filter_map(ended).collect(),
+        };
+        let mut old_meters = std::mem::take(&mut self.meters);
+        for disk in host.disks() {
+            let copies = disk.copies.borrow().clone();
+            for (id, copy) in copies {
+                let meters =
+                    self.meters.entry(id).or_insert(old_meters.remove(&id).unwrap_or_default());
+                copy.report(&mut report, meters, now);
+                if copy.volume.image().failure().is_some() {
+                    disk.attention.notify_one();
+                }
+            }
+            report.copies.extend(missing(&disk));
+        }
+        report
+    }
+}
+
+fn missing(disk: &Disk) -> Vec<CopyReport> {
+    let Some(record) = disk.news.record() else { return Vec::new() };
+    let report = |(copy, error): (&CopyId, &String)| CopyReport {
+        disk: record.id,
+        name: record.name.clone(),
+        copy: *copy,
+        size_bytes: record.size_bytes,
+        imported_path: None,
+        state: CopyState::Missing,
+        memory: Memory::default(),
+        durable: Position::default(),
+        allocated_bytes: 0,
+        write_bytes_per_second: 0,
+        writes_per_second: 0,
+        point_taken_at: None,
+        error: Some(error.clone()),
+    };
+    disk.missing.lock().iter().map(report).collect()
+}

@@ -1,0 +1,216 @@
+//! Starting and stopping. A start that fails has changed nothing.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::os::unix::fs::{DirBuilderExt, FileTypeExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use parking_lot::Mutex;
+use tidewater_api::agent::{Registration, RegistryMark};
+use tidewater_api::{Client, ClientError};
+use tidewater_ownership::HostName;
+use tidewater_transport::{Role, Security};
+use tidewater_volume::storage::{LocalDirectory, Slot};
+use tokio::net::{TcpListener, UnixListener};
+use tokio::task::JoinSet;
+
+use crate::config::Config;
+use crate::context::Context;
+use crate::guests::Exports;
+use crate::host::Host;
+use crate::provision::Shelf;
+use crate::{copy, orders, peers, report};
+
+/// Names the host that a data directory belongs to, and the newest registry that it has seen.
+const HOST_FILE: &str = "host";
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(
+        "cannot listen on {address} for {flag}: {cause}; stop whatever uses it, or choose another"
+    )]
+    Listen { flag: &'static str, address: String, cause: io::Error },
+    #[error("another agent is using {}; stop it, or give each agent its own --data", .0.display())]
+    Locked(PathBuf),
+    #[error("{} belongs to host {owner}; use that --name, or another --data", path.display())]
+    OtherHost { path: PathBuf, owner: HostName },
+    #[error("cannot use {} for --data: {cause}", path.display())]
+    Data { path: PathBuf, cause: io::Error },
+    #[error(
+        "--tls must hold this host's certificate; make one with `tidewater tls issue CA_DIR --role host --name {0}`"
+    )]
+    Certificate(HostName),
+    #[error("the cluster turned this agent away: {0}")]
+    Refused(ClientError),
+}
+
+/// Runs an agent until `shutdown` ends, then makes its disks durable. It suits a runtime with a
+/// single thread.
+pub async fn run(
+    mut config: Config,
+    controllers: Vec<String>,
+    security: Security,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), Error> {
+    if security.identity().is_some_and(|identity| !identity.is(Role::Host, config.name.as_str())) {
+        return Err(Error::Certificate(config.name));
+    }
+    let path = config.data.clone();
+    let unusable = |cause| Error::Data { path: path.clone(), cause };
+    // Before the ports, since a second agent with the same arguments should be told of this.
+    let early_lock = path.is_dir().then(|| lock(&path)).transpose()?;
+    let (peer_listener, peer_address) = listen("--listen", config.listen).await?;
+    let (nbd_listener, nbd_address) = listen("--nbd", config.nbd).await?;
+    fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(Shelf::root(&path))
+        .map_err(unusable)?;
+    let _lock = early_lock.map_or_else(|| lock(&path), Ok)?;
+    config.data = fs::canonicalize(&path).map_err(unusable)?;
+    let unix_listener = config.nbd_socket.as_deref().map(listen_unix).transpose()?;
+    let (slot, (owner, seen)) = open_host_file(&config).map_err(unusable)?;
+    if owner != config.name {
+        return Err(Error::OtherHost { path, owner });
+    }
+
+    let registration = register(&config, peer_address, nbd_address);
+    let client = Client::new(controllers, &security);
+    let context = Arc::new(Context::new(config, security.clone(), client, seen));
+    let host = Host::new(Arc::clone(&context));
+    let mut found = HashMap::<_, Vec<_>>::new();
+    for identity in Shelf(context).list().map_err(unusable)? {
+        found.entry(identity.disk).or_default().push(identity.copy);
+    }
+    let opening: Vec<_> = found.into_iter().map(|(disk, copies)| host.keep(disk, copies)).collect();
+    tracing::info!(name = %owner, %peer_address, %nbd_address, disks = opening.len(), "started");
+
+    let exports = Arc::new(Exports(Arc::clone(&host)));
+    let mut services = JoinSet::new();
+    services.spawn(peers::serve(peer_listener.into(), Arc::clone(&host)));
+    services.spawn(tidewater_nbd::serve(nbd_listener, security.clone(), Arc::clone(&exports)));
+    if let Some(listener) = unix_listener {
+        services.spawn(tidewater_nbd::serve(listener, security, exports));
+    }
+    services.spawn(orders::follow(Arc::clone(&host)));
+    let reporting = async {
+        // A report is taken to list every copy, which matters to a registry that was restored.
+        for disk in opening {
+            disk.opened.cancelled().await;
+        }
+        report::keep_reporting(Arc::clone(&host), registration, seen_keeper(slot, owner, seen))
+            .await
+    };
+    let result = tokio::select! {
+        () = shutdown => Ok(()),
+        refusal = reporting => Err(Error::Refused(refusal)),
+    };
+    drop(services);
+    let stopping = host.copies().into_iter().map(|copy| async move { copy::stop(&copy).await });
+    for error in
+        stopping.collect::<JoinSet<_>>().join_all().await.into_iter().filter_map(Result::err)
+    {
+        tracing::warn!(%error, "a copy was closed uncleanly; the next start will recover it");
+    }
+    result
+}
+
+fn lock(data: &Path) -> Result<fs::File, Error> {
+    let unusable = |cause| Error::Data { path: data.to_owned(), cause };
+    let directory = fs::File::open(data).map_err(unusable)?;
+    match directory.try_lock() {
+        Ok(()) => Ok(directory),
+        Err(fs::TryLockError::WouldBlock) => Err(Error::Locked(data.to_owned())),
+        Err(fs::TryLockError::Error(cause)) => Err(unusable(cause)),
+    }
+}
+
+async fn listen(
+    flag: &'static str,
+    address: SocketAddr,
+) -> Result<(TcpListener, SocketAddr), Error> {
+    let bound = TcpListener::bind(address)
+        .await
+        .and_then(|it| it.local_addr().map(|address| (it, address)));
+    bound.map_err(|cause| Error::Listen { flag, address: address.to_string(), cause })
+}
+
+fn listen_unix(path: &Path) -> Result<UnixListener, Error> {
+    let bind = || {
+        let is_socket = fs::symlink_metadata(path).is_ok_and(|file| file.file_type().is_socket());
+        if is_socket && std::os::unix::net::UnixStream::connect(path).is_err() {
+            fs::remove_file(path)?;
+        }
+        let listener = UnixListener::bind(path)?;
+        fs::set_permissions(path, fs::Permissions::from_mode(0o660)).map(|()| listener)
+    };
+    bind().map_err(|cause| Error::Listen {
+        flag: "--nbd-socket",
+        address: path.display().to_string(),
+        cause,
+    })
+}
+
+type HostFile = (HostName, RegistryMark);
+
+fn open_host_file(config: &Config) -> io::Result<(Slot<HostFile>, HostFile)> {
+    let (directory, name) = (LocalDirectory(config.data.clone()), Path::new(HOST_FILE));
+    match Slot::open(&directory, name) {
+        Ok(Some(found)) => return Ok(found),
+        Ok(None) => {}
+        // Each copy's own epoch guards against an older registry too.
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            tracing::error!(%error, "starting the host file over")
+        }
+        Err(error) => return Err(error),
+    }
+    let fresh = (config.name.clone(), RegistryMark::default());
+    let slot = Slot::create(&directory, name, &fresh)?;
+    // The data directory may be new too.
+    config
+        .data
+        .ancestors()
+        .skip(1)
+        .filter_map(|parent| fs::File::open(parent).ok())
+        .for_each(|it| drop(it.sync_all()));
+    Ok((slot, fresh))
+}
+
+/// Stores each newer mark in the background. Losing the last only hides a very recent backup.
+fn seen_keeper(
+    slot: Slot<HostFile>,
+    name: HostName,
+    stored: RegistryMark,
+) -> impl Fn(RegistryMark) {
+    let file = Arc::new(Mutex::new((slot, stored)));
+    move |seen| {
+        if file.try_lock().is_some_and(|file| file.1 < seen) {
+            let (file, name) = (Arc::clone(&file), name.clone());
+            tokio::task::spawn_blocking(move || {
+                let (slot, stored) = &mut *file.lock();
+                if *stored < seen && slot.store(&(name, seen)).is_ok() {
+                    *stored = seen;
+                }
+            });
+        }
+    }
+}
+
+fn register(config: &Config, peer: SocketAddr, nbd: SocketAddr) -> Registration {
+    let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let reachable = |address: SocketAddr, name: &str| match address.ip().is_unspecified() {
+        true => format!("{name}:{}", address.port()),
+        false => address.to_string(),
+    };
+    let peer_address = config.advertise.clone().unwrap_or_else(|| reachable(peer, &machine));
+    let name = peer_address.rsplit_once(':').map_or(&*machine, |(name, _)| name);
+    Registration {
+        rack: config.rack.clone(),
+        nbd_address: reachable(nbd, name),
+        peer_address,
+        data_directory: config.data.clone(),
+        uplink_bytes_per_second: config.uplink,
+    }
+}
