@@ -12,7 +12,10 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Runs `lead` for each term of office.
-pub(super) async fn run(controller: &Controller, lead: impl AsyncFn()) {
+pub(super) async fn run<Term: Future<Output = ()>>(
+    controller: &Controller,
+    lead: impl Fn() -> Term,
+) {
     // A controller stands only once it could serve orders.
     let _ = controller.mirrored.subscribe().wait_for(Option::is_some).await;
     let campaign = controller.store.registry.campaign(&controller.address);

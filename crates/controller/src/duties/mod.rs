@@ -22,7 +22,7 @@ pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
     let mut mirror = tokio::task::JoinSet::new();
     let shared = controller.clone();
     mirror.spawn(async move { mirror::run(&shared).await });
-    election::run(controller, async || {
+    election::run(controller, || async {
         tokio::join!(
             planning::run(controller),
             alerting::run(controller),

@@ -4,19 +4,20 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use tidewater_ownership::{Change, HostName, Move};
+use tidewater_registry::Revision;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{adoption, upkeep};
 use crate::controller::Controller;
 use crate::failure::{Answer, Failure};
 use crate::fleet::FRESH_SECONDS;
-use crate::planner::{self, Decision, Step};
+use crate::planner::{self, Decision, Disk, Sites, Step};
 use crate::store::Edit;
 use crate::view::{Cluster, new_holder, new_move};
 
 const ROUND_INTERVAL_MAX: Duration = Duration::from_millis(250);
 const ROUND_INTERVAL_MIN: Duration = Duration::from_millis(25);
-/// Grants that differ by less than a tenth are not worth new orders, nor others more often than this.
+/// Grants change at once by a third, this often by a tenth, and never by less.
 const REGRANT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) async fn run(controller: &Controller) {
@@ -40,45 +41,51 @@ pub(crate) async fn plan_once(controller: &Controller) -> Answer<()> {
     for (disk, reason) in &stillborn {
         controller.cluster.write().fleet.note_stillbirth(*disk, reason.clone());
     }
-    let (edits, waiting) = controller.read(|cluster| {
-        let mut edits = adoption::adopt(cluster);
-        edits.extend(upkeep::edits(cluster, &stillborn));
-        // A fresh leader would take hosts that have yet to report for dead ones.
-        let knows_hosts = || {
-            cluster.seconds_listening() >= FRESH_SECONDS
-                || cluster.catalog.hosts.keys().all(|host| cluster.is_up(host))
-        };
-        if cluster.catalog.active_evacuations().next().is_none() || !knows_hosts() {
-            return (edits, HashMap::new());
-        }
-        let (sites, disks) = cluster.snapshot(None);
+    let mut edits = controller.read(adoption::adopt);
+    edits.extend(controller.read(|cluster| upkeep::edits(cluster, &stillborn)));
+
+    let mut waiting = HashMap::new();
+    if let Some((as_of, (sites, disks))) = controller.read(snapshot) {
+        // Outside the lock, which a guest's handoff may be waiting for.
         let plan = planner::plan(sites, disks);
-        let mut waiting: HashMap<_, _> =
-            plan.waiting.iter().map(|(disk, wait)| (*disk, wait.to_string())).collect();
+        waiting.extend(plan.waiting.iter().map(|(disk, wait)| (*disk, wait.to_string())));
         for together in &plan.decisions {
-            match together.iter().try_fold(cluster.edit(), |edit, it| carry_out(cluster, edit, it))
-            {
+            let edit = controller.read(|cluster| {
+                together
+                    .iter()
+                    .try_fold(cluster.edit(), |edit, it| carry_out(cluster, as_of, edit, it))
+            });
+            match edit {
                 Ok(edit) => edits.push(edit),
                 Err(why) => waiting.extend(together.iter().map(|it| (it.disk, why.to_string()))),
             }
         }
-        (edits, waiting)
-    });
+    }
     controller.cluster.write().fleet.waiting = waiting;
     controller.commit_all(edits, "controller").await
 }
 
-fn carry_out(cluster: &Cluster, edit: Edit, decision: &Decision) -> Answer<Edit> {
-    let unknown = || Failure::conflict("the disk is not being evacuated");
-    let record = cluster.catalog.disks.get(&decision.disk).ok_or_else(unknown)?;
+fn snapshot(cluster: &Cluster) -> Option<(Revision, (Sites, Vec<Disk>))> {
+    cluster.catalog.active_evacuations().next()?;
+    // A fresh leader would take hosts that have yet to report for dead ones.
+    let knows_hosts = cluster.seconds_listening() >= FRESH_SECONDS
+        || cluster.catalog.hosts.keys().all(|host| cluster.is_up(host));
+    knows_hosts.then(|| (cluster.catalog.revision, cluster.snapshot(None)))
+}
+
+fn carry_out(cluster: &Cluster, as_of: Revision, edit: Edit, decision: &Decision) -> Answer<Edit> {
+    let outdated = || Failure::conflict("it has just changed, and is being planned again");
+    let record = cluster.catalog.disks.get(&decision.disk);
+    let record = record.filter(|record| record.version <= as_of).ok_or_else(outdated)?;
+    let evacuation =
+        cluster.catalog.evacuation_of(&record.owner.host).filter(|it| it.version <= as_of);
     let mut changes = Vec::new();
     let mut job_id = record.moving.as_ref().map(|job| job.id);
     for step in &decision.steps {
-        let id = job_id.ok_or_else(unknown);
+        let id = evacuation.and(job_id).ok_or_else(outdated);
         changes.push(match step {
             Step::Start { to, rank, held } => {
-                let evacuation =
-                    cluster.catalog.evacuation_of(&record.owner.host).ok_or_else(unknown)?;
+                let evacuation = evacuation.ok_or_else(outdated)?;
                 let job = Move {
                     admitted: false,
                     held: *held,
@@ -97,7 +104,7 @@ fn carry_out(cluster: &Cluster, edit: Edit, decision: &Decision) -> Answer<Edit>
         });
     }
     // Nothing is started or admitted after a pause or a cancellation has been answered.
-    let edit = match cluster.catalog.evacuation_of(&record.owner.host) {
+    let edit = match evacuation {
         Some(evacuation) => edit.expect(evacuation.id.as_str(), Some(evacuation)),
         None => edit,
     };

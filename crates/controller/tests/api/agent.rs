@@ -1,0 +1,301 @@
+//! An agent with no data: it follows its orders, wins its swaps, and reports what a test says.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tidewater_api::agent::*;
+use tidewater_api::{Client, ClientError};
+use tidewater_ownership::{
+    Change, CopyId, Epoch, HostName, Memory, Mode, Position, Record, Role, Tally,
+};
+use tokio::task::JoinSet;
+
+const TICK: Duration = Duration::from_millis(50);
+pub(crate) const ALLOCATED_BYTES: u64 = 1 << 30;
+pub(crate) const PAUSE_MICROS: u64 = 4000;
+
+type Script = Box<dyn Fn(&mut Report) + Send>;
+
+#[derive(Default)]
+pub(crate) struct State {
+    pub orders: Orders,
+    pub copies: BTreeMap<CopyId, CopyReport>,
+    pub seen: RegistryMark,
+    /// Whether it refrains from taking disks over.
+    pub declines: bool,
+    /// Edits each report before it is sent.
+    pub script: Option<Script>,
+    pub refusal: Option<ClientError>,
+    handed_over: Vec<MoveReport>,
+}
+
+pub(crate) struct Agent {
+    pub name: HostName,
+    pub registration: Registration,
+    pub state: Arc<Mutex<State>>,
+    pub client: Client,
+    tasks: JoinSet<()>,
+}
+
+impl Agent {
+    pub(crate) fn new(name: &str, rack: &str, client: Client) -> Self {
+        let registration = Registration {
+            rack: rack.to_owned(),
+            peer_address: format!("{name}:7001"),
+            nbd_address: format!("{name}:10809"),
+            data_directory: format!("/data/{name}").into(),
+            uplink_bytes_per_second: Some(100_000_000),
+        };
+        let name = name.parse().unwrap();
+        Self { name, registration, state: Arc::default(), client, tasks: JoinSet::new() }
+    }
+
+    pub(crate) fn start(&mut self) {
+        let (name, state, client) = (self.name.clone(), self.state.clone(), self.client.clone());
+        self.tasks.spawn(follow_orders(name.clone(), state.clone(), client.clone()));
+        self.tasks.spawn(act(name.clone(), state.clone(), client.clone()));
+        self.tasks.spawn(report(name, self.registration.clone(), state, client));
+    }
+
+    pub(crate) async fn stop(&mut self) {
+        self.tasks.shutdown().await;
+    }
+
+    pub(crate) fn script(&self, script: impl Fn(&mut Report) + Send + 'static) {
+        self.state.lock().script = Some(Box::new(script));
+    }
+
+    pub(crate) async fn swap(
+        &self,
+        record: &Record,
+        change: Change,
+        rivals: &[&str],
+    ) -> Result<SwapAnswer, ClientError> {
+        let rivals = rivals.iter().map(|host| host.parse().unwrap()).collect();
+        let seen = self.state.lock().seen;
+        self.client.swap(&self.name, &SwapRequest { disk: record.id, change, seen, rivals }).await
+    }
+}
+
+pub(crate) fn claim(record: &Record) -> Change {
+    let size_bytes = record.size_bytes.max(512);
+    Change::Claim { copy: record.owner.copy, from: record.epoch, lost_writes: false, size_bytes }
+}
+
+async fn follow_orders(name: HostName, state: Arc<Mutex<State>>, client: Client) {
+    let mut token = None;
+    loop {
+        match client.orders(&name, token).await {
+            Ok(orders) => {
+                token = Some(orders.token);
+                state.lock().receive(&name, orders);
+            }
+            Err(_) => tokio::time::sleep(TICK).await,
+        }
+    }
+}
+
+async fn act(name: HostName, state: Arc<Mutex<State>>, client: Client) {
+    loop {
+        let swaps = state.lock().swaps(&name);
+        for request in swaps {
+            let Ok(answer) = client.swap(&name, &request).await else { continue };
+            let mut state = state.lock();
+            state.seen = state.seen.max(answer.located.mark);
+            let asker = request.change.asker().unwrap();
+            if let Some((copy, epoch)) = state.copies.get_mut(&asker).zip(request.change.prize())
+                && answer.won
+            {
+                (copy.memory.won, copy.state) = (epoch, CopyState::Serving);
+            }
+        }
+        tokio::time::sleep(TICK / 5).await;
+    }
+}
+
+async fn report(
+    name: HostName,
+    registration: Registration,
+    state: Arc<Mutex<State>>,
+    client: Client,
+) {
+    let incarnation = fastrand::u64(..);
+    let mut receipt: Option<(Stamp, Instant)> = None;
+    for number in 1.. {
+        let echo = receipt.map(|(stamp, at)| (stamp, at.elapsed().as_micros().try_into().unwrap()));
+        let report = state.lock().report(&name, registration.clone(), (incarnation, number), echo);
+        match client.report(&name, &report).await {
+            Ok(Receipt { stamp }) => receipt = Some((stamp, Instant::now())),
+            Err(ClientError::Unknown(_)) => {}
+            Err(refusal) => state.lock().refusal = Some(refusal),
+        }
+        tokio::time::sleep(TICK).await;
+    }
+}
+
+impl State {
+    fn receive(&mut self, name: &HostName, orders: Orders) {
+        if orders.mark < self.seen {
+            return;
+        }
+        for old in self.orders.records.iter().filter(|old| old.owner.host == *name) {
+            let has_left =
+                orders.records.iter().any(|new| new.id == old.id && new.owner != old.owner);
+            self.handed_over.extend(move_report(old).filter(|_| has_left).map(|report| {
+                let tally = Tally { pause_micros: PAUSE_MICROS, ..report.tally };
+                MoveReport { phase: Phase::HandedOver, tally, ..report }
+            }));
+        }
+        for record in &orders.records {
+            for (holder, role) in record.copies().filter(|(holder, _)| holder.host == *name) {
+                if role == Role::Discarded {
+                    self.copies.remove(&holder.copy);
+                    continue;
+                }
+                let copy = self
+                    .copies
+                    .entry(holder.copy)
+                    .or_insert_with(|| new_copy(record, holder.copy, role));
+                copy.size_bytes = record.size_bytes;
+                if role == Role::Retired && record.epoch >= copy.memory.won {
+                    copy.state = CopyState::Stale;
+                }
+            }
+        }
+        self.seen = orders.mark;
+        self.orders = orders;
+    }
+
+    fn swaps(&self, name: &HostName) -> Vec<SwapRequest> {
+        let mut swaps = Vec::new();
+        for record in &self.orders.records {
+            let from = record.epoch;
+            let mut changes = Vec::new();
+            for (holder, role) in record.copies().filter(|(holder, _)| holder.host == *name) {
+                let copy = holder.copy;
+                let won = self.copies.get(&copy).map(|it| it.memory.won);
+                let job = record.moving.as_ref().filter(|job| job.to.copy == copy && !job.held);
+                let unlisted = record
+                    .standby
+                    .as_ref()
+                    .filter(|it| it.mode == Mode::Sync && it.in_sync_from.is_none());
+                let is_listed = record.standby.as_ref().is_some_and(|it| it.in_sync_from.is_some());
+                changes.push(match (role, job, unlisted) {
+                    (Role::Discarded, ..) => Change::Release { copy },
+                    _ if self.declines => continue,
+                    (Role::Owner, ..) if won == Some(Epoch::UNBORN) => claim(record),
+                    (Role::Owner, _, Some(standby)) => {
+                        let from = Position { epoch: from, sequence: 1 };
+                        Change::Enrol { copy, standby: standby.holder.copy, from }
+                    }
+                    (Role::Standby, Some(job), _) if job.may_seize && is_listed => {
+                        Change::Seize { copy, from, id: job.id, lost_writes: false }
+                    }
+                    (Role::Incoming | Role::Standby, Some(job), _) => {
+                        Change::Commit { copy, from, id: job.id, tally: Tally::default() }
+                    }
+                    _ => continue,
+                });
+            }
+            let request = |change| SwapRequest {
+                disk: record.id,
+                change,
+                seen: self.seen,
+                rivals: Vec::new(),
+            };
+            swaps.extend(changes.into_iter().map(request));
+        }
+        swaps
+    }
+
+    fn report(
+        &self,
+        name: &HostName,
+        registration: Registration,
+        (incarnation, number): (u64, u64),
+        echo: Option<(Stamp, u64)>,
+    ) -> Report {
+        let owned = || self.orders.records.iter().filter(|record| record.owner.host == *name);
+        let standbys = owned().flat_map(|record| {
+            record.standby_holders().map(|holder| StandbyReport {
+                disk: record.id,
+                copy: holder.copy,
+                epoch: record.epoch,
+                seeded: Some(true),
+                caught_up: true,
+                lag_seconds: Some(0.0),
+                durable: Position::default(),
+                bytes_per_second: 0,
+                bytes_remaining: 0,
+                error: None,
+            })
+        });
+        let mut report = Report {
+            protocol_version: PROTOCOL_VERSION,
+            registration,
+            incarnation,
+            number,
+            echo,
+            seen: self.seen,
+            certificate_expires_at: None,
+            capacity_bytes: 1 << 40,
+            free_bytes: 1 << 40,
+            guests: BTreeMap::new(),
+            forwarded_bytes_per_second: 0,
+            copies: self.copies.values().cloned().collect(),
+            moves: owned()
+                .filter_map(move_report)
+                .chain(self.handed_over.iter().cloned())
+                .collect(),
+            standbys: standbys.collect(),
+            errands: self
+                .orders
+                .errands
+                .iter()
+                .map(|(id, _)| (*id, Ok(Verified::default())))
+                .collect(),
+        };
+        self.script.iter().for_each(|script| script(&mut report));
+        report
+    }
+}
+
+fn new_copy(record: &Record, copy: CopyId, role: Role) -> CopyReport {
+    CopyReport {
+        disk: record.id,
+        name: record.name.clone(),
+        copy,
+        size_bytes: record.size_bytes,
+        imported_path: record.imported_path(copy).cloned(),
+        state: if role == Role::Owner { CopyState::Closed } else { CopyState::Replica },
+        memory: Memory::default(),
+        durable: Position::default(),
+        allocated_bytes: ALLOCATED_BYTES,
+        write_bytes_per_second: 0,
+        writes_per_second: 0,
+        point_taken_at: (role == Role::Standby)
+            .then(|| jiff::Timestamp::now().as_millisecond().unsigned_abs()),
+        error: None,
+    }
+}
+
+/// A held move is ready, and any other fills the link.
+fn move_report(record: &Record) -> Option<MoveReport> {
+    let job = record.moving.as_ref().filter(|job| job.admitted)?;
+    Some(MoveReport {
+        disk: record.id,
+        id: job.id,
+        to: job.to.copy,
+        phase: if job.held { Phase::Ready } else { Phase::Copying },
+        tally: Tally { passes: 1, bytes_sent: 1000, pause_micros: 0 },
+        bytes_remaining: if job.held { 0 } else { ALLOCATED_BYTES },
+        copy_bytes_per_second: if job.held { 0 } else { 50_000_000 },
+        dirty_bytes_per_second: 0,
+        throttled: 0.0,
+        peer_silent_seconds: 0.0,
+        dirty_map: Vec::new(),
+        error: None,
+    })
+}

@@ -1,0 +1,254 @@
+//! Controllers in this process, and the shorthand that the stories are told in.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clap::{Args, FromArgMatches};
+use tempfile::TempDir;
+use tidewater_api::*;
+use tidewater_controller::Config;
+use tidewater_lab_etcd::Etcd;
+use tidewater_ownership::{MoveId, Record};
+use tidewater_registry::Registry;
+use tidewater_transport::Security;
+use tokio::net::TcpListener;
+use tokio::task::JoinHandle;
+
+use crate::agent::Agent;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Embedded,
+    /// With two controllers, of which clients ask the follower first.
+    Etcd,
+}
+
+pub(crate) struct Cluster {
+    pub client: Client,
+    pub addresses: Vec<SocketAddr>,
+    pub agents: BTreeMap<&'static str, Agent>,
+    pub registry: Arc<dyn Registry>,
+    /// For controllers that start from now on.
+    pub flags: Vec<String>,
+    pub security: Security,
+    pub directory: TempDir,
+    kind: Kind,
+    controllers: Vec<Option<JoinHandle<()>>>,
+    etcd: Option<Etcd>,
+}
+
+/// Turns a hang into a failure. It is no claim about speed.
+pub(crate) async fn patiently<T>(work: impl Future<Output = T>) -> T {
+    tokio::time::timeout(Duration::from_secs(180), work).await.expect("waited three minutes")
+}
+
+pub(crate) async fn until<T>(look: impl AsyncFn() -> Option<T>) -> T {
+    loop {
+        if let Some(found) = look().await {
+            return found;
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+pub(crate) fn name<T: FromStr<Err: Debug>>(text: &str) -> T {
+    text.parse().unwrap()
+}
+
+#[track_caller]
+pub(crate) fn assert_refused<T: Debug>(answer: Result<T, ClientError>, saying: &str) {
+    let is_so =
+        matches!(&answer, Err(ClientError::Refused { message, .. }) if message.contains(saying));
+    assert!(is_so, "expected a refusal that says {saying:?}, not {answer:?}");
+}
+
+pub(crate) fn move_to(disk: &str, to: &str) -> StartMove {
+    let (disk, to) = (name(disk), Some(name(to)));
+    StartMove { disk, to, limit_bytes_per_second: None, hold: false, give_up_seconds: None }
+}
+
+impl Cluster {
+    /// With the hosts `ash` and `aspen` in rack `a`, and `birch` and `beech` in rack `b`.
+    pub(crate) async fn start(kind: Kind) -> Self {
+        let mut cluster = Self::without_hosts(kind, Security::insecure()).await;
+        for host in ["ash", "aspen", "birch", "beech"] {
+            let mut agent = Agent::new(host, &host[..1], cluster.new_client(&cluster.security));
+            agent.start();
+            cluster.agents.insert(host, agent);
+        }
+        until(async || (cluster.client.status().await.ok()?.hosts_up == 4).then_some(())).await;
+        cluster
+    }
+
+    pub(crate) async fn without_hosts(kind: Kind, security: Security) -> Self {
+        // An address of its own, so that nobody takes the port while a controller restarts.
+        let ip = Ipv4Addr::new(127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
+        let ports = if kind == Kind::Etcd { 7000..7002 } else { 7000..7001 };
+        let addresses: Vec<_> = ports.map(|port| SocketAddr::from((ip, port + 20_000))).collect();
+        let directory = TempDir::new().unwrap();
+        let (etcd, location) = new_store(kind, &directory).await;
+        let mut cluster = Self {
+            client: Client::new(
+                addresses.iter().rev().map(ToString::to_string).collect(),
+                &security,
+            ),
+            controllers: addresses.iter().map(|_| None).collect(),
+            registry: tidewater_registry::open(&location, None).await.unwrap(),
+            agents: BTreeMap::new(),
+            flags: Vec::new(),
+            addresses,
+            security,
+            directory,
+            kind,
+            etcd,
+        };
+        cluster.start_controllers().await;
+        cluster
+    }
+
+    pub(crate) fn new_client(&self, security: &Security) -> Client {
+        Client::new(self.addresses.iter().rev().map(ToString::to_string).collect(), security)
+    }
+
+    /// The first one leads.
+    pub(crate) async fn start_controllers(&mut self) {
+        for (address, slot) in self.addresses.iter().zip(&mut self.controllers) {
+            let arguments =
+                ["controller", "--store=given", &format!("--listen={address}")].map(str::to_owned);
+            let command = Config::augment_args(clap::Command::new("controller"));
+            let matches = command.get_matches_from(arguments.iter().chain(&self.flags));
+            let run = tidewater_controller::run_on(
+                TcpListener::bind(address).await.unwrap(),
+                self.registry.clone(),
+                Config::from_arg_matches(&matches).unwrap(),
+                self.security.clone(),
+                std::future::pending(),
+            );
+            *slot = Some(tokio::spawn(async { run.await.unwrap() }));
+            let alone = Client::new(vec![address.to_string()], &self.security);
+            until(async || alone.status().await.ok()).await;
+        }
+    }
+
+    pub(crate) async fn kill_controller(&mut self, index: usize) {
+        if let Some(controller) = self.controllers[index].take() {
+            controller.abort();
+            let _ = controller.await;
+        }
+    }
+
+    pub(crate) async fn kill_controllers(&mut self) {
+        for index in (0..self.controllers.len()).rev() {
+            self.kill_controller(index).await;
+        }
+    }
+
+    /// Leaves a leader that knows only what is in the registry.
+    pub(crate) async fn replace_leader(&mut self) {
+        self.kill_controller(0).await;
+        if self.kind == Kind::Embedded {
+            self.start_controllers().await;
+        }
+    }
+
+    /// Replaces the registry with a new one of the same kind: empty, or made from `backup`.
+    pub(crate) async fn restore(&mut self, backup: Option<&serde_json::Value>) {
+        self.kill_controllers().await;
+        let (etcd, location) = new_store(self.kind, &self.directory).await;
+        if let Some(backup) = backup {
+            let json = serde_json::to_vec(backup).unwrap();
+            tidewater_controller::restore(&location, &Security::insecure(), &json).await.unwrap();
+        }
+        self.registry = tidewater_registry::open(&location, None).await.unwrap();
+        self.etcd = etcd;
+        self.start_controllers().await;
+    }
+
+    pub(crate) fn agent(&mut self, host: &str) -> &mut Agent {
+        self.agents.get_mut(host).unwrap()
+    }
+
+    pub(crate) fn decline_handoffs(&self, declines: bool) {
+        self.agents.values().for_each(|agent| agent.state.lock().declines = declines);
+    }
+
+    pub(crate) async fn create(&self, disk: &str, host: &str) -> Disk {
+        self.create_for(None, disk, host).await
+    }
+
+    pub(crate) async fn create_for(&self, vm: Option<&str>, disk: &str, host: &str) -> Disk {
+        let vm = vm.map(str::to_owned);
+        let request = CreateDisk { name: name(disk), size_bytes: 2 << 40, host: name(host), vm };
+        self.client.create_disk(&request).await.unwrap();
+        self.disk_until(disk, |disk| disk.serving).await
+    }
+
+    /// Waits until the standby is current.
+    pub(crate) async fn protect(&self, disk: &str, to: Option<&str>, sync: bool) -> Standby {
+        self.client.add_standby(&name(disk), &AddStandby { to: to.map(name), sync }).await.unwrap();
+        self.standby_until(disk, |standby| standby.state == StandbyState::Current).await
+    }
+
+    pub(crate) async fn relocate(&self, disk: &str, to: &str) -> Move {
+        let id = self.client.start_move(&move_to(disk, to)).await.unwrap().id;
+        let completed = self.move_until(id, MoveState::Completed).await;
+        self.disk_until(disk, |disk| disk.serving).await;
+        completed
+    }
+
+    pub(crate) async fn record(&self, disk: &str) -> Record {
+        until(async || self.client.locate(&name(disk)).await.ok()).await.record
+    }
+
+    pub(crate) async fn disk_until(&self, disk: &str, is_so: impl Fn(&Disk) -> bool) -> Disk {
+        until(async || self.client.disk(&name(disk)).await.ok().filter(&is_so)).await
+    }
+
+    pub(crate) async fn standby_until(
+        &self,
+        disk: &str,
+        is_so: impl Fn(&Standby) -> bool,
+    ) -> Standby {
+        self.disk_until(disk, |disk| disk.standby.as_ref().is_some_and(&is_so))
+            .await
+            .standby
+            .unwrap()
+    }
+
+    pub(crate) async fn move_until(&self, id: MoveId, state: MoveState) -> Move {
+        until(async || self.client.show_move(id).await.ok().filter(|it| it.state == state)).await
+    }
+
+    pub(crate) async fn alert(&self, kind: AlertKind) -> Option<Alert> {
+        self.client.alerts().await.unwrap().into_iter().find(|alert| alert.kind == kind)
+    }
+
+    pub(crate) async fn stop_until_down(&mut self, host: &str) {
+        self.agent(host).stop().await;
+        until(async || (!self.host(host).await.up).then_some(())).await;
+    }
+
+    pub(crate) async fn host(&self, host: &str) -> Host {
+        let hosts = self.client.hosts(&HostFilter::default()).await.unwrap();
+        hosts.into_iter().find(|it| it.name.as_str() == host).unwrap()
+    }
+
+    /// A request to the first controller, without the client's help.
+    pub(crate) fn request(&self, method: reqwest::Method, path: &str) -> reqwest::RequestBuilder {
+        let base = wire::base_url(&self.addresses[0].to_string(), &self.security);
+        wire::http_client(&self.security).request(method, format!("{base}{path}"))
+    }
+}
+
+async fn new_store(kind: Kind, directory: &TempDir) -> (Option<Etcd>, String) {
+    if kind == Kind::Embedded {
+        return (None, format!("{}/{}", directory.path().display(), fastrand::u64(..)));
+    }
+    let etcd = tokio::task::block_in_place(|| Etcd::start(1));
+    let url = etcd.url();
+    (Some(etcd), url)
+}

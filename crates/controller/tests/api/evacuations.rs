@@ -1,0 +1,150 @@
+use tidewater_api::*;
+
+use crate::cluster::{Cluster, assert_refused, move_to, name, until};
+
+on_both_registries! {
+    an_evacuation_outlives_its_leader_and_empties_a_rack_of_disks_and_standbys,
+    a_dry_run_plans_and_an_impossible_order_is_refused_and_neither_changes_anything,
+    an_evacuation_is_paused_resumed_and_cancelled,
+    a_silent_destination_is_replaced,
+    a_vms_disks_go_to_one_host_and_stay_if_one_of_them_does,
+}
+
+fn of(host: &str) -> StartEvacuation {
+    StartEvacuation { hosts: vec![name(host)], ..Default::default() }
+}
+
+async fn evacuation_until(
+    cluster: &Cluster,
+    id: &str,
+    is_so: impl Fn(&Evacuation) -> bool,
+) -> Evacuation {
+    until(async || cluster.client.evacuation(id).await.ok().filter(&is_so)).await
+}
+
+fn count(evacuation: &Evacuation, state: MoveState) -> usize {
+    evacuation.moves.iter().filter(|it| it.state == state).count()
+}
+
+async fn an_evacuation_outlives_its_leader_and_empties_a_rack_of_disks_and_standbys(
+    mut cluster: Cluster,
+) {
+    for index in 0..6 {
+        cluster.create(&format!("disk-{index}"), "ash").await;
+    }
+    cluster.protect("disk-0", Some("birch"), false).await;
+    cluster.create("guarded", "birch").await;
+    cluster.protect("guarded", Some("aspen"), false).await;
+    cluster.decline_handoffs(true);
+    cluster.agent("ash").script(|report| _ = report.guests.insert(name("disk-1"), 1));
+
+    let order = StartEvacuation { racks: vec!["a".to_owned()], ..Default::default() };
+    let ordered = cluster.client.evacuate(&order).await.unwrap();
+    assert_eq!(ordered.moves.len(), 6);
+    assert!(ordered.moves[5].waiting.as_ref().unwrap().contains("fill the link of ash"));
+    assert_eq!(cluster.client.evacuate(&of("ash")).await.unwrap().id, ordered.id);
+    assert_refused(cluster.client.start_move(&move_to("guarded", "ash")).await, "being evacuated");
+
+    cluster.replace_leader().await;
+    cluster.decline_handoffs(false);
+    let ended = evacuation_until(&cluster, &ordered.id, |it| it.state.is_final()).await;
+    assert_eq!((ended.state, count(&ended, MoveState::Completed)), (EvacuationState::Completed, 6));
+    assert!(ordered.moves.iter().all(|first| ended.moves.iter().any(|last| last.id == first.id)));
+    assert_eq!(cluster.record("disk-0").await.owner.host.as_str(), "beech");
+    assert_eq!(cluster.standby_until("guarded", |_| true).await.host.as_str(), "beech");
+
+    let (ash, aspen) = (cluster.host("ash").await, cluster.host("aspen").await);
+    assert!(ash.cordoned && !ash.safe_to_power_off && aspen.safe_to_power_off);
+    assert!(!cluster.client.uncordon_host(&ash.name).await.unwrap().cordoned);
+}
+
+async fn a_dry_run_plans_and_an_impossible_order_is_refused_and_neither_changes_anything(
+    cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    cluster.create("log", "ash").await;
+    let plan =
+        cluster.client.evacuate(&StartEvacuation { dry_run: true, ..of("ash") }).await.unwrap();
+    assert_eq!((plan.state, count(&plan, MoveState::Queued)), (EvacuationState::Planned, 2));
+    assert_eq!(plan.seconds_left.unwrap().round(), 21.0);
+
+    let everything =
+        StartEvacuation { racks: vec!["a".to_owned(), "b".to_owned()], ..Default::default() };
+    assert_refused(cluster.client.evacuate(&everything).await, "no host can take it");
+    assert_refused(cluster.client.evacuate(&of("oak")).await, "no host oak");
+    assert_eq!(cluster.client.evacuations().await.unwrap(), []);
+    assert!(!cluster.host("ash").await.cordoned);
+}
+
+async fn an_evacuation_is_paused_resumed_and_cancelled(cluster: Cluster) {
+    for index in 0..10 {
+        cluster.create(&format!("disk-{index}"), "ash").await;
+    }
+    cluster.decline_handoffs(true);
+    let id = cluster.client.evacuate(&of("ash")).await.unwrap().id;
+    let queued = count(&cluster.client.pause_evacuation(&id).await.unwrap(), MoveState::Queued);
+    cluster.decline_handoffs(false);
+    let paused =
+        evacuation_until(&cluster, &id, |it| count(it, MoveState::Completed) == 10 - queued).await;
+    assert_eq!(count(&paused, MoveState::Queued), queued);
+
+    cluster.decline_handoffs(true);
+    assert!(
+        count(&cluster.client.resume_evacuation(&id).await.unwrap(), MoveState::Queued) < queued
+    );
+    let cancelled = cluster.client.cancel_evacuation(&id).await.unwrap();
+    assert!(
+        cancelled.moves.iter().all(|it| it.state.is_final())
+            && count(&cancelled, MoveState::Aborted) > 0
+    );
+    assert_refused(cluster.client.resume_evacuation(&id).await, "has ended");
+}
+
+async fn a_silent_destination_is_replaced(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.decline_handoffs(true);
+    let ordered = cluster.client.evacuate(&of("ash")).await.unwrap();
+    let first_try = cluster.record("db").await.moving.unwrap().to.copy;
+    cluster.agents["ash"].script(move |report| {
+        report
+            .moves
+            .iter_mut()
+            .filter(|it| it.to == first_try)
+            .for_each(|it| it.peer_silent_seconds = 11.0);
+    });
+    let turned =
+        evacuation_until(&cluster, &ordered.id, |it| it.moves[0].to != ordered.moves[0].to).await;
+    cluster.decline_handoffs(false);
+    assert_eq!(
+        cluster.move_until(ordered.moves[0].id, MoveState::Completed).await.to,
+        turned.moves[0].to
+    );
+}
+
+async fn a_vms_disks_go_to_one_host_and_stay_if_one_of_them_does(cluster: Cluster) {
+    for (vm, disk) in
+        [("web", "web-0"), ("web", "web-1"), ("web", "web-2"), ("db", "db-0"), ("db", "db-1")]
+    {
+        cluster.create_for(Some(vm), disk, "ash").await;
+    }
+    let late = cluster.record("db-1").await.id;
+    cluster.agents["ash"].script(move |report| {
+        report
+            .moves
+            .iter_mut()
+            .filter(|it| it.disk == late)
+            .for_each(|it| it.phase = agent::Phase::Mirroring);
+    });
+    let id = cluster.client.evacuate(&of("ash")).await.unwrap().id;
+    let is_halfway =
+        |it: &Evacuation| count(it, MoveState::Completed) == 3 && count(it, MoveState::Ready) == 1;
+    let halfway = evacuation_until(&cluster, &id, is_halfway).await;
+    let (web, db): (Vec<_>, Vec<_>) = halfway.moves.iter().partition(|it| it.state.is_final());
+    assert!(
+        web.iter().all(|it| it.to == web[0].to) && db.iter().all(|it| it.held && it.to == db[0].to)
+    );
+
+    cluster.client.abort_move(db[0].id).await.unwrap();
+    let ended = evacuation_until(&cluster, &id, |it| it.state.is_final()).await;
+    assert_eq!((ended.state, count(&ended, MoveState::Aborted)), (EvacuationState::Failed, 2));
+}

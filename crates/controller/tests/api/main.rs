@@ -1,0 +1,29 @@
+//! Real controllers on a real registry, with scripted agents that speak the protocol.
+
+/// Runs each story against both registries.
+macro_rules! on_both_registries {
+    ($($story:ident),+ $(,)?) => {
+        on_both_registries!(@ embedded, Embedded, $($story),+);
+        on_both_registries!(@ etcd, Etcd, $($story),+);
+    };
+    (@ $module:ident, $kind:ident, $($story:ident),+) => {
+        mod $module {$(
+            #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn $story() {
+                let kind = crate::cluster::Kind::$kind;
+                crate::cluster::patiently(super::$story(crate::cluster::Cluster::start(kind).await)).await;
+            }
+        )+}
+    };
+}
+
+mod access;
+mod agent;
+mod cluster;
+mod disks;
+mod evacuations;
+mod failover;
+mod monitoring;
+mod moves;
+mod restores;
+mod standbys;

@@ -1,0 +1,122 @@
+use std::io::Write;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use reqwest::Method;
+use tidewater_api::agent::CopyState;
+use tidewater_api::*;
+
+use crate::cluster::{Cluster, Kind, name, patiently, until};
+
+on_both_registries! {
+    events_tell_a_moves_story_and_admit_to_gaps,
+    alerts_say_what_to_do_and_reach_the_metrics,
+}
+
+fn repository() -> &'static Path {
+    Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))
+}
+
+fn promtool(arguments: &[&str], input: &str) {
+    let mut command = Command::new("promtool");
+    command.args(arguments).current_dir(repository().join("deploy")).stdin(Stdio::piped());
+    let mut child = command.spawn().expect("promtool, from Debian's prometheus");
+    child.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
+    assert!(child.wait().unwrap().success(), "promtool {arguments:?}");
+}
+
+async fn events_tell_a_moves_story_and_admit_to_gaps(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let cursor = cluster.client.events(None).await.unwrap().cursor;
+    let id = cluster.relocate("db", "birch").await.id;
+    let news = cluster.client.events(Some(&cursor)).await.unwrap();
+    assert!(!news.missed);
+    assert!(news.events.iter().any(|it| it.move_id == Some(id) && it.state == "completed"));
+    assert!(
+        news.events.iter().any(|it| it.kind == EventKind::Disk && it.host == Some(name("birch")))
+    );
+
+    cluster.replace_leader().await;
+    assert!(cluster.client.events(Some(&news.cursor)).await.unwrap().missed);
+}
+
+async fn alerts_say_what_to_do_and_reach_the_metrics(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    cluster.agents["ash"].script(|report| {
+        report.copies[0].state = CopyState::Quarantined;
+        report.certificate_expires_at =
+            Some(jiff::Timestamp::now().as_second().unsigned_abs() + 3600);
+    });
+    let alert = until(async || cluster.alert(AlertKind::CopyQuarantined).await).await;
+    assert!(alert.message.contains("disk recover db"));
+    assert!(cluster.alert(AlertKind::CertificateExpiry).await.is_some());
+
+    let metrics =
+        cluster.request(Method::GET, "/metrics").send().await.unwrap().text().await.unwrap();
+    assert!(metrics.contains("tidewater_alerts{kind=\"copy_quarantined\"} 1"), "{metrics}");
+    assert!(metrics.contains("tidewater_standby_lag_seconds{disk=\"db\"}"), "{metrics}");
+    promtool(&["check", "metrics"], &metrics);
+}
+
+#[test]
+fn the_shipped_rules_fire_as_described() {
+    promtool(&["check", "rules", "prometheus-rules.yml"], "");
+    promtool(&["test", "rules", "prometheus-rules.test.yml"], "");
+}
+
+#[test]
+fn the_checked_in_description_is_that_of_the_api() {
+    let (path, actual) =
+        (repository().join("docs/openapi.json"), tidewater_controller::openapi_json() + "\n");
+    if std::env::var_os("UPDATE_OPENAPI").is_some() {
+        std::fs::write(&path, &actual).unwrap();
+    }
+    assert!(
+        std::fs::read_to_string(path).unwrap() == actual,
+        "run this test with UPDATE_OPENAPI=1"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_alertmanager_is_told_when_an_alert_fires_and_when_it_clears() {
+    patiently(async {
+        let mut cluster = Cluster::start(Kind::Embedded).await;
+        let (directory, address) =
+            (cluster.directory.path(), format!("{}:29093", cluster.addresses[0].ip()));
+        std::fs::write(
+            directory.join("config.yml"),
+            "route: {receiver: nobody}\nreceivers: [{name: nobody}]",
+        )
+        .unwrap();
+        let _alertmanager = tokio::process::Command::new("prometheus-alertmanager")
+            .args(["--config.file=config.yml", "--storage.path=.", "--cluster.listen-address="])
+            .arg(format!("--web.listen-address={address}"))
+            .current_dir(directory)
+            .stderr(Stdio::null())
+            .kill_on_drop(true)
+            .spawn()
+            .expect("Debian's prometheus-alertmanager");
+        cluster.kill_controllers().await;
+        cluster.flags.push(format!("--alertmanager=http://{address}"));
+        cluster.start_controllers().await;
+        cluster.create("db", "ash").await;
+        cluster.protect("db", Some("birch"), false).await;
+
+        let http = wire::http_client(&cluster.security);
+        let is_firing = async || {
+            let answer = http.get(format!("http://{address}/api/v2/alerts")).send().await.ok()?;
+            let alerts: Vec<serde_json::Value> = answer.json().await.ok()?;
+            Some(
+                alerts.iter().any(|it| {
+                    it["labels"]["kind"] == "standby_lag" && it["labels"]["disk"] == "db"
+                }),
+            )
+        };
+        cluster.agents["ash"].script(|report| report.standbys[0].lag_seconds = None);
+        until(async || is_firing().await.filter(|firing| *firing)).await;
+        cluster.agents["ash"].script(|_| ());
+        until(async || is_firing().await.filter(|firing| !firing)).await;
+    })
+    .await;
+}

@@ -1,0 +1,174 @@
+use tidewater_api::agent::Phase;
+use tidewater_api::*;
+use tidewater_ownership::{Change, Epoch, Tally};
+
+use crate::agent::{ALLOCATED_BYTES, PAUSE_MICROS};
+use crate::cluster::{Cluster, assert_refused, move_to, name, until};
+
+on_both_registries! {
+    a_held_move_waits_in_ready_and_its_tally_outlives_the_leader,
+    an_abort_and_a_handoff_never_both_win,
+    ready_is_never_shown_from_an_old_report_and_bytes_sent_never_falls,
+    a_move_needs_a_destination_with_room,
+    a_move_without_its_peer_fails_after_its_time,
+    a_stale_copy_seeds_the_trip_back_or_a_recovery_and_expires,
+    a_capped_rack_grants_its_uplink_to_those_who_send,
+}
+
+fn held(disk: &str, to: &str) -> StartMove {
+    StartMove { hold: true, ..move_to(disk, to) }
+}
+
+async fn a_held_move_waits_in_ready_and_its_tally_outlives_the_leader(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let id = cluster.client.start_move(&held("db", "birch")).await.unwrap().id;
+    cluster.move_until(id, MoveState::Ready).await;
+    assert_refused(cluster.client.start_move(&move_to("db", "beech")).await, "under way");
+    let limited = cluster.client.limit_move(id, Some(1000)).await.unwrap();
+    assert_eq!(limited.limit_bytes_per_second, Some(1000));
+
+    cluster.client.complete_move(id).await.unwrap();
+    cluster.move_until(id, MoveState::Completed).await;
+    let disk = cluster.client.disk(&name("db")).await.unwrap();
+    let copies: Vec<_> =
+        disk.copies.iter().map(|it| (it.host.as_str(), it.role, it.epoch)).collect();
+    assert_eq!(copies, [("birch", CopyRole::Owner, Epoch(2)), ("ash", CopyRole::Stale, Epoch(1))]);
+    assert_refused(cluster.client.abort_move(id).await, "already handed");
+
+    let stored = async || {
+        cluster.client.backup_registry().await.unwrap()["entries"][format!("move/{id}")].take()
+    };
+    until(async || {
+        (stored().await["ending"]["tally"]["pause_micros"] == PAUSE_MICROS).then_some(())
+    })
+    .await;
+    cluster.replace_leader().await;
+    let listed = cluster.client.moves(&MoveFilter::default()).await.unwrap();
+    assert_eq!(
+        (listed[0].pause_ms, listed[0].bytes_sent, listed[0].from.as_str()),
+        (4.0, 1000, "ash")
+    );
+}
+
+async fn an_abort_and_a_handoff_never_both_win(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.decline_handoffs(true);
+    for _ in 0..20 {
+        let from = cluster.record("db").await.owner.host;
+        let to = if from.as_str() == "ash" { "birch" } else { "ash" };
+        let id = cluster.client.start_move(&move_to("db", to)).await.unwrap().id;
+        let record = cluster.record("db").await;
+        let copy = record.moving.as_ref().unwrap().to.copy;
+        let commit = Change::Commit { copy, from: record.epoch, id, tally: Tally::default() };
+        let (_, aborted) = tokio::join!(
+            cluster.agents[to].swap(&record, commit, &[]),
+            cluster.client.abort_move(id)
+        );
+        let state = cluster.client.show_move(id).await.unwrap().state;
+        let owner = cluster.client.disk(&name("db")).await.unwrap().owner;
+        let expected = if aborted.is_ok() {
+            (MoveState::Aborted, from)
+        } else {
+            (MoveState::Completed, name(to))
+        };
+        assert_eq!((state, owner), expected);
+    }
+}
+
+async fn ready_is_never_shown_from_an_old_report_and_bytes_sent_never_falls(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let id = cluster.client.start_move(&held("db", "birch")).await.unwrap().id;
+    cluster.move_until(id, MoveState::Ready).await;
+
+    // The reports still arrive, but each could have been on its way for any length of time.
+    cluster.agent("ash").script(|report| report.echo = None);
+    cluster.move_until(id, MoveState::Copying).await;
+    cluster.agent("ash").script(|report| {
+        (report.moves[0].phase, report.moves[0].tally.bytes_sent) = (Phase::Mirroring, 10);
+    });
+    assert_eq!(cluster.move_until(id, MoveState::Mirroring).await.bytes_sent, 1000);
+    cluster.agent("ash").stop().await;
+    cluster.move_until(id, MoveState::Copying).await;
+    assert_eq!(cluster.client.abort_move(id).await.unwrap().bytes_sent, 1000);
+}
+
+async fn a_move_needs_a_destination_with_room(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.create("log", "ash").await;
+    for (host, free_bytes) in [("aspen", 1), ("birch", 1), ("beech", ALLOCATED_BYTES * 3 / 2)] {
+        cluster.agents[host].script(move |report| report.free_bytes = free_bytes);
+        until(async || (cluster.host(host).await.free_bytes == free_bytes).then_some(())).await;
+    }
+    cluster.decline_handoffs(true);
+    let anywhere = |disk| StartMove { to: None, ..move_to(disk, "ash") };
+    assert_refused(cluster.client.start_move(&move_to("db", "ash")).await, "already on ash");
+    assert_refused(cluster.client.start_move(&move_to("db", "birch")).await, "no room");
+    assert_eq!(cluster.client.start_move(&anywhere("db")).await.unwrap().to.as_str(), "beech");
+    assert_refused(cluster.client.start_move(&anywhere("log")).await, "3 without room");
+}
+
+async fn a_move_without_its_peer_fails_after_its_time(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.create("log", "aspen").await;
+    cluster
+        .agent("ash")
+        .script(|report| report.moves.iter_mut().for_each(|it| it.peer_silent_seconds = 600.0));
+    let silent = cluster.client.start_move(&held("db", "birch")).await.unwrap();
+    let orphan = StartMove { give_up_seconds: Some(4), ..held("log", "birch") };
+    let orphan = cluster.client.start_move(&orphan).await.unwrap();
+    cluster.agent("aspen").stop().await;
+    for started in [silent, orphan] {
+        assert!(
+            cluster
+                .move_until(started.id, MoveState::Failed)
+                .await
+                .error
+                .unwrap()
+                .contains("gave up")
+        );
+        assert_eq!(cluster.client.disk(&started.disk).await.unwrap().owner, started.from);
+    }
+}
+
+async fn a_stale_copy_seeds_the_trip_back_or_a_recovery_and_expires(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.relocate("db", "birch").await;
+    let recover = |from: &str| RecoverDisk { new_name: name("old"), from: Some(name(from)) };
+    assert_refused(cluster.client.recover_disk(&name("db"), &recover("beech")).await, "on ash");
+
+    cluster.decline_handoffs(true);
+    let (db, from_ash) = (name("db"), recover("ash"));
+    let (recovered, ()) = tokio::join!(cluster.client.recover_disk(&db, &from_ash), async {
+        cluster.record("old").await;
+        assert_refused(cluster.client.delete_disk(&db).await, "being recovered");
+        assert_refused(cluster.client.start_move(&move_to("db", "ash")).await, "being recovered");
+        cluster.decline_handoffs(false);
+    });
+    assert_eq!(recovered.unwrap().recovered_from.unwrap().role, CopyRole::Stale);
+
+    let back =
+        cluster.client.start_move(&StartMove { to: None, ..move_to("db", "ash") }).await.unwrap();
+    assert_eq!(cluster.move_until(back.id, MoveState::Completed).await.to.as_str(), "ash");
+    assert_eq!(cluster.client.disk(&db).await.unwrap().copies.len(), 2);
+
+    cluster.kill_controllers().await;
+    cluster.flags.push("--keep-stale=1s".to_owned());
+    cluster.start_controllers().await;
+    until(async || cluster.record("db").await.retired.is_empty().then_some(())).await;
+}
+
+async fn a_capped_rack_grants_its_uplink_to_those_who_send(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.create("log", "aspen").await;
+    cluster.decline_handoffs(true);
+    cluster.client.set_rack_uplink("a", Some(10_000_000)).await.unwrap();
+    let granted = async |host: &str, rate: u64| {
+        let grant = || cluster.agents[host].state.lock().orders.rack_grant.clone();
+        until(async || grant().filter(|grant| grant.bytes_per_second == rate)).await
+    };
+    cluster.client.start_move(&move_to("db", "birch")).await.unwrap();
+    assert_eq!(granted("ash", 10_000_000).await.other_racks, [name("birch")]);
+    cluster.client.start_move(&move_to("log", "beech")).await.unwrap();
+    granted("ash", 5_000_000).await;
+    granted("aspen", 5_000_000).await;
+}

@@ -1,0 +1,117 @@
+use std::time::Instant;
+
+use tidewater_api::*;
+use tidewater_ownership::Epoch;
+
+use crate::cluster::{Cluster, assert_refused, move_to, name, until};
+
+on_both_registries! {
+    a_standby_goes_to_another_rack_and_swaps_roles_on_promotion,
+    lag_grows_in_silence_and_through_a_change_of_leader_and_its_alert_clears,
+    a_standby_that_lost_its_point_is_seeding_and_offers_nothing,
+    without_its_owner_an_async_standby_is_recovered_from_and_never_promoted,
+    a_sync_standby_is_promoted_over_a_dead_owner_and_its_move,
+    a_promotion_that_loses_its_owner_is_withdrawn_even_if_nobody_waits,
+}
+
+async fn a_standby_goes_to_another_rack_and_swaps_roles_on_promotion(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    assert_refused(cluster.client.promote_standby(&name("db")).await, "no standby");
+    let standby = cluster.protect("db", None, false).await;
+    assert_eq!(cluster.host(standby.host.as_str()).await.rack, "b");
+    assert_refused(
+        cluster.client.add_standby(&name("db"), &AddStandby::default()).await,
+        "already has",
+    );
+
+    let disk = cluster.client.promote_standby(&name("db")).await.unwrap();
+    assert_eq!((disk.owner, disk.epoch), (standby.host, Epoch(2)));
+    assert_eq!(disk.standby.unwrap().host.as_str(), "ash");
+    assert_eq!(cluster.client.remove_standby(&name("db")).await.unwrap().standby, None);
+}
+
+async fn lag_grows_in_silence_and_through_a_change_of_leader_and_its_alert_clears(
+    mut cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    cluster.agent("ash").stop().await;
+    let stopped = Instant::now();
+    for _ in 0..2 {
+        let alert = until(async || cluster.alert(AlertKind::StandbyLag).await).await;
+        let silent_seconds = stopped.elapsed().as_secs_f64();
+        let standby = cluster.standby_until("db", |_| true).await;
+        assert!(
+            standby.lag_seconds >= silent_seconds.max(5.0),
+            "{standby:?} after {silent_seconds}"
+        );
+        assert_eq!((standby.state, alert.disk), (StandbyState::Behind, Some(name("db"))));
+        cluster.kill_controllers().await;
+        cluster.start_controllers().await;
+    }
+    cluster.agent("ash").start();
+    until(async || cluster.client.alerts().await.unwrap().is_empty().then_some(())).await;
+}
+
+async fn a_standby_that_lost_its_point_is_seeding_and_offers_nothing(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    cluster.agents["birch"]
+        .script(|report| report.copies[0].error = Some("staging is full".to_owned()));
+    let alert = until(async || cluster.alert(AlertKind::StandbyError).await).await;
+    assert!(alert.message.contains("staging is full"));
+
+    cluster.agents["ash"].script(|report| report.standbys[0].caught_up = false);
+    cluster.agents["birch"].script(|report| report.copies[0].point_taken_at = None);
+    until(async || cluster.alert(AlertKind::StandbyReseeding).await).await;
+    cluster.standby_until("db", |standby| standby.state == StandbyState::Seeding).await;
+    let recover = RecoverDisk { new_name: name("new"), from: None };
+    assert_refused(cluster.client.recover_disk(&name("db"), &recover).await, "seeding");
+}
+
+async fn without_its_owner_an_async_standby_is_recovered_from_and_never_promoted(
+    mut cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    cluster.stop_until_down("ash").await;
+    assert_refused(cluster.client.promote_standby(&name("db")).await, "disk recover db --as");
+    assert_eq!(cluster.client.moves(&MoveFilter::default()).await.unwrap(), []);
+
+    let recover = RecoverDisk { new_name: name("new"), from: None };
+    let new = cluster.client.recover_disk(&name("db"), &recover).await.unwrap();
+    assert_eq!(new.owner.as_str(), "birch");
+    assert!(new.recovered_from.unwrap().age_seconds.unwrap() >= 4.0);
+    assert_eq!(cluster.record("db").await.owner.host.as_str(), "ash");
+}
+
+async fn a_sync_standby_is_promoted_over_a_dead_owner_and_its_move(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), true).await;
+    let held = cluster
+        .client
+        .start_move(&StartMove { hold: true, ..move_to("db", "beech") })
+        .await
+        .unwrap();
+    assert_refused(cluster.client.promote_standby(&name("db")).await, "under way");
+
+    cluster.agent("ash").stop().await;
+    assert_eq!(cluster.client.promote_standby(&name("db")).await.unwrap().owner.as_str(), "birch");
+    assert_eq!(cluster.client.show_move(held.id).await.unwrap().state, MoveState::Aborted);
+}
+
+async fn a_promotion_that_loses_its_owner_is_withdrawn_even_if_nobody_waits(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    cluster.decline_handoffs(true);
+    let db = name("db");
+    let id = tokio::select! {
+        answer = cluster.client.promote_standby(&db) => panic!("{answer:?}"),
+        disk = cluster.disk_until("db", |disk| disk.moving.is_some()) => disk.moving.unwrap(),
+    };
+    cluster.agent("ash").stop().await;
+    cluster.replace_leader().await;
+    assert!(
+        cluster.move_until(id, MoveState::Aborted).await.error.unwrap().contains("flushed writes")
+    );
+}

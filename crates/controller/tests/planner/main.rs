@@ -1,0 +1,50 @@
+//! The planner alone: single rounds, and whole evacuations in a fluid model.
+
+mod fluid;
+mod rounds;
+
+use tidewater_controller::planner::{Disk, Order, Site, Sites};
+use tidewater_ownership::{DiskId, HostName};
+
+/// 25 Gb/s.
+const LINK: u64 = 3_125_000_000;
+const TERABYTE: u64 = 1_000_000_000_000;
+
+fn host(name: &str) -> HostName {
+    name.parse().unwrap()
+}
+
+/// A host's rack is the first letter of its name, and rack `s` is being evacuated.
+fn sites<S: AsRef<str>>(names: impl IntoIterator<Item = S>) -> Sites {
+    let site = |name: &str| Site {
+        rack: name[..1].to_owned(),
+        up: true,
+        evacuating: name.starts_with('s'),
+        capacity_bytes: 1000 * TERABYTE,
+        free_bytes: 1000 * TERABYTE,
+        uplink: Some(LINK),
+        ..Site::default()
+    };
+    let hosts = names.into_iter().map(|name| (host(name.as_ref()), site(name.as_ref())));
+    Sites { hosts: hosts.collect(), ..Sites::default() }
+}
+
+/// Disks of a terabyte that are ordered off `owner`.
+fn disks(owner: &str, ids: std::ops::Range<u128>) -> Vec<Disk> {
+    let disk = |id| Disk {
+        id: DiskId::from_u128(id),
+        vm: None,
+        owner: host(owner),
+        allocated_bytes: TERABYTE,
+        write_bytes_per_second: 0,
+        standby: None,
+        replacement: None,
+        seeds: Vec::new(),
+        abandoned: Vec::new(),
+        siblings: None,
+        order: Some(Order::default()),
+        standby_must_leave: false,
+        job: None,
+    };
+    ids.map(disk).collect()
+}

@@ -1,0 +1,100 @@
+use std::collections::BTreeSet;
+
+use tidewater_controller::planner::{Disk, Job, NoPlace, Purpose, Sites, Stage, Wait, place, plan};
+
+use crate::{LINK, TERABYTE, disks, host, sites};
+
+fn admitted(disks: &[Disk]) -> Vec<&Job> {
+    disks
+        .iter()
+        .filter_map(|disk| disk.job.as_ref())
+        .filter(|job| job.stage != Stage::Queued)
+        .collect()
+}
+
+/// Plans, lets `time_passes` happen to each admitted move, and plans again.
+fn after(sites: &Sites, disks: Vec<Disk>, time_passes: impl Fn(&mut Job)) -> Vec<Disk> {
+    let mut disks = plan(sites.clone(), disks).disks;
+    let jobs = disks.iter_mut().filter_map(|disk| disk.job.as_mut());
+    for job in jobs.filter(|job| job.stage != Stage::Queued) {
+        job.seconds_admitted = 60.0;
+        time_passes(job);
+    }
+    plan(sites.clone(), disks).disks
+}
+
+#[test]
+fn more_than_two_moves_are_admitted_only_if_the_link_has_room() {
+    let sites = sites(["s", "a", "b", "c"]);
+    let count =
+        |time_passes: fn(&mut Job)| admitted(&after(&sites, disks("s", 0..20), time_passes)).len();
+    assert_eq!(count(|job| job.bytes_per_second = LINK / 2), 2);
+    assert_eq!(count(|job| job.bytes_per_second = LINK / 10), 3);
+    assert_eq!(count(|job| job.stage = Stage::Ready), 4);
+    assert_eq!(count(|job| job.silent_seconds = 2.0), 4);
+    assert_eq!(count(|job| job.limit_bytes_per_second = Some(1000)), 4);
+}
+
+#[test]
+fn small_disks_are_admitted_ahead() {
+    let mut small = disks("s", 0..40);
+    small.iter_mut().for_each(|disk| disk.allocated_bytes = LINK / 20);
+    assert_eq!(admitted(&plan(sites(["s", "a"]), small).disks).len(), 10);
+}
+
+#[test]
+fn sources_are_given_different_destinations() {
+    let all = [disks("s1", 0..5), disks("s2", 5..10), disks("s3", 10..15)].concat();
+    let planned = plan(sites(["s1", "s2", "s3", "a", "b", "c", "d", "e", "f"]), all).disks;
+    let under_way = planned.iter().filter_map(|it| Some((&it.owner, it.job.as_ref()?)));
+    let pairs: BTreeSet<_> = under_way
+        .filter(|(_, job)| job.stage == Stage::Copying)
+        .map(|(from, job)| (&job.to, from))
+        .collect();
+    assert_eq!(pairs.iter().map(|(to, _)| to).collect::<BTreeSet<_>>().len(), pairs.len());
+}
+
+#[test]
+fn a_destination_is_given_up_once_waiting_has_cost_as_much_as_starting_over() {
+    let sites = sites(["s", "a", "b"]);
+    let first = plan(sites.clone(), disks("s", 0..1)).disks.remove(0).job.unwrap().to;
+    let destination = |bytes_done: u64, silent_seconds: f64| {
+        let stall = |job: &mut Job| {
+            (job.bytes_remaining, job.silent_seconds) = (TERABYTE - bytes_done, silent_seconds)
+        };
+        after(&sites, disks("s", 0..1), stall).remove(0).job.unwrap().to
+    };
+    assert_eq!(destination(0, 9.0), first);
+    assert_ne!(destination(0, 10.0), first);
+    assert_eq!(destination(100 * LINK, 99.0), first);
+    assert_ne!(destination(100 * LINK, 100.0), first);
+}
+
+#[test]
+fn no_host_is_promised_more_than_it_has_room_for() {
+    let mut sites = sites(["s", "a"]);
+    sites.hosts.get_mut(&host("a")).unwrap().free_bytes = 3 * TERABYTE;
+    let plan = plan(sites, disks("s", 0..5));
+    assert_eq!(plan.disks.iter().filter(|disk| disk.job.is_some()).count(), 3);
+    assert_eq!(
+        plan.waiting.iter().filter(|(_, wait)| matches!(wait, Wait::NoDestination(_))).count(),
+        2
+    );
+}
+
+#[test]
+fn placement_keeps_copies_apart_and_likes_old_bytes() {
+    let mut sites = sites(["a1", "a2", "b1", "b2"]);
+    let mut disk = disks("a1", 0..1).remove(0);
+    assert!(place(&sites, &disk, Purpose::Standby).unwrap().as_str().starts_with('b'));
+    disk.seeds.push((host("b2"), TERABYTE));
+    assert_eq!(place(&sites, &disk, Purpose::Move), Ok(host("b2")));
+    disk.standby = Some(host("b1"));
+    assert_eq!(place(&sites, &disk, Purpose::Move), Ok(host("a2")));
+
+    sites.hosts.get_mut(&host("a2")).unwrap().up = false;
+    sites.hosts.get_mut(&host("b2")).unwrap().cordoned = true;
+    assert_eq!(place(&sites, &disk, Purpose::Move), Ok(host("b1")));
+    let no_place = NoPlace { down: 1, cordoned: 1, full: 0, occupied: 1 };
+    assert_eq!(place(&sites, &disk, Purpose::Standby), Err(no_place));
+}

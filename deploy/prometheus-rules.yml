@@ -1,0 +1,31 @@
+# Scrape every controller. Only the one that leads has series for the cluster, so each rule takes
+# the maximum over all of them. `tidewater alerts` names the disks and hosts, and says what to do.
+groups:
+  - name: tidewater
+    interval: 1s
+    rules:
+      - alert: TidewaterStandbyLag
+        expr: max by (disk) (tidewater_standby_lag_seconds) > 5
+        labels:
+          severity: warning
+        annotations:
+          summary: The standby of {{ $labels.disk }} is more than 5 s behind.
+      - alert: TidewaterDataAtRisk
+        expr: max by (kind) (tidewater_alerts{kind=~"copy_.*|standby_reseeding|registry_frozen"}) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: Run `tidewater alerts` to see what to do about {{ $labels.kind }}.
+      - alert: TidewaterNeedsAttention
+        expr: max by (kind) (tidewater_alerts{kind=~"standby_error|host_down|move_stuck|certificate_expiry"}) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: Run `tidewater alerts` to see what to do about {{ $labels.kind }}.
+      - alert: TidewaterNoLeader
+        expr: absent(tidewater_controller_leader == 1)
+        for: 15s
+        labels:
+          severity: critical
+        annotations:
+          summary: No controller leads, so nothing watches the standbys or plans the moves.
