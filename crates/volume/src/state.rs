@@ -104,7 +104,7 @@ impl StateFile {
     pub(crate) fn open(directory: &dyn Directory) -> io::Result<Self> {
         let (mut slot, state) = Slot::open(directory, Path::new(STATE_FILE))?
             .ok_or_else(|| corrupt("the state file is missing"))?;
-        // What was read may be what a failed sync left in the cache, or the one undamaged copy.
+        // What was read may be what a failed sync left in the cache.
         slot.store(&state)?;
         Ok(Self { slot: slot.into(), durable: Mutex::new(state), failure: OnceLock::new() })
     }

@@ -5,7 +5,8 @@
 //! ```
 //!
 //! The file holds this twice. A value that is replaced fits one sector, so a power cut leaves each
-//! copy old or new. Once stored, both are new, so damage to one doesn't bring back an old value.
+//! copy old or new. Once stored, both are new, so damage to one doesn't bring back an old value,
+//! and is mended when the file is next opened.
 
 use std::io;
 use std::marker::PhantomData;
@@ -56,6 +57,12 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
             return Err(io::Error::new(io::ErrorKind::Unsupported, message));
         }
         let value = postcard::from_bytes(encoded).map_err(corrupt)?;
+        let (first, second) = both.split_at(COPY_BYTES);
+        for (damaged, sound, offset) in [(first, second, 0), (second, first, COPY_BYTES as u64)] {
+            if parse(damaged).is_none() {
+                file.write_at(&[sound], offset)?;
+            }
+        }
         // A crash may have come between the write and its sync. What is read now is relied on.
         file.sync()?;
         Ok(Some((Self { file, revision, value: PhantomData }, value)))
