@@ -105,6 +105,9 @@ impl Replica {
 
     /// The sender is starting from nothing, so the checkpoint no longer means anything.
     pub fn forget_checkpoint(&self) -> io::Result<()> {
+        // The image may come from an earlier copy whose sync failed. Pages that were never written
+        // look clean, and would compare equal.
+        self.image.file().evict(0..self.image.size_bytes());
         self.state.update(|state| state.checkpoint = None)
     }
 
