@@ -84,8 +84,11 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         checked.put_u64_le(self.revision);
         checked.put_uint_le(encoded.len() as u64, 4);
         checked.put_slice(&encoded);
+        // Whole sectors, so that replacing a value never has to grow the file.
+        let mut copy = [&crc(&checked).to_le_bytes(), &checked[..]].concat();
+        copy.resize(copy.len().next_multiple_of(512), 0);
         for offset in [0, COPY_BYTES as u64] {
-            self.file.write_at(&[&crc(&checked).to_le_bytes(), &checked], offset)?;
+            self.file.write_at(&[&copy], offset)?;
         }
         self.file.sync()
     }
