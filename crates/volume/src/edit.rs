@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use tidewater_bitmap::RangeSet;
 
 /// The granularity of change tracking. A disk's last block may be shorter.
 pub const BLOCK_BYTES: u64 = 4096;
@@ -80,6 +81,23 @@ impl Edit {
             Self::Zero { .. } => target.fill(0),
         }
     }
+}
+
+/// What `edits` come to, as edits that don't overlap.
+pub(crate) fn net_effect(edits: &[Edit]) -> Vec<Edit> {
+    let (mut covered, mut net) = (RangeSet::new(), Vec::new());
+    for edit in edits.iter().rev() {
+        let mut visible = RangeSet::from_iter([edit.bytes()]);
+        covered.overlapping(edit.bytes()).for_each(|hidden| visible.remove(hidden));
+        covered.insert(edit.bytes());
+        net.extend(visible.iter().map(|part| match edit {
+            Edit::Data { offset, data } => {
+                Edit::Data { offset: part.start, data: data.slice(within(&part, *offset)) }
+            }
+            Edit::Zero { .. } => Edit::zero(part),
+        }));
+    }
+    net
 }
 
 /// Every block that `bytes` touches.

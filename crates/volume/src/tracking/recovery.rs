@@ -10,7 +10,7 @@ use tidewater_ownership::CopyId;
 use super::backlog::Ledger;
 use super::intents::{Entry, file_name};
 use super::stage::Batch;
-use crate::edit::{BLOCK_BYTES, Edit, Runs, overlap};
+use crate::edit::{BLOCK_BYTES, Edit, Runs, net_effect, overlap};
 use crate::image::Image;
 use crate::storage::{Directory, Reader, corrupt, match_device};
 
@@ -25,8 +25,8 @@ pub(crate) struct Recovered {
 struct Replay {
     blocks: u64,
     sequence: u64,
-    /// How many edits batch `sequence` has, unless it is known to have been applied.
-    last_batch_edits: Option<usize>,
+    /// The runs of batch `sequence`, unless it is known to have been applied.
+    last_batch: Option<Runs>,
     views: BTreeMap<CopyId, (Ledger, Bitmap)>,
     /// Batches that the image may have lost to a power cut, though a peer has them.
     unsynced: VecDeque<(u64, Runs)>,
@@ -62,22 +62,24 @@ pub(crate) fn recover(
         if batch.edits.iter().any(|edit| edit.bytes().end > image.size_bytes()) {
             return Err(corrupt("a staged write lies outside the disk"));
         }
+        let runs: Runs = batch.edits.iter().map(Edit::blocks).collect();
         if sequence == last {
             // Nothing newer has reached the image, so applying all of it again is harmless. Part
             // of it could undo the rest, and if any is missing it was applied, or never flushed.
-            let Some(count) = replay.last_batch_edits.filter(|it| *it <= batch.edits.len()) else {
+            let Some(logged) = replay.last_batch.take_if(|it| runs.starts_with(it)) else {
                 continue;
             };
             // One more is a write that was refused, though enough of it reached the stage.
-            batch.edits.truncate(count);
-        } else if !batch.edits.is_empty() {
-            let entry =
-                Entry::Batch { sequence, runs: batch.edits.iter().map(Edit::blocks).collect() };
+            batch.edits.truncate(logged.len());
+        } else if !runs.is_empty() {
+            let entry = Entry::Batch { sequence, runs };
             log.append(&entry, &[])?;
             log.sync()?;
             replay.step(entry);
         }
-        batch.edits.iter().try_for_each(|edit| image.apply(edit))?;
+        // The batch may have been flushed, and the stage is not durable. So no edit may be put
+        // over a later one, even for a moment.
+        net_effect(&batch.edits).iter().try_for_each(|edit| image.apply(edit))?;
     }
     image.sync()?;
     Ok(replay.finish())
@@ -86,7 +88,7 @@ pub(crate) fn recover(
 impl Replay {
     fn new(blocks: u64, sequence: u64) -> Self {
         let (views, unsynced) = Default::default();
-        Self { blocks, sequence, last_batch_edits: None, views, unsynced, ever_synced: false }
+        Self { blocks, sequence, last_batch: None, views, unsynced, ever_synced: false }
     }
 
     fn step(&mut self, entry: Entry) {
@@ -95,7 +97,7 @@ impl Replay {
             Entry::Batch { sequence, runs } => {
                 self.views.values().for_each(|view| owe(view, &runs));
                 self.sequence = sequence;
-                self.last_batch_edits = Some(runs.len());
+                self.last_batch = Some(runs.clone());
                 self.unsynced.push_back((sequence, runs));
             }
             Entry::Synced { sequence } => {
