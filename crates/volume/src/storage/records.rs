@@ -90,9 +90,8 @@ impl Writer {
     pub fn sync(&mut self) -> io::Result<()> {
         self.file.sync()?;
         self.durable = self.end;
-        // An empty record, so that damage to the last real one shows too. It can be done without.
-        let _ = self.append_encoded(&[], &[]);
-        Ok(())
+        // An empty record, so that damage to the last real one shows too.
+        self.append_encoded(&[], &[])
     }
 
     /// Keeps zeroes written ahead of the records. Syncing a write into those changes no metadata,
