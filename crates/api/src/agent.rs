@@ -174,7 +174,7 @@ pub struct StandbyReport {
 pub struct Orders {
     pub token: u64,
     pub mark: RegistryMark,
-    /// Every record that names a copy on this host.
+    /// Every record that names a copy on this host, or is attached to it.
     pub records: Vec<Record>,
     /// The peer addresses of the hosts that those records name.
     pub peers: BTreeMap<HostName, String>,

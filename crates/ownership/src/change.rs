@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{CopyId, Epoch, HostName, MoveId, Position};
 use crate::record::{Holder, Mode, Move, Outcome, Record, Retired, Standby, Tally, UnixSeconds};
 
+/// A guest needs one, and two while it migrates.
+const ATTACHED_MAX: usize = 16;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Change {
     // What a copy asks for itself.
@@ -79,6 +82,8 @@ pub enum Change {
     Grow {
         size_bytes: u64,
     },
+    Attach(HostName),
+    Detach(HostName),
     Delete,
     /// Brings a record that was restored from a backup up to what a copy has won since.
     Adopt {
@@ -121,6 +126,8 @@ pub enum Refusal {
     OutOfSync,
     #[error("a disk can only grow, and this one has {0} bytes")]
     Shrink(u64),
+    #[error("the disk is attached to {ATTACHED_MAX} hosts; free one with `tidewater disk detach`")]
+    Attachments,
 }
 
 impl Change {
@@ -256,7 +263,16 @@ impl Record {
                 require(*size_bytes >= self.size_bytes, Refusal::Shrink(self.size_bytes))?;
                 self.size_bytes = *size_bytes;
             }
+            Change::Attach(host) => {
+                require(self.epoch > Epoch::UNBORN, Refusal::Unborn)?;
+                if !self.attached.contains(host) {
+                    require(self.attached.len() < ATTACHED_MAX, Refusal::Attachments)?;
+                    self.attached.push(host.clone());
+                }
+            }
+            Change::Detach(host) => self.attached.retain(|attached| attached != host),
             Change::Delete => {
+                self.attached.clear();
                 let ended = self.fail_any_move("the disk was deleted", now);
                 self.discard_standbys(now);
                 self.retire(self.owner.clone(), Some(self.epoch), now);

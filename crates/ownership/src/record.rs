@@ -29,6 +29,9 @@ pub struct Record {
     pub moving: Option<Move>,
     pub standby: Option<Standby>,
     pub retired: Vec<Retired>,
+    /// The hosts that keep a socket for the disk's guest, whoever owns it.
+    #[serde(default)]
+    pub attached: Vec<HostName>,
     /// The tombstone. The record stays until every holder has released its copy.
     pub deleted: bool,
 }
@@ -145,6 +148,7 @@ impl Record {
             moving: None,
             standby: None,
             retired: Vec::new(),
+            attached: Vec::new(),
             deleted: false,
         }
     }
@@ -159,6 +163,11 @@ impl Record {
         });
         let incoming = incoming.map(|job| (&job.to, Role::Incoming));
         owner.into_iter().chain(standbys).chain(incoming).chain(retired)
+    }
+
+    /// The hosts whose orders carry this record. One may come twice.
+    pub fn hosts(&self) -> impl Iterator<Item = &HostName> {
+        self.copies().map(|(holder, _)| &holder.host).chain(&self.attached)
     }
 
     pub fn role(&self, copy: CopyId) -> Option<Role> {

@@ -221,6 +221,17 @@ fn a_restored_record_catches_up_and_never_goes_back() {
 }
 
 #[test]
+fn an_attachment_outlives_moves_and_ends_with_the_disk() {
+    let cedar = holder(CEDAR).host;
+    let attach = Change::Attach(cedar.clone());
+    let moved =
+        after(&[attach.clone(), attach.clone(), start_move(FIRST, BIRCH), commit(BIRCH, 1)]);
+    assert_eq!(moved.hosts().filter(|host| **host == cedar).count(), 1);
+    assert_eq!(after(&[attach.clone(), Change::Detach(cedar)]).attached, []);
+    assert_eq!(after(&[attach, Change::Delete]).attached, []);
+}
+
+#[test]
 fn a_record_survives_json() {
     let record =
         after(&[add_standby(CEDAR, Mode::Sync), enrol(CEDAR, 1), start_move(FIRST, BIRCH)]);

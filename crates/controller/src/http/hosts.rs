@@ -170,6 +170,9 @@ fn clearance(cluster: &Cluster, host: &HostName) -> Answer<Vec<Edit>> {
 }
 
 fn next_change(record: &Record, host: &HostName) -> Change {
+    if record.attached.contains(host) {
+        return Change::Detach(host.clone());
+    }
     if let Some(job) = record.moving.as_ref().filter(|job| job.to.host == *host) {
         return Change::Fail { id: job.id, reason: format!("{host} was removed") };
     }

@@ -161,7 +161,7 @@ impl Catalog {
         ids.into_iter().filter_map(|id| self.disks.get(id))
     }
 
-    /// Every record that names a copy on `host`.
+    /// Every record that names a copy on `host`, or is attached to it.
     pub(crate) fn on_host(&self, host: &HostName) -> impl Iterator<Item = &Versioned<Record>> {
         self.records(self.index.by_host.get(host).into_iter().flatten())
     }
@@ -222,8 +222,8 @@ impl Catalog {
 impl Index {
     /// Enters `record` in every index that it belongs in, or takes it out of them.
     fn enter(&mut self, record: &Record, present: bool) {
-        for (holder, _) in record.copies() {
-            enter_under(&mut self.by_host, &holder.host, record.id, present);
+        for host in record.hosts() {
+            enter_under(&mut self.by_host, host, record.id, present);
         }
         if let Some(vm) = record.vm.as_ref().filter(|_| !record.deleted) {
             enter_under(&mut self.by_vm, vm, record.id, present);

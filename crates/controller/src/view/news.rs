@@ -26,8 +26,8 @@ impl Cluster {
                 News::Host { name, before } => {
                     let after = self.catalog.hosts.get(&name).map(|it| &it.registration);
                     if before.as_ref().map(|it| &it.registration) != after {
-                        let neighbours = self.catalog.on_host(&name).flat_map(|it| it.copies());
-                        stir.hosts.extend(neighbours.map(|(holder, _)| holder.host.clone()));
+                        let neighbours = self.catalog.on_host(&name).flat_map(|it| it.hosts());
+                        stir.hosts.extend(neighbours.cloned());
                     }
                     if after.is_none() {
                         self.fleet.hosts.remove(&name);
@@ -67,7 +67,7 @@ impl Cluster {
         let after = self.catalog.disks.get(&id).map(|it| &it.value);
         self.fleet.follow(before, after);
         for record in before.into_iter().chain(after) {
-            stir.hosts.extend(record.copies().map(|(holder, _)| holder.host.clone()));
+            stir.hosts.extend(record.hosts().cloned());
             stir.planner |= record.moving.is_some();
         }
         let (Some(before), Some(after)) = (before, after) else { return };
