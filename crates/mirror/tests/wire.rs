@@ -1,0 +1,74 @@
+//! Frames between agents arrive as they were sent, or not at all.
+
+use std::io::{self, ErrorKind};
+
+use bytes::Bytes;
+use tidewater_mirror::wire::{FrameReader, FrameWriter, VERSION, exchange_versions};
+
+async fn frames(count: u8) -> Vec<u8> {
+    let mut sent = Vec::new();
+    let mut writer = FrameWriter::new(&mut sent);
+    for number in 0..count {
+        let payload = [Bytes::from("pay"), Bytes::new(), Bytes::from("load")];
+        writer.write(&number, &payload).await.unwrap();
+    }
+    sent
+}
+
+/// The frames that are taken from `bytes`, and why no more are.
+async fn take(bytes: &[u8], bytes_max: usize) -> (Vec<u8>, ErrorKind) {
+    let (mut reader, mut numbers) = (FrameReader::new(bytes, bytes_max), Vec::new());
+    loop {
+        match reader.read().await {
+            Ok((number, payload)) => {
+                assert_eq!(payload, "payload");
+                numbers.push(number);
+            }
+            Err(error) => return (numbers, error.kind()),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_stream_that_is_cut_anywhere_yields_only_its_whole_frames() {
+    let sent = frames(3).await;
+    for length in 0..=sent.len() {
+        let whole: Vec<_> = (0..3).take(length / (sent.len() / 3)).collect();
+        assert_eq!(take(&sent[..length], 64).await, (whole, ErrorKind::UnexpectedEof));
+    }
+}
+
+#[tokio::test]
+async fn any_flipped_bit_is_detected() {
+    let sent = frames(1).await;
+    for bit in 0..sent.len() * 8 {
+        let mut damaged = sent.clone();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        assert_eq!(take(&damaged, 64).await, (vec![], ErrorKind::InvalidData), "bit {bit}");
+    }
+}
+
+#[tokio::test]
+async fn a_lost_or_repeated_frame_is_detected() {
+    let sent = frames(3).await;
+    let each: Vec<_> = sent.chunks(sent.len() / 3).collect();
+    for second in [each[0], each[2]] {
+        assert_eq!(take(&[each[0], second].concat(), 64).await, (vec![0], ErrorKind::InvalidData));
+    }
+}
+
+#[tokio::test]
+async fn a_frame_that_is_too_large_is_refused_from_its_header_alone() {
+    assert_eq!(take(&frames(1).await[..16], 6).await, (vec![], ErrorKind::InvalidData));
+}
+
+#[tokio::test]
+async fn another_version_or_protocol_is_refused() {
+    let greet = async |magic: &[u8], version: u32| {
+        let theirs = io::Cursor::new([magic, &version.to_le_bytes()].concat());
+        exchange_versions(&mut tokio::io::join(theirs, Vec::new())).await
+    };
+    greet(b"TIDE", VERSION).await.unwrap();
+    assert!(greet(b"TIDE", VERSION + 1).await.unwrap_err().to_string().contains("upgrade"));
+    assert!(greet(b"HTTP", VERSION).await.unwrap_err().to_string().contains("not a Tidewater"));
+}

@@ -1,0 +1,104 @@
+//! An open file on a simulated disk.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::{fmt, io};
+
+use tidewater_device::SECTOR_BYTES;
+use tidewater_volume::storage::File;
+
+use super::inode::Inode;
+use super::{Disk, IMAGE, index};
+
+#[derive(Debug)]
+pub(super) struct Handle {
+    pub disk: Disk,
+    pub inode: usize,
+    pub name: PathBuf,
+}
+
+impl Handle {
+    fn with<T>(&self, work: impl FnOnce(&mut Inode) -> T) -> T {
+        work(&mut self.disk.0.lock().files.inodes[self.inode])
+    }
+
+    fn operate<T>(&self, work: impl FnOnce(&mut Inode) -> T) -> io::Result<T> {
+        self.disk.begin_operation()?;
+        Ok(self.with(work))
+    }
+}
+
+impl fmt::Display for Handle {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:p}/{}", self.disk.0, self.name.display())
+    }
+}
+
+impl File for Handle {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.operate(|inode| inode.read(buffer, offset))
+    }
+
+    /// One that fails, or that a crash interrupts, leaves some of its first sectors written.
+    fn write_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
+        let data = parts.concat();
+        let end = offset + data.len() as u64;
+        let was_up = !self.disk.is_down();
+        let result = self.disk.begin_operation().and_then(|()| {
+            let needs_space = self.with(|inode| inode.seek_hole(offset)) < end;
+            if needs_space { self.disk.expect_room() } else { Ok(()) }
+        });
+        trace!("  {self}: write {offset}..{end}: {result:?}");
+        if result.is_ok() {
+            self.with(|inode| inode.write(&data, offset));
+        } else if was_up {
+            let reached = fastrand::u64(offset..end) / SECTOR_BYTES * SECTOR_BYTES;
+            self.with(|inode| inode.write(&data[..index(reached.saturating_sub(offset))], offset));
+        }
+        result
+    }
+
+    fn punch(&self, bytes: Range<u64>) -> io::Result<()> {
+        trace!("  {self}: punch {bytes:?}");
+        self.operate(|inode| inode.punch(bytes))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let result = self.operate(Inode::sync);
+        trace!("  {self}: sync: {result:?}");
+        if result.is_err() && !self.disk.is_down() {
+            self.with(Inode::fail_sync);
+            self.disk.0.lock().has_dropped_writes |= self.name == *IMAGE;
+        }
+        result
+    }
+
+    fn length(&self) -> io::Result<u64> {
+        self.operate(|inode| inode.length())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.operate(|inode| inode.set_length(length))
+    }
+
+    fn allocated_bytes(&self) -> io::Result<u64> {
+        self.operate(|inode| inode.allocated_bytes())
+    }
+
+    fn seek_data(&self, offset: u64) -> io::Result<Option<u64>> {
+        self.operate(|inode| inode.seek_data(offset))
+    }
+
+    fn seek_hole(&self, offset: u64) -> io::Result<u64> {
+        self.operate(|inode| inode.seek_hole(offset))
+    }
+
+    fn read_cached(&self, buffer: &mut [u8], offset: u64) -> bool {
+        self.read_at(buffer, offset).is_ok()
+    }
+
+    fn evict(&self, _bytes: Range<u64>) {
+        trace!("  {self}: evict");
+        self.with(Inode::evict);
+    }
+}

@@ -1,0 +1,164 @@
+//! One file: what reads see, what the device holds, and the changes between the two.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewater_device::SECTOR_BYTES;
+use tidewater_volume::BLOCK_BYTES;
+
+use super::index;
+
+type Sector = Arc<[u8; 512]>;
+
+const BLOCK_SECTORS: u64 = BLOCK_BYTES / SECTOR_BYTES;
+
+#[derive(Clone, Debug, Default)]
+struct Content {
+    sectors: BTreeMap<u64, Sector>,
+    length: u64,
+}
+
+#[derive(Clone, Debug)]
+enum Change {
+    /// `None` makes a hole.
+    Sector(u64, Option<Sector>),
+    Length(u64),
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Inode {
+    cached: Content,
+    durable: Content,
+    unsynced: Vec<Change>,
+}
+
+impl Content {
+    fn apply(&mut self, change: &Change) {
+        match change {
+            Change::Sector(number, Some(sector)) => {
+                self.sectors.insert(*number, Arc::clone(sector));
+            }
+            Change::Sector(number, None) => drop(self.sectors.remove(number)),
+            Change::Length(length) if *length < self.length => self.cut_to(*length),
+            Change::Length(length) => self.length = *length,
+        }
+    }
+
+    fn cut_to(&mut self, length: u64) {
+        self.length = length;
+        self.sectors.split_off(&length.div_ceil(SECTOR_BYTES));
+        if let Some(last) = self.sectors.get_mut(&(length / SECTOR_BYTES)) {
+            Arc::make_mut(last)[index(length % SECTOR_BYTES)..].fill(0);
+        }
+    }
+}
+
+/// Each sector that `length` bytes at `offset` touch, their place in it, and its place in them.
+fn sectors(offset: u64, length: usize) -> impl Iterator<Item = (u64, Range<usize>, Range<usize>)> {
+    let end = offset + length as u64;
+    (offset / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES)).map(move |number| {
+        let start = number * SECTOR_BYTES;
+        let (from, to) = (start.max(offset), end.min(start + SECTOR_BYTES));
+        (number, index(from - start)..index(to - start), index(from - offset)..index(to - offset))
+    })
+}
+
+impl Inode {
+    pub(super) fn length(&self) -> u64 {
+        self.cached.length
+    }
+
+    pub(super) fn allocated_bytes(&self) -> u64 {
+        let mut blocks: Vec<_> = self.cached.sectors.keys().map(|it| it / BLOCK_SECTORS).collect();
+        blocks.dedup();
+        blocks.len() as u64 * BLOCK_BYTES
+    }
+
+    pub(super) fn read(&self, buffer: &mut [u8], offset: u64) {
+        for (number, in_sector, in_buffer) in sectors(offset, buffer.len()) {
+            match self.cached.sectors.get(&number) {
+                Some(sector) => buffer[in_buffer].copy_from_slice(&sector[in_sector]),
+                None => buffer[in_buffer].fill(0),
+            }
+        }
+    }
+
+    pub(super) fn write(&mut self, data: &[u8], offset: u64) {
+        if data.is_empty() {
+            return;
+        }
+        if offset + data.len() as u64 > self.length() {
+            self.set_length(offset + data.len() as u64);
+        }
+        for (number, in_sector, in_data) in sectors(offset, data.len()) {
+            let mut sector = self.cached.sectors.get(&number).map_or([0; 512], |old| **old);
+            sector[in_sector].copy_from_slice(&data[in_data]);
+            self.change(Change::Sector(number, Some(Arc::new(sector))));
+        }
+    }
+
+    /// As on a real file system, only whole blocks become holes.
+    pub(super) fn punch(&mut self, bytes: Range<u64>) {
+        let numbers = bytes.start / SECTOR_BYTES..bytes.end / SECTOR_BYTES;
+        let present: Vec<u64> = self.cached.sectors.range(numbers).map(|(it, _)| *it).collect();
+        for number in present {
+            let block = number / BLOCK_SECTORS * BLOCK_BYTES;
+            let is_whole = bytes.start <= block && block + BLOCK_BYTES <= bytes.end;
+            self.change(Change::Sector(number, (!is_whole).then(|| Arc::new([0; 512]))));
+        }
+    }
+
+    pub(super) fn set_length(&mut self, length: u64) {
+        self.change(Change::Length(length));
+    }
+
+    pub(super) fn seek_data(&self, offset: u64) -> Option<u64> {
+        let mut later = self.cached.sectors.range(offset / BLOCK_BYTES * BLOCK_SECTORS..);
+        let block = later.next()?.0 / BLOCK_SECTORS;
+        Some(offset.max(block * BLOCK_BYTES)).filter(|data| *data < self.length())
+    }
+
+    pub(super) fn seek_hole(&self, mut offset: u64) -> u64 {
+        while self.seek_data(offset) == Some(offset) {
+            offset = self.length().min((offset / BLOCK_BYTES + 1) * BLOCK_BYTES);
+        }
+        offset
+    }
+
+    pub(super) fn sync(&mut self) {
+        self.unsynced.drain(..).for_each(|change| self.durable.apply(&change));
+    }
+
+    /// As on Linux, what was not written stays in the cache, and is never tried again.
+    pub(super) fn fail_sync(&mut self) {
+        self.unsynced.retain(|change| matches!(change, Change::Length(_)) || fastrand::bool());
+        self.sync();
+    }
+
+    /// Forgets what only looked clean.
+    pub(super) fn evict(&mut self) {
+        self.cached = self.durable.clone();
+        self.unsynced.iter().for_each(|change| self.cached.apply(change));
+    }
+
+    pub(super) fn lose_power(&mut self) {
+        super::keep_any(&mut self.unsynced);
+        self.sync();
+        self.durable.cut_to(self.durable.length);
+        self.evict();
+    }
+
+    /// Flips bits of one byte, behind the cache's back and in it.
+    pub(super) fn damage(&mut self, offset: u64) {
+        let mut byte = [0];
+        self.read(&mut byte, offset);
+        self.write(&[byte[0] ^ fastrand::u8(1..)], offset);
+        self.sync();
+    }
+
+    fn change(&mut self, change: Change) {
+        self.cached.apply(&change);
+        self.unsynced.push(change);
+    }
+}

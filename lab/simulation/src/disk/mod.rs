@@ -1,0 +1,272 @@
+//! Storage that keeps its promises and no more.
+//!
+//! A power cut keeps any subset of the unsynced sectors, punches, changes of length and changes to
+//! the directory. Any operation can be the one at which the process dies or the device fails.
+//! Choices come from the thread's `fastrand`, so seed that.
+
+mod file;
+mod inode;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_volume::storage::{Directory, File, Limits};
+
+use file::Handle;
+use inode::Inode;
+
+/// The name of the file whose failed syncs [`Disk::has_dropped_writes`] tells of.
+pub(crate) const IMAGE: &str = "image";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// The process dies, and the cache lives on.
+    Kill,
+    PowerCut,
+    /// One operation fails. If that is a sync, it drops some of what it should have written.
+    Error,
+    /// There is no more space, until [`Disk::heal`].
+    Full,
+}
+
+/// One directory. Clones are handles on the same one.
+#[derive(Clone, Debug, Default)]
+pub struct Disk(Arc<Mutex<State>>);
+
+#[derive(Debug, Default)]
+struct State {
+    files: Files,
+    limits: Limits,
+    boots: u64,
+    /// The next fault, and how many operations come before it.
+    armed: Option<(Fault, u32)>,
+    /// The crash since which every operation fails.
+    crash: Option<Fault>,
+    is_full: bool,
+    has_dropped_writes: bool,
+}
+
+/// Points names at inodes or at nothing, all at once.
+type Relink = Vec<(PathBuf, Option<usize>)>;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Files {
+    inodes: Vec<Inode>,
+    names: BTreeMap<PathBuf, usize>,
+    durable_names: BTreeMap<PathBuf, usize>,
+    unsynced: Vec<Relink>,
+}
+
+thread_local! {
+    static OTHER_THREAD: RefCell<Option<Box<dyn FnMut()>>> = const { RefCell::new(None) };
+}
+
+/// Runs `other` before each storage operation of `work`, as another thread might.
+pub(crate) fn interleaved<T>(other: impl FnMut() + 'static, work: impl FnOnce() -> T) -> T {
+    OTHER_THREAD.set(Some(Box::new(other)));
+    let result = work();
+    OTHER_THREAD.take();
+    result
+}
+
+pub(crate) fn index(number: u64) -> usize {
+    usize::try_from(number).expect("simulated disks are small")
+}
+
+/// Keeps none, all, or a share of `changes`. The extremes are likely, since they find most.
+fn keep_any<T>(changes: &mut Vec<T>) {
+    let percent = [0, 10, 50, 90, 100][fastrand::usize(..5)];
+    changes.retain(|_| fastrand::u8(..100) < percent);
+}
+
+fn relink(names: &mut BTreeMap<PathBuf, usize>, change: Relink) {
+    for (name, inode) in change {
+        match inode {
+            Some(inode) => names.insert(name, inode),
+            None => names.remove(&name),
+        };
+    }
+}
+
+impl Files {
+    fn change(&mut self, change: Relink) {
+        relink(&mut self.names, change.clone());
+        self.unsynced.push(change);
+    }
+
+    fn sync(&mut self) {
+        self.unsynced.drain(..).for_each(|change| relink(&mut self.durable_names, change));
+    }
+
+    fn lose_power(&mut self) {
+        keep_any(&mut self.unsynced);
+        self.sync();
+        self.names = self.durable_names.clone();
+        self.names.values().for_each(|inode| self.inodes[*inode].lose_power());
+    }
+}
+
+impl Disk {
+    pub fn new(limits: Limits) -> Self {
+        Self(Arc::new(State { limits, ..State::default() }.into()))
+    }
+
+    /// Lets `operations` more succeed, and strikes the next.
+    pub fn arm(&self, fault: Fault, operations: u32) {
+        self.0.lock().armed = Some((fault, operations));
+    }
+
+    /// Makes room, and calls off the fault that was to come.
+    pub fn heal(&self) {
+        let mut state = self.0.lock();
+        (state.armed, state.is_full) = (None, false);
+    }
+
+    /// Strikes now, with a kill or a power cut.
+    pub fn crash(&self, fault: Fault) {
+        self.0.lock().crash.get_or_insert(fault);
+    }
+
+    pub fn is_down(&self) -> bool {
+        self.0.lock().crash.is_some()
+    }
+
+    /// Whether a sync of the image has failed since the last restart.
+    pub fn has_dropped_writes(&self) -> bool {
+        self.0.lock().has_dropped_writes
+    }
+
+    /// Call once nothing is open. Says whether the image's unsynced writes may be gone.
+    pub fn restart(&self) -> bool {
+        self.heal();
+        let mut state = self.0.lock();
+        trace!("  {:p}: restart after {:?}", self.0, state.crash);
+        let lost_power = state.crash.take() == Some(Fault::PowerCut);
+        if lost_power {
+            state.files.lose_power();
+            state.boots += 1;
+        }
+        std::mem::take(&mut state.has_dropped_writes) || lost_power
+    }
+
+    /// Each file's name and length.
+    pub fn list(&self) -> Vec<(PathBuf, u64)> {
+        let files = &self.0.lock().files;
+        files.names.iter().map(|(name, it)| (name.clone(), files.inodes[*it].length())).collect()
+    }
+
+    /// The offsets in a file that are not padding: those at or shortly before a byte that isn't 0.
+    pub fn used_bytes(&self, name: &Path) -> Vec<u64> {
+        let files = &self.0.lock().files;
+        let inode = &files.inodes[files.names[name]];
+        let mut bytes = vec![0; index(inode.length()) + 7];
+        inode.read(&mut bytes, 0);
+        (0..).zip(bytes.windows(8)).filter(|(_, it)| *it != [0; 8]).map(|(at, _)| at).collect()
+    }
+
+    /// Flips bits in one byte of a file.
+    pub fn damage(&self, name: &Path, offset: u64) {
+        let files = &mut self.0.lock().files;
+        files.inodes[files.names[name]].damage(offset);
+    }
+
+    pub(crate) fn snapshot(&self) -> Files {
+        self.0.lock().files.clone()
+    }
+
+    /// Puts a snapshot back, which is like a power cut at the time it was taken.
+    pub(crate) fn restore(&self, files: Files) {
+        let mut state = self.0.lock();
+        (state.files, state.crash) = (files, Some(Fault::PowerCut));
+    }
+
+    /// Runs a check of the simulation's own, which no fault strikes.
+    pub(crate) fn unharmed<T>(&self, look: impl FnOnce() -> T) -> T {
+        let armed = self.0.lock().armed.take();
+        let result = look();
+        self.0.lock().armed = armed;
+        result
+    }
+
+    fn begin_operation(&self) -> io::Result<()> {
+        if let Some(mut other) = OTHER_THREAD.take() {
+            other();
+            OTHER_THREAD.set(Some(other));
+        }
+        let state = &mut *self.0.lock();
+        match state.armed.take().filter(|_| state.crash.is_none()) {
+            None => {}
+            Some((fault, left @ 1..)) => state.armed = Some((fault, left - 1)),
+            Some((Fault::Error, 0)) => return Err(io::Error::other("simulated I/O error")),
+            Some((Fault::Full, 0)) => state.is_full = true,
+            Some((crash, 0)) => state.crash = Some(crash),
+        }
+        state.crash.map_or(Ok(()), |crash| Err(io::Error::other(format!("simulated {crash:?}"))))
+    }
+
+    fn expect_room(&self) -> io::Result<()> {
+        if self.0.lock().is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn operate<T>(&self, work: impl FnOnce(&mut Files) -> T) -> io::Result<T> {
+        self.begin_operation()?;
+        Ok(work(&mut self.0.lock().files))
+    }
+
+    fn handle(&self, name: &Path, inode: usize) -> Arc<dyn File> {
+        Arc::new(Handle { disk: self.clone(), inode, name: name.into() })
+    }
+}
+
+impl Directory for Disk {
+    fn open(&self, name: &Path) -> io::Result<Option<Arc<dyn File>>> {
+        let inode = self.operate(|files| files.names.get(name).copied())?;
+        Ok(inode.map(|inode| self.handle(name, inode)))
+    }
+
+    fn create(&self, name: &Path) -> io::Result<Arc<dyn File>> {
+        self.remove(name)?;
+        self.expect_room()?;
+        let inode = self.operate(|files| {
+            let inode = files.inodes.len();
+            files.inodes.push(Inode::default());
+            files.change(vec![(name.into(), Some(inode))]);
+            inode
+        })?;
+        Ok(self.handle(name, inode))
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.operate(|files| {
+            let inode = *files.names.get(from).ok_or(io::ErrorKind::NotFound)?;
+            files.change(vec![(from.into(), None), (to.into(), Some(inode))]);
+            Ok(())
+        })?
+    }
+
+    fn remove(&self, name: &Path) -> io::Result<()> {
+        self.operate(|files| files.change(vec![(name.into(), None)]))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.operate(Files::sync)
+    }
+
+    /// Space may run out between a look and a write, so a full disk often denies it.
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.begin_operation()?;
+        Ok(if self.expect_room().is_err() && fastrand::bool() { 0 } else { 1 << 50 })
+    }
+
+    fn cache_identity(&self, _name: &Path) -> Option<u64> {
+        Some(self.0.lock().boots)
+    }
+
+    fn limits(&self) -> Limits {
+        self.0.lock().limits
+    }
+}

@@ -1,0 +1,142 @@
+//! What the guest has been told, and so what the disk may hold.
+//!
+//! Each sector that is written is filled with a stamp that no other has. Zeroes are stamp 0.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use tidewater_device::SECTOR_BYTES;
+use tidewater_ownership::Position;
+use tidewater_volume::Edit;
+
+use crate::disk::index;
+
+/// A disk's content: one stamp for each sector.
+pub(crate) type Stamps = Vec<u64>;
+
+pub(crate) fn stamps_of(bytes: &[u8]) -> Stamps {
+    let stamp = |sector: &[u8]| {
+        assert!(sector[8..] == sector[..sector.len() - 8], "a sector holds bytes nobody wrote");
+        u64::from_le_bytes(*sector.first_chunk().expect("a sector is whole"))
+    };
+    bytes.chunks(index(SECTOR_BYTES)).map(stamp).collect()
+}
+
+/// Writes new stamps to `sectors`, and zeroes to those of them that are `blank`.
+pub(crate) fn stamped(sectors: Range<u64>, blank: &Range<u64>) -> Edit {
+    let offset = sectors.start * SECTOR_BYTES;
+    let stamp = |sector| if blank.contains(&sector) { 0 } else { fastrand::u64(1..) };
+    let data: Vec<_> = sectors.map(|sector| stamp(sector).to_le_bytes().repeat(64)).collect();
+    Edit::Data { offset, data: data.concat().into() }
+}
+
+/// The sectors that `edit` changes, and what to.
+fn changes(edit: &Edit) -> impl Iterator<Item = (usize, u64)> {
+    let Range { start, end } = edit.bytes();
+    let stamps = stamps_of(edit.payload()).into_iter().chain(std::iter::repeat(0));
+    (index(start / SECTOR_BYTES)..index(end / SECTOR_BYTES)).zip(stamps)
+}
+
+#[track_caller]
+pub(crate) fn expect_equal(found: &[u64], expected: &[u64], promise: &str) {
+    let wrong: Vec<_> = (0..expected.len()).filter(|it| found[*it] != expected[*it]).collect();
+    assert!(wrong.is_empty(), "{promise}: sectors {wrong:?} differ");
+}
+
+#[derive(Debug)]
+pub(crate) struct Guest {
+    /// What a read must return.
+    pub current: Stamps,
+    /// For each sector, all that it has held since the last flush.
+    unflushed: Vec<Vec<u64>>,
+    /// Writes that failed or were never answered. They may turn up, until the next restart is over.
+    doubtful: Vec<(usize, u64)>,
+    /// The disk at each batch boundary. Writes that nobody tracks don't move the position on.
+    history: BTreeMap<Position, Vec<Stamps>>,
+}
+
+impl Guest {
+    pub(crate) fn new(sectors: usize) -> Self {
+        let (current, unflushed) = (vec![0; sectors], vec![vec![0]; sectors]);
+        Self { current, unflushed, doubtful: Vec::new(), history: BTreeMap::new() }
+    }
+
+    /// Aligned or not, short or long, often on the same few sectors, and sometimes a trim.
+    pub(crate) fn random_edit(&self) -> Edit {
+        let total = self.current.len() as u64;
+        let start = fastrand::u64(..if fastrand::u8(..4) == 0 { total.min(16) } else { total });
+        let (start, length) = match fastrand::u8(..16) {
+            0 => (start, fastrand::u64(1..=total)),
+            1..8 => (start, fastrand::u64(1..20)),
+            _ => (start / 8 * 8, 8 * fastrand::u64(1..3)),
+        };
+        let sectors = start..total.min(start + length);
+        match fastrand::u8(..10) {
+            0..3 => Edit::zero(sectors.start * SECTOR_BYTES..sectors.end * SECTOR_BYTES),
+            3 => stamped(sectors, &(start + fastrand::u64(..4)..start + 24)),
+            _ => stamped(sectors, &(0..0)),
+        }
+    }
+
+    pub(crate) fn acknowledged(&mut self, edit: &Edit, batch: Option<Position>) {
+        for (sector, stamp) in changes(edit) {
+            self.current[sector] = stamp;
+            self.unflushed[sector].push(stamp);
+        }
+        if let Some(position) = batch {
+            self.history.insert(position, vec![self.current.clone()]);
+        }
+    }
+
+    pub(crate) fn unanswered(&mut self, edit: &Edit) {
+        for (sector, stamp) in changes(edit) {
+            self.doubtful.push((sector, stamp));
+            self.unflushed[sector].push(stamp);
+        }
+    }
+
+    pub(crate) fn flushed(&mut self) {
+        self.unflushed = self.current.iter().map(|stamp| vec![*stamp]).collect();
+    }
+
+    /// The disk is now at `position`, though no write has put it there.
+    pub(crate) fn reached(&mut self, position: Position) {
+        self.history.entry(position).or_default().push(self.current.clone());
+    }
+
+    /// Holds the owner's disk against every acknowledged write.
+    pub(crate) fn expect_acknowledged(&mut self, found: Stamps, promise: &str) {
+        for (sector, stamp) in self.doubtful.iter().filter(|(it, stamp)| found[*it] == *stamp) {
+            self.current[*sector] = *stamp;
+            self.unflushed[*sector].push(*stamp);
+        }
+        expect_equal(&found, &self.current, promise);
+    }
+
+    /// Holds a restarted owner's disk against what it may have lost, and what it owned up to.
+    pub(crate) fn restarted(&mut self, found: Stamps, lost_cache: bool, admits_loss: bool) {
+        if !lost_cache {
+            self.expect_acknowledged(found, "a kill loses no acknowledged write");
+        } else if !admits_loss {
+            self.expect_acknowledged(found, "a loss of unflushed writes is reported");
+        } else {
+            for (sector, stamp) in found.iter().enumerate() {
+                let is_doubtful = self.doubtful.contains(&(sector, *stamp));
+                let is_allowed = is_doubtful || self.unflushed[sector].contains(stamp);
+                assert!(is_allowed, "flushed writes survive: sector {sector} is older");
+                self.unflushed[sector].push(*stamp);
+            }
+            self.current = found;
+        }
+        self.doubtful.clear();
+    }
+
+    /// Holds a standby's image against the disk as it was at the standby's point.
+    pub(crate) fn expect_point(&self, found: &Stamps, position: Position) {
+        let promise = format!("a standby equals the disk at its point ({position})");
+        let known = self.history.get(&position).unwrap_or_else(|| panic!("{promise}: no such"));
+        if !known.contains(found) {
+            expect_equal(found, &known[0], &promise);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! One host, and the copy that it holds.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use tidewater_ownership::{CopyId, DiskId, Position};
+use tidewater_volume::storage::Directory;
+use tidewater_volume::{Frozen, Identity, Volume};
+
+use crate::disk::{Disk, Fault, Files, IMAGE};
+use crate::guest::{Guest, Stamps, expect_equal, stamps_of};
+
+#[derive(Debug)]
+pub(crate) struct Host {
+    pub disk: Disk,
+    pub volume: Arc<Volume>,
+    /// Frozen readers, and what each saw first.
+    pub readers: Vec<(Arc<Frozen>, Stamps)>,
+    /// The newest point that this standby has called durable.
+    pub promised: Position,
+    pub snapshot: Option<Files>,
+}
+
+/// What a start found.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Losses {
+    pub lost_cache: bool,
+    pub admits_loss: bool,
+}
+
+pub(crate) fn random_fault() -> Fault {
+    [Fault::Kill, Fault::PowerCut, Fault::Error, Fault::Full][fastrand::usize(..4)]
+}
+
+pub fn new_identity(copy: CopyId) -> Identity {
+    let name = "disk".parse().expect("the name is valid");
+    Identity { disk: DiskId::nil(), name, copy, image: IMAGE.into() }
+}
+
+/// Opens or makes the copy and gets it `ready`. If `is_stormy`, faults strike that too.
+fn boot(
+    disk: &Disk,
+    (identity, size_bytes): (&Identity, u64),
+    is_stormy: bool,
+    mut ready: impl FnMut(&Volume) -> io::Result<()>,
+) -> (Arc<Volume>, Losses) {
+    let mut losses = Losses::default();
+    loop {
+        losses.lost_cache |= disk.restart();
+        let is_armed = is_stormy && fastrand::u8(..3) == 0;
+        if is_armed {
+            disk.arm(random_fault(), fastrand::u32(..90));
+        }
+        let directory = Arc::new(disk.clone());
+        let result = Volume::open(directory.clone()).and_then(|volume| {
+            let volume =
+                volume.map_or_else(|| Volume::create(directory, identity, size_bytes), Ok)?;
+            losses.admits_loss |= volume.lost_writes();
+            ready(&volume).map(|()| volume)
+        });
+        disk.heal();
+        match result {
+            Ok(volume) if !disk.is_down() => return (Arc::new(volume), losses),
+            Err(error) => assert!(is_armed, "a copy starts on a sound disk: {error}"),
+            Ok(_) => {}
+        }
+    }
+}
+
+impl Host {
+    /// A new copy, over whatever bytes the image has.
+    pub(crate) fn install(disk: Disk, copy: CopyId, size_bytes: u64, is_stormy: bool) -> Self {
+        disk.restart();
+        (disk.remove(Path::new("identity")).and_then(|()| disk.sync())).expect("the disk is sound");
+        let (volume, _) = boot(&disk, (&new_identity(copy), size_bytes), is_stormy, |_| Ok(()));
+        Self { disk, volume, readers: Vec::new(), promised: Position::default(), snapshot: None }
+    }
+
+    pub(crate) fn copy(&self) -> CopyId {
+        self.volume.identity().copy
+    }
+
+    pub(crate) fn restart(
+        &mut self,
+        is_stormy: bool,
+        ready: impl FnMut(&Volume) -> io::Result<()>,
+    ) -> Losses {
+        self.readers.clear();
+        let copy = (self.volume.identity(), self.volume.size_bytes());
+        let (volume, losses) = boot(&self.disk, copy, is_stormy, ready);
+        self.volume = volume;
+        losses
+    }
+
+    pub(crate) fn image(&self) -> Stamps {
+        let read = || self.volume.image().read(0..self.volume.size_bytes());
+        stamps_of(&self.disk.unharmed(read).expect("the disk is sound"))
+    }
+
+    /// Whether the image can't be relied on until the copy has been opened anew.
+    pub(crate) fn has_failed(&self) -> bool {
+        self.disk.is_down() || self.volume.image().failure().is_some()
+    }
+
+    /// Opens a reader of the standby's point, and holds what it sees against the disk's history.
+    pub(crate) fn freeze(&mut self, guest: &Guest, pinned_bytes_max: u64) {
+        let Ok(Some(reader)) = self.volume.replica().freeze(pinned_bytes_max) else { return };
+        let Some(found) = self.read(&reader) else { return };
+        let position = reader.point().position;
+        guest.expect_point(&found, position);
+        assert!(position >= self.promised, "a durable point is kept: {}", self.promised);
+        self.readers.push((reader, found));
+    }
+
+    pub(crate) fn check_readers(&self) {
+        for (reader, first) in &self.readers {
+            if let Some(found) = self.read(reader) {
+                expect_equal(&found, first, "a frozen reader never changes");
+            }
+        }
+    }
+
+    /// `None` if the reader has been cut off.
+    fn read(&self, reader: &Frozen) -> Option<Stamps> {
+        self.disk.unharmed(|| reader.read(0..reader.size_bytes())).ok().map(|it| stamps_of(&it))
+    }
+}

@@ -1,0 +1,29 @@
+//! A seeded simulation of the code that holds a disk's bytes.
+//!
+//! The volumes, trackers, replicas and both ends of each stream are the ones that ship. The
+//! [`Disk`] under them, the guest, the network and the clock are simulated, on one thread, so a
+//! seed replays exactly. Ownership is taken as decided: it has a model check of its own.
+
+/// Prints a step, if `TIDEWATER_TRACE` is set.
+macro_rules! trace {
+    ($($message:tt)*) => {
+        if *$crate::IS_TRACED {
+            eprintln!($($message)*);
+        }
+    };
+}
+
+static IS_TRACED: std::sync::LazyLock<bool> =
+    std::sync::LazyLock::new(|| std::env::var_os("TIDEWATER_TRACE").is_some());
+
+mod disk;
+mod guest;
+mod host;
+mod random;
+mod stream;
+mod world;
+
+pub use disk::{Disk, Fault};
+pub use host::new_identity;
+pub use random::{explore, seeds};
+pub use world::{Peer, World};

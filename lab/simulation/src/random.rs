@@ -1,0 +1,323 @@
+//! Drives a world at random: one seed, one history.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_mirror::Item;
+use tidewater_ownership::Position;
+use tidewater_volume::storage::{Directory, Limits};
+use tidewater_volume::{BLOCK_BYTES, blocks_of};
+
+use crate::disk::{Fault, IMAGE, interleaved};
+use crate::host::random_fault;
+use crate::stream::Stream;
+use crate::world::{PEERS, Peer, World};
+
+const STEPS: usize = 600;
+const HOSTS: [Option<Peer>; 3] = [None, Some(Peer::Destination), Some(Peer::Standby)];
+
+#[derive(Clone, Copy, Debug)]
+enum Action {
+    Write,
+    Flush,
+    Read,
+    Commit,
+    SyncImage,
+    Witness,
+    Forget,
+    Wait,
+    Connect,
+    Disconnect,
+    Step,
+    ReadClaim,
+    Settle,
+    Exchange,
+    Retire,
+    Verify,
+    Freeze,
+    Go,
+    Arm,
+    Crash,
+    Mend,
+    Snapshot,
+    RollBack,
+    Damage,
+}
+
+const WEIGHTS: [(Action, usize); 24] = [
+    (Action::Write, 60),
+    (Action::Flush, 6),
+    (Action::Read, 2),
+    (Action::Commit, 30),
+    (Action::SyncImage, 6),
+    (Action::Witness, 1),
+    (Action::Forget, 1),
+    (Action::Wait, 16),
+    (Action::Connect, 24),
+    (Action::Disconnect, 2),
+    (Action::Step, 160),
+    (Action::ReadClaim, 24),
+    (Action::Settle, 12),
+    (Action::Exchange, 24),
+    (Action::Retire, 4),
+    (Action::Verify, 1),
+    (Action::Freeze, 6),
+    (Action::Go, 6),
+    (Action::Arm, 6),
+    (Action::Crash, 2),
+    (Action::Mend, 8),
+    (Action::Snapshot, 1),
+    (Action::RollBack, 1),
+    (Action::Damage, 1),
+];
+
+/// Runs `story` for each seed in `TIDEWATER_SEEDS` (`7`, or `0..100000`), or else in `default`.
+pub fn seeds(default: Range<u64>, story: impl Fn() + Sync) {
+    let parse = |text: &str| text.parse::<u64>().expect("TIDEWATER_SEEDS is N or FIRST..END");
+    let seeds = std::env::var("TIDEWATER_SEEDS").map_or(default, |it| match it.split_once("..") {
+        Some((first, end)) => parse(first)..parse(end),
+        None => parse(&it)..parse(&it) + 1,
+    });
+    let (seeds, failed) = (parking_lot::Mutex::new(seeds), std::sync::OnceLock::new());
+    let next = || seeds.lock().next().filter(|_| failed.get().is_none());
+    std::thread::scope(|scope| {
+        for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
+            scope.spawn(|| {
+                while let Some(seed) = next() {
+                    fastrand::seed(seed);
+                    if catch_unwind(AssertUnwindSafe(&story)).is_err() {
+                        failed.get_or_init(|| seed);
+                    }
+                }
+            });
+        }
+    });
+    if let Some(seed) = failed.get() {
+        panic!("replay with TIDEWATER_SEEDS={seed}, and TIDEWATER_TRACE=1 for each step");
+    }
+}
+
+/// One random history, with every check. Seed `fastrand` first.
+pub fn explore() {
+    let limits = Limits {
+        batch_bytes: any(&[8 << 10, 64 << 10, 8 << 20]),
+        feed_bytes: any(&[16 << 10, 128 << 10, 64 << 20]),
+        log_slack_bytes: any(&[0, 1 << 10, 8 << 20]),
+        slice_blocks: any(&[1, 8, 1 << 17]),
+        unfolded_bytes: any(&[8 << 10, 32 << 20]),
+        segment_bytes: any(&[1 << 10, 32 << 10, 32 << 20]),
+    };
+    let sectors = fastrand::u64(1..any(&[40, 200, 400]));
+    let garbage = fastrand::u64(..sectors)..any(&[0, sectors]);
+    let mut world = World::new(sectors, garbage, limits);
+    world.pace.frame_bytes = any(&[1, 4, 32]) * BLOCK_BYTES;
+    world.is_stormy = true;
+
+    // Each history leaves some actions out and favours others, so that rare mixes come up.
+    let weighted = |(action, weight): (Action, usize)| vec![action; weight * any(&[0, 1, 1, 1, 3])];
+    let mut actions = WEIGHTS.map(weighted).concat();
+    actions.extend([Action::Write, Action::Connect, Action::Step, Action::Exchange].repeat(8));
+    let shared = Rc::new(RefCell::new(world));
+    for _ in 0..STEPS {
+        let (action, peer, host) = (any(&actions), any(&PEERS), any(&HOSTS));
+        trace!("{action:?}, peer {peer:?}, host {host:?}");
+        match action {
+            Action::Commit => commit_amid_streams(&shared),
+            Action::ReadClaim => read_amid_commits(&shared, peer),
+            _ => shared.borrow_mut().act(action, peer, host),
+        }
+        shared.borrow_mut().restart_the_fallen();
+    }
+    shared.borrow_mut().finish();
+}
+
+fn any<T: Copy>(choices: &[T]) -> T {
+    choices[fastrand::usize(..choices.len())]
+}
+
+/// Streams and the guest go on while a batch is half way into the log or the image.
+fn commit_amid_streams(shared: &Rc<RefCell<World>>) {
+    let (volume, world) = (Arc::clone(&shared.borrow().owner.volume), Rc::clone(shared));
+    if world.borrow().handoff.is_some() {
+        return;
+    }
+    // A write that found the stage full would wait for this very commit.
+    let may_write = world.borrow().owner.disk.limits().batch_bytes >= 8 << 20;
+    let others = move || {
+        let world = &mut *world.borrow_mut();
+        for _ in 0..any(&[0, 0, 1, 8]) {
+            match fastrand::u8(..16) {
+                0 if may_write => drop(world.edit(&world.guest.random_edit())),
+                1 => world.read(),
+                _ => world.step(any(&PEERS)),
+            }
+        }
+    };
+    let _ = interleaved(others, || volume.commit());
+}
+
+/// The guest's writes land while a claim is half read.
+fn read_amid_commits(shared: &Rc<RefCell<World>>, peer: Peer) {
+    let taken = shared.borrow_mut().on_stream(peer, |stream| {
+        let (view, key) = (Arc::clone(stream.outbound.view()), stream.outbound.key());
+        Ok(stream.take_claim().map(|claim| (claim, view, key)))
+    });
+    let Some(((number, claim), view, key)) = taken.flatten() else { return };
+    let world = Rc::clone(shared);
+    let guest = move || {
+        let world = &mut *world.borrow_mut();
+        if fastrand::bool() {
+            world.edit(&world.guest.random_edit());
+            let _ = world.owner.volume.commit();
+        }
+    };
+    let frame = interleaved(guest, || Item::read(&claim, &view, &key));
+    shared.borrow_mut().on_stream(peer, |stream| Ok(frame.map(|it| stream.put_read(number, it))?));
+}
+
+impl World {
+    /// Errors are the faults' doing. What they must not lead to is checked elsewhere.
+    fn act(&mut self, action: Action, peer: Peer, host: Option<Peer>) {
+        let owner = Arc::clone(&self.owner.volume);
+        match action {
+            Action::Write => drop(self.edit(&self.guest.random_edit())),
+            Action::Flush => drop(self.flush()),
+            Action::Read => self.read(),
+            Action::SyncImage => {
+                let _ = owner.tracker().map(|it| it.sync_image().and_then(|()| it.record_sync()));
+            }
+            Action::Witness => drop(owner.witness()),
+            Action::Forget => {
+                PEERS.into_iter().filter(|it| Some(*it) != host).for_each(|it| self.disconnect(it));
+                let kept = host.map(|_| self.host(host).copy());
+                let _ = owner.track_only(kept.as_slice());
+            }
+            Action::Wait => self.now += Duration::from_millis(any(&[10, 250, 1100])),
+            Action::Connect => self.connect(peer),
+            Action::Disconnect => self.disconnect(peer),
+            Action::Step => self.step(peer),
+            Action::Settle => drop(self.on_stream(peer, Stream::settle)),
+            Action::Exchange => self.exchange(peer),
+            Action::Retire => drop(self.volume(Some(Peer::Standby)).replica().retire_segment()),
+            Action::Verify => {
+                self.always(peer, |it| it.is_verifying |= it.outbound.is_level());
+                self.verify(peer);
+            }
+            Action::Freeze => {
+                let standby = &mut self.peers[Peer::Standby as usize];
+                standby.check_readers();
+                standby.readers.retain(|_| fastrand::u8(..3) > 0);
+                standby.freeze(&self.guest, any(&[16 << 10, u64::MAX]));
+            }
+            Action::Go => self.say_go(peer),
+            Action::Arm => self.disk(host).arm(random_fault(), fastrand::u32(..any(&[8, 80]))),
+            Action::Crash if fastrand::u8(..4) == 0 => self.stop_and_start(host),
+            Action::Crash => self.crash(host, any(&[Fault::Kill, Fault::PowerCut])),
+            Action::Mend => self.mend(host),
+            Action::Snapshot => {
+                self.peers[peer as usize].snapshot = Some(self.disk(Some(peer)).snapshot());
+            }
+            Action::RollBack => {
+                // With no snapshot, the directory comes back empty.
+                let replica = &mut self.peers[peer as usize];
+                replica.disk.restore(replica.snapshot.take().unwrap_or_default());
+                replica.promised = Position::default();
+            }
+            Action::Damage => self.damage(host),
+            Action::Commit | Action::ReadClaim => unreachable!("these are interleaved"),
+        }
+    }
+
+    /// One small step of a stream. None needs the intent log.
+    fn step(&mut self, peer: Peer) {
+        let now = self.now;
+        match fastrand::u8(..12) {
+            0..2 => self.turn(peer),
+            2..4 => drop(self.on_stream(peer, Stream::read_claim)),
+            4..6 => self.always(peer, |stream| stream.send(now)),
+            6..9 => self.receive(peer),
+            9 => drop(self.on_stream(peer, Stream::save)),
+            _ => self.always(peer, |it| it.hear(fastrand::usize(1..8), now)),
+        }
+    }
+
+    fn restart_the_fallen(&mut self) {
+        while let Some(host) = HOSTS.into_iter().find(|host| self.disk(*host).is_down()) {
+            self.crash(host, Fault::Kill);
+        }
+    }
+
+    fn stop_and_start(&mut self, host: Option<Peer>) {
+        let _ = self.volume(host).close();
+        self.crash(host, any(&[Fault::Kill, Fault::PowerCut]));
+    }
+
+    /// What an operator and an agent do about a sick disk.
+    fn mend(&mut self, host: Option<Peer>) {
+        self.disk(host).heal();
+        if self.host(host).has_failed() {
+            if fastrand::bool() { self.stop_and_start(host) } else { self.crash(host, Fault::Kill) }
+        }
+    }
+
+    /// Damages one byte of a file of records, while the agent is down.
+    fn damage(&mut self, host: Option<Peer>) {
+        // The stage stands for memory: damage to it loses unflushed writes, as a power cut does.
+        self.mend(host);
+        if self.volume(host).commit().is_err() || self.host(host).has_failed() {
+            return;
+        }
+        let disk = self.disk(host).clone();
+        disk.crash(Fault::Kill);
+        let mut files = disk.list();
+        files.retain(|(name, length)| *length > 0 && name != IMAGE && name != "spill");
+        let (name, length) = &files[fastrand::usize(..files.len())];
+        let offset = fastrand::u64(..any(&[100, 2000, u64::MAX]).min(*length));
+        trace!("  damage {name:?} at {offset}");
+        disk.damage(name, offset);
+        if let Some(peer) = host {
+            self.peers[peer as usize].promised = Position::default();
+        }
+    }
+
+    /// Once the faults stop, everything must work, and one more crash must cost little.
+    fn finish(&mut self) {
+        self.is_stormy = false;
+        HOSTS.iter().for_each(|host| self.disk(*host).heal());
+        HOSTS.into_iter().for_each(|host| self.mend(host));
+        if self.handoff.is_some() {
+            PEERS.into_iter().for_each(|peer| self.disconnect(peer));
+        }
+        assert!(self.flush(), "a sound disk flushes");
+        assert!(self.edit(&self.guest.random_edit()), "a sound disk takes writes");
+        PEERS.into_iter().for_each(|peer| self.converge(peer));
+        self.expect_small_resend();
+        self.hand_over(any(&PEERS));
+        self.crash(None, Fault::PowerCut);
+        PEERS.into_iter().for_each(|peer| self.converge(peer));
+    }
+
+    fn expect_small_resend(&mut self) {
+        let tracker = self.owner.volume.tracker().expect("streams are tracked");
+        tracker.sync_image().and_then(|()| tracker.record_sync()).expect("the disk is sound");
+        let edits = [self.guest.random_edit(), self.guest.random_edit()];
+        for edit in &edits {
+            self.edit(edit);
+            self.owner.volume.commit().expect("the disk is sound");
+            (0..fastrand::u8(..20)).for_each(|_| self.step(any(&PEERS)));
+        }
+        PEERS.into_iter().for_each(|peer| drop(self.take_copied(peer)));
+        self.crash(any(&HOSTS), any(&[Fault::Kill, Fault::PowerCut]));
+        for peer in PEERS {
+            self.converge(peer);
+            for block in self.take_copied(peer).into_iter().flat_map(blocks_of) {
+                let was_written = edits.iter().any(|edit| edit.blocks().contains(&block));
+                assert!(was_written, "a crash resends only recent writes: block {block} is not");
+            }
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! Both ends of one stream, and what is on its way between them.
+//!
+//! Each method is one step that a thread of the real sender or receiver takes. An error ends the
+//! stream.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Instant;
+
+use tidewater_mirror::{Content, Error, Frame, Inbound, Item, Message, Outbound, Reply, Step};
+use tidewater_volume::{Checkpoint, Claim, Runs, Volume};
+
+#[derive(Debug)]
+pub(crate) struct Stream {
+    pub outbound: Outbound,
+    inbound: Inbound,
+    replica: Arc<Volume>,
+    /// Planned and not yet sent. `None` while a claim is being read.
+    queue: VecDeque<Option<Item>>,
+    sent: usize,
+    frames: VecDeque<Frame>,
+    replies: VecDeque<Reply>,
+    unsaved: Option<Checkpoint>,
+    unsettled: Option<u64>,
+    pub is_verifying: bool,
+    /// The bytes that have been sent as data or as hashes.
+    pub copied: Runs,
+}
+
+impl Stream {
+    pub(crate) fn open(
+        owner: &Arc<Volume>,
+        replica: &Arc<Volume>,
+        is_standby: bool,
+        now: Instant,
+    ) -> Result<Self, Error> {
+        let (inbound, welcome) = Inbound::open(replica, 0)?;
+        let outbound = Outbound::open(owner, replica.identity().copy, is_standby, &welcome, now);
+        assert!(!matches!(outbound, Err(Error::RolledBack(_))), "a sound owner is not accused");
+        Ok(Self {
+            outbound: outbound?,
+            inbound,
+            replica: Arc::clone(replica),
+            queue: VecDeque::new(),
+            sent: 0,
+            frames: VecDeque::new(),
+            replies: VecDeque::new(),
+            unsaved: None,
+            unsettled: None,
+            is_verifying: false,
+            copied: Runs::new(),
+        })
+    }
+
+    /// Takes any one of the claims that wait to be read, with its frame's number.
+    pub(crate) fn take_claim(&mut self) -> Option<(usize, Claim)> {
+        self.gather();
+        let is_unread = |place: &usize| matches!(self.queue[*place], Some(Item::Unread(_)));
+        let place = fastrand::choice((0..self.queue.len()).filter(is_unread).collect::<Vec<_>>())?;
+        let Some(Item::Unread(claim)) = self.queue[place].take() else { unreachable!() };
+        Some((self.sent + place, claim))
+    }
+
+    pub(crate) fn put_read(&mut self, number: usize, frame: Frame) {
+        self.queue[number - self.sent] = Some(Item::Ready(frame));
+    }
+
+    pub(crate) fn read_claim(&mut self) -> Result<bool, Error> {
+        let Some((number, claim)) = self.take_claim() else { return Ok(false) };
+        let frame = Item::read(&claim, self.outbound.view(), &self.outbound.key())?;
+        self.put_read(number, frame);
+        Ok(true)
+    }
+
+    pub(crate) fn send(&mut self, now: Instant) {
+        self.gather();
+        while let Some(Some(Item::Ready(frame))) =
+            self.queue.pop_front_if(|item| matches!(item, Some(Item::Ready(_))))
+        {
+            if let Message::Blocks(spans) = &frame.message {
+                let copies = |content| matches!(content, Content::Data | Content::Hashes);
+                let spans = spans.iter().filter(|span| copies(span.content));
+                self.copied.extend(spans.map(|span| span.bytes.clone()));
+            }
+            self.outbound.sending(now);
+            self.sent += 1;
+            self.frames.push_back(frame);
+        }
+    }
+
+    pub(crate) fn has_frames(&self) -> bool {
+        !self.frames.is_empty()
+    }
+
+    /// Applies the next frame, and says whether that was "go".
+    pub(crate) fn receive(&mut self) -> Result<bool, Error> {
+        let Some(Frame { message, payload }) = self.frames.pop_front() else { return Ok(false) };
+        if matches!(message, Message::Go(_)) {
+            self.unsaved = None;
+        } else if self.inbound.is_barrier(&message) {
+            self.save()?;
+        }
+        let mut differing = Runs::new();
+        match self.inbound.apply(message, payload.concat().into())? {
+            Step::Done { differing: found } => differing = found,
+            Step::Save(checkpoint) => {
+                self.unsaved = Some(checkpoint);
+                if self.inbound.saves_in_step() {
+                    self.save()?;
+                }
+            }
+            Step::Prepare(_) => {}
+            Step::Go(_) => return Ok(true),
+        }
+        let durable = self.replica.durable_position();
+        self.replies.push_back(Reply::Applied { differing, durable });
+        Ok(false)
+    }
+
+    pub(crate) fn save(&mut self) -> Result<(), Error> {
+        if let Some(checkpoint) = self.unsaved.take() {
+            self.replies.push_back(Inbound::save(&self.replica, checkpoint)?);
+        }
+        Ok(())
+    }
+
+    /// Takes up to `count` replies.
+    pub(crate) fn hear(&mut self, count: usize, now: Instant) {
+        for reply in self.replies.drain(..count.min(self.replies.len())) {
+            match reply {
+                Reply::Applied { differing, .. } => {
+                    self.outbound.applied(&differing, now).expect("an honest reply is taken");
+                }
+                Reply::Saved { checkpoint, .. } => {
+                    self.outbound.saved(checkpoint);
+                    self.unsettled = Some(checkpoint);
+                }
+                other => unreachable!("{other:?} is never queued"),
+            }
+        }
+    }
+
+    pub(crate) fn settle(&mut self) -> Result<(), Error> {
+        let Some(number) = self.unsettled.take() else { return Ok(()) };
+        Ok(self.outbound.tracker().settle(self.outbound.view(), number)?)
+    }
+
+    fn gather(&mut self) {
+        self.queue.extend(std::iter::from_fn(|| self.outbound.next_item()).map(Some));
+    }
+}

@@ -1,0 +1,367 @@
+//! An owner, a move's destination and a standby, and what each step of theirs must uphold.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::FutureExt;
+use tidewater_device::{Reply, Request, SECTOR_BYTES};
+use tidewater_mirror::{Error, Heir, Pace, bequest};
+use tidewater_ownership::{CopyId, Epoch, Memory, MoveId, Position, Tally};
+use tidewater_volume::storage::{Directory, Limits};
+use tidewater_volume::{BLOCK_BYTES, Edit, Runs, Volume};
+
+use crate::disk::{Disk, Fault, IMAGE, index};
+use crate::guest::{Guest, Stamps, expect_equal, stamped, stamps_of};
+use crate::host::Host;
+use crate::stream::Stream;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Peer {
+    Destination,
+    Standby,
+}
+
+pub(crate) const PEERS: [Peer; 2] = [Peer::Destination, Peer::Standby];
+
+#[derive(Debug)]
+pub struct World {
+    pub(crate) owner: Host,
+    pub(crate) peers: [Host; 2],
+    pub(crate) streams: [Option<Stream>; 2],
+    pub(crate) guest: Guest,
+    pub(crate) now: Instant,
+    pub(crate) pace: Pace,
+    /// Whether faults strike recovery too.
+    pub(crate) is_stormy: bool,
+    /// From "go" to its verdict, during which the guest waits.
+    pub(crate) handoff: Option<Handoff>,
+    epoch: Epoch,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Handoff {
+    to: Peer,
+    /// What the owner's image will become.
+    successor: CopyId,
+    heir: Option<Heir>,
+}
+
+fn new_copy() -> CopyId {
+    CopyId(fastrand::u64(..))
+}
+
+/// What a copy does on winning `epoch`.
+fn take_over(volume: &Volume, epoch: Epoch) -> io::Result<()> {
+    volume.replica().resign()?;
+    volume.remember(Memory { won: epoch, asked: epoch, ..volume.memory() })?;
+    volume.gate().open();
+    Ok(())
+}
+
+impl World {
+    /// An empty disk. The peers' images hold `garbage` sectors to begin with.
+    pub fn new(sectors: u64, garbage: Range<u64>, limits: Limits) -> Self {
+        let host = |garbage: Range<u64>| {
+            let (disk, edit) = (Disk::new(limits), stamped(garbage, &(0..0)));
+            let image = disk.create(IMAGE.as_ref()).expect("the disk is sound");
+            if !edit.payload().is_empty() {
+                image.write_at(&[edit.payload()], edit.bytes().start).expect("the disk is sound");
+            }
+            Host::install(disk, new_copy(), sectors * SECTOR_BYTES, true)
+        };
+        let mut world = Self {
+            owner: host(0..0),
+            peers: [host(garbage.clone()), host(garbage)],
+            streams: [None, None],
+            guest: Guest::new(index(sectors)),
+            now: Instant::now(),
+            pace: Pace { frame_bytes: 4 * BLOCK_BYTES, may_copy: true, bytes_per_second: None },
+            is_stormy: false,
+            handoff: None,
+            epoch: Epoch::UNBORN,
+        };
+        world.claim();
+        world
+    }
+
+    /// The disk of `peer`, or else of the owner.
+    pub fn disk(&self, peer: Option<Peer>) -> &Disk {
+        &self.host(peer).disk
+    }
+
+    pub fn volume(&self, peer: Option<Peer>) -> &Arc<Volume> {
+        &self.host(peer).volume
+    }
+
+    pub fn write(&mut self, sectors: Range<u64>) {
+        assert!(self.edit(&stamped(sectors, &(0..0))), "the write is acknowledged");
+    }
+
+    /// Says whether the guest was told that it worked.
+    pub fn edit(&mut self, edit: &Edit) -> bool {
+        if self.handoff.is_some() || self.owner.disk.is_down() {
+            return false;
+        }
+        let is_acknowledged = self.owner.volume.edit(edit).is_ok() && !self.owner.disk.is_down();
+        if is_acknowledged {
+            self.guest.acknowledged(edit, self.position());
+        } else {
+            self.guest.unanswered(edit);
+            self.read();
+        }
+        is_acknowledged
+    }
+
+    /// Says whether the guest was told that it worked.
+    pub fn flush(&mut self) -> bool {
+        let is_flushed = self.owner.volume.flush().is_ok() && !self.owner.disk.is_down();
+        if is_flushed {
+            assert!(!self.owner.disk.has_dropped_writes(), "no flush succeeds after a failed sync");
+            self.guest.flushed();
+        }
+        is_flushed
+    }
+
+    /// Reads the whole disk, as the guest would.
+    pub fn read(&mut self) {
+        if !self.owner.disk.is_down() {
+            let found = self.owners_disk();
+            self.guest.expect_acknowledged(found, "a read sees every acknowledged write");
+        }
+    }
+
+    pub fn connect(&mut self, peer: Peer) {
+        if self.streams[peer as usize].is_none() && self.is_up(peer) {
+            let replica = &self.peers[peer as usize].volume;
+            let stream = Stream::open(&self.owner.volume, replica, peer == Peer::Standby, self.now);
+            self.streams[peer as usize] = stream.ok();
+            self.note_position();
+        }
+    }
+
+    pub fn disconnect(&mut self, peer: Peer) {
+        self.streams[peer as usize] = None;
+        if self.handoff.take_if(|handoff| handoff.to == peer).is_some() {
+            self.claim();
+        }
+    }
+
+    /// Plans what is due. A claim that this makes waits to be read.
+    pub fn turn(&mut self, peer: Peer) {
+        let (now, pace) = (self.now, self.pace);
+        if self.handoff.is_none_or(|handoff| handoff.to != peer) {
+            self.on_stream(peer, |stream| Ok(stream.outbound.turn(now, 0, &pace)?));
+        }
+    }
+
+    pub fn read_claims(&mut self, peer: Peer) {
+        while self.on_stream(peer, Stream::read_claim) == Some(true) {}
+    }
+
+    /// Lets a second pass, and everything that was due or under way on a stream finish.
+    pub fn exchange(&mut self, peer: Peer) {
+        self.now += Duration::from_secs(1);
+        let now = self.now;
+        self.verify(peer);
+        self.turn(peer);
+        self.read_claims(peer);
+        self.always(peer, |stream| stream.send(now));
+        while self.is_up(peer) && self.stream(peer).is_some_and(Stream::has_frames) {
+            self.receive(peer);
+        }
+        self.on_stream(peer, |stream| {
+            stream.save()?;
+            stream.hear(usize::MAX, now);
+            stream.settle()
+        });
+    }
+
+    /// With no more faults, a peer must come to lack nothing.
+    pub fn converge(&mut self, peer: Peer) {
+        for _ in 0..self.guest.current.len() + 20 {
+            self.connect(peer);
+            self.owner.volume.commit().expect("a sound disk commits");
+            self.exchange(peer);
+            let Some(stream) = self.stream(peer) else { continue };
+            let is_settled = stream.outbound.view().backlog().owed_in(0..u64::MAX).count() == 0;
+            if is_settled && stream.outbound.is_level() && !stream.is_verifying {
+                self.check_standby();
+                let found = self.peers[peer as usize].image();
+                return expect_equal(&found, &self.guest.current, "a level peer equals the disk");
+            }
+        }
+        panic!("a stream converges: the one to the {peer:?} does not");
+    }
+
+    /// The bytes that the stream has sent as data or as hashes since this was last called.
+    pub fn take_copied(&mut self, peer: Peer) -> Runs {
+        self.on_stream(peer, |stream| Ok(std::mem::take(&mut stream.copied))).unwrap_or_default()
+    }
+
+    pub fn check_standby(&mut self) {
+        let standby = &mut self.peers[Peer::Standby as usize];
+        let readers = standby.readers.len();
+        standby.freeze(&self.guest, u64::MAX);
+        standby.readers.truncate(readers);
+        standby.check_readers();
+    }
+
+    /// Closes the gate and says "go", if nothing is dirty.
+    pub fn say_go(&mut self, to: Peer) {
+        if self.handoff.is_some()
+            || self.stream(to).is_none()
+            || self.owner.volume.commit().is_err()
+        {
+            return;
+        }
+        let (now, pace, successor) = (self.now, self.pace, new_copy());
+        let destination = self.peers[to as usize].copy();
+        let standby = (to == Peer::Standby).then_some(successor);
+        let (debts, heir) =
+            bequest(&self.owner.volume, destination, standby, 0).expect("a stream is tracked");
+        let job = (MoveId(1), Tally::default());
+        let said =
+            self.on_stream(to, |stream| Ok(stream.outbound.go(now, 0, &pace, job, debts)?));
+        self.handoff = (said == Some(true)).then_some(Handoff { to, successor, heir });
+    }
+
+    /// Hands the disk to `peer`. The old owner's image takes that peer's part.
+    pub fn hand_over(&mut self, peer: Peer) {
+        self.converge(peer);
+        let destination = self.peers[peer as usize].copy();
+        self.say_go(peer);
+        self.exchange(peer);
+        assert_eq!(self.owner.copy(), destination, "a level peer takes the disk");
+    }
+
+    /// Crashes `peer`, or else the owner, unless it has crashed already, and starts it again.
+    pub fn crash(&mut self, peer: Option<Peer>, fault: Fault) {
+        self.disk(peer).crash(fault);
+        let Some(peer) = peer else { return self.restart_owner() };
+        self.disconnect(peer);
+        self.peers[peer as usize].restart(self.is_stormy, |_| Ok(()));
+        self.check_standby();
+    }
+
+    /// Applies the next frame. If that is "go", the peer may win the disk.
+    pub(crate) fn receive(&mut self, peer: Peer) {
+        let is_go = self.on_stream(peer, Stream::receive) == Some(true);
+        let host = &mut self.peers[peer as usize];
+        if host.disk.is_down() {
+            return;
+        }
+        host.promised = host.promised.max(host.volume.replica().durable_position());
+        if is_go {
+            expect_equal(&host.image(), &self.guest.current, "the copies are identical at \"go\"");
+            if self.is_stormy && fastrand::u8(..4) == 0 {
+                self.disconnect(peer);
+            } else {
+                self.swap_roles();
+            }
+        }
+    }
+
+    /// Takes the next step of a comparison, if one is under way.
+    pub(crate) fn verify(&mut self, peer: Peer) {
+        let (now, pace) = (self.now, self.pace);
+        if self.handoff.is_none() && self.stream(peer).is_some_and(|stream| stream.is_verifying) {
+            self.on_stream(peer, |stream| {
+                if let Some(comparison) = stream.outbound.verify(now, 0, &pace)? {
+                    assert_eq!(comparison.bytes_different, 0, "sound copies compare equal");
+                    stream.is_verifying = false;
+                }
+                Ok(())
+            });
+        }
+    }
+
+    /// Takes a step of a stream whose hosts are both up. An error ends the stream.
+    pub(crate) fn on_stream<T>(
+        &mut self,
+        peer: Peer,
+        step: impl FnOnce(&mut Stream) -> Result<T, Error>,
+    ) -> Option<T> {
+        self.is_up(peer).then_some(())?;
+        let result = step(self.streams[peer as usize].as_mut()?);
+        result.inspect_err(|_| self.disconnect(peer)).ok()
+    }
+
+    /// Takes a step that cannot fail.
+    pub(crate) fn always(&mut self, peer: Peer, step: impl FnOnce(&mut Stream)) {
+        self.on_stream(peer, |stream| {
+            step(stream);
+            Ok(())
+        });
+    }
+
+    pub(crate) fn host(&self, peer: Option<Peer>) -> &Host {
+        peer.map_or(&self.owner, |peer| &self.peers[peer as usize])
+    }
+
+    pub(crate) fn stream(&self, peer: Peer) -> Option<&Stream> {
+        self.streams[peer as usize].as_ref()
+    }
+
+    fn is_up(&self, peer: Peer) -> bool {
+        !self.owner.disk.is_down() && !self.disk(Some(peer)).is_down()
+    }
+
+    fn swap_roles(&mut self) {
+        let Handoff { to, successor, heir } = self.handoff.take().expect("\"go\" was said");
+        trace!("  the {to:?} wins");
+        self.streams = [None, None];
+        std::mem::swap(&mut self.owner, &mut self.peers[to as usize]);
+        // The guest may have flushed none of it, but the old owner can no longer be asked.
+        self.guest.flushed();
+
+        let old = &mut self.peers[to as usize];
+        let heir = heir.filter(|_| old.volume.close().is_ok() && !old.disk.is_down());
+        *old = Host::install(old.disk.clone(), successor, old.volume.size_bytes(), false);
+        if let Some(Heir { checkpoint, point }) = heir {
+            old.volume.replica().assume(checkpoint, point).expect("the disk is sound");
+        }
+        self.claim();
+    }
+
+    fn claim(&mut self) {
+        self.epoch = self.epoch.next();
+        if take_over(&self.owner.volume, self.epoch).is_ok() {
+            self.note_position();
+        } else {
+            self.owner.disk.crash(Fault::Kill);
+        }
+    }
+
+    fn restart_owner(&mut self) {
+        (self.streams, self.handoff) = ([None, None], None);
+        let epoch = &mut self.epoch;
+        let losses = self.owner.restart(self.is_stormy, |volume| {
+            *epoch = epoch.next();
+            take_over(volume, *epoch)
+        });
+        self.guest.restarted(self.owners_disk(), losses.lost_cache, losses.admits_loss);
+        self.note_position();
+    }
+
+    fn owners_disk(&self) -> Stamps {
+        let Host { disk, volume, .. } = &self.owner;
+        let length = u32::try_from(volume.size_bytes()).expect("simulated disks are small");
+        let read = volume.execute(Request::Read { offset: 0, length }, std::future::pending());
+        match disk.unharmed(|| read.now_or_never()) {
+            Some(Ok(Reply::Data(data))) => stamps_of(&data),
+            other => panic!("an owner answers a read: {other:?}"),
+        }
+    }
+
+    fn position(&self) -> Option<Position> {
+        self.owner.volume.tracker().map(|tracker| tracker.position(tracker.newest_sequence()))
+    }
+
+    fn note_position(&mut self) {
+        if let Some(position) = self.position() {
+            self.guest.reached(position);
+        }
+    }
+}

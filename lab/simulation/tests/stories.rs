@@ -1,0 +1,285 @@
+//! Histories that broke other block mirrors, or this one. The world checks each step's promises.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_mirror::{Inbound, Item, Outbound, Pace, Step};
+use tidewater_ownership::CopyId;
+use tidewater_simulation::Peer::{Destination, Standby};
+use tidewater_simulation::{Disk, Fault, Peer, World, new_identity, seeds};
+use tidewater_volume::storage::{Directory, Limits};
+use tidewater_volume::{BLOCK_BYTES, Edit, Runs, Volume};
+
+/// 64 blocks, and a tail of three sectors.
+const SECTORS: u64 = 515;
+
+/// Tells `story` of an empty disk, several times, since each power cut keeps something else.
+fn tell(story: impl Fn(&mut World) + Sync) {
+    seeds(0..20, || story(&mut World::new(SECTORS, 0..0, Limits::default())));
+}
+
+fn fill(world: &mut World) {
+    world.write(0..SECTORS);
+    assert!(world.flush());
+}
+
+fn copied_bytes(world: &mut World, peer: Peer) -> u64 {
+    world.take_copied(peer).iter().map(|run| run.end - run.start).sum()
+}
+
+#[test]
+fn a_write_to_a_hole_that_the_first_pass_has_just_claimed_is_not_missed() {
+    tell(|world| {
+        world.connect(Destination);
+        world.write(8..16);
+        world.turn(Destination);
+        world.flush();
+        world.hand_over(Destination);
+    });
+}
+
+#[test]
+fn new_data_wins_over_a_copy_that_was_read_before_it() {
+    tell(|world| {
+        fill(world);
+        world.connect(Destination);
+        world.turn(Destination);
+        world.read_claims(Destination);
+        world.write(0..8);
+        world.flush();
+        world.hand_over(Destination);
+    });
+}
+
+#[test]
+fn the_copier_finishes_under_nonstop_writes() {
+    tell(|world| {
+        fill(world);
+        world.connect(Destination);
+        for round in 0..40 {
+            world.write(round % 4..round % 4 + 100);
+            world.flush();
+            world.exchange(Destination);
+        }
+        let view = &world.volume(None).tracker().unwrap().views()[0];
+        assert!(!view.backlog().has_bulk());
+    });
+}
+
+#[test]
+fn writes_and_trims_of_less_than_a_block_land_on_clean_and_dirty_blocks() {
+    tell(|world| {
+        fill(world);
+        world.converge(Standby);
+        world.disconnect(Standby);
+        world.write(16..32);
+        world.flush();
+        world.connect(Standby);
+        world.turn(Standby);
+        for block in [0, 2, 3, 64] {
+            world.write(block * 8 + 1..block * 8 + 3);
+            world.edit(&Edit::zero(block * BLOCK_BYTES + 1024..block * BLOCK_BYTES + 1536));
+        }
+        world.converge(Standby);
+    });
+}
+
+#[test]
+fn a_move_onto_garbage_leaves_holes_empty_and_sparse() {
+    seeds(0..20, || {
+        let mut world = World::new(512, 0..512, Limits::default());
+        world.write(80..88);
+        world.hand_over(Destination);
+        assert_eq!(world.volume(None).image().allocated_bytes(), BLOCK_BYTES);
+    });
+}
+
+#[test]
+fn a_standby_lives_through_a_move_and_is_sent_only_what_it_lacks() {
+    tell(|world| {
+        fill(world);
+        world.converge(Standby);
+        world.write(8..16);
+        world.hand_over(Destination);
+        world.converge(Standby);
+        assert_eq!(copied_bytes(world, Standby), BLOCK_BYTES);
+    });
+}
+
+#[test]
+fn a_promotion_swaps_roles_with_no_recopy() {
+    tell(|world| {
+        fill(world);
+        world.hand_over(Standby);
+        world.converge(Standby);
+        assert_eq!(copied_bytes(world, Standby), 0);
+    });
+}
+
+#[test]
+fn a_power_cut_just_after_go_loses_nothing_though_the_guest_never_flushed() {
+    tell(|world| {
+        world.converge(Destination);
+        world.write(0..SECTORS);
+        world.hand_over(Destination);
+        world.crash(None, Fault::PowerCut);
+    });
+}
+
+#[test]
+fn a_power_cut_late_in_the_first_pass_resends_little() {
+    for victim in [None, Some(Destination)] {
+        tell(|world| {
+            fill(world);
+            world.connect(Destination);
+            world.flush();
+            (0..15).for_each(|_| world.exchange(Destination));
+            world.crash(victim, Fault::PowerCut);
+            world.converge(Destination);
+            assert!(copied_bytes(world, Destination) <= 5 * BLOCK_BYTES);
+        });
+    }
+}
+
+#[test]
+fn a_failed_sync_fails_every_later_flush_and_is_owned_up_to_after_a_kill() {
+    tell(|world| {
+        world.write(0..64);
+        world.disk(None).arm(Fault::Error, 0);
+        assert!(!world.flush());
+        assert!(!world.flush());
+        world.crash(None, Fault::Kill);
+        assert!(world.volume(None).lost_writes());
+    });
+}
+
+#[test]
+fn a_power_cut_anywhere_in_recovery_leaves_a_flushed_batch_whole() {
+    for operations in 0..60 {
+        tell(|world| {
+            world.connect(Standby);
+            (0..3).for_each(|_| world.write(0..8));
+            world.flush();
+            world.disk(None).arm(Fault::PowerCut, operations);
+            drop(Volume::open(Arc::new(world.disk(None).clone())));
+            world.crash(None, Fault::PowerCut);
+        });
+    }
+}
+
+#[test]
+fn a_standby_holds_a_point_wherever_a_catch_up_is_cut_short() {
+    for (operations, victim) in (0..100).zip([None, Some(Standby)].into_iter().cycle()) {
+        tell(|world| {
+            world.write(0..64);
+            world.converge(Standby);
+            world.disconnect(Standby);
+            world.write(3..61);
+            world.flush();
+            world.connect(Standby);
+            world.disk(victim).arm(Fault::PowerCut, operations);
+            (0..4).for_each(|_| world.exchange(Standby));
+            world.crash(victim, Fault::PowerCut);
+            world.check_standby();
+            world.converge(Standby);
+        });
+    }
+}
+
+#[test]
+fn a_hot_block_is_sent_once_a_point() {
+    tell(|world| {
+        world.converge(Standby);
+        for _ in 0..50 {
+            world.write(8..16);
+            world.flush();
+        }
+        world.converge(Standby);
+        assert_eq!(copied_bytes(world, Standby), BLOCK_BYTES);
+    });
+}
+
+#[test]
+fn a_long_catch_up_stages_each_block_once() {
+    tell(|world| {
+        world.converge(Standby);
+        world.disconnect(Standby);
+        fill(world);
+        world.connect(Standby);
+        for _ in 0..10 {
+            world.write(0..64);
+            world.flush();
+            world.exchange(Standby);
+        }
+        let spill = world.disk(Some(Standby)).open("spill".as_ref()).unwrap().unwrap();
+        assert!(copied_bytes(world, Standby) > 100 * BLOCK_BYTES);
+        assert!(spill.allocated_bytes().unwrap() <= (8 + 10 * 4) * BLOCK_BYTES);
+    });
+}
+
+#[test]
+fn damage_to_any_byte_of_a_copys_records_is_detected_or_harmless() {
+    let prepare = || {
+        let mut world = World::new(24, 0..0, Limits::default());
+        world.converge(Standby);
+        world.edit(&Edit::zero(0..512));
+        world.write(9..10);
+        world.converge(Standby);
+        world.write(17..18);
+        world.flush();
+        world
+    };
+    seeds(0..1, || {
+        let seed = fastrand::get_seed();
+        let world = prepare();
+        for host in [None, Some(Standby)] {
+            for (name, _) in world.disk(host).list().iter().filter(|(it, _)| *it != *"image") {
+                for offset in world.disk(host).used_bytes(name) {
+                    fastrand::seed(seed);
+                    let mut world = prepare();
+                    world.disk(host).damage(name, offset);
+                    world.crash(host, Fault::Kill);
+                    world.converge(Standby);
+                }
+            }
+        }
+    });
+}
+
+#[test]
+fn a_vast_disk_with_an_odd_tail_arrives_whole_at_its_power_of_two_edges() {
+    let size_bytes = (2 << 40) + 1536;
+    let copy = |id| {
+        let (disk, identity) = (Arc::new(Disk::default()), new_identity(CopyId(id)));
+        Arc::new(Volume::create(disk, &identity, size_bytes).unwrap())
+    };
+    let (source, destination) = (copy(1), copy(2));
+    let edges: Runs = (12..=41).map(|bits| (1 << bits) - 512..(1 << bits) + 1536).collect();
+    let mut now = Instant::now();
+    let (mut inbound, welcome) = Inbound::open(&destination, 0).unwrap();
+    let mut outbound = Outbound::open(&source, CopyId(2), false, &welcome, now).unwrap();
+    let pace = Pace { frame_bytes: 1 << 20, may_copy: true, bytes_per_second: None };
+
+    for pass in 1..=2 {
+        for edge in &edges {
+            let data = vec![pass; 2048].into();
+            source.edit(&Edit::Data { offset: edge.start, data }).unwrap();
+        }
+        source.commit().unwrap();
+        now += Duration::from_secs(1);
+        outbound.turn(now, 0, &pace).unwrap();
+        while let Some(item) = outbound.next_item() {
+            let frame = match item {
+                Item::Ready(frame) => frame,
+                Item::Unread(it) => Item::read(&it, outbound.view(), &outbound.key()).unwrap(),
+            };
+            outbound.sending(now);
+            let step = inbound.apply(frame.message, frame.payload.concat().into()).unwrap();
+            assert!(matches!(step, Step::Done { .. } | Step::Save(_)));
+            outbound.applied(&Runs::new(), now).unwrap();
+        }
+        for edge in &edges {
+            assert_eq!(destination.image().read(edge.clone()).unwrap(), [pass; 2048], "{edge:?}");
+        }
+    }
+}
