@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use tidewater_api::ClientError;
 
-use crate::output::Output;
+use crate::output::{Output, remark};
 
 const REFUSED: u8 = 1;
 const BAD_USAGE: u8 = 2;
@@ -15,9 +15,19 @@ const OUTCOME_UNKNOWN: u8 = 3;
 #[error("{0}")]
 pub(crate) struct BadUsage(pub(crate) String);
 
+/// Ends with help, or with what is wrong with the command line.
+pub(crate) fn unparsed(error: &clap::Error) -> ! {
+    if error.use_stderr() {
+        let json = std::env::args_os().any(|argument| argument == "--json");
+        Output::new(json).answer_with_error(error.to_string().trim());
+    }
+    error.exit()
+}
+
 pub(crate) fn conclude(outcome: anyhow::Result<()>, output: &Output) -> ExitCode {
     let Err(error) = outcome else { return ExitCode::SUCCESS };
-    output.failure(&format!("{error:#}"));
+    remark(format_args!("error: {error:#}"));
+    output.answer_with_error(&format!("{error:#}"));
     ExitCode::from(match error.downcast_ref() {
         Some(ClientError::Unknown(_)) => OUTCOME_UNKNOWN,
         _ if error.is::<BadUsage>() => BAD_USAGE,

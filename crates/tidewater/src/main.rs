@@ -20,7 +20,10 @@ use crate::daemon::stop_requested;
 use crate::output::Output;
 
 fn main() -> ExitCode {
-    let arguments = Arguments::parse();
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) => exit::unparsed(&error),
+    };
     let output = Output::new(arguments.json);
     let outcome = run(arguments, &output);
     exit::conclude(outcome, &output)

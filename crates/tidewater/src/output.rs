@@ -45,8 +45,7 @@ impl Output {
     }
 
     /// A script that has had no answer gets the error as its one value.
-    pub(crate) fn failure(&self, message: &str) {
-        remark(format_args!("error: {message}"));
+    pub(crate) fn answer_with_error(&self, message: &str) {
         if self.json && !self.answered.get() {
             let _ = self.answer(&serde_json::json!({ "error": message }), "");
         }

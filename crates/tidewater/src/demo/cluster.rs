@@ -1,12 +1,12 @@
 //! A controller and a few agents on this machine: real processes, with TLS.
 
 use std::fs::{self, File};
+use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
-use std::{env, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
@@ -113,7 +113,9 @@ impl Cluster {
     /// The last of `flags` is given the process's own directory.
     fn spawn(&mut self, role: Role, name: &'static str, flags: &[&str]) -> Result<()> {
         let log = self.path(&format!("{name}.log"));
-        let mut command = Command::new(env::current_exe()?);
+        // This very program, even if its file has since been rebuilt.
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0("tidewater");
         command.args(flags).arg(self.path(name)).arg("--tls").arg(self.issue(role, name)?);
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(File::create(&log)?);
         // Ctrl-C reaches only the demo, which cleans up in order. If it is killed, they follow.

@@ -1,0 +1,57 @@
+//! One NBD connection, one request at a time.
+
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use tidewater_device::{Reply, Request};
+use tidewater_nbd::{Client, ClientError};
+use tidewater_rig::PATIENCE;
+use tidewater_transport::Security;
+use tokio::runtime::{Builder, Runtime};
+use tokio::time::timeout;
+
+#[derive(Debug)]
+pub struct Connection {
+    client: Client,
+    runtime: Runtime,
+}
+
+impl Connection {
+    pub fn open(uri: &str) -> Result<Self> {
+        let runtime = runtime()?;
+        Ok(Self { client: runtime.block_on(connect(uri))?, runtime })
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.client.size_bytes()
+    }
+
+    pub fn write(&self, offset: u64, data: &[u8]) -> Result<()> {
+        self.execute(Request::Write { offset, data: Bytes::copy_from_slice(data), fua: false })
+            .map(drop)
+    }
+
+    pub fn read(&self, offset: u64, length: u32) -> Result<Bytes> {
+        match self.execute(Request::Read { offset, length })? {
+            Reply::Data(data) => Ok(data),
+            other => bail!("a read was answered with {other:?}"),
+        }
+    }
+
+    pub fn execute(&self, request: Request) -> Result<Reply> {
+        Ok(self.runtime.block_on(execute(&self.client, request))?)
+    }
+}
+
+pub(crate) fn runtime() -> Result<Runtime> {
+    Ok(Builder::new_current_thread().enable_all().build()?)
+}
+
+pub(crate) async fn connect(uri: &str) -> Result<Client> {
+    Ok(timeout(PATIENCE, Client::connect(uri, &Security::insecure())).await??)
+}
+
+/// # Panics
+/// If the request hangs, which no story may mistake for a refusal.
+pub(crate) async fn execute(client: &Client, request: Request) -> Result<Reply, ClientError> {
+    timeout(PATIENCE, client.execute(request)).await.expect("a request was never answered")
+}

@@ -1,0 +1,189 @@
+//! A guest that writes in the background, and later checks every sector that it used.
+
+use std::env;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use fastrand::Rng;
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use tidewater_device::{Error, Request, SECTOR_BYTES};
+use tidewater_nbd::{Client, ClientError};
+use tidewater_rig::{PATIENCE, wait_until};
+
+use crate::connection::{Connection, connect, execute, runtime};
+use crate::ledger::{Ledger, Outcome};
+use crate::workload::{Layout, Pattern, Step};
+
+const RECONNECT_DELAY: Duration = Duration::from_millis(20);
+
+/// Clones are the same guest.
+#[derive(Clone, Debug)]
+pub struct Guest {
+    pub layout: Layout,
+    ledger: Arc<Mutex<Ledger>>,
+    random: Arc<Mutex<Rng>>,
+}
+
+/// A guest's writing, which ends at its first error unless it reconnects.
+#[derive(Debug)]
+pub struct Writing {
+    progress: Arc<Progress>,
+    thread: Option<JoinHandle<Result<()>>>,
+}
+
+#[derive(Debug, Default)]
+struct Progress {
+    acknowledged: AtomicU64,
+    stopping: AtomicBool,
+}
+
+impl Guest {
+    /// Gives the empty disk at `uri` its first data, and flushes it.
+    pub fn install(layout: Layout, uri: &str) -> Result<Self> {
+        let seed = env::var("TIDEWATER_SEED").map_or(Ok(fastrand::u64(..)), |seed| seed.parse())?;
+        println!("the guest of {uri} has seed {seed}");
+        let random = Arc::new(Mutex::new(Rng::with_seed(seed)));
+        let guest = Self { layout, ledger: Arc::default(), random };
+        runtime()?.block_on(async {
+            let client = connect(uri).await?;
+            guest.play(&client, guest.layout.filling(), 8, &Progress::default()).await?;
+            anyhow::Ok(execute(&client, Request::Flush).await?)
+        })?;
+        Ok(guest)
+    }
+
+    /// Writes on one connection. Returns once some writes have been acknowledged.
+    pub fn start(&self, uri: &str, pattern: Pattern) -> Result<Writing> {
+        self.spawn(uri, pattern, false)
+    }
+
+    /// As [`Guest::start`], but after an error it connects again.
+    pub fn start_reconnecting(&self, uri: &str, pattern: Pattern) -> Result<Writing> {
+        self.spawn(uri, pattern, true)
+    }
+
+    /// Fails unless `uri` holds every acknowledged write, and nothing that it should not.
+    pub fn verify(&self, uri: &str) -> Result<()> {
+        let (connection, ledger) = (Connection::open(uri)?, self.ledger.lock());
+        for piece in self.layout.pieces() {
+            let length = u32::try_from((piece.end - piece.start) * SECTOR_BYTES)?;
+            let data = connection.read(piece.start * SECTOR_BYTES, length)?;
+            ledger.check(piece.start, &data).with_context(|| format!("{uri} is wrong"))?;
+        }
+        Ok(())
+    }
+
+    fn spawn(&self, uri: &str, pattern: Pattern, reconnects: bool) -> Result<Writing> {
+        let (guest, uri, shared) = (self.clone(), uri.to_owned(), Arc::<Progress>::default());
+        let progress = shared.clone();
+        let work = async move {
+            let mut steps = pattern.steps(&guest.layout, guest.random.lock().fork());
+            loop {
+                let life = async {
+                    let client = connect(&uri).await?;
+                    anyhow::Ok(guest.play(&client, &mut steps, pattern.depth(), &shared).await?)
+                };
+                match life.await {
+                    Err(_) if reconnects && shared.stopping.load(Relaxed) => return Ok(()),
+                    Err(_) if reconnects => tokio::time::sleep(RECONNECT_DELAY).await,
+                    ended => return ended.with_context(|| format!("the guest of {uri} failed")),
+                }
+            }
+        };
+        let thread = Some(thread::spawn(|| runtime()?.block_on(work)));
+        let mut writing = Writing { progress, thread };
+        writing.wait_for_more()?;
+        Ok(writing)
+    }
+
+    /// Sends no more after an error, but sees all that is in flight to its end.
+    async fn play(
+        &self,
+        client: &Client,
+        steps: impl Iterator<Item = Step>,
+        depth: usize,
+        progress: &Progress,
+    ) -> Result<(), ClientError> {
+        let failure = Mutex::new(Ok(()));
+        let steps =
+            steps.take_while(|_| failure.lock().is_ok() && !progress.stopping.load(Relaxed));
+        let play = async |step| match self.perform(client, step).await {
+            Ok(()) => drop(progress.acknowledged.fetch_add(1, Relaxed)),
+            Err(error) => *failure.lock() = Err(error),
+        };
+        stream::iter(steps).for_each_concurrent(depth, play).await;
+        failure.into_inner()
+    }
+
+    async fn perform(&self, client: &Client, step: Step) -> Result<(), ClientError> {
+        let Step { sectors, is_zero, fua, then_flush } = step;
+        let (offset, end) = (sectors.start * SECTOR_BYTES, sectors.end * SECTOR_BYTES);
+        let write = self.ledger.lock().send(sectors, is_zero);
+        let request = match is_zero {
+            true => Request::Zero { offset, length: end - offset, fua },
+            false => Request::Write { offset, data: write.data().into(), fua },
+        };
+        let answer = execute(client, request).await;
+        let outcome = match &answer {
+            Ok(_) => Outcome::Acknowledged,
+            Err(error) if is_refusal(error) => Outcome::Refused,
+            Err(_) => Outcome::Unknown,
+        };
+        self.ledger.lock().end(write, outcome);
+        answer?;
+        if then_flush {
+            execute(client, Request::Flush).await?;
+        }
+        Ok(())
+    }
+}
+
+fn is_refusal(error: &ClientError) -> bool {
+    matches!(error, ClientError::Device(Error::NotOwner | Error::ReadOnly))
+}
+
+impl Writing {
+    /// Waits until another few dozen writes have been acknowledged.
+    pub fn wait_for_more(&mut self) -> Result<()> {
+        let target = self.progress.acknowledged.load(Relaxed) + 40;
+        let is_reached = || self.progress.acknowledged.load(Relaxed) >= target;
+        wait_until("the guest to write", PATIENCE, || Ok(is_reached() || self.has_ended()))?;
+        if !is_reached() {
+            self.join()?;
+        }
+        Ok(())
+    }
+
+    /// Fails if the guest ever saw an error.
+    pub fn stop(mut self) -> Result<()> {
+        self.progress.stopping.store(true, Relaxed);
+        self.join()
+    }
+
+    /// Waits for the guest's first error, which must say that the copy is not the owner.
+    pub fn until_refused(mut self) -> Result<()> {
+        wait_until("the guest to be refused", PATIENCE, || Ok(self.has_ended()))?;
+        let Err(error) = self.join() else { bail!("the guest stopped by itself") };
+        ensure!(error.downcast_ref().is_some_and(is_refusal), "not a refusal: {error:#}");
+        Ok(())
+    }
+
+    fn has_ended(&self) -> bool {
+        self.thread.as_ref().is_none_or(JoinHandle::is_finished)
+    }
+
+    fn join(&mut self) -> Result<()> {
+        let thread = self.thread.take().context("the guest has already failed")?;
+        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+}
+
+impl Drop for Writing {
+    fn drop(&mut self) {
+        self.progress.stopping.store(true, Relaxed);
+    }
+}

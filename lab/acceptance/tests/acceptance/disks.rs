@@ -1,0 +1,138 @@
+//! A disk's life: made or imported, restarted, grown and deleted.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, symlink};
+
+use anyhow::{Result, ensure};
+use tidewater_acceptance::{Connection, Pattern};
+use tidewater_rig::{Cluster, MoveState, PATIENCE, image, wait_for, wait_until};
+
+use crate::stage::{GIB, MIB, Stage, play, story, three_hosts};
+
+on_both_registries!(
+    an_image_is_imported_in_place_and_outlives_its_disk,
+    a_deleted_disk_frees_its_space_and_its_name_but_none_of_its_bytes,
+    a_killed_agent_loses_no_acknowledged_write,
+);
+
+fn an_image_is_imported_in_place_and_outlives_its_disk(cluster: &Cluster) -> Result<()> {
+    let path = cluster.node("ash").import_dir().join("old.raw");
+    let file = File::create(&path)?;
+    file.set_len(GIB + 512)?;
+    file.write_all_at(&[7; 1024], GIB - 512)?;
+
+    let disk = cluster.cli().disk_import("db", &path, "ash")?;
+    assert_eq!((disk.size_bytes, &disk.copies[0].path), (GIB + 512, &path));
+    cluster.refusal(&format!("disk import twin --path {} --host ash", path.display()))?;
+    let guest = Connection::open(&disk.attach_uri)?;
+    assert_eq!(guest.read(GIB - 512, 1024)?, [7; 1024][..]);
+    guest.write(4096, &[8; 512])?;
+
+    cluster.move_to("db", "birch")?;
+    let moved = cluster.image("db", "birch")?;
+    image::ensure_identical(&path, &moved)?;
+    cluster.cli().disk_delete("db")?;
+    wait_until("the moved image to go", PATIENCE, || Ok(!moved.exists()))?;
+    // A later order to that host has been obeyed, so the deletion has been too.
+    cluster.cli().disk_create("later", GIB, "ash")?;
+    assert_eq!(fs::metadata(&path)?.len(), GIB + 512);
+    Ok(())
+}
+
+#[test]
+fn under_tls_only_files_in_the_allowed_directories_are_imported() -> Result<()> {
+    play(three_hosts()?.tls(true), |cluster| {
+        let (allowed, secret) =
+            (cluster.node("ash").import_dir(), cluster.sandbox().path("secret"));
+        File::create(&secret)?.set_len(MIB)?;
+        symlink(&secret, allowed.join("link"))?;
+        for path in [secret, allowed.join("link"), allowed.join("../../secret"), allowed.clone()] {
+            cluster.refusal(&format!("disk import db --path {} --host ash", path.display()))?;
+        }
+        File::create(allowed.join("image"))?.set_len(MIB)?;
+        cluster.cli().disk_import("db", &allowed.join("image"), "ash")?;
+        Ok(())
+    })
+}
+
+fn a_deleted_disk_frees_its_space_and_its_name_but_none_of_its_bytes(
+    cluster: &Cluster,
+) -> Result<()> {
+    cluster.small_disk("db", "ash")?;
+    cluster.move_to("db", "birch")?;
+    let images = [cluster.image("db", "ash")?, cluster.image("db", "birch")?];
+    let old_guest = Connection::open(&cluster.node("ash").follow_uri("db"))?;
+    old_guest.write(0, &[9; 512])?;
+
+    cluster.cli().disk_delete("db")?;
+    cluster.refusal("disk show db")?;
+    wait_until("the images to go", PATIENCE, || Ok(!images.iter().any(|path| path.exists())))?;
+
+    let reborn = cluster.cli().disk_create("db", GIB, "ash")?;
+    ensure!(old_guest.write(0, &[9; 512]).is_err(), "the old guest reached the new disk");
+    let found = Connection::open(&reborn.attach_uri)?.read(0, 1 << 20)?;
+    ensure!(found.iter().all(|&byte| byte == 0), "the new disk shows old bytes");
+    Ok(())
+}
+
+#[test]
+fn deleting_a_disk_in_the_middle_of_its_move_leaves_nothing_in_the_way() -> Result<()> {
+    story(|cluster| {
+        cluster.small_disk("doomed", "ash")?;
+        let guest = cluster.small_disk("next", "ash")?;
+        let job = cluster.hold("doomed", "birch")?;
+        let incoming = cluster.image("doomed", "birch")?;
+
+        cluster.cli().disk_delete("doomed")?;
+        cluster.cli().wait_for_move(&job.id, MoveState::Failed)?;
+        wait_until("the incoming image to go", PATIENCE, || Ok(!incoming.exists()))?;
+        cluster.move_to("next", "birch")?;
+        cluster.ensure_owner("next", "birch", &guest)
+    })
+}
+
+fn a_killed_agent_loses_no_acknowledged_write(cluster: &Cluster) -> Result<()> {
+    let guest = cluster.small_disk("db", "ash")?;
+    let uri = cluster.node("birch").follow_uri("db");
+    let mut writing = guest.start_reconnecting(&uri, Pattern::Overlapping)?;
+    for host in ["ash", "birch", "ash"] {
+        cluster.node(host).restart()?;
+        writing.wait_for_more()?;
+    }
+    writing.stop()?;
+    cluster.ensure_owner("db", "ash", &guest)
+}
+
+#[test]
+fn a_disk_grows_and_never_shrinks() -> Result<()> {
+    story(|cluster| {
+        let guest = cluster.small_disk("db", "ash")?;
+        cluster.refusal("disk resize db --size 512M")?;
+        assert_eq!(cluster.operate("disk resize db --size 200G")?["size_bytes"], 200 * GIB);
+        let grown = wait_for("the export to grow", PATIENCE, || {
+            let connection = Connection::open(&cluster.node("ash").follow_uri("db"))?;
+            ensure!(connection.size_bytes() == 200 * GIB);
+            Ok(connection)
+        })?;
+        grown.write(200 * GIB - 512, &[5; 512])?;
+
+        cluster.move_to("db", "birch")?;
+        assert_eq!(grown.read(200 * GIB - 512, 512)?, [5; 512][..]);
+        cluster.ensure_owner("db", "birch", &guest)
+    })
+}
+
+#[test]
+fn verify_finds_a_copy_that_has_rotted() -> Result<()> {
+    story(|cluster| {
+        cluster.small_disk("db", "ash")?;
+        cluster.hold("db", "birch")?;
+        cluster.cli().disk_verify("db")?;
+
+        let incoming = File::options().write(true).open(cluster.image("db", "birch")?)?;
+        incoming.write_all_at(b"rot", GIB - 100)?;
+        incoming.sync_all()?;
+        ensure!(cluster.refusal("disk verify db")?.contains("differ"));
+        Ok(())
+    })
+}

@@ -1,0 +1,31 @@
+//! Stories told with the real binary: a process for each host, real sockets, and raw files.
+
+/// Tells each story twice: with the embedded registry, and with two controllers on etcd.
+macro_rules! on_both_registries {
+    ($($story:ident),+ $(,)?) => {$(
+        mod $story {
+            #[test]
+            fn embedded() -> anyhow::Result<()> {
+                crate::stage::play(crate::stage::three_hosts()?, super::$story)
+            }
+
+            #[test]
+            fn etcd() -> anyhow::Result<()> {
+                let store = tidewater_rig::Store::Etcd { members: 1 };
+                let cluster = crate::stage::three_hosts()?.store(store).controllers(2);
+                crate::stage::play(cluster, super::$story)
+            }
+        }
+    )+};
+}
+
+mod bad_input;
+mod clients;
+mod command_line;
+mod disks;
+mod evacuation;
+mod handoff;
+mod holding;
+mod moves;
+mod stage;
+mod standbys;

@@ -1,0 +1,95 @@
+//! Standbys, where they meet moves and failures.
+
+use anyhow::{Context, Result, ensure};
+use tidewater_acceptance::{Connection, Guest, Pattern};
+use tidewater_rig::{Cluster, PATIENCE, StandbyState, wait_for, wait_until};
+
+use crate::stage::{Stage, story};
+
+/// The standby comes to hold all that an idle guest wrote.
+fn catches_up(cluster: &Cluster, host: &str, guest: &Guest) -> Result<()> {
+    let uri = cluster.node(host).copy_uri("db");
+    wait_for("the standby to catch up", PATIENCE, || guest.verify(&uri))
+}
+
+fn protected_disk(cluster: &Cluster, flags: &[&str]) -> Result<Guest> {
+    let guest = cluster.small_disk("db", "ash")?;
+    cluster.cli().standby_add("db", flags)?;
+    cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+    Ok(guest)
+}
+
+#[test]
+fn a_standby_in_another_rack_lives_through_a_move() -> Result<()> {
+    story(|cluster| {
+        let guest = protected_disk(cluster, &[])?;
+        let mut writing =
+            guest.start(&cluster.node("ash").follow_uri("db"), Pattern::Overlapping)?;
+        cluster.move_to("db", "birch")?;
+        let standby = cluster.cli().disk("db")?.standby.context("the standby is gone")?;
+        assert_eq!(standby.host, "cedar");
+        assert_ne!(standby.state, StandbyState::Seeding);
+        writing.wait_for_more()?;
+        writing.stop()?;
+        catches_up(cluster, "cedar", &guest)?;
+        cluster.ensure_owner("db", "birch", &guest)
+    })
+}
+
+#[test]
+fn an_evacuation_rehomes_the_standbys_too() -> Result<()> {
+    story(|cluster| {
+        let guest = protected_disk(cluster, &["--to", "birch"])?;
+        cluster.cli().evacuate(&["--host", "birch", "--wait"])?;
+        let standby = cluster.cli().disk("db")?.standby.context("the standby is gone")?;
+        assert_eq!(standby.host, "cedar");
+        guest.verify(&cluster.node("cedar").copy_uri("db"))
+    })
+}
+
+#[test]
+fn a_paused_owner_wakes_to_find_its_standby_promoted_and_serves_nothing() -> Result<()> {
+    story(|cluster| {
+        let guest = protected_disk(cluster, &["--to", "birch", "--sync"])?;
+        let early = Connection::open(&cluster.node("ash").copy_uri("db"))?;
+        guest.start(&cluster.node("ash").copy_uri("db"), Pattern::FlushHeavy)?.stop()?;
+
+        cluster.node("ash").pause()?;
+        cluster.cli().standby_promote("db")?;
+        cluster.node("ash").resume()?;
+        ensure!(early.read(0, 512).is_err(), "the old owner served a read");
+        ensure!(early.write(0, &[1; 512]).is_err(), "the old owner acknowledged a write");
+        cluster.ensure_owner("db", "birch", &guest)
+    })
+}
+
+#[test]
+fn lag_raises_an_alert_while_the_standby_is_away_and_then_clears() -> Result<()> {
+    story(|cluster| {
+        let guest = protected_disk(cluster, &["--to", "birch"])?;
+        let is_firing = || Ok(cluster.cli().alerts()?.iter().any(|it| it.kind == "standby_lag"));
+        cluster.node("birch").pause()?;
+        guest.start(&cluster.node("ash").copy_uri("db"), Pattern::Random)?.stop()?;
+        wait_until("the alert to fire", PATIENCE, is_firing)?;
+        assert!(cluster.cli().disk("db")?.standby.is_some_and(|it| it.lag_seconds > 5.0));
+
+        cluster.node("birch").resume()?;
+        wait_until("the alert to clear", PATIENCE, || Ok(!is_firing()?))?;
+        catches_up(cluster, "birch", &guest)
+    })
+}
+
+#[test]
+fn an_asynchronous_standby_is_never_promoted_blind_but_can_be_recovered() -> Result<()> {
+    story(|cluster| {
+        let guest = protected_disk(cluster, &["--to", "birch"])?;
+        catches_up(cluster, "birch", &guest)?;
+        cluster.node("ash").kill();
+        wait_until("ash to be down", PATIENCE, || Ok(!cluster.cli().hosts()?[0].up))?;
+
+        ensure!(cluster.refusal("standby promote db")?.contains("disk recover"));
+        cluster.cli().disk_recover("db", "rescued", &[])?;
+        assert_eq!(cluster.cli().disk("db")?.owner, "ash");
+        cluster.ensure_owner("rescued", "birch", &guest)
+    })
+}
