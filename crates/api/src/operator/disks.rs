@@ -85,6 +85,23 @@ pub enum StandbyState {
     Behind,
 }
 
+/// How many standbys are in each state, and the few that most need looking at.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Standbys {
+    pub seeding: u64,
+    pub current: u64,
+    pub behind: u64,
+    /// Those that lag most come first, and those that are seeding last.
+    pub worst: Vec<DiskStandby>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DiskStandby {
+    #[schema(value_type = String)]
+    pub disk: DiskName,
+    pub standby: Standby,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RecoveredFrom {
     #[schema(value_type = String)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
 use axum::extract::{Request, State};
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{CONTENT_TYPE, ORIGIN};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
@@ -104,6 +104,10 @@ fn header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
 fn authorize(parts: &Parts) -> Answer<Caller> {
     let peer = parts.extensions.get::<Peer>().and_then(|peer| peer.0.as_deref());
     let (method, path) = (&parts.method, parts.uri.path());
+    // A browser shows its certificate on behalf of any site that it visits.
+    if !method.is_safe() && parts.headers.contains_key(ORIGIN) {
+        return Err(Failure::forbidden("a web page may change nothing. Use the command line"));
+    }
     let name = match peer {
         None => "anyone".to_owned(),
         Some(peer) => {

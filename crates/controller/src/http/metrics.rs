@@ -6,12 +6,9 @@ use std::sync::atomic::AtomicU64;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tidewater_api::{AlertKind, MoveState, StandbyState};
+use tidewater_api::{AlertKind, MoveState, StandbyState, Standbys};
 
 use crate::view::Cluster;
-
-/// Only the standbys that lag most have series of their own.
-const LAG_SERIES_MAX: usize = 100;
 
 struct Scrape(Registry);
 
@@ -116,14 +113,16 @@ fn moves(cluster: &Cluster, scrape: &mut Scrape) {
 
 fn standbys(cluster: &Cluster, scrape: &mut Scrape) {
     use StandbyState::{Behind, Current, Seeding};
-    let records = cluster.catalog.records(&cluster.catalog.index.protected);
-    let mut standbys: Vec<_> =
-        records.filter_map(|it| Some((&it.name, cluster.standby(it)?))).collect();
-    let states = count([Seeding, Current, Behind], standbys.iter().map(|(_, it)| it.state));
-    scrape.family("standbys", "Standbys", "state", states);
-    standbys.retain(|(_, standby)| standby.state != Seeding);
-    standbys.sort_by(|(_, one), (_, other)| other.lag_seconds.total_cmp(&one.lag_seconds));
-    let worst = standbys.iter().take(LAG_SERIES_MAX).map(|(disk, it)| (disk, it.lag_seconds));
+    let Standbys { seeding, current, behind, worst } = cluster.standbys();
+    let states = [(Seeding, seeding), (Current, current), (Behind, behind)];
+    scrape.family(
+        "standbys",
+        "Standbys",
+        "state",
+        states.map(|(state, count)| (state, count as f64)),
+    );
+    let seeded = worst.into_iter().filter(|it| it.standby.state != Seeding);
+    let worst = seeded.map(|it| (it.disk, it.standby.lag_seconds));
     scrape.family(
         "standby_lag_seconds",
         "The lag of the seeded standbys that lag most",

@@ -2,6 +2,7 @@
 
 mod access;
 mod agents;
+mod dashboard;
 mod destination;
 mod disks;
 mod evacuations;
@@ -30,6 +31,7 @@ pub(crate) async fn serve(listener: TcpListener, controller: Arc<Controller>) {
     let description = async || ([("content-type", "application/json")], openapi_json());
     let router = router
         .route("/openapi.json", get(description))
+        .merge(dashboard::routes())
         // The gate has its own bounds.
         .layer(DefaultBodyLimit::disable())
         .layer(axum::middleware::from_fn_with_state(controller.clone(), gate::admit))

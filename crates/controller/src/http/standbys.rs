@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
-use tidewater_api::{AddStandby, Disk, MoveState};
+use tidewater_api::{AddStandby, Disk, MoveState, Standbys};
 use tidewater_ownership::{Change, DiskName, Mode, Move, MoveId, Record, Refusal};
 use utoipa_axum::routes;
 
@@ -20,7 +20,17 @@ use crate::view::{Cluster, new_holder, new_move};
 const OWNER_PATIENCE: Duration = Duration::from_millis(2500);
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(add_standby, remove_standby)).routes(routes!(promote_standby))
+    Routes::new()
+        .routes(routes!(summarize_standbys))
+        .routes(routes!(add_standby, remove_standby))
+        .routes(routes!(promote_standby))
+}
+
+/// How the standbys are doing, and the hundred that lag most.
+#[utoipa::path(get, path = "/v1/standbys", tag = "standbys", responses((status = OK, body = Standbys)))]
+async fn summarize_standbys(State(controller): Shared) -> Reply<Standbys> {
+    controller.await_figures().await;
+    controller.read_current(|cluster| Ok(Json(cluster.standbys()))).await
 }
 
 /// Starts to seed a standby, in another rack if there is one.

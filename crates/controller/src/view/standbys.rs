@@ -2,14 +2,35 @@
 
 use jiff::Timestamp;
 use tidewater_api::agent::StandbyReport;
-use tidewater_api::{Standby, StandbyState};
+use tidewater_api::{DiskStandby, Standby, StandbyState, Standbys};
 use tidewater_ownership::{Holder, Mode, Record};
 
 use super::Cluster;
 use crate::clock;
 use crate::fleet::{LAG_SECONDS_MAX, has_point};
 
+const WORST_SHOWN: usize = 100;
+
 impl Cluster {
+    pub(crate) fn standbys(&self) -> Standbys {
+        let records = self.catalog.records(&self.catalog.index.protected);
+        let mut all: Vec<_> = records
+            .filter_map(|it| {
+                Some(DiskStandby { disk: it.name.clone(), standby: self.standby(it)? })
+            })
+            .collect();
+        let count = |state| all.iter().filter(|it| it.standby.state == state).count() as u64;
+        let [seeding, current, behind] =
+            [StandbyState::Seeding, StandbyState::Current, StandbyState::Behind].map(count);
+        let urgency = |DiskStandby { standby, .. }: &DiskStandby| match standby.state {
+            StandbyState::Seeding => -1.0,
+            StandbyState::Current | StandbyState::Behind => standby.lag_seconds,
+        };
+        all.sort_by(|one, other| urgency(other).total_cmp(&urgency(one)));
+        all.truncate(WORST_SHOWN);
+        Standbys { seeding, current, behind, worst: all }
+    }
+
     pub(crate) fn standby(&self, record: &Record) -> Option<Standby> {
         let standby = record.standby.as_ref()?;
         let holder = &standby.holder;

@@ -19,7 +19,9 @@ macro_rules! on_both_registries {
 
 mod access;
 mod agent;
+mod browser;
 mod cluster;
+mod dashboard;
 mod disks;
 mod evacuations;
 mod failover;

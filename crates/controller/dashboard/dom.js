@@ -1,0 +1,73 @@
+// Building the page. Text from the cluster only ever becomes a text node or an attribute's value,
+// so no name or message can become markup.
+
+const SVG_TAGS = new Set(["svg", "polyline", "rect"]);
+
+const present = (children) => children.flat(Infinity).filter((child) => child || child === 0);
+
+/** `el("td.number", {title}, ...children)`. The attributes may be left out. */
+export function el(selector, ...children) {
+  const [tag, ...classes] = selector.split(".");
+  const node = SVG_TAGS.has(tag)
+    ? document.createElementNS("http://www.w3.org/2000/svg", tag)
+    : document.createElement(tag);
+  const attributes = children[0]?.constructor === Object ? children.shift() : {};
+  node.classList.add(...classes.filter(Boolean));
+  for (const [name, value] of Object.entries(attributes)) node.setAttribute(name, value);
+  node.append(...present(children));
+  return node;
+}
+
+/** Changes only what differs, so that focus, selections and scrolling outlast an update. */
+export function show(id, ...children) {
+  patch(document.getElementById(id), [...el("div", children).childNodes]);
+}
+
+function patch(parent, wanted) {
+  const old = [...parent.childNodes];
+  old.slice(wanted.length).forEach((node) => node.remove());
+  wanted.forEach((next, index) => {
+    const node = old[index];
+    if (!node) parent.append(next);
+    else if (node.nodeName !== next.nodeName) node.replaceWith(next);
+    else if (node.isEqualNode(next)) return;
+    else if (node.nodeType === Node.TEXT_NODE) node.data = next.data;
+    else {
+      for (const name of node.getAttributeNames()) if (!next.hasAttribute(name)) node.removeAttribute(name);
+      for (const { name, value } of next.attributes) node.setAttribute(name, value);
+      patch(node, [...next.childNodes]);
+    }
+  });
+}
+
+export const heading = (title, ...note) => el("h2", title, el("small", note));
+
+/** The product's messages put commands in backticks. */
+export const prose = (text) => text.split("`").map((part, index) => (index % 2 ? el("code", part) : part));
+
+export const empty = (text) => el("p.empty", prose(text));
+
+export const badge = (text, tone = "") => el(`span.badge.${tone}`, text.replaceAll("_", " "));
+
+/** A title that starts with `>` is that of a column of numbers. */
+export function table(titles, rows) {
+  const head = titles.map((title) => (title[0] === ">" ? el("th.number", title.slice(1)) : el("th", title)));
+  return el("div.scroll", el("table", el("thead", el("tr", head)), el("tbody", rows)));
+}
+
+/** A bar that is `share` full, from 0 to 1, with any further marks over it. */
+export function bar(share, tone = "", ...marks) {
+  const width = `${(100 * Math.min(share || 0, 1)).toFixed(1)}%`;
+  return el(`svg.bar.${tone}`, el("rect.fill", { width, height: "100%" }), marks);
+}
+
+/** What the reader has picked lives in the address, so that a view can be linked to. */
+export const picked = (name) => new URLSearchParams(location.hash.slice(1)).get(name) ?? "";
+
+export function picking(name, value) {
+  const choices = new URLSearchParams(location.hash.slice(1));
+  if (value) choices.set(name, value);
+  else choices.delete(name);
+  // A bare `#` would scroll to the top.
+  return `#${choices.size ? choices : "all"}`;
+}

@@ -1,0 +1,51 @@
+// The fleet by rack: a card for each host, or in a large fleet a square.
+
+import { el, empty, heading, picked, picking, show } from "./dom.js";
+import { get } from "./feeds.js";
+import { count, size } from "./format.js";
+
+const CARDS_MAX = 48;
+const STATES = { good: "up", accent: "receiving", warn: "cordoned", idle: "safe to power off", bad: "down" };
+
+function toneOf(host) {
+  if (!host.up) return "bad";
+  if (host.cordoned) return host.safe_to_power_off ? "idle" : "warn";
+  return host.incoming ? "accent" : "good";
+}
+
+export async function refreshHosts() {
+  const hosts = [];
+  let after = "";
+  do {
+    const page = await get("hosts", { after });
+    hosts.push(...page.items);
+    after = page.next;
+  } while (after);
+
+  const isLarge = hosts.length > CARDS_MAX;
+  const racks = [...Map.groupBy(hosts, (host) => host.rack)];
+  racks.sort(([one], [other]) => one.localeCompare(other, "en", { numeric: true }));
+  const rack = ([name, members]) => el("div.rack", el("h3", { title: name }, name), el("div", members.map((it) => host(it, isLarge))));
+  const legend = Object.entries(STATES).map(([tone, state]) => el(`span.dot.${tone}`, state));
+  show(
+    "hosts",
+    heading("Fleet", hosts.length > 0 && legend),
+    hosts.length
+      ? el(isLarge ? "div.racks.scroll" : "div", racks.map(rack))
+      : empty("No host has joined yet. Start `tidewater agent` on each, with `--controller` set to this address."),
+  );
+}
+
+function host(it, isSquare) {
+  const tone = toneOf(it);
+  const holds = `${count(it.disks, "disk")}, ${count(it.standbys, "standby")}`;
+  const isPicked = picked("host") === it.name;
+  const attributes = {
+    href: picking("host", isPicked ? "" : it.name),
+    title: `${it.name}: ${STATES[tone]}. ${holds}, ${count(it.guests, "guest")}, ${size(it.free_bytes)} free`,
+    "aria-current": isPicked,
+  };
+  return isSquare
+    ? el(`a.square.${tone}`, attributes)
+    : el("a.host", attributes, el(`span.dot.${tone}`, it.name), el("small", tone === "bad" || tone === "idle" ? STATES[tone] : holds));
+}

@@ -1,0 +1,95 @@
+// What an operator looks at first: totals, alerts, evacuations and lag.
+
+import { badge, bar, el, empty, heading, prose, show, table } from "./dom.js";
+import { get } from "./feeds.js";
+import { count, duration, number, secondsBetween, size } from "./format.js";
+
+const ALERTS_PER_KIND = 3;
+const BLOCKED_SHOWN = 3;
+const HOSTS_NAMED = 4;
+const ENDED_SHOWN_SECONDS = 3600;
+const EVACUATIONS_SHOWN = 10;
+const LAG_ALERT_SECONDS = 5;
+const LAG_SCALE_SECONDS = 8;
+const DATA_AT_RISK = /^copy_|standby_reseeding|registry_frozen/;
+
+export async function refreshStatus() {
+  const status = await get("status");
+  const figure = (label, value, tone = "") => el("div", el("dt", label), el(`dd.${tone}`, value));
+  show(
+    "status",
+    figure("Hosts up", `${number(status.hosts_up)} of ${number(status.hosts)}`, status.hosts_up < status.hosts ? "bad" : ""),
+    figure("Disks", number(status.disks)),
+    figure("Moves under way", number(status.moves)),
+    figure("Standbys", number(status.standbys)),
+    figure("Alerts", number(status.alerts), status.alerts ? "bad" : ""),
+  );
+  document.title = status.alerts ? `(${status.alerts}) Tidewater` : "Tidewater";
+}
+
+/** A few of each kind, so that a flood of one hides no other. */
+export async function refreshAlerts() {
+  const kinds = Map.groupBy(await get("alerts"), (alert) => alert.kind);
+  const rows = [...kinds].map(([kind, alerts]) => {
+    const label = () => el("td", badge(kind, DATA_AT_RISK.test(kind) ? "bad" : "warn"));
+    const row = (text, since) => el("tr", label(), el("td.text", prose(text)), el("td.number.muted", since));
+    const more = alerts.length - ALERTS_PER_KIND;
+    return [
+      alerts.slice(0, ALERTS_PER_KIND).map((alert) => row(alert.message, `for ${duration(secondsBetween(alert.since))}`)),
+      more > 0 && row(`And ${number(more)} more, which \`tidewater alerts\` lists.`),
+    ];
+  });
+  show("alerts", rows.length > 0 && [heading("Alerts"), el("table", el("tbody", rows))]);
+}
+
+export async function refreshEvacuations() {
+  const recent = (await get("evacuations")).filter((it) => !it.ended_at || secondsBetween(it.ended_at) < ENDED_SHOWN_SECONDS);
+  const shown = recent.reverse().sort((one, other) => !!one.ended_at - !!other.ended_at).slice(0, EVACUATIONS_SHOWN);
+  show("evacuations", shown.length > 0 && [heading("Evacuations"), shown.map(evacuation)]);
+}
+
+function evacuation(it) {
+  const tone = { running: "accent", paused: "warn", completed: "good", failed: "bad" }[it.state];
+  const unnamed = it.hosts.length - HOSTS_NAMED;
+  const hosts = it.hosts.slice(0, HOSTS_NAMED).join(", ") + (unnamed > 0 ? ` and ${number(unnamed)} more` : "");
+  const left = `${count(it.disks_left, "disk")}, ${count(it.standbys_left, "standby")} and ${size(it.bytes_remaining)} to go`;
+  const estimate = it.seconds_left === null ? "time left unknown" : `about ${duration(it.seconds_left)} left`;
+  const moreBlocked = it.blocked.length - BLOCKED_SHOWN;
+  return el(
+    "div.evacuation",
+    el(
+      "div.line",
+      el("strong", { title: it.id }, hosts),
+      badge(it.state, tone),
+      el("span.muted", `${size(it.bytes_sent)} sent`, !it.ended_at && ` · ${left}`),
+      el("strong.end", it.ended_at ? `took ${duration(secondsBetween(it.started_at, it.ended_at))}` : estimate),
+    ),
+    !it.ended_at && bar(it.bytes_sent / (it.bytes_sent + it.bytes_remaining), tone),
+    it.error && el("p.bad", prose(it.error)),
+    it.blocked.slice(0, BLOCKED_SHOWN).map(({ disk, reason }) => el("p.warn", `${disk}: `, prose(reason))),
+    moreBlocked > 0 && el("p.warn", prose(`And ${number(moreBlocked)} more, which \`tidewater evacuation show ${it.id}\` lists.`)),
+  );
+}
+
+export async function refreshStandbys() {
+  const { current, behind, seeding, worst } = await get("standbys");
+  const limit = { x: `${(100 * LAG_ALERT_SECONDS) / LAG_SCALE_SECONDS}%`, width: 1.5, y: "-50%", height: "200%" };
+  const row = ({ disk, standby }) => {
+    const tone = standby.lag_seconds > LAG_ALERT_SECONDS ? "bad" : standby.state === "behind" ? "warn" : "good";
+    const isSeeding = standby.state === "seeding";
+    return el(
+      "tr",
+      el("td.name", { title: disk }, disk),
+      el("td.name.muted", { title: standby.error ?? "" }, standby.host, standby.mode === "sync" && " (sync)"),
+      el("td.grow", isSeeding ? `seeding, ${size(standby.bytes_remaining)} to go` : bar(standby.lag_seconds / LAG_SCALE_SECONDS, tone, el("rect.limit", limit))),
+      el("td.number", !isSeeding && duration(standby.lag_seconds)),
+    );
+  };
+  show(
+    "standbys",
+    heading("Standby lag", worst.length > 0 && `${number(current)} current · ${number(behind)} behind · ${number(seeding)} seeding`),
+    worst.length
+      ? table(["Worst first", "Kept on", `The mark is ${LAG_ALERT_SECONDS} s`, ">Lag"], worst.map(row))
+      : empty("No disk has a standby. Give one a standby with `tidewater standby add DISK`."),
+  );
+}

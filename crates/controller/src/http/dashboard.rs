@@ -1,0 +1,58 @@
+//! The dashboard's files, built into the binary. Its figures come from the API, as anyone's do.
+
+use axum::Router;
+use axum::http::header::{
+    CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS,
+};
+use axum::routing::get;
+
+/// The browser itself then refuses outside requests, inline scripts, and text used as markup.
+const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; \
+                      frame-ancestors 'none'; require-trusted-types-for 'script'";
+
+macro_rules! files {
+    ($($name:literal),+ $(,)?) => {
+        &[$(($name, include_str!(concat!("../../dashboard/", $name)))),+]
+    };
+}
+
+const FILES: &[(&str, &str)] = files![
+    "chart.js",
+    "disks.js",
+    "dom.js",
+    "feeds.js",
+    "format.js",
+    "hosts.js",
+    "icon.svg",
+    "index.html",
+    "main.js",
+    "moves.js",
+    "overview.js",
+    "style.css",
+    "vendor/uPlot.LICENSE",
+    "vendor/uPlot.iife.min.js",
+    "vendor/uPlot.min.css",
+];
+
+pub(super) fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
+    FILES.iter().fold(Router::new(), |router, &(name, text)| {
+        let path = if name == "index.html" { "/".into() } else { format!("/dashboard/{name}") };
+        let headers = [
+            (CONTENT_TYPE, content_type(name)),
+            (CONTENT_SECURITY_POLICY, POLICY),
+            (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+            (CACHE_CONTROL, "no-cache"),
+        ];
+        router.route(&path, get(async move || (headers, text)))
+    })
+}
+
+fn content_type(name: &str) -> &'static str {
+    match name.rsplit('.').next() {
+        Some("html") => "text/html; charset=utf-8",
+        Some("css") => "text/css; charset=utf-8",
+        Some("js") => "text/javascript; charset=utf-8",
+        Some("svg") => "image/svg+xml",
+        _ => "text/plain; charset=utf-8",
+    }
+}

@@ -1,0 +1,181 @@
+//! The dashboard, as Chromium shows it.
+
+use std::process::Command;
+
+use serde_json::{Value, json};
+use tidewater_api::*;
+use tidewater_ownership::{CopyId, DiskId, Holder, Mode, Record};
+use tidewater_transport::{Role, Security, authority};
+
+use crate::browser::{Browser, HOST};
+use crate::cluster::{Cluster, Kind, name, patiently, until};
+
+async fn watch(cluster: &Cluster) -> Browser {
+    let mut browser = Browser::start().await;
+    browser.open(cluster).await;
+    browser
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_empty_cluster_says_what_to_do_and_a_lost_controller_is_admitted() {
+    patiently(async {
+        let mut cluster = Cluster::without_hosts(Kind::Embedded, Security::insecure()).await;
+        let browser = watch(&cluster).await;
+        browser.see("#hosts", "No host has joined yet").await;
+        browser.see("#moves", "Nothing is moving").await;
+        browser.see("#standbys", "No disk has a standby").await;
+        browser.see("#disks", "There are no disks yet").await;
+        assert_eq!(browser.complaints().await, json!([]));
+        browser.screenshot("empty").await;
+
+        cluster.kill_controllers().await;
+        browser.see("#trouble", "the controller does not answer").await;
+        browser.see(".stale", "Nothing is moving").await;
+        browser.screenshot("error").await;
+        cluster.start_controllers().await;
+        browser.see("#connection", "Live").await;
+        assert_eq!(browser.count(".stale").await, 0);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_evacuation_is_followed_live_and_no_message_becomes_markup() {
+    const HOSTILE: &str = "<img src=x onerror=alert(1)>\"'></td><script>alert(2)</script>";
+    patiently(async {
+        let cluster = Cluster::start(Kind::Embedded).await;
+        let browser = watch(&cluster).await;
+        browser.see("#status", "4 of 4").await;
+        cluster.create("db", "ash").await;
+        cluster.create("web", "aspen").await;
+        cluster.protect("web", Some("beech"), false).await;
+        cluster.decline_handoffs(true);
+        cluster.agents["ash"].script(|report| {
+            for job in &mut report.moves {
+                (job.throttled, job.dirty_bytes_per_second) = (0.25, 20_000_000);
+                (job.dirty_map, job.error) = (vec![0, 0, 17, 255], Some(HOSTILE.repeat(3)));
+            }
+        });
+        cluster.agents["aspen"].script(|report| {
+            report.standbys[0].lag_seconds = Some(6.0);
+            report.copies[0].error = Some(HOSTILE.into());
+        });
+        let request = StartEvacuation { hosts: vec![name("ash")], ..Default::default() };
+        cluster.client.evacuate(&request).await.unwrap();
+
+        browser.see("#evacuations", "1 disk, 0 standbys and 1.0 GiB to go").await;
+        browser.see("#evacuations", " s left").await;
+        browser.see("#moves h2", "guests dirty 20 MB/s").await;
+        browser.act("#moves tbody a", "click", json!({})).await;
+        assert!(browser.see("#move", "holding the guest back 25%").await.contains(HOSTILE));
+        browser.see("#move [aria-current=true]", "copying").await;
+        until(async || {
+            (browser.count("#move-chart:not([hidden]) canvas").await == 1).then_some(())
+        })
+        .await;
+        assert_eq!(browser.count(".map .dirty").await, 2);
+        browser.see("#standbys tr:has(.bar.bad)", "web").await;
+        browser.see("#alerts", "standby lag").await;
+        browser.see("#alerts", HOSTILE).await;
+        assert_eq!(browser.count("main img, main script").await, 0);
+        let overflows = "document.documentElement.scrollWidth > innerWidth";
+        assert_eq!(browser.evaluate(overflows).await, false);
+        browser.screenshot("hostile").await;
+
+        cluster.decline_handoffs(false);
+        browser.see("#move", "Guest paused").await;
+        browser.see("#evacuations", "completed").await;
+        browser.see("#hosts .host:has(.idle)", "ash").await;
+        assert_eq!(browser.complaints().await, json!([]));
+    })
+    .await;
+}
+
+const HOSTS: u64 = 2000;
+const DISKS: u64 = 40_000;
+const STANDBYS: u64 = 5000;
+
+/// Multiplies the one disk and its host in `backup`.
+fn enlarge(backup: &mut Value, model: &Record) {
+    let entries = backup["entries"].as_object_mut().unwrap();
+    let host = |index: u64| format!("host-{:04}", index % HOSTS);
+    for index in 0..HOSTS {
+        let mut entry = entries["host/ash"].clone();
+        entry["registration"]["rack"] = format!("rack-{}", index / 40).into();
+        entries.insert(format!("host/{}", host(index)), entry);
+    }
+    let holder = |index| Holder { host: name(&host(index)), copy: CopyId(fastrand::u64(..)) };
+    for index in 0..DISKS {
+        let mut record = model.clone();
+        (record.id, record.name) = (DiskId::now_v7(), name(&format!("disk-{index:05}")));
+        record.owner = holder(index);
+        record.standby = (index < STANDBYS).then(|| tidewater_ownership::Standby {
+            holder: holder(index + 40),
+            mode: Mode::Async,
+            in_sync_from: None,
+            replacement: None,
+        });
+        entries.insert(format!("name/{}", record.name), json!(record.id));
+        entries.insert(format!("disk/{}", record.id), json!(record));
+    }
+}
+
+/// The registry is restored with none of the hosts in reach, so this is also a flood of alerts.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_page_stays_small_with_40_000_disks_and_finds_any_of_them() {
+    patiently(async {
+        let mut cluster = Cluster::start(Kind::Embedded).await;
+        cluster.create("db", "ash").await;
+        let mut backup = cluster.client.backup_registry().await.unwrap();
+        enlarge(&mut backup, &cluster.record("db").await);
+        cluster.restore(Some(&backup)).await;
+
+        let browser = watch(&cluster).await;
+        browser.see("#status", "40,001").await;
+        browser.see("#alerts", "more, which tidewater alerts lists").await;
+        browser.see("#standbys", "disk-").await;
+        browser.see("#hosts", "rack-49").await;
+        browser.see("#disks", "disk-00000").await;
+        assert!(browser.count("*").await < 3 * HOSTS);
+        browser.screenshot("large").await;
+
+        browser.act("#search", "value", json!({ "text": "disk-3999" })).await;
+        browser.see("#disks", "disk-39999").await;
+        browser.act("a[href$=host-1995]", "click", json!({})).await;
+        browser.see("#disks tbody tr:only-child", "disk-39995").await;
+    })
+    .await;
+}
+
+/// With the commands that the guide gives.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn under_tls_a_browser_gets_in_with_a_certificate_and_can_change_nothing() {
+    patiently(async {
+        let directory = tempfile::tempdir().unwrap();
+        let path = |name: &str| directory.path().join(name);
+        authority::init(&path("ca")).unwrap();
+        let issue = |role: Role, addresses: &[String]| {
+            let (validity, out) = (authority::DEFAULT_VALIDITY, path(&role.to_string()));
+            authority::issue(&path("ca"), role, "one", addresses, validity, &out).unwrap();
+            Security::load(out).unwrap()
+        };
+        let controller = issue(Role::Controller, &[HOST.into()]);
+        let cluster = Cluster::without_hosts(Kind::Embedded, controller).await;
+        issue(Role::Operator, &[]);
+
+        let mut browser = Browser::start().await;
+        let import = "mkdir -p $1 && certutil -d sql:$1 -N --empty-password &&
+            openssl pkcs12 -export -in client-cert.pem -inkey client-key.pem -out one.p12 -passout pass: &&
+            pk12util -d sql:$1 -i one.p12 -W '' &&
+            certutil -d sql:$1 -A -n tidewater -t C,, -i ca-cert.pem";
+        let mut shell = Command::new("sh");
+        shell.args(["-c", import, "sh"]).arg(browser.certificate_database());
+        assert!(shell.current_dir(path("operator")).status().unwrap().success());
+        browser.open(&cluster).await;
+        browser.see("#hosts", "No host has joined yet").await;
+
+        let change = "fetch('/v1/registry/generation', {method: 'POST'}).then((it) => it.status)";
+        assert_eq!(browser.evaluate(change).await, 403);
+    })
+    .await;
+}
