@@ -166,7 +166,8 @@ impl Outbound {
         let weight = backlog.applied_weight();
         drop(backlog);
 
-        let key = std::array::from_fn(|_| fastrand::u8(..));
+        let mut key = Key::default();
+        getrandom::fill(&mut key).map_err(|error| io::Error::other(error.to_string()))?;
         let number = shared.map_or(0, |checkpoint| checkpoint.number);
         let mut outbound = Self {
             unswept_bytes: view.unswept_data_bytes()?,

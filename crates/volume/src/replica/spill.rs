@@ -31,7 +31,7 @@ pub(super) struct Spill {
 impl Spill {
     pub(super) fn create(directory: &dyn Directory, size_bytes: u64) -> io::Result<Self> {
         let [data, index] = SPILL_FILES.map(|name| directory.create(Path::new(name)));
-        let (data, salt) = (data?, fastrand::u64(..));
+        let (data, salt) = (data?, directory.salt()?);
         data.set_length(size_bytes)?;
         directory.sync()?;
         let present = Bitmap::new(size_bytes.div_ceil(BLOCK_BYTES));

@@ -274,7 +274,7 @@ impl Replica {
 
     fn journal<'a>(&self, inner: &'a mut Inner) -> io::Result<&'a mut Journal> {
         if matches!(inner.stage, Stage::Empty) {
-            let journal = Journal::create(&*self.directory, fastrand::u64(..))?;
+            let journal = Journal::create(&*self.directory, self.directory.salt()?)?;
             let staging = Staging::Journal { salt: journal.salt(), first: 0 };
             self.state.update(|state| state.staging = staging)?;
             inner.stage = Stage::Journal(journal);

@@ -78,6 +78,11 @@ pub trait Directory: Debug + Send + Sync {
     /// `None` if that can't be told.
     fn cache_identity(&self, name: &Path) -> Option<u64>;
 
+    /// For a file of records. A guest that could predict it could write data that passes for one.
+    fn salt(&self) -> io::Result<u64> {
+        getrandom::u64().map_err(|error| io::Error::other(format!("no randomness: {error}")))
+    }
+
     fn limits(&self) -> Limits {
         Limits::default()
     }

@@ -143,7 +143,7 @@ impl Intents {
 
     fn begin(&self, views: &[Arc<View>], sequence: u64) -> io::Result<Successor> {
         let odd = self.state.get().intents.is_some_and(|salt| salt % 2 == 0);
-        let salt = fastrand::u64(..) << 1 | u64::from(odd);
+        let salt = self.directory.salt()? << 1 | u64::from(odd);
         let mut writer = Writer::new(self.directory.create(&file_name(salt))?, salt);
         append(&mut writer, &[Entry::Begin { stage_salt: self.stage_salt, sequence }])?;
         for view in views {

@@ -127,7 +127,7 @@ impl Tracker {
             })
             .map(|backlog| View::new(backlog, image))
             .collect();
-        let stage_salt = fastrand::u64(..);
+        let stage_salt = directory.salt()?;
         let stage = Stage::create(&**directory, stage_salt, sequence)?;
         let mut intents = Intents::new(directory, state, stage_salt);
         intents.rewrite(&views, sequence, is_synced)?;
