@@ -173,7 +173,7 @@ impl News {
         });
     }
 
-    /// A record that a peer passed on.
+    /// A record that did not come from a controller.
     pub(crate) fn overhear(&self, record: Record) {
         if let Some(known) = self.briefing().filter(|known| known.record.id == record.id) {
             self.learn(Briefing { record: Arc::new(record), witnessed: None, ..known });

@@ -6,36 +6,38 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
-use tidewater_ownership::{CopyId, DiskId, DiskName, Epoch, Holder, Position};
-use tidewater_transport::Connection;
+use tidewater_ownership::{CopyId, DiskId, Epoch, Holder, Position};
+use tidewater_transport::{Connection, Voucher};
+use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::context::Context;
 
 /// From dialling to the answer. Whoever answers takes less, even if it has to wait for something.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
-const BYTES_MAX: usize = 4096;
+/// Room for a voucher with a long chain.
+const BYTES_MAX: usize = 64 << 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Greeting {
+pub struct Greeting {
     pub disk: DiskId,
-    pub name: DiskName,
     /// The copy that is wanted.
     pub copy: CopyId,
     pub wish: Wish,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Wish {
+pub enum Wish {
     /// An owner's stream follows.
     Mirror { from: CopyId, epoch: Epoch },
     /// A guest's requests follow, as NBD. They start once the session's earlier attempts have ended.
-    Forward { session: u64, attempt: u64 },
+    /// A host that has no part in the disk needs the guest's voucher.
+    Forward { session: u64, attempt: u64, voucher: Option<Voucher> },
     /// An owner that is starting asks where its replica has got to.
     Probe { from: CopyId },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Answer {
+pub enum Answer {
     Mirror,
     Forward {
         unbroken_since: Epoch,
@@ -44,6 +46,8 @@ pub(crate) enum Answer {
     /// The epoch is too old.
     Fenced,
     Refused(String),
+    /// The registry gives the caller no such right, so asking again is unlikely to help.
+    Forbidden(String),
 }
 
 pub(crate) async fn dial(
@@ -59,10 +63,13 @@ pub(crate) async fn dial(
         let mut connection = context.security.connect(&address, host.as_str()).await?;
         // What was not delivered when a connection is given up must never be.
         SockRef::from(&connection).set_linger(Some(Duration::ZERO))?;
-        exchange_versions(&mut connection).await?;
-        FrameWriter::new(&mut connection).write(greeting, &[]).await?;
-        match FrameReader::new(&mut connection, BYTES_MAX).read().await?.0 {
-            Answer::Refused(reason) => Err(io::Error::other(reason)),
+        // The reason ends up in logs and reports.
+        let brief = |reason: String| reason.chars().take(500).collect::<String>();
+        match greet(&mut connection, greeting).await? {
+            Answer::Refused(reason) => Err(io::Error::other(brief(reason))),
+            Answer::Forbidden(reason) => {
+                Err(io::Error::new(io::ErrorKind::PermissionDenied, brief(reason)))
+            }
             answer => Ok((connection, answer)),
         }
     };
@@ -70,12 +77,23 @@ pub(crate) async fn dial(
     result.map_err(|error| io::Error::new(error.kind(), format!("{host} ({address}): {error}")))
 }
 
-pub(crate) async fn hear(connection: &mut Connection) -> io::Result<Greeting> {
+/// The caller's side.
+pub async fn greet(
+    connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    greeting: &Greeting,
+) -> io::Result<Answer> {
+    exchange_versions(connection).await?;
+    FrameWriter::new(&mut *connection).write(greeting, &[]).await?;
+    Ok(FrameReader::new(connection, BYTES_MAX).read().await?.0)
+}
+
+/// The side of whoever is called.
+pub async fn hear(connection: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<Greeting> {
     exchange_versions(connection).await?;
     Ok(FrameReader::new(connection, BYTES_MAX).read().await?.0)
 }
 
-pub(crate) async fn answer(connection: &mut Connection, answer: &Answer) -> io::Result<()> {
+pub async fn answer(connection: &mut Connection, answer: &Answer) -> io::Result<()> {
     tokio::time::timeout(PATIENCE, FrameWriter::new(connection).write(answer, &[])).await?.map(drop)
 }
 

@@ -3,11 +3,12 @@
 //! Decisions and bookkeeping share one thread. Each guest's connection and each stream has a
 //! thread of its own, so a slow disk or peer delays nobody else.
 
+mod access;
 mod config;
 mod context;
 mod copy;
 mod disk;
-mod greeting;
+pub mod greeting;
 mod guests;
 mod host;
 mod meter;

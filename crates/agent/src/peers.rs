@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_ownership::{CopyId, Epoch, Record, Role};
-use tidewater_transport::{Connection, Identity, Listener, Lobby, on_own_thread};
+use tidewater_transport::{Connection, Identity, Listener, Lobby, Voucher, on_own_thread};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use crate::access::{has_part, is_owner, may_open, no_part};
 use crate::copy::{self, Copy, Tenure};
 use crate::disk::Disk;
 use crate::greeting::{Answer, Greeting, PATIENCE, Wish, answer, hear};
@@ -19,15 +20,26 @@ use crate::host::Host;
 
 const GREETINGS_MAX: usize = 512;
 const SESSIONS_MAX: usize = 2048;
+/// For each host and copy, so that no peer takes the places of the others.
+const SESSIONS_PER_PEER_MAX: usize = 2 * tidewater_nbd::CONNECTIONS_PER_EXPORT_MAX;
 /// How long a peer waits for a copy that this host may be about to hear of, or to open.
 const COPY_PATIENCE: Duration = Duration::from_secs(3);
 
 struct Peers {
     host: Arc<Host>,
-    sessions: Mutex<HashMap<(CopyId, u64), Attempt>>,
+    sessions: Mutex<HashMap<Session, Attempt>>,
 }
 
-/// The newest connection of one forwarded guest.
+/// One forwarded guest.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Session {
+    /// The host that it comes through, under TLS. No other can end it.
+    through: Option<String>,
+    copy: CopyId,
+    id: u64,
+}
+
+/// The newest connection of a session.
 #[derive(Clone)]
 struct Attempt {
     number: u64,
@@ -36,27 +48,29 @@ struct Attempt {
     turn: Arc<tokio::sync::Mutex<()>>,
 }
 
+/// What a peer has been found to have a right to.
+enum Grant {
+    Stream { copy: Arc<Copy>, record: Arc<Record>, epoch: Epoch },
+    Forward { copy: Arc<Copy>, session: u64, attempt: u64 },
+}
+
 pub(crate) async fn serve(listener: Listener, host: Arc<Host>) {
     let peers = Arc::new(Peers { host, sessions: Mutex::default() });
     let lobby = Lobby::new(GREETINGS_MAX, PATIENCE);
     loop {
         let (connection, peers) = (listener.accept().await, Arc::clone(&peers));
-        let finder = Arc::clone(&peers);
-        let greeted = lobby.admit(async move {
-            let mut connection = finder.host.context.security.accept(connection).await?;
-            let greeting = hear(&mut connection).await?;
-            let found = timeout(COPY_PATIENCE, finder.find(&greeting, connection.peer())).await;
-            Ok((connection, greeting, found.unwrap_or(Err("this host has no such copy".into()))))
-        });
+        // Whoever has no right to anything never leaves the lobby.
+        let admitted = lobby.admit(connection.origin(), Arc::clone(&peers).admit(connection));
         tokio::spawn(async move {
             let served = async {
-                match greeted.await? {
-                    (connection, greeting, Ok((disk, copy))) => {
-                        peers.serve(connection, greeting, &disk, copy).await
+                match admitted.await? {
+                    Some((connection, Grant::Stream { copy, record, epoch })) => {
+                        copy::take_stream(copy, &record, epoch, connection).await
                     }
-                    (mut connection, _, Err(reason)) => {
-                        answer(&mut connection, &Answer::Refused(reason)).await
+                    Some((connection, Grant::Forward { copy, session, attempt })) => {
+                        peers.forward(connection, copy, session, attempt).await
                     }
+                    None => Ok(()),
                 }
             };
             if let Err(error) = served.await {
@@ -66,22 +80,53 @@ pub(crate) async fn serve(listener: Listener, host: Arc<Host>) {
     }
 }
 
-/// Whether `peer` is the host that `record` gives the copy `from`, as the disk's owner.
-fn is_owner(record: &Record, from: CopyId, peer: Option<&Identity>) -> bool {
-    let host = record.owner.host.as_str();
-    record.owner.copy == from
-        && peer.is_none_or(|peer| peer.is(tidewater_transport::Role::Host, host))
-}
-
 impl Peers {
-    async fn find(
-        &self,
-        greeting: &Greeting,
-        peer: Option<&Identity>,
-    ) -> Result<(Arc<Disk>, Arc<Copy>), String> {
-        if let Some(peer) = peer.filter(|peer| peer.role != tidewater_transport::Role::Host) {
-            return Err(format!("{peer} is not a host"));
+    /// `None` if an answer was all that the peer gets.
+    async fn admit(
+        self: Arc<Self>,
+        connection: Connection,
+    ) -> io::Result<Option<(Connection, Grant)>> {
+        let mut connection = self.host.context.security.accept(connection).await?;
+        let greeting = hear(&mut connection).await?;
+        match self.judge(&greeting, connection.peer()).await {
+            Ok(grant) => Ok(Some((connection, grant))),
+            Err(verdict) => answer(&mut connection, &verdict).await.map(|()| None),
         }
+    }
+
+    async fn judge(&self, greeting: &Greeting, peer: Option<&Identity>) -> Result<Grant, Answer> {
+        if let Some(peer) = peer.filter(|peer| peer.role != tidewater_transport::Role::Host) {
+            return Err(Answer::Forbidden(format!("{peer} is not a host")));
+        }
+        let found = timeout(COPY_PATIENCE, self.find(greeting)).await;
+        let (disk, copy) =
+            found.unwrap_or(Err("this host has no such copy".into())).map_err(Answer::Refused)?;
+        // A handshake may come before the first orders, which bring the revocations.
+        if let Some(peer) = peer.filter(|peer| self.host.context.security.is_revoked(peer)) {
+            return Err(Answer::Forbidden(format!("{peer} has been revoked")));
+        }
+        let (from, epoch) = match greeting.wish {
+            Wish::Forward { session, attempt, ref voucher } => {
+                self.check_forwarder(&disk, peer, voucher.as_ref()).await?;
+                return Ok(Grant::Forward { copy, session, attempt });
+            }
+            Wish::Mirror { from, epoch } => (from, epoch),
+            Wish::Probe { from } => (from, Epoch::UNBORN),
+        };
+        let is_known = |record: &Record| is_owner(peer, from, record) && record.epoch >= epoch;
+        let record = self.record(&disk, is_known).await?;
+        let is_owner = is_owner(peer, from, &record);
+        let is_replica = matches!(record.role(copy.id()), Some(Role::Incoming | Role::Standby));
+        Err(match greeting.wish {
+            _ if !is_owner && record.epoch > epoch => Answer::Fenced,
+            _ if !is_owner => Answer::Forbidden("only the disk's owner may".into()),
+            Wish::Probe { .. } => Answer::Probe(copy.volume.durable_position()),
+            _ if !is_replica => Answer::Refused("the copy is no longer wanted".into()),
+            _ => return Ok(Grant::Stream { copy, record, epoch }),
+        })
+    }
+
+    async fn find(&self, greeting: &Greeting) -> Result<(Arc<Disk>, Arc<Copy>), String> {
         let mut orders = self.host.has_orders.subscribe();
         let disk = loop {
             match self.host.disk(greeting.disk).filter(|disk| disk.news.record().is_some()) {
@@ -102,41 +147,45 @@ impl Peers {
         Ok((disk, copy))
     }
 
-    async fn serve(
+    async fn check_forwarder(
         &self,
-        mut connection: Connection,
-        greeting: Greeting,
         disk: &Disk,
-        copy: Arc<Copy>,
-    ) -> io::Result<()> {
-        let peer = connection.peer().cloned();
-        let (from, epoch) = match greeting.wish {
-            Wish::Forward { session, attempt } => {
-                return self.forward(connection, copy, session, attempt).await;
-            }
-            Wish::Mirror { from, epoch } => (from, epoch),
-            Wish::Probe { from } => (from, Epoch::UNBORN),
+        peer: Option<&Identity>,
+        voucher: Option<&Voucher>,
+    ) -> Result<(), Answer> {
+        let Some(Identity { name: host, .. }) = peer else { return Ok(()) };
+        let guest = voucher.map(|voucher| self.host.context.security.vouched_for(voucher));
+        let is_allowed = |record: &Record| {
+            matches!(&guest, Some(Ok(guest)) if may_open(Some(guest), &record.name))
+                || has_part(host, record)
         };
-        let is_known =
-            |record: &Record| is_owner(record, from, peer.as_ref()) && record.epoch >= epoch;
-        if !disk.news.record().is_some_and(|record| is_known(&record))
-            && let Ok(briefing) = self.host.context.locate(&greeting.name).await
-            && briefing.record.id == greeting.disk
+        let record = self.record(disk, is_allowed).await?;
+        if is_allowed(&record) {
+            return Ok(());
+        }
+        let refusal = no_part(host, &record.name);
+        Err(Answer::Forbidden(match guest {
+            Some(Ok(guest)) => format!("{guest} may not open this disk, and {refusal}"),
+            Some(Err(error)) => format!("the guest is not believed ({error}), and {refusal}"),
+            None => refusal,
+        }))
+    }
+
+    /// The disk's record. Unless it `suffices`, the registry is asked for a newer one first.
+    async fn record(
+        &self,
+        disk: &Disk,
+        suffices: impl Fn(&Record) -> bool,
+    ) -> Result<Arc<Record>, Answer> {
+        let known = || disk.news.record().ok_or(Answer::Refused("the disk is unknown".into()));
+        let record = known()?;
+        if !suffices(&record)
+            && let Ok(briefing) = self.host.context.locate(&record.name).await
+            && briefing.record.id == record.id
         {
             disk.news.learn(briefing);
         }
-        let record = disk.news.record().ok_or(io::ErrorKind::NotFound)?;
-        let is_replica = matches!(record.role(copy.id()), Some(Role::Incoming | Role::Standby));
-        let verdict = match greeting.wish {
-            _ if !is_owner(&record, from, peer.as_ref()) && record.epoch > epoch => Answer::Fenced,
-            _ if !is_owner(&record, from, peer.as_ref()) => {
-                Answer::Refused("only the disk's owner may".into())
-            }
-            Wish::Probe { .. } => Answer::Probe(copy.volume.durable_position()),
-            _ if !is_replica => Answer::Refused("the copy is no longer wanted".into()),
-            _ => return copy::take_stream(copy, &record, epoch, connection).await,
-        };
-        answer(&mut connection, &verdict).await
+        known()
     }
 
     /// A request that a session sends again must not have its first try land later, over newer
@@ -148,7 +197,8 @@ impl Peers {
         session: u64,
         number: u64,
     ) -> io::Result<()> {
-        let key = (copy.id(), session);
+        let through = connection.peer().map(|peer| peer.name.clone());
+        let key = Session { through, copy: copy.id(), id: session };
         let tenure = *copy.tenure.borrow();
         let (Tenure::Owner { unbroken_since }, false) = (tenure, copy.volume.gate().is_refusing())
         else {
@@ -158,14 +208,14 @@ impl Peers {
             )
             .await;
         };
-        let Some(Attempt { stop, turn, .. }) = self.supersede(key, number) else {
+        let Some(Attempt { stop, turn, .. }) = self.supersede(&key, number) else {
             return answer(
                 &mut connection,
                 &Answer::Refused("too late, or too many sessions".into()),
             )
             .await;
         };
-        let turn = turn.lock().await;
+        let Some(turn) = stop.run_until_cancelled(turn.lock()).await else { return Ok(()) };
         let revoked = self.host.context.security.revoked(connection.peer());
         let device = OwnCopy::new(copy);
         let served = on_own_thread("forwarded", connection, async move |mut connection| {
@@ -182,19 +232,23 @@ impl Peers {
         served?
     }
 
-    fn supersede(&self, key: (CopyId, u64), number: u64) -> Option<Attempt> {
+    fn supersede(&self, key: &Session, number: u64) -> Option<Attempt> {
         let mut sessions = self.sessions.lock();
-        let turn = match sessions.get(&key) {
+        let is_alike = |other: &&Session| (&other.through, other.copy) == (&key.through, key.copy);
+        let turn = match sessions.get(key) {
             Some(newest) if newest.number >= number => return None,
             Some(older) => {
                 older.stop.cancel();
                 Arc::clone(&older.turn)
             }
             None if sessions.len() >= SESSIONS_MAX => return None,
+            None if sessions.keys().filter(is_alike).count() >= SESSIONS_PER_PEER_MAX => {
+                return None;
+            }
             None => Arc::default(),
         };
         let attempt = Attempt { number, stop: CancellationToken::new(), turn };
-        sessions.insert(key, attempt.clone());
+        sessions.insert(key.clone(), attempt.clone());
         Some(attempt)
     }
 }

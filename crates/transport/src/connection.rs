@@ -1,6 +1,7 @@
 //! One type for every kind of byte stream, and the listener that yields it.
 
 use std::io;
+use std::net::IpAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use tokio_rustls::TlsStream;
 
 use crate::identity::Identity;
 use crate::socket::{Socket, forward_io};
+use crate::voucher::Voucher;
 
 /// How much is encrypted ahead of the socket, and so can leave in one system call.
 const TLS_WRITE_BUFFER_BYTES: usize = 256 << 10;
@@ -20,6 +22,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub struct Connection {
     stream: Stream,
     peer: Option<Identity>,
+    voucher: Option<Voucher>,
 }
 
 #[derive(Debug)]
@@ -34,11 +37,22 @@ impl Connection {
         self.peer.as_ref()
     }
 
+    /// The proof of [`Connection::peer`], for a server to pass on.
+    pub fn voucher(&self) -> Option<&Voucher> {
+        self.voucher.as_ref()
+    }
+
+    /// The other end's address, over TCP.
+    pub fn origin(&self) -> Option<IpAddr> {
+        let Socket::Tcp(stream) = self.socket() else { return None };
+        Some(stream.peer_addr().ok()?.ip())
+    }
+
     pub fn is_unix(&self) -> bool {
         matches!(self.socket(), Socket::Unix(_))
     }
 
-    pub(crate) fn secured(mut stream: TlsStream<Socket>) -> Self {
+    pub(crate) fn secured(mut stream: TlsStream<Socket>, voucher: Option<Voucher>) -> Self {
         match &mut stream {
             TlsStream::Client(tls) => {
                 tls.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_BYTES))
@@ -50,7 +64,7 @@ impl Connection {
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let peer = certificate.and_then(|der| Identity::from_certificate(der));
         assert!(peer.is_some(), "the handshake admitted a peer with no identity");
-        Self { stream: Stream::Tls(Box::new(stream)), peer }
+        Self { stream: Stream::Tls(Box::new(stream)), peer, voucher }
     }
 
     pub(crate) fn into_socket(self) -> io::Result<Socket> {
@@ -79,13 +93,13 @@ forward_io!(Connection, |connection| &mut connection.stream, Stream::Plain, Stre
 
 impl From<TcpStream> for Connection {
     fn from(stream: TcpStream) -> Self {
-        Self { stream: Stream::Plain(Socket::tcp(stream)), peer: None }
+        Self { stream: Stream::Plain(Socket::tcp(stream)), peer: None, voucher: None }
     }
 }
 
 impl From<UnixStream> for Connection {
     fn from(stream: UnixStream) -> Self {
-        Self { stream: Stream::Plain(Socket::Unix(stream)), peer: None }
+        Self { stream: Stream::Plain(Socket::Unix(stream)), peer: None, voucher: None }
     }
 }
 

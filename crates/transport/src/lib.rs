@@ -14,6 +14,7 @@ mod security;
 mod socket;
 mod thread;
 mod trust;
+mod voucher;
 
 pub use connection::{Connection, Listener};
 pub use credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
@@ -23,3 +24,4 @@ pub use lobby::Lobby;
 pub use rustls;
 pub use security::Security;
 pub use thread::on_own_thread;
+pub use voucher::Voucher;

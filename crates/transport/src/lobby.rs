@@ -1,15 +1,17 @@
 //! A bound on the connections that have not yet said who they are and what they want.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::{self, ErrorKind};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-/// When full, it evicts whoever has waited longest. Turning newcomers away instead would let
-/// idle sockets lock out real clients, which need only a few round trips.
+/// When full, it evicts the longest waiter of the address that has the most. Turning newcomers away
+/// would let idle sockets lock out real clients, which need only a few round trips. Evicting
+/// regardless of address would let one machine do that by connecting fast enough.
 #[derive(Clone, Debug)]
 pub struct Lobby {
     capacity: usize,
@@ -20,11 +22,13 @@ pub struct Lobby {
 #[derive(Debug, Default)]
 struct Waiting {
     arrivals: u64,
-    /// By order of arrival. Dropping a sender evicts its handshake.
-    seats: BTreeMap<u64, oneshot::Sender<()>>,
+    count: usize,
+    /// By address, and then by order of arrival. Dropping a sender evicts its handshake.
+    seats: HashMap<Option<IpAddr>, BTreeMap<u64, oneshot::Sender<()>>>,
 }
 
 struct Seat {
+    from: Option<IpAddr>,
     number: u64,
     waiting: Arc<Mutex<Waiting>>,
 }
@@ -37,25 +41,27 @@ impl Lobby {
     /// Takes a seat now, and runs `handshake` until it ends, times out or is evicted.
     pub fn admit<T, Handshake: Future<Output = io::Result<T>>>(
         &self,
+        from: Option<IpAddr>,
         handshake: Handshake,
     ) -> impl Future<Output = io::Result<T>> + use<T, Handshake> {
         let (evict, evicted) = oneshot::channel();
         let mut waiting = self.waiting.lock();
-        if waiting.seats.len() >= self.capacity {
-            waiting.seats.pop_first();
+        if waiting.count >= self.capacity {
+            waiting.evict();
         }
         waiting.arrivals += 1;
-        let seat = Seat { number: waiting.arrivals, waiting: self.waiting.clone() };
-        waiting.seats.insert(seat.number, evict);
+        waiting.count += 1;
+        let seat = Seat { from, number: waiting.arrivals, waiting: self.waiting.clone() };
+        waiting.seats.entry(from).or_default().insert(seat.number, evict);
         let patience = self.patience;
         async move {
             let _seat = seat;
             tokio::select! {
                 biased;
-                outcome = handshake => outcome,
                 _ = evicted => {
                     Err(io::Error::new(ErrorKind::ConnectionAborted, "evicted by newer handshakes"))
                 }
+                outcome = handshake => outcome,
                 () = tokio::time::sleep(patience) => {
                     Err(io::Error::new(ErrorKind::TimedOut, format!("no handshake in {patience:?}")))
                 }
@@ -64,8 +70,27 @@ impl Lobby {
     }
 }
 
+impl Waiting {
+    fn evict(&mut self) {
+        let longest_waiters = self.seats.iter().filter_map(|(from, seats)| {
+            Some((std::cmp::Reverse(seats.len()), *seats.first_key_value()?.0, *from))
+        });
+        if let Some((_, number, from)) = longest_waiters.min() {
+            self.vacate(from, number);
+        }
+    }
+
+    fn vacate(&mut self, from: Option<IpAddr>, number: u64) {
+        let Some(seats) = self.seats.get_mut(&from) else { return };
+        self.count -= usize::from(seats.remove(&number).is_some());
+        if seats.is_empty() {
+            self.seats.remove(&from);
+        }
+    }
+}
+
 impl Drop for Seat {
     fn drop(&mut self) {
-        self.waiting.lock().seats.remove(&self.number);
+        self.waiting.lock().vacate(self.from, self.number);
     }
 }

@@ -17,6 +17,7 @@ use crate::credentials::Directory;
 use crate::error::Error;
 use crate::identity::{Identity, Revocation};
 use crate::trust::{Expected, Trust};
+use crate::voucher::Voucher;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -62,7 +63,7 @@ impl Security {
 
     /// Admits any client with an identity that is not revoked.
     pub fn server_config(&self) -> Option<ServerConfig> {
-        Some(self.0.as_ref()?.server_config())
+        Some(self.0.as_ref()?.server_config().0)
     }
 
     /// Replaces the whole set of revocations.
@@ -93,9 +94,20 @@ impl Security {
 
     /// The server's side of mutual TLS. When insecure, returns the connection as it is.
     pub async fn accept(&self, connection: Connection) -> io::Result<Connection> {
-        let Some(config) = self.server_config() else { return Ok(connection) };
+        let Some(trust) = &self.0 else { return Ok(connection) };
+        let (config, check) = trust.server_config();
         let handshake = TlsAcceptor::from(Arc::new(config)).accept(connection.into_socket()?);
-        Ok(Connection::secured(in_time(handshake).await?.into()))
+        let stream = in_time(handshake).await?;
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+        let chain = chain.iter().map(|link| link.to_vec()).collect();
+        let signed = check.signed.get().cloned();
+        let voucher = signed.map(|(signed, signature)| Voucher { chain, signed, signature });
+        Ok(Connection::secured(stream.into(), voucher))
+    }
+
+    /// Whom a voucher from another host speaks for.
+    pub fn vouched_for(&self, voucher: &Voucher) -> Result<Identity, rustls::Error> {
+        voucher.verify(self.0.as_ref().ok_or(rustls::Error::NoCertificatesPresented)?)
     }
 
     /// Dials `address`, where under TLS only the host of that name may answer.
@@ -114,7 +126,7 @@ impl Security {
         let connector = TlsConnector::from(Arc::new(trust.client_config(expected)));
         // Hosts are not known by address, so none is named.
         let handshake = connector.connect(Ipv4Addr::UNSPECIFIED.into(), connection.into_socket()?);
-        Ok(Connection::secured(in_time(handshake).await?.into()))
+        Ok(Connection::secured(in_time(handshake).await?.into(), None))
     }
 }
 

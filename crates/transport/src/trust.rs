@@ -3,7 +3,7 @@
 //! Our own servers are known by role and name, never by address: addresses change, and any host's
 //! certificate may well say `localhost`.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{
@@ -45,6 +45,13 @@ struct ServerCheck {
     expected: Expected,
 }
 
+/// Checks one client, and keeps what it signed and its signature.
+#[derive(Debug)]
+pub(crate) struct ClientCheck {
+    trust: Arc<Trust>,
+    pub signed: OnceLock<(Vec<u8>, Vec<u8>)>,
+}
+
 const HAS_VERSIONS: &str = "ring supports the default TLS versions";
 
 // Neither side resumes sessions: a resumed one shows no certificate, so it would outlive a
@@ -62,22 +69,23 @@ impl Trust {
         config
     }
 
-    pub(crate) fn server_config(self: &Arc<Self>) -> ServerConfig {
+    pub(crate) fn server_config(self: &Arc<Self>) -> (ServerConfig, Arc<ClientCheck>) {
+        let check = Arc::new(ClientCheck { trust: self.clone(), signed: OnceLock::new() });
         let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
             .with_safe_default_protocol_versions()
             .expect(HAS_VERSIONS)
-            .with_client_cert_verifier(self.clone())
+            .with_client_cert_verifier(check.clone())
             .with_cert_resolver(self.clone());
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
-        config
+        (config, check)
     }
 
     pub(crate) fn is_revoked(&self, identity: &Identity) -> bool {
         self.revocations.borrow().iter().any(|revocation| revocation.covers(identity))
     }
 
-    fn identify(&self, certificate: &CertificateDer<'_>) -> Result<Identity, Error> {
+    pub(crate) fn identify(&self, certificate: &CertificateDer<'_>) -> Result<Identity, Error> {
         let identity = Identity::from_certificate(certificate)
             .ok_or(CertificateError::ApplicationVerificationFailure)?;
         if self.is_revoked(&identity) {
@@ -87,23 +95,24 @@ impl Trust {
     }
 }
 
-/// rustls asks both kinds of verifier the same three questions.
+/// rustls asks both kinds of verifier the same three questions. `$note` sees each signature.
 macro_rules! signature_checks {
-    () => {
-        signature_checks!(verify_tls12_signature);
-        signature_checks!(verify_tls13_signature);
+    ($note:expr) => {
+        signature_checks!(verify_tls12_signature, $note);
+        signature_checks!(verify_tls13_signature, $note);
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
             PROVIDER.signature_verification_algorithms.supported_schemes()
         }
     };
-    ($verify:ident) => {
+    ($verify:ident, $note:expr) => {
         fn $verify(
             &self,
             message: &[u8],
             certificate: &CertificateDer<'_>,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
+            $note(self, message, signature);
             $verify(message, certificate, signature, &PROVIDER.signature_verification_algorithms)
         }
     };
@@ -145,10 +154,16 @@ impl ServerCertVerifier for ServerCheck {
         Err(Error::General(format!("{server} answered, not {wanted}: check the address")))
     }
 
-    signature_checks!();
+    signature_checks!(|_, _, _| ());
 }
 
-impl ClientCertVerifier for Trust {
+impl ClientCheck {
+    fn keep(&self, message: &[u8], signature: &DigitallySignedStruct) {
+        self.signed.get_or_init(|| (message.to_vec(), signature.signature().to_vec()));
+    }
+}
+
+impl ClientCertVerifier for ClientCheck {
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
         &[]
     }
@@ -159,12 +174,12 @@ impl ClientCertVerifier for Trust {
         intermediates: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        let verifier = &self.directory.current().client_verifier;
+        let verifier = &self.trust.directory.current().client_verifier;
         let verified = verifier.verify_client_cert(certificate, intermediates, now)?;
-        self.identify(certificate).map(|_| verified)
+        self.trust.identify(certificate).map(|_| verified)
     }
 
-    signature_checks!();
+    signature_checks!(Self::keep);
 }
 
 impl ResolvesServerCert for Trust {

@@ -248,20 +248,32 @@ fn a_connection_on_its_own_thread_needs_nothing_of_the_runtime_that_accepted_it(
 #[tokio::test]
 async fn a_full_lobby_evicts_whoever_has_waited_longest() {
     let lobby = Lobby::new(2, Duration::MAX);
-    let oldest = lobby.admit(pending::<io::Result<()>>());
-    let second = lobby.admit(async {
+    let oldest = lobby.admit(None, pending::<io::Result<()>>());
+    let second = lobby.admit(None, async {
         tokio::task::yield_now().await;
         Ok(())
     });
     for _ in 0..3 {
-        lobby.admit(async { Ok(()) }).await.unwrap();
+        lobby.admit(None, async { Ok(()) }).await.unwrap();
     }
     assert_eq!(oldest.await.unwrap_err().kind(), ErrorKind::ConnectionAborted);
     second.await.unwrap();
 }
 
 #[tokio::test]
+async fn a_flood_from_one_address_evicts_only_itself() {
+    let lobby = Lobby::new(3, Duration::MAX);
+    let [honest, flooder] = [1, 2].map(|last| Some([10, 0, 0, last].into()));
+    let slow = lobby.admit(honest, async { Ok(()) });
+    let flood = Vec::from_iter((0..100).map(|_| lobby.admit(flooder, async { Ok(()) })));
+    slow.await.unwrap();
+    for (number, handshake) in flood.into_iter().enumerate() {
+        assert_eq!(handshake.await.is_ok(), number >= 98);
+    }
+}
+
+#[tokio::test]
 async fn a_silent_client_runs_out_of_time() {
-    let silent = Lobby::new(2, Duration::from_millis(1)).admit(pending::<io::Result<()>>());
+    let silent = Lobby::new(2, Duration::from_millis(1)).admit(None, pending::<io::Result<()>>());
     assert_eq!(silent.await.unwrap_err().kind(), ErrorKind::TimedOut);
 }

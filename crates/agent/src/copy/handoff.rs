@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_mirror::Mirror;
-use tidewater_ownership::{Action, Epoch, Event, Move, MoveId, Record, Tally};
+use tidewater_ownership::{Action, Change, Epoch, Event, Move, MoveId, Record, Tally};
 use tidewater_volume::{crash, unblock};
 use tokio::time::timeout;
 use tracing::Instrument;
@@ -16,6 +16,8 @@ use crate::context::Backoff;
 const DRAIN_PATIENCE: Duration = Duration::from_millis(350);
 /// How long after "go" the source waits before it asks for the disk back.
 const VERDICT_PATIENCE: Duration = Duration::from_millis(1200);
+/// How many changes to the record may have passed this host by during a handoff.
+const UNHEARD_CHANGES_MAX: u64 = 8;
 
 /// Starts on the record's move, if that is new.
 pub(super) fn align(copy: &Arc<Copy>, record: &Record) {
@@ -30,6 +32,21 @@ pub(super) fn align(copy: &Arc<Copy>, record: &Record) {
     *departure =
         Some(Departure { id, to, mirror, bytes_before, is_switching: false, handed_over: None });
     copy.spawn(handoff.run().instrument(tracing::info_span!("move", %id)));
+}
+
+/// The record after the handoff, if the destination's `verdict` says that it has won.
+///
+/// It could have won whenever it liked, so its word is taken for that, and for nothing else. The
+/// rest is worked out from what is `known`: a forged record could have this host delete its copy,
+/// send to a stranger, or ignore the registry from then on.
+fn believe(verdict: &Record, known: &Record, job: &Move, from: Epoch) -> Option<Record> {
+    if known.epoch > from {
+        return Some(known.clone());
+    }
+    let commit = Change::Commit { copy: job.to.copy, from, id: job.id, tally: Tally::default() };
+    let after = known.apply(&commit, job.started_at).ok()?.record;
+    let version = verdict.version.clamp(after.version, after.version + UNHEARD_CHANGES_MAX);
+    (verdict.owner == job.to && verdict.epoch > from).then_some(Record { version, ..after })
 }
 
 struct Handoff {
@@ -144,7 +161,9 @@ impl Handoff {
             news.wait_for(|news| news.as_ref().is_some_and(|it| it.record.moving.is_none()));
         tokio::select! {
             biased;
-            verdict = timeout(VERDICT_PATIENCE, verdict) => verdict.ok()?.ok(),
+            verdict = timeout(VERDICT_PATIENCE, verdict) => {
+                believe(&verdict.ok()?.ok()?, &*copy.news.record()?, job, epoch)
+            }
             () = async { drop(has_ended.await) } => copy.news.record().map(Arc::unwrap_or_clone),
         }
     }

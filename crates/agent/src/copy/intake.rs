@@ -23,8 +23,10 @@ pub(crate) async fn take_stream(
     mut connection: Connection,
 ) -> io::Result<()> {
     let mut custody = copy.custody.lock().await;
-    // A fence is for good, so it is raised no higher than the registry has been seen to go.
-    copy.step(&mut custody, Event::Connected(epoch.min(record.epoch)), None).await;
+    // The sender is believed only as far as the registry has been seen to go. Otherwise it could
+    // raise the fence for good, or keep its stream through a fence that is meant for it.
+    let proven = epoch.min(record.epoch);
+    copy.step(&mut custody, Event::Connected(proven), None).await;
     if !custody.accepts_stream(epoch) || copy.stopped.is_cancelled() {
         let memory = custody.memory();
         drop(custody);
@@ -55,7 +57,7 @@ pub(crate) async fn take_stream(
         }
     };
     let task = tokio::spawn(ended.instrument(copy.span()));
-    *copy.intake.lock() = Some(Intake { epoch, stop, task });
+    *copy.intake.lock() = Some(Intake { epoch: proven, stop, task });
     Ok(())
 }
 

@@ -144,8 +144,7 @@ impl Copy {
     }
 
     pub(super) fn greeting(&self, to: &Holder, wish: Wish) -> Greeting {
-        let identity = self.volume.identity();
-        Greeting { disk: identity.disk, name: identity.name.clone(), copy: to.copy, wish }
+        Greeting { disk: self.volume.identity().disk, copy: to.copy, wish }
     }
 
     pub(super) fn span(&self) -> tracing::Span {

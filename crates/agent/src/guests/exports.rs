@@ -6,12 +6,12 @@ use std::time::Duration;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_nbd::{Peer, Refusal};
 use tidewater_ownership::{DiskName, Record, Role};
-use tidewater_transport::Role as Holder;
 use tidewater_volume::unblock;
 use tokio::time::timeout;
 
 use super::follow::Follower;
 use super::own::{FrozenPoint, OwnCopy};
+use crate::access::{has_part, may_open, no_part};
 use crate::context::Briefing;
 use crate::disk::Disk;
 use crate::host::{Attachment, Host};
@@ -38,12 +38,6 @@ enum Kind {
     Follow(Box<Follower>),
 }
 
-/// A guest's certificate opens its own disk, and an operator's opens any.
-fn may_open(peer: &Peer, disk: &DiskName) -> bool {
-    peer.identity()
-        .is_none_or(|peer| peer.role == Holder::Operator || peer.is(Holder::Guest, disk.as_str()))
-}
-
 impl tidewater_nbd::Exports for Exports {
     type Device = Export;
 
@@ -51,8 +45,10 @@ impl tidewater_nbd::Exports for Exports {
         let is_served = |disk: &Disk, record: &Record| {
             disk.roles(record).iter().any(|(_, role)| matches!(role, Role::Owner | Role::Standby))
         };
-        let records =
-            self.0.records().filter(|(disk, it)| is_served(disk, it) && may_open(peer, &it.name));
+        let records = self
+            .0
+            .records()
+            .filter(|(disk, it)| is_served(disk, it) && may_open(peer.identity(), &it.name));
         let mut names: Vec<_> = records.map(|(_, record)| record.name.to_string()).collect();
         names.sort();
         names
@@ -67,13 +63,13 @@ impl tidewater_nbd::Exports for Exports {
             .unwrap_or(export)
             .parse()
             .map_err(|error| Refusal::NotFound(format!("{error}")))?;
-        if !may_open(peer, &name) {
+        if !may_open(peer.identity(), &name) {
             return Err(Refusal::Forbidden(format!(
                 "only a guest certificate named {name} opens that disk"
             )));
         }
         let kind = if followed.is_some() {
-            Kind::Follow(Box::new(Follower::new(&self.0, self.locate(&name).await?)))
+            Kind::Follow(Box::new(self.follow(&name, peer).await?))
         } else {
             let starting = || {
                 Refusal::Unavailable(format!("{name} is not ready here; is a controller in reach?"))
@@ -87,6 +83,21 @@ impl tidewater_nbd::Exports for Exports {
 impl Exports {
     fn find(&self, name: &DiskName) -> Option<(Arc<Disk>, Arc<Record>)> {
         self.0.records().find(|(_, record)| record.name == *name)
+    }
+
+    async fn follow(&self, name: &DiskName, peer: &Peer) -> Result<Follower, Refusal> {
+        let (context, briefing) = (&self.0.context, self.locate(name).await?);
+        let host = context.name().as_str();
+        match peer {
+            Peer::Authenticated(_, voucher) => {
+                Ok(Follower::new(&self.0, briefing).vouching(voucher.clone()))
+            }
+            // The owner would refuse it, and the guest would only find out by hanging.
+            _ if context.security.is_tls() && !has_part(host, &briefing.record) => {
+                Err(Refusal::Forbidden(no_part(host, name)))
+            }
+            _ => Ok(Follower::new(&self.0, briefing)),
+        }
     }
 
     async fn locate(&self, name: &DiskName) -> Result<Briefing, Refusal> {

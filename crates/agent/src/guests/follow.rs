@@ -5,8 +5,9 @@
 //! same owner ends the session's last attempt before it serves the next. And the connection is
 //! dropped if the owner may have lost acknowledged writes, so no flush succeeds as if it hadn't.
 
-use std::sync::Arc;
+use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -14,6 +15,7 @@ use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_mirror::{Class, Link};
 use tidewater_nbd::{Client, ClientError};
 use tidewater_ownership::{CopyId, Epoch, Record};
+use tidewater_transport::Voucher;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -36,6 +38,8 @@ pub(super) struct Follower {
     unbroken_since: Epoch,
     session: u64,
     attempts: AtomicU64,
+    voucher: Option<Voucher>,
+    complaint: Once,
     route: Mutex<Option<Arc<Route>>>,
     /// Held by the request that is looking for the owner, or asking after it.
     searching: tokio::sync::Mutex<()>,
@@ -74,10 +78,17 @@ impl Follower {
             unbroken_since,
             session: fastrand::u64(..),
             attempts: 0.into(),
+            voucher: None,
+            complaint: Once::new(),
             route: None.into(),
             searching: tokio::sync::Mutex::new(()),
             hung_up: CancellationToken::new(),
         }
+    }
+
+    /// For a guest that showed a certificate. With that, this host needs no part in the disk.
+    pub(super) fn vouching(self, voucher: Voucher) -> Self {
+        Self { voucher: Some(voucher), ..self }
     }
 
     /// The newest record that this connection or this host has heard of.
@@ -142,13 +153,17 @@ impl Follower {
         let wish = Wish::Forward {
             session: self.session,
             attempt: self.attempts.fetch_add(1, Ordering::Relaxed),
+            voucher: self.voucher.clone(),
         };
-        let greeting =
-            Greeting { disk: record.id, name: record.name.clone(), copy: owner.copy, wish };
-        let (connection, Answer::Forward { unbroken_since }) =
-            dial(context, owner, &greeting).await.ok()?
-        else {
-            return None;
+        let greeting = Greeting { disk: record.id, copy: owner.copy, wish };
+        let (connection, unbroken_since) = match dial(context, owner, &greeting).await {
+            Ok((connection, Answer::Forward { unbroken_since })) => (connection, unbroken_since),
+            // The guest waits. An operator can still let it through, but could not undo an error.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                self.complaint.call_once(|| tracing::error!(%error, "a guest is kept waiting"));
+                return None;
+            }
+            _ => return None,
         };
         let remote = Remote {
             owner: owner.copy,

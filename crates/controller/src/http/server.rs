@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::{Extension, Router};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tidewater_transport::{Connection, Identity, Listener, Lobby, Security};
+use tidewater_transport::{Connection, Identity, Listener, Lobby, Role, Security};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
@@ -37,7 +37,16 @@ pub(super) async fn serve(listener: TcpListener, router: Router, security: Secur
         let _ = rustix::net::sockopt::set_tcp_user_timeout(&connection, UNREAD_TIMEOUT_MILLIS);
         let (router, security, lobby) = (router.clone(), security.clone(), lobby.clone());
         connections.spawn(async move {
-            match lobby.admit(security.accept(connection)).await {
+            let origin = connection.origin();
+            match lobby.admit(origin, security.accept(connection)).await {
+                // A guest will only be refused, so it never gets a place that an agent may need.
+                Ok(connection) if connection.peer().is_some_and(|it| it.role == Role::Guest) => {
+                    let refusal = async {
+                        converse(connection, router, &security).await;
+                        Ok(())
+                    };
+                    let _ = lobby.admit(origin, refusal).await;
+                }
                 Ok(connection) => converse(connection, router, &security).await,
                 Err(error) => tracing::debug!(%error, "a client failed its handshake"),
             }

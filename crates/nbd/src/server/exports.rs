@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_device::BlockDevice;
-use tidewater_transport::Identity;
+use tidewater_transport::{Identity, Voucher};
 
 /// For each identity, so that one guest cannot take the places of the others.
 pub const CONNECTIONS_PER_EXPORT_MAX: usize = 128;
@@ -36,14 +36,14 @@ pub enum Peer {
     Unix,
     /// It came over TCP, to a server that runs without TLS.
     Anonymous,
-    Authenticated(Identity),
+    Authenticated(Identity, Voucher),
 }
 
 impl Peer {
     pub fn identity(&self) -> Option<&Identity> {
         match self {
             Self::Unix | Self::Anonymous => None,
-            Self::Authenticated(identity) => Some(identity),
+            Self::Authenticated(identity, _) => Some(identity),
         }
     }
 }

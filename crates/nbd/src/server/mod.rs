@@ -34,7 +34,8 @@ pub async fn serve(listener: impl Into<Listener>, security: Security, exports: A
     let lobby = Lobby::new(HANDSHAKES_MAX, HANDSHAKE_TIMEOUT);
     loop {
         let connection = listener.accept().await;
-        let handshake = lobby.admit(agree(connection, security.clone(), catalogue.clone()));
+        let origin = connection.origin();
+        let handshake = lobby.admit(origin, agree(connection, security.clone(), catalogue.clone()));
         let security = security.clone();
         tokio::spawn(async move {
             match handshake.await {
@@ -68,8 +69,10 @@ async fn agree<E: Exports>(
 ) -> io::Result<Option<(Connection, Agreement<E::Device>)>> {
     let client_flags = handshake::greet(&mut connection).await?;
     loop {
-        let (peer, tls) = match connection.peer() {
-            Some(identity) => (Peer::Authenticated(identity.clone()), Tls::Established),
+        let (peer, tls) = match connection.peer().zip(connection.voucher()) {
+            Some((identity, voucher)) => {
+                (Peer::Authenticated(identity.clone(), voucher.clone()), Tls::Established)
+            }
             None if connection.is_unix() => (Peer::Unix, Tls::Refused),
             None if security.is_tls() => (Peer::Anonymous, Tls::Required),
             None => (Peer::Anonymous, Tls::Refused),
