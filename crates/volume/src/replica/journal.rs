@@ -66,7 +66,9 @@ impl Journal {
             let file = file.ok_or_else(|| corrupt("a standby's journal is missing"))?;
             // Nothing is folded unless it could be folded again after a power cut.
             match_device(&*file)?;
-            let mut reader = Reader::new(file, salt.wrapping_add(segment));
+            let salt = salt.wrapping_add(segment);
+            Reader::new(Arc::clone(&file), salt).seal::<Entry>()?;
+            let mut reader = Reader::new(file, salt);
             let (mut edits, mut weight) = (Vec::new(), 0);
             while let Some((entry, payload)) = reader.read()? {
                 match entry {
@@ -83,7 +85,6 @@ impl Journal {
                     }
                 }
             }
-            reader.finish()?;
         }
         Ok(last)
     }

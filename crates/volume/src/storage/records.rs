@@ -156,6 +156,21 @@ impl Reader {
         Ok(Writer { end: self.offset, ..Writer::new(self.file, self.salt) })
     }
 
+    /// Reads to the end, cuts off a torn tail, and marks all before it as durable. From then on,
+    /// damage to any record is an error, and never passes for a tear.
+    pub(crate) fn seal<T: DeserializeOwned>(mut self) -> io::Result<()> {
+        let mut last_end = None;
+        while self.read::<T>()?.is_some() {
+            last_end = Some(self.offset);
+        }
+        let mut writer = self.finish()?;
+        if last_end != Some(writer.end) {
+            return Ok(());
+        }
+        writer.file.set_length(writer.end)?;
+        writer.sync()
+    }
+
     fn parse(&self, header: &[u8], offset: u64) -> Option<Header> {
         let (mut fields, mut check) = header.split_at(HEADER_BYTES - 4);
         let intact = check.get_u32_le() == header_crc(fields, offset);
