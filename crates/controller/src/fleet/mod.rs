@@ -32,6 +32,8 @@ pub(crate) struct Fleet {
     pub hosts: HashMap<HostName, Presence>,
     pub progress: HashMap<MoveId, Progress>,
     pub lags: HashMap<CopyId, Lag>,
+    /// The standbys that have yet to get a point, and their disks.
+    pub seeding: HashMap<CopyId, DiskId>,
     pub witnessed: HashMap<CopyId, Position>,
     pub errands: HashMap<HostName, BTreeMap<u64, PendingErrand>>,
     /// Why the latest disks that could not be made were deleted.
@@ -100,6 +102,7 @@ impl Fleet {
             hosts: HashMap::new(),
             progress: jobs.map(|job| (job.id, Progress::new(0.0))).collect(),
             lags: HashMap::new(),
+            seeding: HashMap::new(),
             witnessed: HashMap::new(),
             errands: HashMap::new(),
             stillbirths: VecDeque::new(),
@@ -167,7 +170,10 @@ impl Fleet {
                 Some(Role::Standby) => {
                     self.lags.entry(report.copy).or_default().observe_point(has_point(report));
                     if has_point(report) {
+                        self.seeding.remove(&report.copy);
                         self.witness(report.copy, report.durable);
+                    } else {
+                        self.seeding.insert(report.copy, report.disk);
                     }
                 }
                 Some(Role::Owner | Role::Incoming) => self.witness(report.copy, report.durable),
@@ -225,6 +231,7 @@ impl Fleet {
         }
         for holder in after.into_iter().flat_map(Record::standby_holders) {
             if before.is_none_or(|before| before.role(holder.copy).is_none()) {
+                self.seeding.extend(after.map(|record| (holder.copy, record.id)));
                 let promoted = old_job.filter(|job| job.successor == holder.copy);
                 let old = promoted.and_then(|job| self.lags.get(&job.to.copy));
                 self.lags.insert(holder.copy, old.map_or(Lag::NEW, |old| old.inherited()));
@@ -234,6 +241,7 @@ impl Fleet {
             let role = after.and_then(|after| after.role(holder.copy));
             if role != Some(Role::Standby) {
                 self.lags.remove(&holder.copy);
+                self.seeding.remove(&holder.copy);
             }
             if role.is_none() {
                 self.witnessed.remove(&holder.copy);

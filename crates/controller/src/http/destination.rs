@@ -34,16 +34,16 @@ pub(super) fn choose(
     to: Option<&HostName>,
     purpose: Purpose,
 ) -> Answer<HostName> {
-    let (name, disk, sites) = (&record.name, cluster.planner_disk(record), cluster.sites());
+    let (name, disk) = (&record.name, cluster.planner_disk(record));
     let Some(to) = to else {
-        let place = planner::place(&sites, &disk, purpose);
+        let place = planner::place(&cluster.sites(cluster.catalog.hosts.keys()), &disk, purpose);
         return place.map_err(|why| Failure::conflict(format!("no host can take {name}: {why}")));
     };
     if *to == record.owner.host {
         return Err(Failure::conflict(format!("{name} is already on {to}. Choose another host")));
     }
     cluster.expect_usable(to)?;
-    let room = sites.hosts.get(to).map_or(0, planner::Site::room_bytes);
+    let room = cluster.sites([to].into_iter()).hosts.get(to).map_or(0, planner::Site::room_bytes);
     match disk.bytes_needed_on(to) {
         needed if needed > room => Err(Failure::conflict(format!(
             "{to} has no room for {name}: it needs {needed} bytes, and {room} are free and not \

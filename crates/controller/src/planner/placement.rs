@@ -1,7 +1,5 @@
 //! The best host for a new copy.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
-
 use tidewater_ownership::HostName;
 
 use super::model::{Disk, Site, Sites};
@@ -76,7 +74,8 @@ pub(super) fn place_together(
 ) -> Result<HostName, NoPlace> {
     let mut no_place = NoPlace::default();
     let mut best: Option<(Cost, &HostName)> = None;
-    for (host, site) in &sites.hosts {
+    let wishes: Vec<_> = disks.iter().map(|disk| Wish::new(sites, disk, purpose)).collect();
+    for (number, (host, site)) in (0..).zip(&sites.hosts) {
         let needed = disks.iter().map(|disk| disk.bytes_needed_on(host));
         if disks.iter().any(|disk| disk.owner == *host) {
             continue;
@@ -89,7 +88,7 @@ pub(super) fn place_together(
         } else if needed.fold(0, u64::saturating_add) > site.room_bytes() {
             no_place.full += 1;
         } else {
-            let costs = disks.iter().map(|disk| cost(sites, disk, (host, site), purpose, traffic));
+            let costs = wishes.iter().map(|wish| wish.cost(number, host, site, traffic));
             let candidate = costs.max().map(|cost| (cost, host));
             best = best.into_iter().chain(candidate).min();
         }
@@ -108,34 +107,48 @@ fn is_occupied(disk: &Disk, host: &HostName, purpose: Purpose) -> bool {
         }
 }
 
-fn cost(
-    sites: &Sites,
-    disk: &Disk,
-    (host, site): (&HostName, &Site),
-    purpose: Purpose,
-    traffic: &impl Traffic,
-) -> Cost {
-    let is_move = purpose == Purpose::Move;
-    let destination = disk.job.as_ref().map(|job| &job.to);
-    let other_copy =
-        if is_move { disk.standby.as_ref() } else { destination.or(Some(&disk.owner)) };
-    let other_rack = other_copy.and_then(|other| sites.hosts.get(other)).map(|other| &other.rack);
-    let is_planned = is_move && destination == Some(host);
-    let mut scatter = DefaultHasher::new();
-    (disk.id, host).hash(&mut scatter);
-    Cost {
-        displaces_standby: disk.standby.as_ref() == Some(host),
-        unreachable: traffic.is_silent(host) || disk.abandoned.contains(host),
-        apart_from_siblings: is_move && disk.siblings.as_ref().is_some_and(|there| there != host),
-        shares_rack_with_other_copy: other_rack == Some(&site.rack),
-        lacks_seed: disk.seeds.iter().all(|(holder, _)| holder != host),
-        crosses_capped_uplink: sites.cap_between(&disk.owner, host).is_some(),
-        other_senders: traffic.other_senders(&disk.owner, host),
-        departs_from_plan: !is_planned,
-        incoming_bytes: site.incoming_bytes,
-        tenths_full: site.capacity_bytes.saturating_sub(site.free_bytes)
-            / (site.capacity_bytes / 10).max(1),
-        copies: site.copies,
-        scatter: scatter.finish(),
+/// All that a cost depends on besides the candidate, looked up once for the whole fleet.
+struct Wish<'a> {
+    disk: &'a Disk,
+    planned: Option<&'a HostName>,
+    siblings: Option<&'a HostName>,
+    other_copys_rack: Option<&'a String>,
+    capped_rack: Option<&'a String>,
+}
+
+impl<'a> Wish<'a> {
+    fn new(sites: &'a Sites, disk: &'a Disk, purpose: Purpose) -> Self {
+        let is_move = purpose == Purpose::Move;
+        let rack = |host| sites.hosts.get(host).map(|site| &site.rack);
+        let destination = disk.job.as_ref().map(|job| &job.to);
+        let other_copy =
+            if is_move { disk.standby.as_ref() } else { destination.or(Some(&disk.owner)) };
+        Self {
+            disk,
+            planned: destination.filter(|_| is_move),
+            siblings: disk.siblings.as_ref().filter(|_| is_move),
+            other_copys_rack: other_copy.and_then(rack),
+            capped_rack: rack(&disk.owner).filter(|rack| sites.rack_uplinks.contains_key(*rack)),
+        }
+    }
+
+    fn cost(&self, number: u64, host: &HostName, site: &Site, traffic: &impl Traffic) -> Cost {
+        let disk = self.disk;
+        let (high, low) = disk.id.as_u64_pair();
+        Cost {
+            displaces_standby: disk.standby.as_ref() == Some(host),
+            unreachable: traffic.is_silent(host) || disk.abandoned.contains(host),
+            apart_from_siblings: self.siblings.is_some_and(|there| there != host),
+            shares_rack_with_other_copy: self.other_copys_rack == Some(&site.rack),
+            lacks_seed: disk.seeds.iter().all(|(holder, _)| holder != host),
+            crosses_capped_uplink: self.capped_rack.is_some_and(|rack| *rack != site.rack),
+            other_senders: traffic.other_senders(&disk.owner, host),
+            departs_from_plan: self.planned != Some(host),
+            incoming_bytes: site.incoming_bytes,
+            tenths_full: site.capacity_bytes.saturating_sub(site.free_bytes)
+                / (site.capacity_bytes / 10).max(1),
+            copies: site.copies,
+            scatter: fastrand::Rng::with_seed(high ^ low ^ number).u64(..),
+        }
     }
 }

@@ -77,7 +77,7 @@ impl Cluster {
             remains.disks.values().map(|record| self.planner_disk(record)).collect();
         let sources: HashSet<&HostName> = disks.iter().map(|disk| &disk.owner).collect();
         let destinations = disks.iter().filter_map(|disk| Some(&disk.job.as_ref()?.to));
-        let sites = self.sites_of(sources.into_iter().chain(destinations));
+        let sites = self.bare_sites(sources.into_iter().chain(destinations));
         Evacuation {
             id: entry.id.clone(),
             state: entry.state,

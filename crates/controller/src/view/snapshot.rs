@@ -10,9 +10,9 @@ use crate::planner::{Demand, Disk, Job, Order, Site, Sites, Stage, share_uplink}
 use crate::store::EvacuationEntry;
 
 impl Cluster {
-    /// Every host, with what is on its way there.
-    pub(crate) fn sites(&self) -> Sites {
-        let mut sites = self.sites_of(self.catalog.hosts.keys());
+    /// These hosts, with what is on its way to them.
+    pub(crate) fn sites<'a>(&self, hosts: impl Iterator<Item = &'a HostName>) -> Sites {
+        let mut sites = self.bare_sites(hosts);
         let mut expect = |host: &HostName, bytes: u64| {
             if let Some(site) = sites.hosts.get_mut(host) {
                 site.incoming_bytes = site.incoming_bytes.saturating_add(bytes);
@@ -21,8 +21,9 @@ impl Cluster {
         for (record, job) in self.moves_under_way() {
             expect(&job.to.host, self.planner_disk(record).bytes_incoming());
         }
-        for record in self.catalog.records(&self.catalog.index.protected) {
-            for holder in record.standby_holders().filter(|it| self.point_taken_at(it).is_none()) {
+        for (copy, disk) in &self.fleet.seeding {
+            let Some(record) = self.catalog.disks.get(disk) else { continue };
+            for holder in record.standby_holders().filter(|holder| holder.copy == *copy) {
                 let lacking = self
                     .allocated_bytes(&record.owner)
                     .saturating_sub(self.allocated_bytes(holder));
@@ -33,7 +34,8 @@ impl Cluster {
         sites
     }
 
-    pub(super) fn sites_of<'a>(&self, hosts: impl Iterator<Item = &'a HostName>) -> Sites {
+    pub(super) fn bare_sites<'a>(&self, hosts: impl Iterator<Item = &'a HostName>) -> Sites {
+        let now = self.fleet.now();
         let site = |host: &HostName| {
             let (entry, presence) = (self.catalog.hosts.get(host)?, self.presence(host));
             let other_traffic = presence.map_or(0, |presence| {
@@ -42,7 +44,7 @@ impl Cluster {
             });
             let site = Site {
                 rack: entry.registration.rack.clone(),
-                up: self.is_up(host) && !self.catalog.awaits(host),
+                up: presence.is_some_and(|it| it.is_up(now)) && !self.catalog.awaits(host),
                 cordoned: entry.cordoned,
                 evacuating: false,
                 capacity_bytes: presence.map_or(0, |it| it.capacity_bytes),
@@ -121,7 +123,7 @@ impl Cluster {
 
     /// All that the planner needs for the evacuations under way, and for `proposed` as well.
     pub(crate) fn snapshot(&self, proposed: Option<&EvacuationEntry>) -> (Sites, Vec<Disk>) {
-        let mut sites = self.sites();
+        let mut sites = self.sites(self.catalog.hosts.keys());
         mark_evacuating(&mut sites, proposed.iter().flat_map(|it| &it.hosts));
         let moving =
             self.moves_under_way().map(|(record, _)| (record.id, self.planner_disk(record)));

@@ -122,7 +122,8 @@ impl Cluster {
             let command = Config::augment_args(clap::Command::new("controller"));
             let matches = command.get_matches_from(arguments.iter().chain(&self.flags));
             let run = tidewater_controller::run_on(
-                TcpListener::bind(address).await.unwrap(),
+                // A child that another test is spawning holds the old socket until its exec.
+                until(async || TcpListener::bind(address).await.ok()).await,
                 self.registry.clone(),
                 Config::from_arg_matches(&matches).unwrap(),
                 self.security.clone(),

@@ -1,0 +1,51 @@
+# Which moves copy, and in what order
+
+**Problem.** A guest dirties what has been copied of its disk, so each move under way adds to the
+bytes that must cross. The planner has to keep every link full with as few moves as will do.
+
+All figures are from a fluid model that drives the real planner in steps of 2 s: 25 Gb/s links, 20
+disks a host of 200 GB to 2 TB, uniform writes, and no limit from the disks themselves.
+
+    cargo test -p tidewater-controller --test planner -- --nocapture
+
+## How many
+
+An agent gives its link to its moves strictly by rank. A second move therefore gets nothing while
+the first fills the link, has nothing copied that could be dirtied, and takes over without a round
+trip to the controller. So the planner admits two for each source, and more only on evidence: up to
+4 if the link is measured to be under 80% full, and up to 16 if what is admitted would be gone in
+half a second. Moves that are ready, limited or silent don't count. Those thresholds are guesses
+that the model can't test, as it has no disks and no latency.
+
+Destinations are chosen again at admission, when it is known which links are free. Nobody says what
+a host can take in, so a destination refuses new sources once two of its senders are measured to be
+starved. Under a rack's cap, the source with the most left goes next, so that the last ones can
+still fill the uplink together.
+
+| guests write 300 MB/s each | time over the wire limit |
+| --- | --- |
+| 1 source | 1.051 |
+| 8 sources, 16 destinations | 1.051 |
+| 8 sources, 8 destinations | 1.051 |
+| 8 sources, 2 destinations | 1.051 |
+| 10 sources behind an uplink of 4 links | 1.067 |
+
+One disk at a time gives `-ln(1 - w/b) / (w/b)`, which is 1.051 here. The same formula is behind
+the time that a dry run expects. The model lets the first sender fill a shared destination, where
+TCP would split it, so the row with 2 destinations is too kind.
+
+## In what order
+
+For full disks the order changes nothing: a queued disk costs no bytes, and each takes the same
+time whenever it starts. But a thin disk grows while it waits, by all that its guest writes into
+holes. That is a cost for each second of waiting, so the best order is by write rate over size.
+
+| one guest in four writes 300 MB/s, the others 3 | busiest first | no order | busiest last |
+| --- | --- | --- | --- |
+| disks full | 1.014 | | 1.014 |
+| disks a quarter full | 1.064 | 1.199 | 1.306 |
+
+The other orders were had by showing the planner false rates, so there is no code to remove.
+
+**Left as it is.** Ranks are fixed when the queue is made. A move that is sent elsewhere keeps its
+rank, and so interrupts the one that had taken its place.
