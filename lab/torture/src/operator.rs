@@ -31,6 +31,7 @@ pub(crate) fn operate(stage: &Stage, prefix: &str, mut random: Rng) -> Result<()
         let layout = Layout { size_bytes, salt: random.u64(..) };
         let subject = subject(stage, format!("{prefix}-{number}"), layout)?;
         let host = stage.any_host(&mut random);
+        uncordon(stage, host);
         if stage.ask(|cli| cli.disk_create(&subject.name, size_bytes, host)).value.is_err() {
             sleep_ms(300);
             continue;
@@ -55,6 +56,11 @@ pub(crate) fn operate(stage: &Stage, prefix: &str, mut random: Rng) -> Result<()
         operator.wind_up();
     }
     Ok(())
+}
+
+/// An evacuated host takes no disks until it is told to. If this fails, the next refusal retries.
+fn uncordon(stage: &Stage, host: &str) {
+    stage.ask(|cli| cli.run(&["host", "uncordon", host]));
 }
 
 fn subject(stage: &Stage, name: String, layout: Layout) -> Result<Subject> {
@@ -124,6 +130,8 @@ impl Operator<'_> {
             (54, _) => {
                 let order = Order::Other(format!("evacuate {}", view.owner));
                 let _ = self.order(order, |cli| cli.evacuate(&["--host", &view.owner]));
+                sleep_ms(self.random.u64(..2000));
+                uncordon(self.stage, &view.owner);
                 self.list_moves()
             }
             _ => self.start_move(Some(host).filter(|host| *host != view.owner)),
@@ -146,7 +154,10 @@ impl Operator<'_> {
         match value {
             Ok(job) => self.stage.saw_move(span, &job),
             // It may have started all the same, or another may be in the way.
-            Err(_) => self.list_moves()?,
+            Err(_) => {
+                to.inspect(|host| uncordon(self.stage, host));
+                self.list_moves()?;
+            }
         }
         Ok(())
     }
