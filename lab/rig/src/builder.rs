@@ -190,7 +190,7 @@ impl Builder {
         let listen = ("--listen", node.listen_address().to_string());
         let data = node.data_dir().display().to_string();
         let (program, mut args) = match node.role() {
-            Role::Etcd => ("etcd".into(), etcd_args(node, nodes)),
+            Role::Etcd => ("etcd".into(), etcd_args(node, nodes, authority)?),
             Role::Controller => {
                 let store = match self.store {
                     Store::Embedded => data,
@@ -234,11 +234,12 @@ fn boot(cluster: &Cluster) -> Result<()> {
     cluster.ensure_no_crash()
 }
 
-fn etcd_args(node: &Node, nodes: &[Node]) -> Vec<OsString> {
+fn etcd_args(node: &Node, nodes: &[Node], authority: Option<&Authority>) -> Result<Vec<OsString>> {
     let peer_url = |node: &Node| format!("http://{}:17403", node.place().address());
     let members = list(nodes, Role::Etcd, |node| format!("{}={}", node.name(), peer_url(node)));
-    let client_url = format!("http://{}", node.listen_address());
-    options([
+    let scheme = if authority.is_some() { "https" } else { "http" };
+    let client_url = format!("{scheme}://{}", node.listen_address());
+    let mut args = options([
         ("--name", node.name().into()),
         ("--data-dir", node.data_dir().display().to_string()),
         ("--listen-client-urls", client_url.clone()),
@@ -246,7 +247,18 @@ fn etcd_args(node: &Node, nodes: &[Node]) -> Vec<OsString> {
         ("--listen-peer-urls", peer_url(node)),
         ("--initial-advertise-peer-urls", peer_url(node)),
         ("--initial-cluster", members),
-    ])
+    ]);
+    // A controller with `--tls` speaks it to etcd too.
+    if let Some(authority) = authority {
+        let issued = authority.issue("controller", node.name(), Some(node.place().address()))?;
+        let file = |name| issued.join(name).display().to_string();
+        args.extend(options([
+            ("--cert-file", file("client-cert.pem")),
+            ("--key-file", file("client-key.pem")),
+            ("--trusted-ca-file", file("ca-cert.pem")),
+        ]));
+    }
+    Ok(args)
 }
 
 fn options<const N: usize>(pairs: [(&str, String); N]) -> Vec<OsString> {

@@ -1,6 +1,6 @@
 //! The torture rig's command line.
 
-use std::{fs, path::PathBuf, process::ExitCode, time::Duration};
+use std::{env, fs, path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::Result;
 use clap::{Args, Parser};
@@ -26,6 +26,9 @@ enum Command {
         registry: Vec<Registry>,
         #[arg(long)]
         tls: bool,
+        /// Where to keep the nodes' devices, and the logs. Many clusters need a fast one.
+        #[arg(long, value_name = "DIR", default_value_os_t = env::temp_dir())]
+        under: PathBuf,
         /// Points for agents to crash at, in a binary with debug assertions.
         #[arg(long, value_delimiter = ',', value_name = "NAME")]
         crash_at: Vec<String>,
@@ -68,12 +71,13 @@ impl Load {
 
 fn main() -> Result<ExitCode> {
     let report = match Command::parse() {
-        Command::Run { load, clusters, registry, tls, crash_at, until } => run(&Plan {
+        Command::Run { load, clusters, registry, tls, under, crash_at, until } => run(&Plan {
             binary: load.binary()?,
             seed: load.seed,
             clusters,
             registries: registry,
             tls,
+            under,
             disks: load.disks,
             crash_points: crash_at,
             duration: Duration::from_secs(load.duration),

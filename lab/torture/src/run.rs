@@ -31,6 +31,8 @@ pub enum Registry {
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub binary: PathBuf,
+    /// Where the nodes' devices and logs are kept.
+    pub under: PathBuf,
     /// Fixes every choice, but not the timing: a failure may take several runs to come back.
     pub seed: u64,
     pub clusters: usize,
@@ -163,6 +165,7 @@ fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster>
     };
     let file_system = if random.bool() { FileSystem::Ext4 } else { FileSystem::Xfs };
     Cluster::builder(&plan.binary)
+        .under(&plan.under)
         .host("ash", "north")
         .host("birch", "north")
         .host("cedar", "south")

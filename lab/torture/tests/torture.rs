@@ -21,6 +21,7 @@ fn promises_hold(registry: Registry, tls: bool) -> anyhow::Result<()> {
         clusters: 1,
         registries: vec![registry],
         tls,
+        under: std::env::temp_dir(),
         disks: 3,
         crash_points: Vec::new(),
         duration: Duration::from_secs(900),
