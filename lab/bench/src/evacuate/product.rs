@@ -1,6 +1,6 @@
 //! Tidewater's evacuation, through its command line.
 
-use std::{fs::File, path::PathBuf};
+use std::{fs::File, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{Advice, fadvise};
@@ -126,7 +126,7 @@ impl Mover for Evacuation<'_> {
     fn order(&mut self) -> Result<()> {
         let mut args = vec!["evacuate", "--wait", "--json"];
         args.extend(self.sources.iter().flat_map(|host| ["--host", host]));
-        let patient = self.cluster.cli().with_timeout(std::time::Duration::from_hours(24));
+        let patient = self.cluster.cli().with_timeout(Duration::from_hours(24));
         self.command = Some(self.sandbox().spawn("evacuate", &mut patient.command(&args))?);
         Ok(())
     }
@@ -168,8 +168,9 @@ impl Mover for Evacuation<'_> {
     }
 
     fn own_figures(&self, figures: &mut Figures) -> Result<()> {
-        let moves = self.cluster.cli().moves()?;
-        for job in moves.iter().filter(|job| job.state == MoveState::Completed) {
+        let mut moves = self.cluster.cli().moves()?;
+        moves.retain(|job| job.state == MoveState::Completed);
+        for job in &moves {
             let owner = self.cluster.cli().disk(&job.disk)?.owner;
             ensure!(!self.sources.contains(&owner), "{} is still on {owner}", job.disk);
         }
