@@ -19,6 +19,8 @@ use crate::{
     timeline::{Completion, Timeline},
 };
 
+const DONE_LOG: &str = "done_lat.1.log";
+
 /// Where a guest runs, and what it connects to.
 #[derive(Clone, Debug)]
 pub(crate) struct Attachment {
@@ -73,7 +75,8 @@ pub(crate) struct Totals(Value);
 impl Totals {
     pub(crate) fn parse(output: &str) -> Result<Self> {
         // Remarks about signals and errors come first.
-        let start = output.find("{\n").with_context(|| format!("fio said only: {output}"))?;
+        let start =
+            output.find("{\n").with_context(|| format!("fio died, perhaps cut off: {output}"))?;
         Ok(Self(serde_json::from_str::<Value>(&output[start..])?["jobs"][0].take()))
     }
 
@@ -155,11 +158,14 @@ impl Guest {
     fn start(sandbox: &Sandbox, at: &Attachment, job: &Job, name: &str) -> Result<Self> {
         let directory = sandbox.path(&format!("{name}-{:x}", fastrand::u32(..)));
         fs::create_dir(&directory)?;
-        let (uri, mut fio) = match at.uri.split_once("?tls-certificates=") {
-            Some((uri, certificates)) => (uri, with_certificates(at, &directory, certificates)?),
-            None => (at.uri.as_str(), at.place.command("fio")),
-        };
-        job.apply(fio.current_dir(&directory).arg("--output=totals.json"));
+        // Once its connection is lost, fio complains for ever. A full pipe ends it.
+        let mut fio = at.place.command("bash");
+        fio.args(["-c", r#"exec "$@" 2> >(head --lines=20 >&2)"#, "guest"]);
+        let (uri, certificates) = at.uri.split_once("?tls-certificates=").unwrap_or((&at.uri, ""));
+        if !certificates.is_empty() {
+            give_certificates(&mut fio, &directory, certificates)?;
+        }
+        job.apply(fio.current_dir(&directory).args(["fio", "--output=totals.json"]));
         fio.arg("--ioengine=nbd").arg(format!("--uri={uri}"));
         let process = sandbox.spawn(name, &mut fio)?;
         let (think_seconds, trims_are_hints) = (job.think_seconds()?, at.trims_are_hints);
@@ -175,12 +181,18 @@ impl Guest {
         Ok(())
     }
 
+    /// Stops it, and returns as soon as its last request is answered: it then starts on its logs.
+    pub(crate) fn drain(&mut self) -> Result<()> {
+        self.stop()?;
+        wait_until("fio to drain", PATIENCE, || Ok(self.directory.join(DONE_LOG).exists()))
+    }
+
     pub(crate) fn finish(mut self) -> Result<Record> {
         self.stop()?;
         wait_until("fio to leave", PATIENCE, || Ok(self.process.exit_status()?.is_some()))?;
         let totals = Totals::parse(&self.read("totals.json")?)?;
         let issued = self.read("issued.log")?.lines().filter_map(parse_issued).collect();
-        let log = self.read("done_lat.1.log")?;
+        let log = self.read(DONE_LOG)?;
         let done: Vec<_> = log.lines().map(parse_done).collect::<Result<_>>()?;
         let binding = |request: &Request| request.kind != Kind::Trim || !self.trims_are_hints;
         let ledger = Ledger::new(issued, done.iter().map(|(request, _)| *request).filter(binding))?;
@@ -197,12 +209,11 @@ impl Guest {
 
 /// fio doesn't let a URI name files. libnbd also looks in the home directory, but only for users
 /// other than root, so fio runs in a user namespace in which root goes by another number.
-fn with_certificates(at: &Attachment, home: &Path, certificates: &str) -> Result<Command> {
+fn give_certificates(wrapper: &mut Command, home: &Path, certificates: &str) -> Result<()> {
     fs::create_dir(home.join(".pki"))?;
     symlink(certificates, home.join(".pki/libnbd"))?;
-    let mut fio = at.place.command("unshare");
-    fio.args(["--map-user=1", "--map-group=1", "fio"]).env("HOME", home);
-    Ok(fio)
+    wrapper.args(["unshare", "--map-user=1", "--map-group=1"]).env("HOME", home);
+    Ok(())
 }
 
 /// `[TIME] FILE ACTION OFFSET LENGTH`, among lines of other kinds.

@@ -1,7 +1,7 @@
 //! What a crash at 90% of a move costs, found by comparison with the same move undisturbed.
 //!
-//! The guest writes until the victim is back (in the undisturbed move, until 90%), so the two
-//! moves differ only by the crash and by what the guest wrote meanwhile.
+//! The guest writes until 90%, and on through a destination's absence, so the two moves
+//! differ only by the crash and by what the guest wrote meanwhile.
 
 use std::time::Duration;
 
@@ -136,8 +136,12 @@ fn interrupted_move(
         sleep(0.01);
     }
 
-    let crashed = now();
     let mut before = [survivor.usage()?, victim.usage()?];
+    // fio can't reconnect, and would leave no record if it were cut off.
+    if victim.name() == "source" {
+        guest.drain()?;
+    }
+    let crashed = now();
     if let Some(crash) = crash {
         crash.strike(victim)?;
         sleep(options.down_seconds);

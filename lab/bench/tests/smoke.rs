@@ -3,7 +3,7 @@
 use std::{fs, process::Command};
 
 use serde_json::Value;
-use tidewater_rig::{Run, have_root};
+use tidewater_rig::{Run, built_binary, have_root};
 
 const EVACUATE: &str = "evacuate ../workloads/smoke.json --warm-up-seconds=2";
 
@@ -14,6 +14,7 @@ fn bench(arguments: &str) -> Vec<Value> {
     }
     let json = tempfile::NamedTempFile::new().unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater-bench"));
+    command.arg("--binary").arg(built_binary().unwrap());
     println!(
         "{}",
         command.args(arguments.split(' ')).arg("--json").arg(json.path()).run().unwrap()
@@ -25,8 +26,15 @@ fn bench(arguments: &str) -> Vec<Value> {
 }
 
 #[test]
-fn the_rival_evacuates_the_smoke_workload_with_every_byte_checked() {
-    for figures in bench(&format!("{EVACUATE} --only=forceful,gentle")) {
+fn tidewater_and_its_rival_evacuate_the_smoke_workload_with_every_byte_checked() {
+    for figures in bench(&format!("{EVACUATE} --only=tidewater,gentle --tls=both")) {
         assert_eq!(figures["disks_not_moved"], 0.0);
+    }
+}
+
+#[test]
+fn guests_that_follow_their_disks_lose_nothing_across_handoffs() {
+    for figures in bench("handoff --count=6 --scale=0.25 --guest-mb-s=2") {
+        assert_eq!(figures["handoffs"], 6.0);
     }
 }

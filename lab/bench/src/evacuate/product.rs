@@ -169,6 +169,10 @@ impl Mover for Evacuation<'_> {
 
     fn own_figures(&self, figures: &mut Figures) -> Result<()> {
         let mut moves = self.cluster.cli().moves()?;
+        for job in moves.iter().filter(|job| !job.state.is_final()) {
+            eprintln!("given up on: {}", serde_json::to_string(job)?);
+            self.sandbox().report_failure();
+        }
         moves.retain(|job| job.state == MoveState::Completed);
         for job in &moves {
             let owner = self.cluster.cli().disk(&job.disk)?.owner;
