@@ -19,6 +19,7 @@ use tidewater_transport::Voucher;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::own::OwnCopy;
 use crate::context::{Backoff, Briefing, News};
 use crate::copy::Copy;
 use crate::greeting::{Answer, Greeting, Wish, dial, overhead};
@@ -241,6 +242,10 @@ impl BlockDevice for Follower {
             let answer = match route.as_deref() {
                 None => None,
                 Some(Route::Local(copy)) => {
+                    // The record may be larger than the copy, which would not track such a write.
+                    if copy.volume.size_bytes() < self.size_bytes {
+                        request.check(&OwnCopy::new(Arc::clone(copy)))?;
+                    }
                     Some(copy.volume.execute(request.clone(), self.hung_up.cancelled()).await)
                 }
                 Some(Route::Remote(remote)) => {

@@ -136,9 +136,14 @@ fn daemons_log_json_on_request_and_stop_cleanly_on_sigterm() -> Result<()> {
 }
 
 #[test]
-fn a_controller_serves_its_description_metrics_and_health() -> Result<()> {
+fn a_controller_serves_its_description_metrics_health_and_dashboard() -> Result<()> {
     story(|cluster| {
-        let pages = [("/openapi.json", "/v1/moves"), ("/metrics", "tidewater_"), ("/healthz", "")];
+        let pages = [
+            ("/openapi.json", "/v1/moves"),
+            ("/metrics", "tidewater_"),
+            ("/healthz", ""),
+            ("/", "<html"),
+        ];
         for (path, expected) in pages {
             let mut stream = TcpStream::connect(cluster.node("controller-0").listen_address())?;
             write!(stream, "GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")?;
