@@ -127,6 +127,8 @@ impl Handoff {
             departure.is_switching = false;
             departure.handed_over = (!is_back).then(|| (Instant::now(), tally));
         });
+        // Whoever waits for the move is held back until the controller has this tally.
+        copy.context.report_due.notify_one();
         Some(())
     }
 
