@@ -9,7 +9,7 @@ use tidewater_volume::Progress;
 /// and a write over there; more would only make the guest's writes queue.
 const DEPTH: Duration = Duration::from_millis(40);
 const BYTES_MIN: u64 = 4 << 20;
-const BYTES_MAX: u64 = 64 << 20;
+const BYTES_MAX: u64 = 48 << 20;
 const FRAMES_MAX: usize = 1024;
 /// The rate is the best of this many periods, so that one slow moment doesn't shrink the flight.
 const PERIODS: usize = 5;

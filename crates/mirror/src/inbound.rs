@@ -6,12 +6,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_ownership::Epoch;
-use tidewater_volume::{BLOCK_BYTES, Checkpoint, Edit, Runs, Volume, blocks_of, crash, pieces};
+use tidewater_volume::{
+    BLOCK_BYTES, Checkpoint, Edit, Replica, Runs, Volume, blocks_of, crash, pieces,
+};
 
 use crate::message::{Content, Go, HASH_BYTES, Key, Message, Reply, Span, Welcome, hashes};
 
 /// The most that one frame can make this end read and hash.
 const COMPARED_BYTES_MAX: u64 = 64 << 20;
+const STRETCH_PARTS_MAX: usize = 256;
 const DIFFERING_RUNS_MAX: usize = 1 << 16;
 
 /// What is left to do about a frame.
@@ -35,6 +38,22 @@ pub struct Inbound {
     start: Option<(u64, Key)>,
     frames: u64,
     has_committed: bool,
+}
+
+/// Adjacent data that has yet to be written.
+#[derive(Debug, Default)]
+struct Stretch {
+    bytes: Range<u64>,
+    parts: Vec<Bytes>,
+}
+
+impl Stretch {
+    fn write(&mut self, replica: &Replica) -> io::Result<()> {
+        if self.parts.is_empty() {
+            return Ok(());
+        }
+        replica.fill(self.bytes.start, std::mem::take(&mut self.parts))
+    }
 }
 
 fn refuse(what: &str) -> io::Error {
@@ -79,11 +98,29 @@ impl Inbound {
         Ok(Reply::Saved { checkpoint: checkpoint.number, durable: volume.durable_position() })
     }
 
+    /// Applies consecutive frames of blocks, with one write for each stretch of adjacent data.
+    /// Returns, for each frame, the blocks that it found to differ.
+    pub fn apply_blocks(&mut self, frames: Vec<(Vec<Span>, Bytes)>) -> io::Result<Vec<Runs>> {
+        let (_, key) = self.start.ok_or_else(|| refuse("did not start"))?;
+        self.frames += frames.len() as u64;
+        let mut stretch = Stretch::default();
+        let apply = |(spans, payload): (Vec<Span>, Bytes)| {
+            self.apply_spans(&spans, payload, &key, &mut stretch)
+        };
+        let differing = frames.into_iter().map(apply).collect::<io::Result<_>>()?;
+        stretch.write(self.volume.replica()).map(|()| differing)
+    }
+
     pub fn apply(&mut self, message: Message, payload: Bytes) -> io::Result<Step> {
+        if let Message::Blocks(spans) = message {
+            return Ok(Step::Done {
+                differing: self.apply_blocks(vec![(spans, payload)])?.concat(),
+            });
+        }
         let replica = self.volume.replica();
         let frames_before = self.frames;
         self.frames += 1;
-        let Some((lineage, key)) = self.start else {
+        let Some((lineage, _)) = self.start else {
             let Message::Start { lineage, resumes, key, .. } = message else {
                 return Err(refuse("did not start"));
             };
@@ -95,10 +132,9 @@ impl Inbound {
             self.start = Some((lineage, key));
             return Ok(Step::Done { differing: Runs::new() });
         };
-        let mut differing = Runs::new();
         match message {
             Message::Start { .. } => return Err(refuse("started twice")),
-            Message::Blocks(spans) => differing = self.apply_spans(&spans, payload, &key)?,
+            Message::Blocks(_) => unreachable!("applied above"),
             Message::CatchUp => replica.begin_catch_up()?,
             Message::Point { point, durably } => {
                 replica.commit(point, durably || !self.has_committed)?;
@@ -123,7 +159,7 @@ impl Inbound {
             }
             Message::Go(_) => return Err(refuse("said \"go\" for another stream")),
         }
-        Ok(Step::Done { differing })
+        Ok(Step::Done { differing: Runs::new() })
     }
 
     fn get_ready(&self, go: &Go) -> io::Result<()> {
@@ -153,7 +189,13 @@ impl Inbound {
             .track_only(&go.standbys.iter().map(|(ledger, _)| ledger.peer).collect::<Vec<_>>())
     }
 
-    fn apply_spans(&self, spans: &[Span], mut payload: Bytes, key: &Key) -> io::Result<Runs> {
+    fn apply_spans(
+        &self,
+        spans: &[Span],
+        mut payload: Bytes,
+        key: &Key,
+        stretch: &mut Stretch,
+    ) -> io::Result<Runs> {
         let mut take = |length: u64| match usize::try_from(length) {
             Ok(length) if length <= payload.len() => Ok(payload.split_to(length)),
             _ => Err(refuse("sent a frame that is short of its payload")),
@@ -165,8 +207,18 @@ impl Inbound {
                 return Err(refuse("named bytes outside the disk"));
             }
             let (offset, length) = (bytes.start, bytes.end - bytes.start);
+            if *content != Content::Data
+                || offset != stretch.bytes.end
+                || stretch.parts.len() == STRETCH_PARTS_MAX
+            {
+                stretch.write(replica)?;
+                stretch.bytes = offset..offset;
+            }
             match content {
-                Content::Data => replica.apply(Edit::Data { offset, data: take(length)? })?,
+                Content::Data => {
+                    stretch.parts.push(take(length)?);
+                    stretch.bytes.end = bytes.end;
+                }
                 Content::Zeroes => replica.apply(Edit::Zero { offset, length })?,
                 Content::Hashes => {
                     compared_bytes += length;

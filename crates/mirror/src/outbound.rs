@@ -397,6 +397,7 @@ impl Outbound {
         self.is_stalled = self.flight.silence(now) >= STALL;
         let remaining = self.bytes_remaining();
         let mut backlog = self.view.backlog();
+        self.convergence.consider(backlog.marked(), backlog.dirty_bytes());
         if self.standby.is_some() {
             backlog.start_mirroring();
         } else if self.is_stalled {

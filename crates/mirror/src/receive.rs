@@ -1,20 +1,27 @@
-//! Runs an [`Inbound`] on a connection. It has a thread to itself, and blocks that on the disk.
+//! Runs an [`Inbound`] on a connection. It has a thread to itself, which it may block on the disk.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use tidewater_ownership::{Epoch, MoveId, Record, Tally};
-use tidewater_volume::{Checkpoint, Runs, Volume, crash, unblock};
+use tidewater_volume::{Buffer, Checkpoint, Runs, Volume, crash, unblock};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, mpsc, watch};
 
 use crate::inbound::{Inbound, Step};
-use crate::message::{Message, Reply};
+use crate::message::{Message, Reply, Span};
 use crate::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 
 /// A sender shows signs of life several times a second. Its limit may delay a frame, though.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
+
+const WAITING_FRAMES_MAX: usize = 8;
+const LITTLE_BYTES: usize = 128 << 10;
+
+type Arrival = (Message, Bytes);
 
 /// The copy's side of ownership, and what it keeps from one stream to the next.
 pub trait Custodian {
@@ -44,8 +51,13 @@ pub async fn receive(
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let (reader, writer) = tokio::io::split(connection);
-    let receiver =
-        Receiver { volume, replies: Mutex::new(FrameWriter::new(writer)), chores: Arc::default() };
+    let receiver = Receiver {
+        volume,
+        replies: Mutex::new(FrameWriter::new(writer)),
+        chores: Arc::default(),
+        writing: Arc::default(),
+    };
+    let (arrive, arrivals) = mpsc::channel(WAITING_FRAMES_MAX);
     let (unsaved, to_save) = watch::channel(None);
     let (retire, to_retire) = watch::channel(());
     let result = tokio::select! {
@@ -53,9 +65,11 @@ pub async fn receive(
         () = stop => Ok(()),
         result = receiver.keep_saving(to_save) => result,
         result = receiver.keep_retiring(to_retire) => result,
-        result = receiver.apply_frames(reader, custodian, &unsaved, &retire) => result,
+        result = receiver.apply_frames(arrivals, custodian, &unsaved, &retire) => result,
+        never = read_frames(reader, custodian, arrive) => match never {},
     };
-    drop(receiver.chores.lock().await);
+    drop((receiver.writing.lock().await, receiver.chores.lock().await));
+    Buffer::free_spare();
     if let Err(error) = &result {
         let farewell = receiver.reply(Reply::Failed(error.to_string()));
         // The sender learns of the failure anyway, when the connection closes.
@@ -64,33 +78,67 @@ pub async fn receive(
     result
 }
 
+async fn read_frames(
+    reader: impl AsyncRead + Unpin,
+    custodian: &impl Custodian,
+    arrivals: mpsc::Sender<io::Result<Arrival>>,
+) -> Infallible {
+    let mut frames = FrameReader::new(BufReader::with_capacity(4 << 10, reader), FRAME_BYTES_MAX);
+    let mut bytes_before = custodian.bytes_received();
+    loop {
+        let frame = tokio::time::timeout(SILENCE_MAX, frames.read())
+            .await
+            .map_err(io::Error::from)
+            .flatten();
+        if let Ok((Message::Start { bytes_sent, .. }, _)) = frame {
+            bytes_before = bytes_sent;
+        }
+        let has_failed = frame.is_err();
+        if !has_failed {
+            custodian.heard(bytes_before.saturating_add(frames.bytes_read()));
+        }
+        // An error takes its turn, so that all that came before it is applied.
+        if arrivals.send(frame).await.is_err() || has_failed {
+            return std::future::pending().await;
+        }
+    }
+}
+
 struct Receiver<'a, W> {
     volume: &'a Arc<Volume>,
     replies: Mutex<FrameWriter<W>>,
     /// Held by work that overlaps with the stream, for as long as that runs.
     chores: Arc<Mutex<()>>,
+    /// Held while blocks are being written.
+    writing: Arc<Mutex<()>>,
 }
 
 impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
     async fn apply_frames(
         &self,
-        reader: impl AsyncRead + Unpin,
+        mut arrivals: mpsc::Receiver<io::Result<Arrival>>,
         custodian: &impl Custodian,
         unsaved: &watch::Sender<Option<Checkpoint>>,
         retire: &watch::Sender<()>,
     ) -> io::Result<()> {
-        let mut frames =
-            FrameReader::new(BufReader::with_capacity(16 << 10, reader), FRAME_BYTES_MAX);
         let (mut inbound, welcome) = Inbound::open(self.volume, custodian.bytes_received())?;
-        let mut bytes_before = welcome.bytes_received;
         self.reply(Reply::Welcome(welcome)).await?;
+        let mut next = None;
         loop {
-            let (message, payload) = tokio::time::timeout(SILENCE_MAX, frames.read()).await??;
-            let arrived = Instant::now();
-            if let Message::Start { bytes_sent, .. } = message {
-                bytes_before = bytes_sent;
+            if next.is_none() {
+                next = arrivals.recv().await;
             }
-            custodian.heard(bytes_before.saturating_add(frames.bytes_read()));
+            let mut blocks = Vec::new();
+            while let Some(Ok((Message::Blocks(spans), payload))) = &mut next {
+                blocks.push((std::mem::take(spans), std::mem::take(payload)));
+                next = arrivals.try_recv().ok();
+            }
+            if !blocks.is_empty() {
+                inbound = self.apply_blocks(inbound, blocks).await?;
+                continue;
+            }
+            let (message, payload) = next.take().ok_or(io::ErrorKind::BrokenPipe)??;
+            let arrived = Instant::now();
             if inbound.is_barrier(&message) {
                 let waiting = unsaved.send_replace(None);
                 let _idle = self.chores.lock().await;
@@ -98,9 +146,8 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                     self.reply(Inbound::save(self.volume, checkpoint)?).await?;
                 }
             }
-            let mut differing = Runs::new();
             match inbound.apply(message, payload)? {
-                Step::Done { differing: found } => differing = found,
+                Step::Done { .. } => {}
                 Step::Save(checkpoint) if inbound.saves_in_step() => {
                     self.reply(Inbound::save(self.volume, checkpoint)?).await?;
                 }
@@ -116,14 +163,38 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                     return self.reply(Reply::Verdict(Box::new(record))).await;
                 }
             }
-            self.reply(Reply::Applied { differing, durable: self.volume.durable_position() })
-                .await?;
+            self.reply(Reply::Applied {
+                differing: Runs::new(),
+                durable: self.volume.durable_position(),
+            })
+            .await?;
             if self.volume.replica().needs_retiring() {
                 retire.send_replace(());
             }
             // Lets `stop` and the chores be looked at, however fast the frames come.
             tokio::task::yield_now().await;
         }
+    }
+
+    /// Much data is written on another thread, so that more can arrive meanwhile. A little is not
+    /// worth the journey.
+    async fn apply_blocks(
+        &self,
+        mut inbound: Inbound,
+        frames: Vec<(Vec<Span>, Bytes)>,
+    ) -> io::Result<Inbound> {
+        let is_little =
+            frames.iter().map(|(_, payload)| payload.len()).sum::<usize>() <= LITTLE_BYTES;
+        let running = Arc::clone(&self.writing).lock_owned().await;
+        let apply = move || {
+            (inbound.apply_blocks(frames).map(|differing| (inbound, differing)), drop(running)).0
+        };
+        let (inbound, differing) = if is_little { apply()? } else { unblock(apply).await? };
+        let durable = self.volume.durable_position();
+        for differing in differing {
+            self.reply(Reply::Applied { differing, durable }).await?;
+        }
+        Ok(inbound)
     }
 
     /// Checkpoints that arrive during a sync share the next.

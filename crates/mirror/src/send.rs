@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_ownership::{Position, Record};
-use tidewater_volume::{crash, unblock};
+use tidewater_volume::{Buffer, crash, unblock};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
@@ -447,6 +447,7 @@ impl Drop for Leftovers<'_> {
         if self.is_braking {
             self.mirror.volume.brake().release();
         }
+        Buffer::free_spare();
         *self.mirror.commands.lock() = None;
         self.mirror.status.send_replace(Status { is_lost: true, ..Status::default() });
     }

@@ -13,6 +13,7 @@ use bytes::{Buf, BufMut, Bytes};
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidewater_volume::Buffer;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// Agents that disagree on this refuse each other.
@@ -142,12 +143,8 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 
     async fn read_part(&mut self, length: usize) -> io::Result<Bytes> {
-        let mut part = Vec::with_capacity(length).limit(length);
-        while part.has_remaining_mut() {
-            if self.stream.read_buf(&mut part).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-        }
-        Ok(part.into_inner().into())
+        let mut part = Buffer::new(length);
+        self.stream.read_exact(&mut part).await?;
+        Ok(part.freeze())
     }
 }

@@ -89,6 +89,15 @@ impl Image {
         result
     }
 
+    /// Like [`Image::apply`], for consecutive data that nobody here is using.
+    pub(crate) fn fill(&self, offset: u64, parts: &[Bytes]) -> io::Result<()> {
+        self.check()?;
+        let parts: Vec<_> = parts.iter().map(|part| &part[..]).collect();
+        let result = self.file.write_once(&parts, offset);
+        self.edits.fetch_add(1, Ordering::Release);
+        result
+    }
+
     /// Makes every finished edit durable. Callers that arrive together share one sync.
     pub fn sync(&self) -> io::Result<()> {
         let wanted = self.edits();

@@ -7,8 +7,10 @@
 //! Apart from the guest's way in, everything here blocks, and reaches the disk only through
 //! [`storage`], so that a simulation can run it step by step and cut the power anywhere.
 
+mod buffer;
 pub mod crash;
 mod edit;
+pub mod experiment;
 mod gate;
 mod guest;
 mod image;
@@ -19,6 +21,7 @@ pub mod storage;
 mod tracking;
 mod volume;
 
+pub use buffer::Buffer;
 pub use edit::{BLOCK_BYTES, Edit, Runs, blocks_of, bytes_of, pieces};
 pub use gate::Gate;
 pub use guest::unblock;
@@ -26,5 +29,5 @@ pub use image::Image;
 pub use lockstep::{Lockstep, Progress};
 pub use replica::{Frozen, Replica};
 pub use state::{Checkpoint, Identity, Point};
-pub use tracking::{Backlog, Brake, Claim, Ledger, Tracker, View};
+pub use tracking::{Backlog, Brake, Claim, Ledger, Marked, Tracker, View};
 pub use volume::Volume;

@@ -106,6 +106,7 @@ pub fn explore() {
     let limits = Limits {
         batch_bytes: any(&[8 << 10, 64 << 10, 8 << 20]),
         feed_bytes: any(&[16 << 10, 128 << 10, 64 << 20]),
+        log_step_bytes: 16 << 10,
         log_slack_bytes: any(&[0, 1 << 10, 8 << 20]),
         slice_blocks: any(&[1, 8, 1 << 17]),
         unfolded_bytes: any(&[8 << 10, 32 << 20]),

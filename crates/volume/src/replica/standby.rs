@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_ownership::Position;
 
@@ -134,6 +135,18 @@ impl Replica {
             }
             _ if self.point().is_none() => self.image.apply(&edit),
             _ => self.journal(inner)?.push(edit),
+        })
+    }
+
+    /// Applies `parts`, one after the other from `offset` on.
+    pub fn fill(&self, mut offset: u64, parts: Vec<Bytes>) -> io::Result<()> {
+        if self.point().is_none() {
+            return self.with(|_| self.image.fill(offset, &parts));
+        }
+        parts.into_iter().try_for_each(|data| {
+            let edit = Edit::Data { offset, data };
+            offset = edit.bytes().end;
+            self.apply(edit)
         })
     }
 

@@ -8,6 +8,8 @@ pub struct Limits {
     pub batch_bytes: u64,
     /// A feed that outgrows this turns into dirty blocks, so a slow peer never fills memory.
     pub feed_bytes: u64,
+    /// The intent log grows by this much at least. Growing waits for the file system's journal.
+    pub log_step_bytes: u64,
     /// The intent log may outgrow twice its snapshot by this much.
     pub log_slack_bytes: u64,
     /// A snapshot is copied in slices of this many blocks, an eighth as many runs at a time.
@@ -21,7 +23,8 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            batch_bytes: 8 << 20,
+            batch_bytes: 16 << 20,
+            log_step_bytes: 256 << 10,
             feed_bytes: 64 << 20,
             log_slack_bytes: 8 << 20,
             slice_blocks: 1 << 17,

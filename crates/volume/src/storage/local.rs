@@ -5,9 +5,10 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, IoSlice, IoSliceMut};
 use std::num::NonZeroU64;
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use rustix::fs::{
     Advice, AtFlags, FallocateFlags, Mode, OFlags, ResolveFlags, SeekFrom, StatxFlags,
@@ -15,16 +16,26 @@ use rustix::fs::{
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::{Directory, File, data_in};
+use crate::buffer::ALIGNMENT;
 use crate::edit::{pieces, within};
 
 /// `STATX_MNT_ID_UNIQUE`: a mount's number, never reused until the next boot. Linux 6.8 has it.
 const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
 
+/// `RWF_DONTCACHE`: drop the pages that this read brings in, and no others. Linux 6.14 has it.
+const UNCACHED: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
+/// Smaller writes are cheaper in the cache, which gathers them into one sweep of the device.
+const DIRECT_BYTES_MIN: usize = 64 << 10;
+
 #[derive(Debug)]
 pub struct LocalDirectory(pub PathBuf);
 
 #[derive(Debug)]
-struct LocalFile(fs::File);
+struct LocalFile {
+    file: fs::File,
+    /// The same file, past the page cache. `None` where the file system has no such thing.
+    direct: OnceLock<Option<fs::File>>,
+}
 
 impl Directory for LocalDirectory {
     fn open(&self, name: &Path) -> io::Result<Option<Arc<dyn File>>> {
@@ -34,7 +45,7 @@ impl Directory for LocalDirectory {
         let flags = OFlags::RDWR | OFlags::CLOEXEC;
         match rustix::fs::openat2(rustix::fs::CWD, self.0.join(name), flags, Mode::empty(), resolve)
         {
-            Ok(file) => Ok(Some(Arc::new(LocalFile(file.into())))),
+            Ok(file) => Ok(Some(Arc::new(LocalFile::new(file.into())))),
             Err(Errno::NOENT) => Ok(None),
             Err(error) => Err(error.into()),
         }
@@ -44,7 +55,7 @@ impl Directory for LocalDirectory {
         self.remove(name)?;
         let mut options = fs::File::options();
         options.read(true).write(true).create_new(true).mode(0o600);
-        Ok(Arc::new(LocalFile(options.open(self.0.join(name))?)))
+        Ok(Arc::new(LocalFile::new(options.open(self.0.join(name))?)))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -82,11 +93,45 @@ impl Directory for LocalDirectory {
     }
 }
 
+fn write_all(file: &fs::File, parts: &[&[u8]], mut offset: u64) -> io::Result<()> {
+    if let [only] = parts {
+        return file.write_all_at(only, offset);
+    }
+    let mut slices: Vec<_> = parts.iter().map(|part| IoSlice::new(part)).collect();
+    let mut left = &mut slices[..];
+    while !left.is_empty() {
+        let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, left, offset))?;
+        IoSlice::advance_slices(&mut left, written);
+        offset += written as u64;
+    }
+    Ok(())
+}
+
 impl LocalFile {
+    fn new(file: fs::File) -> Self {
+        Self { file, direct: OnceLock::new() }
+    }
+
+    /// The file for direct I/O, if that is possible and worth it for these `parts`.
+    fn direct(&self, parts: &[&[u8]], offset: u64) -> Option<&fs::File> {
+        let is_aligned =
+            |part: &&[u8]| (part.as_ptr().addr() | part.len()).is_multiple_of(ALIGNMENT);
+        let is_large = parts.iter().map(|part| part.len()).sum::<usize>() >= DIRECT_BYTES_MIN;
+        if !is_large || !offset.is_multiple_of(ALIGNMENT as u64) || !parts.iter().all(is_aligned) {
+            return None;
+        }
+        let open = || {
+            let path = format!("/proc/self/fd/{}", self.file.as_raw_fd());
+            let flags = OFlags::RDWR | OFlags::CLOEXEC | OFlags::DIRECT;
+            rustix::fs::open(path, flags, Mode::empty()).ok().map(fs::File::from)
+        };
+        self.direct.get_or_init(open).as_ref().filter(|_| !crate::experiment::is("buffered"))
+    }
+
     fn advise(&self, bytes: Range<u64>, advice: Advice) {
         if let Some(length) = NonZeroU64::new(bytes.end - bytes.start) {
             // Only a hint.
-            let _ = rustix::fs::fadvise(&self.0, bytes.start, Some(length), advice);
+            let _ = rustix::fs::fadvise(&self.file, bytes.start, Some(length), advice);
         }
     }
 
@@ -95,7 +140,7 @@ impl LocalFile {
         let zeroes = vec![0; 1 << 20];
         for data in data_in(self, bytes) {
             for piece in pieces(data?, zeroes.len() as u64) {
-                self.0.write_all_at(&zeroes[within(&piece, piece.start)], piece.start)?;
+                self.file.write_all_at(&zeroes[within(&piece, piece.start)], piece.start)?;
             }
         }
         Ok(())
@@ -105,7 +150,7 @@ impl LocalFile {
 impl File for LocalFile {
     fn read_at(&self, mut buffer: &mut [u8], mut offset: u64) -> io::Result<()> {
         while !buffer.is_empty() {
-            match self.0.read_at(buffer, offset) {
+            match self.file.read_at(buffer, offset) {
                 Ok(0) => break,
                 Ok(read) => {
                     buffer = &mut buffer[read..];
@@ -119,53 +164,69 @@ impl File for LocalFile {
         Ok(())
     }
 
-    fn write_at(&self, parts: &[&[u8]], mut offset: u64) -> io::Result<()> {
-        if let [only] = parts {
-            return self.0.write_all_at(only, offset);
+    fn write_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
+        write_all(&self.file, parts, offset)
+    }
+
+    /// A direct read first writes back the dirty pages in its way, and on ext4 it locks writers
+    /// out until it ends. So it is only for a quiet file.
+    fn read_once(&self, buffer: &mut [u8], offset: u64, is_quiet: bool) -> io::Result<()> {
+        let is_quiet = is_quiet || crate::experiment::is("always-direct");
+        let (file, flags) = match self.direct(&[buffer], offset).filter(|_| is_quiet) {
+            Some(direct) => (direct, ReadWriteFlags::empty()),
+            None if crate::experiment::is("buffered") => (&self.file, ReadWriteFlags::empty()),
+            None => (&self.file, UNCACHED),
+        };
+        // Whatever stops this, the plain way reads the rest, or finds the real error.
+        let read =
+            rustix::io::preadv2(file, &mut [IoSliceMut::new(buffer)], offset, flags).unwrap_or(0);
+        self.read_at(&mut buffer[read..], offset + read as u64)
+    }
+
+    fn write_once(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
+        match self.direct(parts, offset).map(|direct| write_all(direct, parts, offset)) {
+            // The device wants a coarser alignment.
+            Some(Err(error)) if error.kind() == io::ErrorKind::InvalidInput => {
+                self.write_at(parts, offset)
+            }
+            Some(result) => result,
+            None => self.write_at(parts, offset),
         }
-        let mut slices: Vec<_> = parts.iter().map(|part| IoSlice::new(part)).collect();
-        let mut left = &mut slices[..];
-        while !left.is_empty() {
-            let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(&self.0, left, offset))?;
-            IoSlice::advance_slices(&mut left, written);
-            offset += written as u64;
-        }
-        Ok(())
     }
 
     fn punch(&self, bytes: Range<u64>) -> io::Result<()> {
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        match rustix::fs::fallocate(&self.0, flags, bytes.start, bytes.end - bytes.start) {
+        match rustix::fs::fallocate(&self.file, flags, bytes.start, bytes.end - bytes.start) {
             Err(Errno::OPNOTSUPP) => self.overwrite_with_zeroes(bytes),
             result => Ok(result?),
         }
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.file.sync_data()
     }
 
     fn length(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.0.set_len(length)
+        self.file.set_len(length)
     }
 
     fn allocated_bytes(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.blocks() * 512)
+        Ok(self.file.metadata()?.blocks() * 512)
     }
 
     fn seek_data(&self, offset: u64) -> io::Result<Option<u64>> {
-        match rustix::fs::seek(&self.0, SeekFrom::Data(offset)) {
+        match rustix::fs::seek(&self.file, SeekFrom::Data(offset)) {
             Err(Errno::NXIO) => Ok(None),
             result => Ok(Some(result?)),
         }
     }
 
     fn seek_hole(&self, offset: u64) -> io::Result<u64> {
-        match rustix::fs::seek(&self.0, SeekFrom::Hole(offset)) {
+        match rustix::fs::seek(&self.file, SeekFrom::Hole(offset)) {
             Err(Errno::NXIO) => Ok(offset),
             result => Ok(result?),
         }
@@ -174,7 +235,7 @@ impl File for LocalFile {
     fn read_cached(&self, buffer: &mut [u8], offset: u64) -> bool {
         let wanted = buffer.len();
         let slices = &mut [IoSliceMut::new(buffer)];
-        rustix::io::preadv2(&self.0, slices, offset, ReadWriteFlags::NOWAIT) == Ok(wanted)
+        rustix::io::preadv2(&self.file, slices, offset, ReadWriteFlags::NOWAIT) == Ok(wanted)
     }
 
     fn prefetch(&self, bytes: Range<u64>) {

@@ -51,6 +51,17 @@ pub trait File: Debug + Send + Sync {
         false
     }
 
+    /// Reads what is wanted only once, and keeps it from pushing guests' data out of the cache.
+    /// If the file `is_quiet`, nobody is writing to it.
+    fn read_once(&self, buffer: &mut [u8], offset: u64, _is_quiet: bool) -> io::Result<()> {
+        self.read_at(buffer, offset)
+    }
+
+    /// Writes what will not be read soon. Nobody else may be using these bytes.
+    fn write_once(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
+        self.write_at(parts, offset)
+    }
+
     /// Hints that `bytes` will soon be read.
     fn prefetch(&self, _bytes: Range<u64>) {}
 

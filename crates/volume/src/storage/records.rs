@@ -96,8 +96,8 @@ impl Writer {
 
     /// Keeps zeroes written ahead of the records. Syncing a write into those changes no metadata,
     /// so it doesn't wait for the file system's journal.
-    pub fn prepare(&mut self) -> io::Result<()> {
-        let step = self.end.clamp(16 << 10, 1 << 20);
+    pub fn prepare(&mut self, step_bytes_min: u64) -> io::Result<()> {
+        let step = self.end.clamp(step_bytes_min, 1 << 20);
         if self.prepared < self.end + step / 4 {
             let from = self.prepared.max(self.end);
             self.file.write_at(&[&vec![0; in_memory(step)]], from)?;

@@ -18,6 +18,9 @@ use super::feed::Feed;
 use crate::edit::{BLOCK_BYTES, Edit, Runs, overlap};
 use crate::storage::Limits;
 
+/// A guest that writes nothing during this many claims is taken to be idle.
+const QUIET_CLAIMS: u32 = 32;
+
 /// The part of a backlog that is kept on disk, apart from its blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ledger {
@@ -41,6 +44,13 @@ impl Ledger {
         let (settled, horizon, passes, bytes_sent) = (0, 0, 1, 0);
         Self { peer, lineage, settled, horizon, compare, passes, bytes_sent, restarted_at: None }
     }
+}
+
+/// The guest's writes that were left for a later pass, rewrites included.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Marked {
+    pub writes: u64,
+    pub blocks: u64,
 }
 
 /// What was sent between two checkpoints.
@@ -82,6 +92,9 @@ pub struct Backlog {
     begun: u64,
     /// The last batch of which a claim may have read anything.
     read: u64,
+    /// How many claims have been opened since the guest's last write.
+    quiet_claims: u32,
+    marked: Marked,
 }
 
 impl Backlog {
@@ -102,6 +115,8 @@ impl Backlog {
             applied,
             begun: applied.0,
             read: 0,
+            quiet_claims: 0,
+            marked: Marked::default(),
         }
     }
 
@@ -125,6 +140,14 @@ impl Backlog {
     /// Whether any block has yet to be read from the image and sent.
     pub fn has_bulk(&self) -> bool {
         self.frontier < self.blocks || !self.dirty.is_empty()
+    }
+
+    pub fn marked(&self) -> Marked {
+        self.marked
+    }
+
+    pub(crate) fn is_quiet(&self) -> bool {
+        self.quiet_claims >= QUIET_CLAIMS
     }
 
     pub fn is_mirroring(&self) -> bool {
@@ -219,6 +242,7 @@ impl Backlog {
     /// Counts a claim as open, until a matching call of [`Backlog::close_claim`].
     pub(crate) fn open_claim(&mut self) {
         self.open_claims += 1;
+        self.quiet_claims = self.quiet_claims.saturating_add(1);
     }
 
     pub fn has_open_claims(&self) -> bool {
@@ -264,10 +288,12 @@ impl Backlog {
 
     /// Call once the batch is in the image.
     pub(crate) fn record(&mut self, edits: &[Edit], applied: (u64, u64)) {
-        self.applied = applied;
+        (self.applied, self.quiet_claims) = (applied, 0);
         for edit in edits {
             let Some(blocks) = overlap(&edit.blocks(), &(0..self.frontier)) else { continue };
             let Some(feed) = &mut self.feed else {
+                self.marked.writes += 1;
+                self.marked.blocks += blocks.end - blocks.start;
                 self.dirty.set(blocks);
                 continue;
             };

@@ -43,6 +43,10 @@ pub(crate) enum Entry {
         runs: Runs,
     },
     Settled(Settlement),
+    /// A coarse region is about to be written.
+    Suspect {
+        first_block: u64,
+    },
     Dropped {
         peer: CopyId,
     },
@@ -95,7 +99,7 @@ impl Intents {
         let broken = || io::Error::other("the intent log could not be written");
         let mut writer = self.current.take().ok_or_else(broken)?;
         append(&mut writer, entries)?;
-        writer.prepare()?;
+        writer.prepare(self.directory.limits().log_step_bytes)?;
         writer.sync()?;
         self.current = Some(writer);
         self.successor.take_if(|successor| append(&mut successor.writer, entries).is_err());
@@ -157,7 +161,7 @@ impl Intents {
     fn switch_to(&mut self, successor: Successor, synced: Option<u64>) -> io::Result<()> {
         let Successor { mut writer, salt, .. } = successor;
         append(&mut writer, synced.map(|sequence| Entry::Synced { sequence }).as_slice())?;
-        writer.prepare()?;
+        writer.prepare(self.directory.limits().log_step_bytes)?;
         writer.sync()?;
         self.directory.sync()?;
         crash::point("log-before-switch");

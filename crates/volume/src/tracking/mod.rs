@@ -21,7 +21,7 @@ mod stage;
 mod tracker;
 mod view;
 
-pub use backlog::{Backlog, Ledger};
+pub use backlog::{Backlog, Ledger, Marked};
 pub use brake::Brake;
 pub(crate) use stage::{PIECE_BYTES_MAX, Staged};
 pub use tracker::Tracker;

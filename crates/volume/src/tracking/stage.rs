@@ -97,7 +97,7 @@ impl Stage {
 
     /// Whether the open batch should be committed now, so that the guest never finds it full.
     pub(crate) fn is_filling(&self) -> bool {
-        self.writer.length() >= self.batch_bytes_max / 8
+        self.writer.length() >= self.batch_bytes_max / 16
     }
 
     /// The oldest batch that is not in the image. It takes no more edits.

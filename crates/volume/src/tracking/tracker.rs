@@ -26,7 +26,7 @@ use crate::storage::{Directory, is_corrupt};
 /// How long a write that nobody waits for stays in the stage, gathering company for its sync.
 const LINGER: Duration = Duration::from_millis(5);
 /// How long the image may hold unsynced writes. After a crash, those are sent again.
-const SYNC_INTERVAL: Duration = Duration::from_millis(1500);
+const SYNC_INTERVAL: Duration = Duration::from_millis(2500);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// With its log damaged, a copy can't know its sequence. It goes on from well past any it reached.
 const SEQUENCE_LEAP: u64 = 1 << 32;
@@ -69,6 +69,7 @@ struct Log {
     synced: Option<u64>,
     /// [`Brake::written`], up to the last batch applied.
     weight: u64,
+    regions: std::collections::HashSet<u64>,
 }
 
 impl Tracker {
@@ -147,7 +148,13 @@ impl Tracker {
             image: Arc::clone(image),
             brake: Arc::clone(brake),
             front: front.into(),
-            log: Mutex::new(Log { intents, logged: sequence, synced, weight }),
+            log: Mutex::new(Log {
+                intents,
+                logged: sequence,
+                synced,
+                weight,
+                regions: Default::default(),
+            }),
             commit_due: Condvar::new(),
             sync_due: Condvar::new(),
             has_threads: false.into(),
@@ -427,9 +434,16 @@ impl Tracker {
         }
     }
 
+    /// The first sync waits its interval too. It may have a lot to write, and a small disk is gone
+    /// before it is needed.
     fn keep_syncing(&self) {
+        let mut due = Instant::now() + SYNC_INTERVAL;
         loop {
-            let started = Instant::now();
+            std::thread::sleep(due.saturating_duration_since(Instant::now()));
+            if self.front.lock().halted {
+                return;
+            }
+            due = Instant::now() + SYNC_INTERVAL;
             if let Err(error) = self.sync_image().and_then(|()| self.record_sync()) {
                 tracing::warn!(%error, "cannot sync the image");
             }
@@ -437,11 +451,25 @@ impl Tracker {
             let synced = front.synced;
             self.sync_due
                 .wait_while(&mut front, |front| !front.halted && synced == Some(front.applied));
-            if front.halted {
-                return;
-            }
-            drop(front);
-            std::thread::sleep(SYNC_INTERVAL.saturating_sub(started.elapsed()));
         }
+    }
+
+    /// Coarse intent: the region's record is durable before the write goes straight to the image.
+    pub(crate) fn write_coarsely(&self, edit: &Edit) -> io::Result<()> {
+        let mut log = self.log.lock();
+        let (blocks, sequence) = (edit.blocks(), log.logged);
+        let regions = blocks.start >> 10..blocks.end.div_ceil(1 << 10);
+        if !regions.clone().all(|region| log.regions.contains(&region)) {
+            self.record(&mut log, Entry::Suspect { first_block: regions.start << 10 })?;
+            log.regions.extend(regions);
+        }
+        self.image.apply(edit)?;
+        self.brake.count(edit.weight());
+        log.weight += edit.weight();
+        for view in self.views() {
+            view.backlog().record(std::slice::from_ref(edit), (sequence, log.weight));
+            view.notify();
+        }
+        Ok(())
     }
 }

@@ -9,13 +9,15 @@ use tidewater_ownership::CopyId;
 use tokio::sync::Notify;
 
 use super::backlog::Backlog;
-use crate::edit::{BLOCK_BYTES, Edit, blocks_of, bytes_of};
+use crate::buffer::Buffer;
+use crate::edit::{BLOCK_BYTES, Edit, blocks_of, bytes_of, in_memory};
 use crate::image::Image;
 
 /// The most separate reads in one claim, so that scattered blocks don't make a claim slow.
 const RUNS_MAX: usize = 128;
 /// A dirty run this long may be part of a trim, which is far quicker to skip than to read.
 const TRIM_BLOCKS_MIN: u64 = 16;
+const SCATTERED_BYTES_MAX: u64 = 64 << 10;
 
 #[derive(Debug)]
 pub struct View {
@@ -34,6 +36,8 @@ pub struct Claim {
     data: Vec<Range<u64>>,
     /// Whether the peer may have these blocks already.
     pub compare: bool,
+    /// Whether the guest has written nothing for a while.
+    is_quiet: bool,
 }
 
 impl Claim {
@@ -82,8 +86,11 @@ impl View {
     /// Takes about `bytes_max` of the backlog, whose feed must have been taken under this lock.
     pub fn claim(&self, backlog: &mut Backlog, bytes_max: u64) -> io::Result<Claim> {
         let first_pass = !backlog.unswept().is_empty();
-        let mut claim =
-            Claim { compare: first_pass && backlog.ledger().compare, ..Claim::default() };
+        let mut claim = Claim {
+            compare: first_pass && backlog.ledger().compare,
+            is_quiet: backlog.is_quiet(),
+            ..Claim::default()
+        };
         let mut blocks_left = bytes_max.div_ceil(BLOCK_BYTES);
         backlog.open_claim();
         while blocks_left > 0 && claim.data.len() + claim.holes.len() < RUNS_MAX {
@@ -153,14 +160,41 @@ impl View {
             }
             edits.push(Edit::zero(self.bytes(hole.clone())));
         }
-        if claim.data.len() > 1 {
-            claim.data.iter().for_each(|run| self.image.file().prefetch(self.bytes(run.clone())));
-        }
-        for run in &claim.data {
-            edits.push(self.image.read_edit(self.bytes(run.clone()))?);
-        }
+        edits.extend(self.read_data(claim)?);
         // After a failed sync, what was read may be older than what was written.
         self.image.check().map(|()| edits)
+    }
+
+    fn read_data(&self, claim: &Claim) -> io::Result<Vec<Edit>> {
+        let file = self.image.file();
+        let mut buffer = Buffer::new(in_memory(claim.data_bytes()));
+        let mut used = 0;
+        let mut place = |run: &Range<u64>| {
+            let bytes = self.bytes(run.clone());
+            let start = used;
+            used += in_memory(bytes.end - bytes.start);
+            (bytes, start..used)
+        };
+        let places: Vec<_> = claim.data.iter().map(&mut place).collect();
+        // Scattered blocks are mostly in the cache. The device gets the rest all at once.
+        let mut missed = Vec::new();
+        for (bytes, place) in &places {
+            if bytes.end - bytes.start >= SCATTERED_BYTES_MAX {
+                file.read_once(&mut buffer[place.clone()], bytes.start, claim.is_quiet)?;
+            } else if !file.read_cached(&mut buffer[place.clone()], bytes.start) {
+                file.prefetch(bytes.clone());
+                missed.push((bytes, place));
+            }
+        }
+        for (bytes, place) in missed {
+            file.read_at(&mut buffer[place.clone()], bytes.start)?;
+        }
+        let data = buffer.freeze();
+        let edit = |(bytes, place): (Range<u64>, _)| Edit::Data {
+            offset: bytes.start,
+            data: data.slice(place),
+        };
+        Ok(places.into_iter().map(edit).collect())
     }
 
     fn bytes(&self, blocks: Range<u64>) -> Range<u64> {
