@@ -11,10 +11,10 @@ use tidewater_volume::{
 };
 
 use crate::message::{Content, Go, HASH_BYTES, Key, Message, Reply, Span, Welcome, hashes};
+use crate::packing::unpack;
 
 /// The most that one frame can make this end read and hash.
 const COMPARED_BYTES_MAX: u64 = 64 << 20;
-const STRETCH_PARTS_MAX: usize = 256;
 const DIFFERING_RUNS_MAX: usize = 1 << 16;
 
 /// What is left to do about a frame.
@@ -48,6 +48,15 @@ struct Stretch {
 }
 
 impl Stretch {
+    fn is_full(&self) -> bool {
+        self.parts.len() >= 256 || self.bytes.end - self.bytes.start >= 16 << 20
+    }
+
+    fn push(&mut self, data: Bytes) {
+        self.bytes.end += data.len() as u64;
+        self.parts.push(data);
+    }
+
     fn write(&mut self, replica: &Replica) -> io::Result<()> {
         if self.parts.is_empty() {
             return Ok(());
@@ -207,17 +216,17 @@ impl Inbound {
                 return Err(refuse("named bytes outside the disk"));
             }
             let (offset, length) = (bytes.start, bytes.end - bytes.start);
-            if *content != Content::Data
+            if !matches!(content, Content::Data | Content::Packed(_))
                 || offset != stretch.bytes.end
-                || stretch.parts.len() == STRETCH_PARTS_MAX
+                || stretch.is_full()
             {
                 stretch.write(replica)?;
                 stretch.bytes = offset..offset;
             }
             match content {
-                Content::Data => {
-                    stretch.parts.push(take(length)?);
-                    stretch.bytes.end = bytes.end;
+                Content::Data => stretch.push(take(length)?),
+                Content::Packed(packed_bytes) => {
+                    stretch.push(unpack(&take(*packed_bytes)?, length)?)
                 }
                 Content::Zeroes => replica.apply(Edit::Zero { offset, length })?,
                 Content::Hashes => {

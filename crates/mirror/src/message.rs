@@ -65,6 +65,8 @@ pub enum Content {
     Hashes,
     /// The receiver changes nothing, and says which blocks are not zeroes.
     ExpectZeroes,
+    /// Data, compressed to this many bytes.
+    Packed(u64),
 }
 
 /// The source has closed its gate, and every write that it took is on this stream.
@@ -141,6 +143,10 @@ impl Blocks {
     pub(crate) fn push_hashes(&mut self, key: &Key, offset: u64, data: &[u8]) {
         let hashes: Vec<u8> = hashes(key, data).flatten().collect();
         self.push_span(offset..offset + data.len() as u64, Content::Hashes, hashes.into());
+    }
+
+    pub(crate) fn push_packed(&mut self, bytes: Range<u64>, packed: Bytes) {
+        self.push_span(bytes, Content::Packed(packed.len() as u64), packed);
     }
 
     pub(crate) fn expect_zeroes(&mut self, bytes: Range<u64>) {

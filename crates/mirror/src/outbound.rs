@@ -16,7 +16,9 @@ use tidewater_volume::{
 
 use crate::convergence::Convergence;
 use crate::flight::{Flight, Meaning, bytes_in};
-use crate::message::{Blocks, Frame, Go, Key, Message, Welcome};
+use crate::message::{Blocks, Frame, Go, Message, Welcome};
+use crate::packing::Packer;
+use crate::reader::Reader;
 use crate::verify::{Comparison, Verification};
 
 /// A peer that is silent for this long no longer holds the guest back.
@@ -46,7 +48,7 @@ pub enum Error {
 #[derive(Debug)]
 pub enum Item {
     Ready(Frame),
-    /// Becomes a frame through [`Item::read`].
+    /// Becomes a frame through [`Reader::read`].
     Unread(Claim),
 }
 
@@ -64,7 +66,7 @@ pub struct Outbound {
     volume: Arc<Volume>,
     tracker: Arc<Tracker>,
     view: Arc<View>,
-    key: Key,
+    reader: Arc<Reader>,
     items: VecDeque<Item>,
     flight: Flight,
     convergence: Convergence,
@@ -100,28 +102,6 @@ struct Checkpoints {
     /// Those not yet saved, with `copied_bytes` as it was at each.
     unsaved: VecDeque<(u64, u64)>,
     saved_bytes: u64,
-}
-
-impl Item {
-    /// Reads a claim. It blocks, and may run on any thread, in any order.
-    pub fn read(claim: &Claim, view: &View, key: &Key) -> io::Result<Frame> {
-        let mut blocks = Blocks::default();
-        for edit in view.read(claim)? {
-            let Edit::Data { offset, data } = &edit else {
-                blocks.push(edit);
-                continue;
-            };
-            for part in Edit::sparse(*offset, data) {
-                match part {
-                    Edit::Data { offset, data } if claim.compare => {
-                        blocks.push_hashes(key, offset, &data)
-                    }
-                    part => blocks.push(part),
-                }
-            }
-        }
-        Ok(blocks.into())
-    }
 }
 
 impl Outbound {
@@ -173,8 +153,8 @@ impl Outbound {
             unswept_bytes: view.unswept_data_bytes()?,
             volume: Arc::clone(volume),
             tracker,
+            reader: Arc::new(Reader { view: Arc::clone(&view), key, packer: Packer::default() }),
             view,
-            key,
             items: VecDeque::new(),
             flight: Flight::new(now),
             convergence: Convergence::default(),
@@ -206,8 +186,8 @@ impl Outbound {
         &self.tracker
     }
 
-    pub fn key(&self) -> Key {
-        self.key
+    pub fn reader(&self) -> &Arc<Reader> {
+        &self.reader
     }
 
     pub fn next_item(&mut self) -> Option<Item> {
@@ -382,7 +362,7 @@ impl Outbound {
         Arc::clone(&self.tracker).between_batches(|| {
             self.take_turn(now, unix_millis, pace, None, true)?;
             let verification = self.verification.get_or_insert_default();
-            match verification.step(&self.view, self.volume.image(), &self.key)? {
+            match verification.step(&self.view, self.volume.image(), &self.reader.key)? {
                 Some(blocks) => self.plan(blocks.into(), Meaning::Comparison),
                 None if unanswered == 0 => {
                     return Ok(self.verification.take().map(|it| it.comparison));

@@ -31,6 +31,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(10);
 const FRAME_TIME: Duration = Duration::from_millis(3);
 /// The gate is closed only once what trails the guest would take this long to send.
 const TRAILING_TIME: Duration = Duration::from_millis(4);
+/// The link counts as the limit for this long after it was waited for.
+const LINK_BOUND_TIME: Duration = Duration::from_millis(500);
 /// The longest sleep for a link's budget, so that a change of rate is soon noticed.
 const NAP_MAX: Duration = Duration::from_millis(50);
 
@@ -60,6 +62,8 @@ struct Pending {
     squeeze: Option<watch::Sender<bool>>,
     verified: Vec<oneshot::Sender<Comparison>>,
     has_said_go: bool,
+    /// When copying last had to wait for a shared link.
+    waited_at: Option<Instant>,
 }
 
 /// Undoes what a stream did to what outlives it, however it ends.
@@ -181,6 +185,11 @@ impl Stream<'_> {
         self.limit.set_rate(wishes.limit_bytes_per_second);
         let class = self.copy_class(wishes);
         let pace = self.pace(wishes, class, now);
+        if wishes.links.iter().any(|link| !link.delay(class, now).is_zero()) {
+            pending.waited_at = Some(now);
+        }
+        let is_link_bound = pending.waited_at.is_some_and(|at| now < at + LINK_BOUND_TIME);
+        outbound.reader().packer.set_wanted(is_link_bound);
         match command {
             None => {}
             Some(Command::Prepare(epoch, done)) => {
@@ -210,10 +219,9 @@ impl Stream<'_> {
             let queued = match item {
                 Item::Ready(frame) => Queued::Ready(frame),
                 Item::Unread(claim) => {
-                    let (view, key) = (Arc::clone(outbound.view()), outbound.key());
+                    let reader = Arc::clone(outbound.reader());
                     let charged = if claim.compare { 0 } else { claim.data_bytes() };
-                    let reading =
-                        tokio::task::spawn_blocking(move || Item::read(&claim, &view, &key));
+                    let reading = tokio::task::spawn_blocking(move || reader.read(&claim));
                     Queued::Reading(reading, charged)
                 }
             };

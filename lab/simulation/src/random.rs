@@ -164,10 +164,10 @@ fn commit_amid_streams(shared: &Rc<RefCell<World>>) {
 /// The guest's writes land while a claim is half read.
 fn read_amid_commits(shared: &Rc<RefCell<World>>, peer: Peer) {
     let taken = shared.borrow_mut().on_stream(peer, |stream| {
-        let (view, key) = (Arc::clone(stream.outbound.view()), stream.outbound.key());
-        Ok(stream.take_claim().map(|claim| (claim, view, key)))
+        let reader = Arc::clone(stream.outbound.reader());
+        Ok(stream.take_claim().map(|claim| (claim, reader)))
     });
-    let Some(((number, claim), view, key)) = taken.flatten() else { return };
+    let Some(((number, claim), reader)) = taken.flatten() else { return };
     let world = Rc::clone(shared);
     let guest = move || {
         let world = &mut *world.borrow_mut();
@@ -176,7 +176,7 @@ fn read_amid_commits(shared: &Rc<RefCell<World>>, peer: Peer) {
             let _ = world.owner.volume.commit();
         }
     };
-    let frame = interleaved(guest, || Item::read(&claim, &view, &key));
+    let frame = interleaved(guest, || reader.read(&claim));
     shared.borrow_mut().on_stream(peer, |stream| Ok(frame.map(|it| stream.put_read(number, it))?));
 }
 

@@ -67,7 +67,7 @@ impl Stream {
 
     pub(crate) fn read_claim(&mut self) -> Result<bool, Error> {
         let Some((number, claim)) = self.take_claim() else { return Ok(false) };
-        let frame = Item::read(&claim, self.outbound.view(), &self.outbound.key())?;
+        let frame = self.outbound.reader().read(&claim)?;
         self.put_read(number, frame);
         Ok(true)
     }

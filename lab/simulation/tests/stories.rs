@@ -271,7 +271,7 @@ fn a_vast_disk_with_an_odd_tail_arrives_whole_at_its_power_of_two_edges() {
         while let Some(item) = outbound.next_item() {
             let frame = match item {
                 Item::Ready(frame) => frame,
-                Item::Unread(it) => Item::read(&it, outbound.view(), &outbound.key()).unwrap(),
+                Item::Unread(it) => outbound.reader().read(&it).unwrap(),
             };
             outbound.sending(now);
             let step = inbound.apply(frame.message, frame.payload.concat().into()).unwrap();

@@ -1,0 +1,91 @@
+//! Compression, only while the link is the limit and the data yields.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+
+use bytes::Bytes;
+use tidewater_volume::Buffer;
+
+/// Less than this gains too little to be worth a try.
+const BYTES_MIN: usize = 16 << 10;
+/// The most that one span may unpack to.
+const BYTES_MAX: u64 = 1 << 20;
+/// After data that didn't yield, this many pieces go untried.
+const REST_PIECES: u32 = 31;
+
+/// Shared by the threads that read one stream's claims. A lost update costs only a try.
+#[derive(Debug, Default)]
+pub(crate) struct Packer {
+    is_wanted: AtomicBool,
+    resting: AtomicU32,
+}
+
+impl Packer {
+    pub(crate) fn set_wanted(&self, is_wanted: bool) {
+        self.is_wanted.store(is_wanted, Relaxed);
+    }
+
+    /// `data`, compressed, if that saves an eighth.
+    pub(crate) fn pack(&self, data: &[u8]) -> Option<Bytes> {
+        if !self.is_wanted.load(Relaxed) || data.len() < BYTES_MIN || data.len() as u64 > BYTES_MAX
+        {
+            return None;
+        }
+        if self.resting.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok() {
+            return None;
+        }
+        let mut packed = Buffer::new(lz4_flex::block::get_maximum_output_size(data.len()));
+        let length = lz4_flex::block::compress_into(data, &mut packed).ok()?;
+        if length > data.len() - data.len() / 8 {
+            self.resting.store(REST_PIECES, Relaxed);
+            return None;
+        }
+        Some(packed.freeze().slice(..length))
+    }
+}
+
+/// The output has the size that the span names, whatever `packed` would expand to.
+pub(crate) fn unpack(packed: &[u8], length: u64) -> io::Result<Bytes> {
+    let invalid =
+        || io::Error::new(io::ErrorKind::InvalidData, "a span does not unpack to its size");
+    let length =
+        usize::try_from(length).ok().filter(|_| length <= BYTES_MAX).ok_or_else(invalid)?;
+    let mut data = Buffer::new(length);
+    match lz4_flex::block::decompress_into(packed, &mut data) {
+        Ok(written) if written == length => Ok(data.freeze()),
+        _ => Err(invalid()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn eager() -> Packer {
+        Packer { is_wanted: true.into(), ..Packer::default() }
+    }
+
+    #[test]
+    fn data_is_packed_only_while_the_link_is_the_limit() {
+        let data = vec![7; 64 << 10];
+        assert_eq!(Packer::default().pack(&data), None);
+        assert_eq!(unpack(&eager().pack(&data).unwrap(), 64 << 10).unwrap(), data);
+    }
+
+    #[test]
+    fn data_that_does_not_yield_earns_a_rest() {
+        let (packer, noise): (_, Vec<u8>) =
+            (eager(), (0..64 << 10).map(|_| fastrand::u8(..)).collect());
+        assert_eq!(packer.pack(&noise), None);
+        let tries = (1..).find(|_| packer.pack(&[7; 64 << 10]).is_some());
+        assert_eq!(tries, Some(REST_PIECES + 1));
+    }
+
+    #[test]
+    fn a_bomb_or_a_dud_is_refused() {
+        let bomb = lz4_flex::block::compress(&vec![0; 8 << 20]);
+        assert!(unpack(&bomb, 8 << 20).is_err());
+        assert!(unpack(&bomb, 4096).is_err());
+        assert!(unpack(&lz4_flex::block::compress(&[0; 512]), 4096).is_err());
+    }
+}
