@@ -16,7 +16,7 @@ use tidewater_volume::{
 
 use crate::convergence::Convergence;
 use crate::flight::{Flight, Meaning, bytes_in};
-use crate::message::{Blocks, Frame, Go, Message, Welcome};
+use crate::message::{Blocks, Frame, Go, Key, Message, Welcome};
 use crate::packing::Packer;
 use crate::reader::Reader;
 use crate::verify::{Comparison, Verification};
