@@ -101,11 +101,24 @@ fn find_lie<'a>(
             let destroyed = faults.iter().filter(|fault| fault.kind.destroys_storage());
             let destroyed = destroyed.map(|fault| fault.span.extended(30 * SECOND));
             let has_cause = orders(Order::Abort(id.clone())).next().is_some()
+                || is_of_a_refused_promotion(story, disk, owners)
                 || destroyed.chain(disk.promotions()).any(|cause| cause.overlaps(life));
             (!has_cause).then_some("it should have tried again")?
         }
     };
     Some((end, lie))
+}
+
+/// A promotion is listed as a move to the standby's host, which ends when it is refused.
+fn is_of_a_refused_promotion(story: &[&Seen<Move>], disk: &DiskHistory, owners: &Owners) -> bool {
+    let is_its_start = |command: &Command| story.iter().any(|seen| seen.span == command.span);
+    let is_its_promotion = |command: &Command| {
+        let standby = owners.before(command.span).and_then(|view| view.value.standby.as_ref());
+        matches!((&command.order, &command.outcome), (Order::Promote, Outcome::Refused(_)))
+            && standby.map(|standby| &standby.host) == story[0].value.to.as_ref()
+            && command.span.extended(60 * SECOND).overlaps(story[0].span)
+    };
+    !disk.commands.iter().any(is_its_start) && disk.commands.iter().any(is_its_promotion)
 }
 
 /// Whether the standby had just been shown as in sync, with only its owner in any trouble.

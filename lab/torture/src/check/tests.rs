@@ -234,6 +234,19 @@ fn a_move_ends_as_it_is_said_to() {
 }
 
 #[test]
+fn a_refused_promotion_ends_its_own_move_and_no_other() {
+    let abort_move_to = |host: &str| {
+        breaches(|story| {
+            story.order(Order::Promote, Outcome::Refused("cedar went down".into()));
+            story.show_move("aborted");
+            story.disk().moves[0].value.to = Some(host.into());
+        })
+    };
+    assert_eq!(abort_move_to("cedar"), []);
+    assert_eq!(abort_move_to("birch"), [MoveFaked]);
+}
+
+#[test]
 fn a_standby_shows_one_point_that_respects_flush_order() {
     let images = |is_flushed, images: &[[Content; 2]]| {
         breaches(|story| {
