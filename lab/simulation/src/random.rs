@@ -7,7 +7,6 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_mirror::Item;
 use tidewater_ownership::Position;
 use tidewater_volume::storage::{Directory, Limits};
 use tidewater_volume::{BLOCK_BYTES, blocks_of};
