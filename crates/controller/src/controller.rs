@@ -24,6 +24,8 @@ use crate::view::Cluster;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a waiting request looks at soft state, which changes too often to announce.
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+/// Without this, every waiting request would take the lock after every transaction.
+const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(1);
 pub(crate) const CONFLICTS_MAX: usize = 32;
 const COMMITS_AT_ONCE: usize = 64;
 
@@ -187,7 +189,7 @@ impl Controller {
                 return found;
             }
             tokio::select! {
-                _ = mirrored.changed() => {}
+                _ = mirrored.changed() => sleep(LOOK_INTERVAL_MIN).await,
                 () = sleep(LOOK_INTERVAL) => {}
             }
         }

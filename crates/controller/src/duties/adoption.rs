@@ -7,11 +7,25 @@ use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_ownership::{Change, Epoch, Holder, HostName, Origin, Record, Retired};
 
 use crate::clock;
-use crate::fleet::Presence;
+use crate::controller::Controller;
+use crate::failure::Answer;
+use crate::fleet::{Doubt, Presence};
 use crate::store::{Edit, Heard, NameEntry, Versioned};
 use crate::view::Cluster;
 
 const RESTORED: &str = "the registry was restored from a backup";
+
+/// Catches up, and begins a new generation if any of `doubts`, all raised before the call, stands.
+pub(crate) async fn settle_doubts(controller: &Controller, doubts: &[Doubt]) -> Answer<()> {
+    let proof = controller.read_current(|Cluster { catalog, .. }| {
+        let standing = doubts.iter().find(|doubt| doubt.stands(catalog));
+        Ok(standing
+            .map(|doubt| (&doubt.host, catalog.mark().generation.max(doubt.seen.generation))))
+    });
+    let Some((host, spoiled)) = proof.await? else { return Ok(()) };
+    controller.store.begin_generation(spoiled, &format!("{host} knows more than it")).await?;
+    controller.catch_up().await
+}
 
 pub(super) fn adopt(cluster: &Cluster) -> Vec<Edit> {
     let mut edits = Vec::new();

@@ -10,7 +10,7 @@ mod mirror;
 mod planning;
 mod upkeep;
 
-pub(crate) use adoption::distrust;
+pub(crate) use adoption::{distrust, settle_doubts};
 pub(crate) use alerting::refresh_alerts;
 pub(crate) use planning::plan_once;
 

@@ -35,7 +35,9 @@ pub(super) async fn run(controller: &Controller) {
 
 pub(crate) async fn plan_once(controller: &Controller) -> Answer<()> {
     let _turn = controller.planning.lock().await;
-    controller.catch_up().await?;
+    let doubts: Vec<_> =
+        controller.cluster.write().fleet.doubts.drain().map(|(_, it)| it).collect();
+    adoption::settle_doubts(controller, &doubts).await?;
     controller.cluster.write().fleet.notice_pause();
     let stillborn = controller.read(upkeep::stillborn);
     for (disk, reason) in &stillborn {

@@ -1,5 +1,6 @@
 //! Soft state: what the leader has heard from the hosts. A new leader starts with none.
 
+mod doubt;
 mod events;
 mod lag;
 mod presence;
@@ -7,6 +8,7 @@ mod presence;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
+pub(crate) use doubt::Doubt;
 pub(crate) use events::{EventLog, event};
 pub(crate) use lag::{LAG_SECONDS_MAX, Lag};
 pub(crate) use presence::{FRESH_SECONDS, Presence, Seconds, UP_SECONDS};
@@ -30,6 +32,8 @@ pub(crate) struct Fleet {
     /// When this leader learnt of the registry's generation.
     pub generation_since: Seconds,
     pub hosts: HashMap<HostName, Presence>,
+    /// For the next round of planning to settle, so that no heartbeat waits for the registry.
+    pub doubts: HashMap<HostName, Doubt>,
     pub progress: HashMap<MoveId, Progress>,
     pub lags: HashMap<CopyId, Lag>,
     /// The standbys that have yet to get a point, and their disks.
@@ -100,6 +104,7 @@ impl Fleet {
             last_awake: 0.0,
             generation_since: 0.0,
             hosts: HashMap::new(),
+            doubts: HashMap::new(),
             progress: jobs.map(|job| (job.id, Progress::new(0.0))).collect(),
             lags: HashMap::new(),
             seeding: HashMap::new(),
@@ -142,6 +147,7 @@ impl Fleet {
         if previous.is_some_and(|previous| previous.overtook(&report, measured)) {
             return false;
         }
+        self.doubts.extend(Doubt::raised_by(catalog, host, &report).map(|it| (host.clone(), it)));
         for (id, outcome) in report.errands.drain(..) {
             if let Some(pending) = self.errands.get_mut(host).and_then(|all| all.get_mut(&id)) {
                 pending.outcome = Some(outcome);

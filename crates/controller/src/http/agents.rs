@@ -12,8 +12,10 @@ use tokio::time::{Instant, timeout_at};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
-use crate::controller::{Caller, Controller};
+use crate::controller::Caller;
+use crate::duties::settle_doubts;
 use crate::failure::{Answer, Failure};
+use crate::fleet::Doubt;
 use crate::store::{Edit, Heard, HostEntry};
 use crate::view::Cluster;
 
@@ -34,11 +36,13 @@ async fn report(
     body: Bytes,
 ) -> Reply<Receipt> {
     let report = parse(&host, &body)?;
-    notice_restore(&controller, &host, &report).await?;
     let is_registered = |cluster: &Cluster| {
         cluster.catalog.hosts.get(&host).is_some_and(|it| it.registration == report.registration)
     };
     if !controller.read(is_registered) {
+        // Before it can get orders from a registry that has lost its disks.
+        let doubt = controller.read(|it| Doubt::raised_by(&it.catalog, &host, &report));
+        settle_doubts(&controller, doubt.as_slice()).await?;
         let register = |cluster: &Cluster| Ok((register(cluster, &host, &report)?, ()));
         controller.decide(&caller.without_request(), register).await?;
     }
@@ -67,36 +71,6 @@ fn parse(host: &HostName, body: &[u8]) -> Answer<Report> {
         )));
     }
     report.map_err(Failure::invalid)
-}
-
-/// Begins a new generation if the report proves that the registry has gone backwards.
-async fn notice_restore(controller: &Controller, host: &HostName, report: &Report) -> Answer<()> {
-    let proof = |cluster: &Cluster| {
-        let catalog = &cluster.catalog;
-        let has_won_more = !catalog.awaits(host)
-            && report.copies.iter().any(|copy| {
-                catalog.disks.get(&copy.disk).is_some_and(|record| {
-                    let mut holders = record.copies().map(|(holder, _)| holder);
-                    copy.memory.won > record.epoch
-                        && !record.deleted
-                        && holders.any(|holder| holder.copy == copy.copy && holder.host == *host)
-                })
-            });
-        let has_seen_more = catalog
-            .generation
-            .as_ref()
-            .is_some_and(|generation| generation.is_disproved_by(report.seen, catalog.revision));
-        (has_won_more || has_seen_more)
-            .then(|| catalog.mark().generation.max(report.seen.generation))
-    };
-    // Mostly it is just the mirror that is a moment behind.
-    if controller.read(proof).is_some()
-        && let Some(spoiled) = controller.read_current(|cluster| Ok(proof(cluster))).await?
-    {
-        controller.store.begin_generation(spoiled, &format!("{host} knows more than it")).await?;
-        controller.catch_up().await?;
-    }
-    Ok(())
 }
 
 fn register(cluster: &Cluster, host: &HostName, report: &Report) -> Answer<Edit> {
