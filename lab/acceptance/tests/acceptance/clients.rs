@@ -138,7 +138,10 @@ fn fio_verifies_through_twenty_moves_without_an_error(cluster: &Cluster) -> Resu
         trigger.display(),
         report.display()
     );
-    let mut guest = cluster.sandbox().spawn("fio", Command::new("env").args(words(&line)))?;
+    // The trigger makes fio save its state in its working directory.
+    let mut command = Command::new("env");
+    command.args(words(&line)).current_dir(cluster.sandbox().path(""));
+    let mut guest = cluster.sandbox().spawn("fio", &mut command)?;
     let image = cluster.image("db", "ash")?;
     wait_until("fio to write", PATIENCE, || Ok(image::allocated_bytes(&image)? > MIB))?;
 
