@@ -16,7 +16,7 @@ pub(crate) fn is_owner(peer: Option<&Identity>, from: CopyId, record: &Record) -
 
 /// Whether `host` may pass requests to the owner on its own word, with no guest to vouch for.
 pub(crate) fn has_part(host: &str, record: &Record) -> bool {
-    record.copies().any(|(holder, _)| holder.host.as_str() == host)
+    record.hosts().any(|named| named.as_str() == host)
 }
 
 /// Why a host that has no part was refused.

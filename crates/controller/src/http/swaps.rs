@@ -34,7 +34,7 @@ async fn swap(
             tokio::try_join!(present(&controller), store.get::<Record>(&request.disk))?;
         if generation.is_disproved_by(request.seen, head) {
             let spoiled = generation.number.max(request.seen.generation);
-            store.begin_generation(spoiled, &format!("{host} knows more than it")).await?;
+            store.begin_generation_for(&host, spoiled).await?;
             continue;
         }
         expect_heard(&controller, &host, &request, record.as_deref())?;

@@ -145,6 +145,9 @@ pub(crate) struct Generation {
     pub identity: String,
     /// Whether hosts may know more than the records do, until they are [`Heard`].
     pub restored: bool,
+    /// Whether only a host says that it was restored. Any host can say so.
+    #[serde(default)]
+    pub on_hearsay: bool,
 }
 
 impl Generation {

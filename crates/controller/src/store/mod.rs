@@ -12,10 +12,15 @@ pub use backup::{RestoreError, restore};
 pub(crate) use catalog::{Catalog, News};
 pub(crate) use edit::Edit;
 pub(crate) use entries::*;
+use tidewater_ownership::HostName;
 use tidewater_registry::{Outcome, Registry, Revision};
 
 use crate::clock;
 use crate::failure::{Answer, Failure};
+
+/// Generations are numbered by a clock. One that is further ahead than this is a lie, which would
+/// use up the numbers.
+const GENERATION_LEAP_MAX: u64 = 10 * 365 * 24 * 3600;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Store {
@@ -71,8 +76,11 @@ impl Store {
                     ));
                 }
                 None => {
-                    let first =
-                        Generation { number: clock::unix_seconds(), identity, restored: false };
+                    let first = Generation {
+                        number: clock::unix_seconds(),
+                        identity,
+                        ..Generation::default()
+                    };
                     self.commit(Edit::new(None).put(Generation::ID, &first), "controller").await?;
                 }
             }
@@ -85,16 +93,30 @@ impl Store {
     /// A restored store forgets which numbers came after its backup, so the clock helps to find
     /// an unused one. If that fails, the first host to have seen a higher one gets here again.
     pub(crate) async fn begin_generation(&self, spoiled: u64, why: &str) -> Answer<()> {
+        self.begin(spoiled, why, false).await
+    }
+
+    /// As [`Store::begin_generation`], on the word of a host.
+    pub(crate) async fn begin_generation_for(&self, host: &HostName, spoiled: u64) -> Answer<()> {
+        self.begin(spoiled, &format!("{host} knows more than it"), true).await
+    }
+
+    async fn begin(&self, spoiled: u64, why: &str, on_hearsay: bool) -> Answer<()> {
         loop {
             let identity = self.registry.status().await?.identity;
             let current = self.get::<Generation>(Generation::ID).await?;
             if current.as_ref().is_some_and(|it| it.restored && it.number > spoiled) {
                 return Ok(());
             }
-            let highest = current.as_ref().map_or(0, |it| it.number).max(spoiled);
-            let number = highest.saturating_add(1).max(clock::unix_seconds());
+            let (last, now) = (current.as_ref().map_or(0, |it| it.number), clock::unix_seconds());
+            if on_hearsay && spoiled.saturating_sub(last.max(now)) > GENERATION_LEAP_MAX {
+                return Err(Failure::invalid(format!(
+                    "no registry has had generation {spoiled}. Check the controllers' clocks"
+                )));
+            }
+            let number = last.max(spoiled).saturating_add(1).max(now);
             let edit = Edit::new(current.as_ref())
-                .put(Generation::ID, &Generation { number, identity, restored: true })
+                .put(Generation::ID, &Generation { number, identity, restored: true, on_hearsay })
                 .note(format!(
                     "the registry was restored, since {why}: generation {number} begins"
                 ));

@@ -266,6 +266,10 @@ impl Directory for Disk {
         Some(self.0.lock().boots)
     }
 
+    fn salt(&self) -> io::Result<u64> {
+        Ok(fastrand::u64(..))
+    }
+
     fn limits(&self) -> Limits {
         self.0.lock().limits
     }
