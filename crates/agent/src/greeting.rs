@@ -41,6 +41,7 @@ pub enum Answer {
     Mirror,
     Forward {
         unbroken_since: Epoch,
+        size_bytes: u64,
     },
     Probe(Position),
     /// The epoch is too old.

@@ -4,13 +4,15 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_api::agent::{Errand, Orders};
-use tidewater_ownership::DiskId;
+use tidewater_api::agent::{Errand, Orders, Verified};
+use tidewater_ownership::{CopyId, DiskId};
 use tidewater_transport::Revocation;
+use tidewater_volume::unblock;
 
 use crate::context::{Backoff, Briefing};
 use crate::copy;
 use crate::host::Host;
+use crate::provision::Shelf;
 
 const RETRY_MAX: Duration = Duration::from_secs(1);
 
@@ -57,20 +59,32 @@ fn obey(host: &Arc<Host>, orders: Orders) {
 
     let mut known = host.errands.lock();
     known.retain(|id, _| errands.iter().any(|(listed, _)| listed == id));
-    for (id, Errand::Verify(disk)) in errands {
+    for (id, errand) in errands {
         known.entry(id).or_insert_with(|| {
-            tokio::spawn(verify(Arc::clone(host), id, disk));
+            tokio::spawn(run(Arc::clone(host), id, errand));
             None
         });
     }
 }
 
-async fn verify(host: Arc<Host>, errand: u64, disk: DiskId) {
-    let owner = host.disk(disk).and_then(|disk| disk.copy(disk.news.record()?.owner.copy));
-    let result = match owner {
-        Some(owner) => copy::verify(owner).await,
-        None => Err("the disk's owner is not on this host; try again".into()),
+async fn run(host: Arc<Host>, id: u64, errand: Errand) {
+    let result = match errand {
+        Errand::Verify(disk) => verify(&host, disk).await,
+        Errand::Fit { copy, size_bytes } => fit(&host, copy, size_bytes).await,
     };
-    host.errands.lock().entry(errand).and_modify(|slot| *slot = Some(result));
+    host.errands.lock().entry(id).and_modify(|slot| *slot = Some(result));
     host.context.report_due.notify_one();
+}
+
+async fn verify(host: &Host, disk: DiskId) -> Result<Verified, String> {
+    let owner = host.disk(disk).and_then(|disk| disk.copy(disk.news.record()?.owner.copy));
+    copy::verify(owner.ok_or("the disk's owner is not on this host; try again")?).await
+}
+
+async fn fit(host: &Host, id: CopyId, size_bytes: u64) -> Result<Verified, String> {
+    let copy = host.copies().into_iter().find(|copy| copy.id() == id);
+    let copy = copy.ok_or("its copy is not open; try again")?;
+    let shelf = Shelf(Arc::clone(&host.context));
+    let checked = unblock(move || shelf.check_fit(copy.volume.identity(), size_bytes)).await;
+    checked.map(|()| Verified::default()).map_err(|error| error.to_string())
 }

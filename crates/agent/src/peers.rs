@@ -217,9 +217,9 @@ impl Peers {
         };
         let Some(turn) = stop.run_until_cancelled(turn.lock()).await else { return Ok(()) };
         let revoked = self.host.context.security.revoked(connection.peer());
-        let device = OwnCopy::new(copy);
+        let (size_bytes, device) = (copy.volume.size_bytes(), OwnCopy::new(copy));
         let served = on_own_thread("forwarded", connection, async move |mut connection| {
-            answer(&mut connection, &Answer::Forward { unbroken_since }).await?;
+            answer(&mut connection, &Answer::Forward { unbroken_since, size_bytes }).await?;
             let stop = async { stop.run_until_cancelled(revoked).await.unwrap_or_default() };
             tidewater_nbd::transmit(connection, &device, stop).await
         })

@@ -1,5 +1,6 @@
 //! Makes, opens and deletes the directories of copies. Everything here blocks.
 
+use std::io::{Seek, SeekFrom};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -158,6 +159,14 @@ impl Shelf {
             }
         }
         self.create(directory, record, copy)
+    }
+
+    /// Changes nothing: a file system refuses to seek further than its files can grow.
+    pub(crate) fn check_fit(&self, identity: &Identity, size_bytes: u64) -> io::Result<()> {
+        let mut image = fs::File::open(self.path(identity.copy).join(&identity.image))?;
+        let too_large =
+            |_| refuse("its file system allows no file so large. Give a smaller size".into());
+        image.seek(SeekFrom::Start(size_bytes)).map(drop).map_err(too_large)
     }
 
     /// An imported image is not in the directory, so it stays.

@@ -205,6 +205,8 @@ pub struct Revocation {
 pub enum Errand {
     /// For the owner: compare each replica with what it should hold.
     Verify(DiskId),
+    /// Fails unless the host's file system allows this copy's image such a size.
+    Fit { copy: CopyId, size_bytes: u64 },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -130,9 +130,15 @@ impl Inbound {
         let frames_before = self.frames;
         self.frames += 1;
         let Some((lineage, _)) = self.start else {
-            let Message::Start { lineage, resumes, key, .. } = message else {
+            let Message::Start { lineage, resumes, key, size_bytes, .. } = message else {
                 return Err(refuse("did not start"));
             };
+            let ours = self.volume.size_bytes();
+            if size_bytes != ours {
+                return Err(refuse(&format!(
+                    "has a disk of {size_bytes} bytes, and this copy has {ours}"
+                )));
+            }
             if !resumes {
                 replica.forget_checkpoint()?;
             } else if replica.checkpoint().is_none_or(|ours| ours.lineage != lineage) {

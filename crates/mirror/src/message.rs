@@ -32,6 +32,8 @@ pub enum Message {
         resumes: bool,
         key: Key,
         bytes_sent: u64,
+        /// The disk's, as the sender has it. Neither end grows while the stream runs.
+        size_bytes: u64,
     },
     /// The payload has the spans' data or hashes, in order.
     Blocks(Vec<Span>),

@@ -173,7 +173,8 @@ impl Outbound {
             verification: None,
             heartbeat_at: now,
         };
-        let start = Message::Start { lineage, resumes: shared.is_some(), key, bytes_sent };
+        let (resumes, size_bytes) = (shared.is_some(), volume.size_bytes());
+        let start = Message::Start { lineage, resumes, key, bytes_sent, size_bytes };
         outbound.plan(start.into(), Meaning::Nothing);
         Ok(outbound)
     }

@@ -15,7 +15,8 @@ use crate::storage::{File, data_in};
 #[derive(Debug)]
 pub struct Image {
     file: Arc<dyn File>,
-    size_bytes: u64,
+    /// Only rises.
+    size_bytes: AtomicU64,
     /// Counts finished edits. It starts at one, for whatever an earlier process left unsynced.
     edits: AtomicU64,
     /// How many edits are durable. Held during a sync, since the kernel reports a failure to only
@@ -31,7 +32,7 @@ impl Image {
     pub(crate) fn new(file: Arc<dyn File>, size_bytes: u64, state: Option<Arc<StateFile>>) -> Self {
         Self {
             file,
-            size_bytes,
+            size_bytes: size_bytes.into(),
             edits: 1.into(),
             synced: 0.into(),
             failure: OnceLock::new(),
@@ -40,11 +41,24 @@ impl Image {
     }
 
     pub fn size_bytes(&self) -> u64 {
-        self.size_bytes
+        self.size_bytes.load(Ordering::Acquire)
+    }
+
+    /// Durably makes the file long enough for `size_bytes`, none of which is used yet.
+    pub(crate) fn lengthen(&self, size_bytes: u64) -> io::Result<()> {
+        if self.file.length()? < size_bytes {
+            self.file.set_length(size_bytes)?;
+        }
+        self.edits.fetch_add(1, Ordering::Release);
+        self.sync()
+    }
+
+    pub(crate) fn grow(&self, size_bytes: u64) {
+        self.size_bytes.fetch_max(size_bytes, Ordering::Release);
     }
 
     pub fn allocated_bytes(&self) -> u64 {
-        self.file.allocated_bytes().map_or(0, |bytes| bytes.min(self.size_bytes))
+        self.file.allocated_bytes().map_or(0, |bytes| bytes.min(self.size_bytes()))
     }
 
     /// Why this image takes no more writes. Only opening the volume anew clears it.

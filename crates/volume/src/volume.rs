@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use parking_lot::{Mutex, RwLock};
 use tidewater_ownership::{CopyId, HostName, Memory, Position};
 
-use crate::edit::Edit;
+use crate::edit::{BLOCK_BYTES, Edit};
 use crate::gate::Gate;
 use crate::image::Image;
 use crate::lockstep::Lockstep;
@@ -237,6 +237,24 @@ impl Volume {
             tracker.remove_files();
         }
         Ok(())
+    }
+
+    /// Adds zeroes at the end. Guests may go on, but no stream may be running.
+    ///
+    /// The files grow first and the stored size next, so a crash leaves either size, whole. Peers
+    /// need no new record: to a backlog, the new blocks are some that its first pass has yet to reach.
+    pub fn grow(&self, size_bytes: u64) -> io::Result<()> {
+        let _switching = self.switching.lock();
+        assert!(size_bytes >= self.size_bytes(), "a disk never shrinks");
+        self.image.lengthen(size_bytes)?;
+        self.replica.grow(size_bytes, || {
+            self.state.update(|state| state.size_bytes = size_bytes)?;
+            for view in self.tracker().iter().flat_map(|tracker| tracker.views()) {
+                view.backlog().grow(size_bytes.div_ceil(BLOCK_BYTES));
+            }
+            self.image.grow(size_bytes);
+            Ok(())
+        })
     }
 
     /// Answers every request with an error from now on, those that wait included.

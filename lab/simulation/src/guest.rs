@@ -61,6 +61,13 @@ impl Guest {
         Self { current, unflushed, doubtful: Vec::new(), history: BTreeMap::new() }
     }
 
+    /// The past grows too: a standby's point has zeroes where the disk had not yet reached.
+    pub(crate) fn grow(&mut self, sectors: usize) {
+        self.unflushed.resize(sectors, vec![0]);
+        let disks = self.history.values_mut().flatten().chain([&mut self.current]);
+        disks.for_each(|stamps| stamps.resize(sectors, 0));
+    }
+
     /// Aligned or not, short or long, often on the same few sectors, and sometimes a trim.
     pub(crate) fn random_edit(&self) -> Edit {
         let total = self.current.len() as u64;

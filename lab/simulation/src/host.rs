@@ -15,6 +15,8 @@ use crate::guest::{Guest, Stamps, expect_equal, stamps_of};
 pub(crate) struct Host {
     pub disk: Disk,
     pub volume: Arc<Volume>,
+    /// As in the disk's record. A copy that is smaller grows as it starts.
+    pub size_bytes: u64,
     /// Frozen readers, and what each saw first.
     pub readers: Vec<(Arc<Frozen>, Stamps)>,
     /// The newest point that this standby has called durable.
@@ -57,6 +59,9 @@ fn boot(
             let volume =
                 volume.map_or_else(|| Volume::create(directory, identity, size_bytes), Ok)?;
             losses.admits_loss |= volume.lost_writes();
+            if volume.size_bytes() < size_bytes {
+                volume.grow(size_bytes)?;
+            }
             ready(&volume).map(|()| volume)
         });
         disk.heal();
@@ -74,7 +79,14 @@ impl Host {
         disk.restart();
         (disk.remove(Path::new("identity")).and_then(|()| disk.sync())).expect("the disk is sound");
         let (volume, _) = boot(&disk, (&new_identity(copy), size_bytes), is_stormy, |_| Ok(()));
-        Self { disk, volume, readers: Vec::new(), promised: Position::default(), snapshot: None }
+        Self {
+            disk,
+            volume,
+            size_bytes,
+            readers: Vec::new(),
+            promised: Position::default(),
+            snapshot: None,
+        }
     }
 
     pub(crate) fn copy(&self) -> CopyId {
@@ -87,7 +99,7 @@ impl Host {
         ready: impl FnMut(&Volume) -> io::Result<()>,
     ) -> Losses {
         self.readers.clear();
-        let copy = (self.volume.identity(), self.volume.size_bytes());
+        let copy = (self.volume.identity(), self.size_bytes);
         let (volume, losses) = boot(&self.disk, copy, is_stormy, ready);
         self.volume = volume;
         losses

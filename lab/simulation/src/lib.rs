@@ -25,5 +25,5 @@ mod world;
 
 pub use disk::{Disk, Fault};
 pub use host::new_identity;
-pub use random::{explore, seeds};
+pub use random::{explore, explore_growth, seeds};
 pub use world::{Peer, World};

@@ -45,6 +45,7 @@ enum Action {
     Snapshot,
     RollBack,
     Damage,
+    Grow,
 }
 
 const WEIGHTS: [(Action, usize); 24] = [
@@ -102,6 +103,15 @@ pub fn seeds(default: Range<u64>, story: impl Fn() + Sync) {
 
 /// One random history, with every check. Seed `fastrand` first.
 pub fn explore() {
+    explore_with(&[]);
+}
+
+/// Likewise, of a disk that grows now and then.
+pub fn explore_growth() {
+    explore_with(&[Action::Grow; 4]);
+}
+
+fn explore_with(more: &[Action]) {
     let limits = Limits {
         batch_bytes: any(&[8 << 10, 64 << 10, 8 << 20]),
         feed_bytes: any(&[16 << 10, 128 << 10, 64 << 20]),
@@ -121,6 +131,7 @@ pub fn explore() {
     let weighted = |(action, weight): (Action, usize)| vec![action; weight * any(&[0, 1, 1, 1, 3])];
     let mut actions = WEIGHTS.map(weighted).concat();
     actions.extend([Action::Write, Action::Connect, Action::Step, Action::Exchange].repeat(8));
+    actions.extend(more);
     let shared = Rc::new(RefCell::new(world));
     for _ in 0..STEPS {
         let (action, peer, host) = (any(&actions), any(&PEERS), any(&HOSTS));
@@ -187,6 +198,7 @@ impl World {
             Action::Write => drop(self.edit(&self.guest.random_edit())),
             Action::Flush => drop(self.flush()),
             Action::Read => self.read(),
+            Action::Grow => self.grow(any(&[1, 3, 8, 45])),
             Action::SyncImage => {
                 let _ = owner.tracker().map(|it| it.sync_image().and_then(|()| it.record_sync()));
             }

@@ -245,6 +245,22 @@ impl World {
         self.check_standby();
     }
 
+    /// Grows every copy. One that fails tries again, and is then restarted.
+    pub(crate) fn grow(&mut self, added_sectors: u64) {
+        if self.handoff.is_some() {
+            return;
+        }
+        self.streams = [None, None];
+        let size_bytes = self.owner.size_bytes + added_sectors * SECTOR_BYTES;
+        self.guest.grow(index(size_bytes / SECTOR_BYTES));
+        for host in self.peers.iter_mut().chain([&mut self.owner]) {
+            host.size_bytes = size_bytes;
+            if host.volume.grow(size_bytes).or_else(|_| host.volume.grow(size_bytes)).is_err() {
+                host.disk.crash(Fault::Kill);
+            }
+        }
+    }
+
     /// Applies the next frame. If that is "go", the peer may win the disk.
     pub(crate) fn receive(&mut self, peer: Peer) {
         let is_go = self.on_stream(peer, Stream::receive) == Some(true);

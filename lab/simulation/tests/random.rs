@@ -1,8 +1,13 @@
 //! Random histories. `TIDEWATER_SEEDS=0..1000000` runs more of them.
 
-use tidewater_simulation::{explore, seeds};
+use tidewater_simulation::{explore, explore_growth, seeds};
 
 #[test]
 fn every_promise_holds_through_random_faults() {
     seeds(0..3000, explore);
+}
+
+#[test]
+fn a_disk_that_grows_amid_faults_keeps_every_promise() {
+    seeds(0..1000, explore_growth);
 }

@@ -8,12 +8,13 @@ use tidewater_ownership::{Epoch, Event, Position, Record, Role, Standing};
 use tidewater_volume::{Volume, unblock};
 
 use super::state::{Copy, replicas};
-use super::{handoff, outgoing, standby};
+use super::{growth, handoff, outgoing, standby};
 use crate::context::{Briefing, Context, News};
 use crate::greeting::{Answer, Wish, dial};
 
 /// How long a starting owner waits for a replica to say where it has got to.
 const PROBE_PATIENCE: Duration = Duration::from_secs(1);
+const GROWTH_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a stopping copy waits for its guests' requests.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -49,18 +50,23 @@ async fn follow(copy: Arc<Copy>) {
     loop {
         tenure.mark_unchanged();
         let briefing = news.borrow_and_update().clone();
-        if let Some(briefing) = briefing {
-            obey(&copy, &briefing).await;
+        if let Some(briefing) = &briefing {
+            obey(&copy, briefing).await;
         }
+        let is_short = briefing.is_some_and(|briefing| growth::is_due(&copy, &briefing.record));
         tokio::select! {
             _ = news.changed() => {}
             _ = tenure.changed() => {}
+            () = tokio::time::sleep(GROWTH_RETRY_INTERVAL), if is_short => {}
         }
     }
 }
 
 async fn obey(copy: &Arc<Copy>, briefing: &Briefing) {
     let record = &*briefing.record;
+    if growth::is_due(copy, record) {
+        growth::grow(copy, record.size_bytes).await;
+    }
     if record.role(copy.id()) == Some(Role::Owner) && !copy.may_own() {
         // Only orders name the witnesses, and they follow every change of the record.
         let Some(witnessed) = &briefing.witnessed else { return };
@@ -80,7 +86,7 @@ async fn obey(copy: &Arc<Copy>, briefing: &Briefing) {
         record.owner.copy == copy.id() && record.epoch > Epoch::UNBORN && !record.deleted;
     if memory.standing != Standing::Live {
         outgoing::keep_only(copy, &[]).await;
-    } else if copy.has_opened() && is_owner {
+    } else if copy.has_opened() && is_owner && !growth::is_due(copy, record) {
         outgoing::align(copy, record).await;
         handoff::align(copy, record);
     }

@@ -6,6 +6,7 @@
 
 mod custody;
 mod follower;
+mod growth;
 mod handoff;
 mod intake;
 mod outgoing;

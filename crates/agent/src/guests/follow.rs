@@ -144,12 +144,15 @@ impl Follower {
         Err(severed("the owner may have lost unflushed writes"))
     }
 
-    /// A route to the owner that `record` names, and since when it has lost no write.
+    /// A route to the owner that `record` names, and since when it has lost no write. There is none
+    /// until the owner has grown to the size that the guest was told.
     async fn connect(&self, record: &Record) -> Option<(Route, Epoch)> {
         let (context, owner) = (&self.host.context, &record.owner);
         if owner.host == *context.name() {
             let copy = self.host.disk(record.id)?.copy(owner.copy)?;
-            return copy.ownership().await.map(|since| (Route::Local(copy), since));
+            let since = copy.ownership().await?;
+            return (copy.volume.size_bytes() >= self.size_bytes)
+                .then_some((Route::Local(copy), since));
         }
         let wish = Wish::Forward {
             session: self.session,
@@ -158,7 +161,11 @@ impl Follower {
         };
         let greeting = Greeting { disk: record.id, copy: owner.copy, wish };
         let (connection, unbroken_since) = match dial(context, owner, &greeting).await {
-            Ok((connection, Answer::Forward { unbroken_since })) => (connection, unbroken_since),
+            Ok((connection, Answer::Forward { unbroken_since, size_bytes }))
+                if size_bytes >= self.size_bytes =>
+            {
+                (connection, unbroken_since)
+            }
             // The guest waits. An operator can still let it through, but could not undo an error.
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                 self.complaint.call_once(|| tracing::error!(%error, "a guest is kept waiting"));

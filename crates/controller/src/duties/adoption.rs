@@ -121,6 +121,10 @@ fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<E
         let adopt = Change::Adopt { owner: holder, epoch: won, size_bytes: copy.size_bytes };
         return change(cluster, record, adopt);
     }
+    if copy.size_bytes > record.size_bytes && record.role(copy.copy).is_some() {
+        let grow = |record: &mut Record| record.size_bytes = copy.size_bytes;
+        return Some(amend(cluster.edit(), record, "it has grown since the backup", grow));
+    }
     let is_queued = record.moving.as_ref().is_some_and(|job| job.to == holder);
     if record.role(copy.copy).is_some() || is_queued || copy.state == CopyState::Missing {
         return None;

@@ -7,24 +7,23 @@ use axum::{Extension, Json};
 use tidewater_api::agent::Errand;
 use tidewater_api::{
     CopyRole, CreateDisk, Disk, DiskFilter, ImportDisk, Page, Paging, RecoverDisk, RecoveredFrom,
-    ResizeDisk, Verification,
+    Verification,
 };
 use tidewater_ownership::{Change, DiskId, DiskName, Epoch, Holder, HostName, Origin, Record};
 use utoipa_axum::routes;
 
+use super::errands::Commission;
 use super::reply::{Reply, Routes, Shared, after, page};
 use crate::clock;
 use crate::controller::{Caller, Controller};
 use crate::failure::{Answer, Failure};
-use crate::fleet::PendingErrand;
 use crate::store::Edit;
 use crate::view::{Cluster, new_holder};
 
 const SECTOR_BYTES: u64 = 512;
 const SIZE_BYTES_MAX: u64 = 64 << 40;
-const ERRANDS_PER_HOST_MAX: usize = 64;
 /// How long an owner gets to show in a report that it has done what the record says.
-const REPORT_PATIENCE: Duration = Duration::from_secs(5);
+pub(super) const REPORT_PATIENCE: Duration = Duration::from_secs(5);
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -32,7 +31,6 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(import_disk))
         .routes(routes!(show_disk, delete_disk))
         .routes(routes!(recover_disk))
-        .routes(routes!(resize_disk))
         .routes(routes!(verify_disk))
 }
 
@@ -91,7 +89,7 @@ async fn import_disk(
     bear(&controller, &caller, &record).await.map(Json)
 }
 
-fn check_size(size_bytes: u64) -> Answer<()> {
+pub(super) fn check_size(size_bytes: u64) -> Answer<()> {
     if size_bytes == 0 || size_bytes > SIZE_BYTES_MAX || !size_bytes.is_multiple_of(SECTOR_BYTES) {
         return Err(Failure::invalid(format!(
             "a disk cannot have {size_bytes} bytes: give a multiple of 512, from 512 up to 64T"
@@ -224,28 +222,6 @@ fn recovery_source<'a>(
     Ok((source, RecoveredFrom { host: source.host.clone(), role, point_taken_at, age_seconds }))
 }
 
-/// Grows a disk.
-#[utoipa::path(put, path = "/v1/disks/{disk}/size", tag = "disks", params(("disk" = String, Path)),
-    responses((status = OK, body = Disk)))]
-async fn resize_disk(
-    State(controller): Shared,
-    Extension(caller): Extension<Caller>,
-    Path(disk): Path<DiskName>,
-    Json(ResizeDisk { size_bytes }): Json<ResizeDisk>,
-) -> Reply<Disk> {
-    check_size(size_bytes)?;
-    let grow = [Change::Grow { size_bytes }];
-    controller.decide(&caller, |it| Ok((it.revise(it.record(&disk)?, &grow)?, ()))).await?;
-    let has_grown = |cluster: &Cluster| {
-        let record = cluster.catalog.named(&disk).filter(|it| cluster.is_serving(it));
-        record
-            .and_then(|it| cluster.copy_report(&it.owner))
-            .is_none_or(|it| it.size_bytes >= size_bytes)
-    };
-    controller.briefly(REPORT_PATIENCE, has_grown).await;
-    controller.read(|cluster| Ok(Json(cluster.disk(cluster.record(&disk)?))))
-}
-
 /// Deletes a disk and all its copies, except for an imported image. Answers with the disk as it was.
 #[utoipa::path(delete, path = "/v1/disks/{disk}", tag = "disks", params(("disk" = String, Path)),
     responses((status = OK, body = Disk)))]
@@ -280,13 +256,10 @@ async fn verify_disk(State(controller): Shared, Path(disk): Path<DiskName>) -> R
     let errand = Commission::new(&controller, &owner.host, Errand::Verify(id))
         .ok_or_else(|| refuse("its owner is busy with too many others. Try again later"))?;
     let outcome = controller.until(|cluster| {
-        let pending = cluster.fleet.errands.get(&owner.host).and_then(|all| all.get(&errand.id));
         let record = cluster.catalog.disks.get(&id).filter(|it| it.owner == owner && !it.deleted);
-        match (pending, record) {
-            (Some(PendingErrand { outcome: Some(outcome), .. }), _) => {
-                Some(outcome.clone().map_err(|why| refuse(&why)))
-            }
-            (Some(_), Some(record)) => cluster
+        match (errand.outcome(cluster), record) {
+            (Some(Some(outcome)), _) => Some(outcome.map_err(|why| refuse(&why))),
+            (Some(None), Some(record)) => cluster
                 .is_owner_lost(record)
                 .then(|| Err(refuse(&format!("{} does not serve it", owner.host)))),
             _ => Some(Err(Failure::unavailable("the disk changed hands while it was verified"))),
@@ -295,33 +268,4 @@ async fn verify_disk(State(controller): Shared, Path(disk): Path<DiskName>) -> R
     let compared = outcome.await?.compared;
     let equal = compared.iter().all(|comparison| comparison.bytes_different == 0);
     Ok(Json(Verification { disk, equal, compared }))
-}
-
-/// An errand that stays in a host's orders for as long as someone waits for it.
-struct Commission<'a> {
-    controller: &'a Controller,
-    host: &'a HostName,
-    id: u64,
-}
-
-impl<'a> Commission<'a> {
-    fn new(controller: &'a Controller, host: &'a HostName, errand: Errand) -> Option<Self> {
-        let id = fastrand::u64(..);
-        let mut cluster = controller.cluster.write();
-        let errands = cluster.fleet.errands.entry(host.clone()).or_default();
-        (errands.len() < ERRANDS_PER_HOST_MAX).then(|| {
-            errands.insert(id, PendingErrand { errand, outcome: None });
-            controller.ring([host]);
-            Self { controller, host, id }
-        })
-    }
-}
-
-impl Drop for Commission<'_> {
-    fn drop(&mut self) {
-        if let Some(errands) = self.controller.cluster.write().fleet.errands.get_mut(self.host) {
-            errands.remove(&self.id);
-        }
-        self.controller.ring([self.host]);
-    }
 }

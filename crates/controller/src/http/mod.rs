@@ -5,6 +5,7 @@ mod agents;
 mod dashboard;
 mod destination;
 mod disks;
+mod errands;
 mod evacuations;
 mod gate;
 mod hosts;
@@ -12,6 +13,7 @@ mod metrics;
 mod monitoring;
 mod moves;
 mod reply;
+mod resizing;
 mod server;
 mod standbys;
 mod swaps;
@@ -47,6 +49,7 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
     OpenApiRouter::with_openapi(OpenApiBuilder::new().info(info).build())
         .merge(hosts::routes())
         .merge(disks::routes())
+        .merge(resizing::routes())
         .merge(standbys::routes())
         .merge(moves::routes())
         .merge(evacuations::routes())

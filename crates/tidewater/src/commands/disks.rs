@@ -47,7 +47,7 @@ pub(crate) enum DiskCommand {
         #[arg(long)]
         prefix: Option<String>,
     },
-    /// Grow a disk
+    /// Grow a disk, and its standby. Guests see the new size when they next connect
     Resize {
         disk: DiskName,
         /// The new size

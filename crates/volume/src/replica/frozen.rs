@@ -19,6 +19,8 @@ use crate::storage::{Directory, File};
 pub struct Frozen {
     point: Point,
     image: Arc<Image>,
+    /// The image may grow past this.
+    size_bytes: u64,
     /// What the `saved` blocks held at the point, at the same offsets as in the image.
     file: Arc<dyn File>,
     saved: Bitmap,
@@ -51,6 +53,7 @@ impl Watched {
         let reader = Arc::new(Frozen {
             point,
             image: Arc::clone(&self.image),
+            size_bytes: self.image.size_bytes(),
             file,
             saved: Bitmap::new(self.image.size_bytes().div_ceil(BLOCK_BYTES)),
             room_bytes: pinned_bytes_max.into(),
@@ -81,7 +84,7 @@ impl Frozen {
     }
 
     pub fn size_bytes(&self) -> u64 {
-        self.image.size_bytes()
+        self.size_bytes
     }
 
     pub fn read(&self, bytes: Range<u64>) -> Result<Vec<u8>, Error> {
@@ -119,6 +122,7 @@ impl Frozen {
     }
 
     fn save(&self, blocks: Range<u64>) -> io::Result<()> {
+        let Some(blocks) = overlap(&blocks, &(0..self.saved.len())) else { return Ok(()) };
         let mut from = blocks.start;
         for saved in self.saved.runs(blocks.clone()).chain(std::iter::once(blocks.end..blocks.end))
         {

@@ -70,6 +70,10 @@ impl Spill {
         Ok(Self { data, salt, present, unlisted: RangeSet::default(), index })
     }
 
+    pub(super) fn lengthen(&self, size_bytes: u64) -> io::Result<()> {
+        self.data.lengthen(size_bytes)
+    }
+
     pub(super) fn salt(&self) -> u64 {
         self.salt
     }

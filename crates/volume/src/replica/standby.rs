@@ -104,6 +104,21 @@ impl Replica {
         Ok(())
     }
 
+    /// Call between streams. Keeps the point and a staged catch-up while `enlarge` runs.
+    pub(crate) fn grow(
+        &self,
+        size_bytes: u64,
+        enlarge: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.settle()?;
+        self.with(|inner| {
+            let Stage::Spill(spill) = &inner.stage else { return enlarge() };
+            spill.lengthen(size_bytes)?;
+            enlarge()?;
+            self.reload(inner)
+        })
+    }
+
     /// The sender is starting from nothing, so the checkpoint no longer means anything.
     pub fn forget_checkpoint(&self) -> io::Result<()> {
         // The image may come from an earlier copy whose sync failed. Pages that were never written

@@ -277,6 +277,13 @@ impl Backlog {
         }
     }
 
+    /// Call between streams. The new blocks are past the frontier, so they are owed.
+    pub(crate) fn grow(&mut self, blocks: u64) {
+        let smaller = std::mem::replace(&mut self.dirty, Bitmap::new(blocks));
+        smaller.runs(0..self.blocks).for_each(|run| self.dirty.set(run));
+        self.blocks = blocks;
+    }
+
     /// The peer has been found not to be ahead of this copy.
     pub fn vouch(&mut self) {
         self.ledger.restarted_at = None;

@@ -5,7 +5,7 @@ use std::os::unix::fs::{FileExt, symlink};
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Pattern};
-use tidewater_rig::{Cluster, MoveState, PATIENCE, image, wait_for, wait_until};
+use tidewater_rig::{Cluster, MoveState, PATIENCE, image, wait_until};
 
 use crate::stage::{GIB, MIB, Stage, play, story, three_hosts};
 
@@ -101,25 +101,6 @@ fn a_killed_agent_loses_no_acknowledged_write(cluster: &Cluster) -> Result<()> {
     }
     writing.stop()?;
     cluster.ensure_owner("db", "ash", &guest)
-}
-
-#[test]
-fn a_disk_grows_and_never_shrinks() -> Result<()> {
-    story(|cluster| {
-        let guest = cluster.small_disk("db", "ash")?;
-        cluster.refusal("disk resize db --size 512M")?;
-        assert_eq!(cluster.operate("disk resize db --size 200G")?["size_bytes"], 200 * GIB);
-        let grown = wait_for("the export to grow", PATIENCE, || {
-            let connection = Connection::open(&cluster.node("ash").follow_uri("db"))?;
-            ensure!(connection.size_bytes() == 200 * GIB);
-            Ok(connection)
-        })?;
-        grown.write(200 * GIB - 512, &[5; 512])?;
-
-        cluster.move_to("db", "birch")?;
-        assert_eq!(grown.read(200 * GIB - 512, 512)?, [5; 512][..]);
-        cluster.ensure_owner("db", "birch", &guest)
-    })
 }
 
 #[test]

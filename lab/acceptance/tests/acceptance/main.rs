@@ -27,5 +27,6 @@ mod evacuation;
 mod handoff;
 mod holding;
 mod moves;
+mod resizing;
 mod stage;
 mod standbys;

@@ -1,0 +1,92 @@
+//! Growing a disk. The record changes once, and each copy then grows by itself.
+
+use axum::extract::{Path, State};
+use axum::{Extension, Json};
+use tidewater_api::agent::Errand;
+use tidewater_api::{Disk, ResizeDisk, StandbyState};
+use tidewater_ownership::{Change, DiskName, Holder, Record};
+use utoipa_axum::routes;
+
+use super::disks::{REPORT_PATIENCE, check_size};
+use super::errands::Commission;
+use super::reply::{Reply, Routes, Shared};
+use crate::controller::{Caller, Controller};
+use crate::failure::{Answer, Failure};
+use crate::view::Cluster;
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(resize_disk))
+}
+
+/// Grows a disk, and waits until new connections see that. Open ones keep the size that they had.
+#[utoipa::path(put, path = "/v1/disks/{disk}/size", tag = "disks", params(("disk" = String, Path)),
+    responses((status = OK, body = Disk)))]
+async fn resize_disk(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(disk): Path<DiskName>,
+    Json(ResizeDisk { size_bytes }): Json<ResizeDisk>,
+) -> Reply<Disk> {
+    check_size(size_bytes)?;
+    controller.await_hosts().await;
+    let before = controller.read_current(|it| Ok(it.record(&disk)?.value.clone())).await?;
+    let was_current = controller.read(|cluster| has_current_standby(cluster, &before));
+    // There is no way back, so a size that the hosts can't hold must be refused now.
+    let fit = match size_bytes > before.size_bytes {
+        true => expect_fit(&controller, &before, size_bytes).await,
+        false => Ok(()),
+    };
+    let grow = |cluster: &Cluster| {
+        let edit = cluster.revise(cluster.record(&disk)?, &[Change::Grow { size_bytes }])?;
+        fit.clone().map(|()| (edit, ()))
+    };
+    controller.decide(&caller, grow).await?;
+
+    let has_grown = |cluster: &Cluster, holder: &Holder| {
+        cluster.copy_report(holder).is_some_and(|copy| copy.size_bytes >= size_bytes)
+    };
+    let owner_has_grown = controller.until(|cluster| {
+        let Some(record) = cluster.catalog.named(&disk) else { return Some(Ok(())) };
+        let (host, report) = (&record.owner.host, cluster.copy_report(&record.owner));
+        match report.and_then(|copy| copy.error.as_ref()) {
+            // An owner that comes back grows before it serves.
+            _ if has_grown(cluster, &record.owner) || cluster.is_owner_lost(record) => Some(Ok(())),
+            Some(error) => Some(Err(Failure::unavailable(format!(
+                "{disk} will grow once {host} is over this: {error}"
+            )))),
+            None => None,
+        }
+    });
+    owner_has_grown.await?;
+    let standby_has_grown = |cluster: &Cluster| {
+        cluster.catalog.named(&disk).filter(|_| was_current).is_none_or(|record| {
+            record.standby_holders().all(|holder| has_grown(cluster, holder))
+                && has_current_standby(cluster, record)
+        })
+    };
+    controller.briefly(REPORT_PATIENCE, standby_has_grown).await;
+    controller.read(|cluster| Ok(Json(cluster.disk(cluster.record(&disk)?))))
+}
+
+fn has_current_standby(cluster: &Cluster, record: &Record) -> bool {
+    cluster.standby(record).is_some_and(|standby| standby.state == StandbyState::Current)
+}
+
+/// A standby that is down is not waited for.
+async fn expect_fit(controller: &Controller, record: &Record, size_bytes: u64) -> Answer<()> {
+    for Holder { host, copy } in [&record.owner].into_iter().chain(record.standby_holders()) {
+        let refuse =
+            |why: &str| Failure::conflict(format!("cannot grow {} on {host}: {why}", record.name));
+        let errand = Commission::new(controller, host, Errand::Fit { copy: *copy, size_bytes })
+            .ok_or_else(|| refuse("it is busy with too many others. Try again later"))?;
+        let outcome = controller.until(|cluster| match errand.outcome(cluster) {
+            Some(Some(outcome)) => Some(outcome.map(drop).map_err(|why| refuse(&why))),
+            Some(None) if cluster.is_up(host) => None,
+            Some(None) if *copy != record.owner.copy => Some(Ok(())),
+            Some(None) => Some(Err(refuse("it is down. Bring it back first"))),
+            None => Some(Err(Failure::unavailable("the leader has changed"))),
+        });
+        outcome.await?;
+    }
+    Ok(())
+}
