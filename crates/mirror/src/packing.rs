@@ -88,4 +88,12 @@ mod tests {
         assert!(unpack(&bomb, 4096).is_err());
         assert!(unpack(&lz4_flex::block::compress(&[0; 512]), 4096).is_err());
     }
+
+    /// The buffer may have held another disk's bytes.
+    #[test]
+    fn a_match_that_would_copy_what_the_buffer_held_is_refused() {
+        let with_distance = |distance| unpack(&[0x1e, 7, distance, 0, 0x50, 7, 7, 7, 7, 7], 24);
+        assert_eq!(with_distance(1).unwrap(), [7; 24][..]);
+        assert!(with_distance(0).is_err() && with_distance(2).is_err());
+    }
 }

@@ -61,8 +61,14 @@ impl Edit {
         self.payload().len() as u64 + 32
     }
 
-    /// Puts an edit together again from its `bytes` and its `payload`.
-    pub(crate) fn rejoin(bytes: Range<u64>, payload: Bytes) -> Self {
+    /// Puts an edit together again from a log's record, unless that makes no sense.
+    pub(crate) fn from_record(bytes: Range<u64>, payload: Bytes) -> Option<Self> {
+        let length = bytes.end.saturating_sub(bytes.start);
+        let fits = length > 0 && [0, length].contains(&(payload.len() as u64));
+        fits.then(|| Self::rejoin(bytes, payload))
+    }
+
+    fn rejoin(bytes: Range<u64>, payload: Bytes) -> Self {
         if payload.is_empty() {
             Self::zero(bytes)
         } else {

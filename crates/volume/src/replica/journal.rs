@@ -73,10 +73,12 @@ impl Journal {
             while let Some((entry, payload)) = reader.read()? {
                 match entry {
                     Entry::Edit(bytes) => {
-                        let edit = edits.push_mut(Edit::rejoin(bytes, payload));
+                        let impossible = || corrupt("a standby's journal has an impossible edit");
+                        let edit = edits
+                            .push_mut(Edit::from_record(bytes, payload).ok_or_else(impossible)?);
                         weight += edit.weight();
                         if edit.bytes().end > image.image.size_bytes() || weight > POINT_BYTES_MAX {
-                            return Err(corrupt("a standby's journal has an impossible edit"));
+                            return Err(impossible());
                         }
                     }
                     Entry::Point(point) => {

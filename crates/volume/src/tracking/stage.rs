@@ -10,12 +10,14 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use crate::edit::{Edit, overlap};
-use crate::storage::{Directory, File, Reader, Writer};
+use crate::storage::{Directory, File, Reader, Writer, corrupt};
 
 pub(crate) const STAGE_FILES: [&str; 2] = ["stage.0", "stage.1"];
 
 /// Longer writes are staged in pieces.
 pub(crate) const PIECE_BYTES_MAX: u64 = 1 << 20;
+/// Far more than any batch holds.
+const BATCH_WEIGHT_MAX: u64 = 256 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Staged {
@@ -53,8 +55,12 @@ impl Batch {
         let mut batch = Self::new(sequence);
         if let Some(file) = directory.open(Path::new(STAGE_FILES[half(sequence)]))? {
             let mut reader = Reader::new(file, salt.wrapping_add(sequence));
+            let mut weight = 0;
             while let Some((bytes, payload)) = reader.read()? {
-                batch.edits.push(Edit::rejoin(bytes, payload));
+                let edit = Edit::from_record(bytes, payload);
+                weight += edit.as_ref().map_or(0, Edit::weight);
+                let edit = edit.filter(|_| weight <= BATCH_WEIGHT_MAX);
+                batch.edits.push(edit.ok_or_else(|| corrupt("the stage has an impossible edit"))?);
             }
         }
         Ok(batch)

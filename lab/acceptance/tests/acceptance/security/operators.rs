@@ -1,0 +1,94 @@
+//! The API, and the registry behind it.
+
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use tidewater_rig::{Role, Run, Store};
+
+use super::{boot_and_play, refused, reissue, tenant, under_tls};
+use crate::stage::{three_hosts, words};
+
+const CHANGES: [&str; 8] = [
+    "disk create new --size 1G --host ash",
+    "standby add db --to birch",
+    "standby remove db",
+    "move start db --to cedar --wait",
+    "rack set north --uplink 10Gbit",
+    "disk delete new",
+    "host cordon birch",
+    "host revoke birch",
+];
+
+#[test]
+fn only_an_operator_changes_anything_and_each_change_is_logged_with_its_name() -> Result<()> {
+    under_tls(|cluster| {
+        tenant(cluster, "db", "ash")?;
+        let cli = |role, name| anyhow::Ok(cluster.cli().with_identity(&cluster.issue(role, name)?));
+        let viewer = cli("viewer", "vera")?;
+        let others = ["evacuate --host ash", "standby promote db", "disk recover db --as copy"];
+        for outsider in [&viewer, &cli("guest", "db")?, &cli("host", "ash")?] {
+            for line in CHANGES.iter().chain(&others) {
+                refused(outsider.run(&words(line)), "may not")?;
+            }
+        }
+        refused(cli("guest", "db")?.disks(), "may not")?;
+        assert_eq!((viewer.disks()?.len(), viewer.moves()?.len()), (1, 0));
+
+        let olga = cli("operator", "olga")?;
+        let logged =
+            || anyhow::Ok(cluster.node("controller-0").log()?.matches("operator olga").count());
+        for line in CHANGES {
+            let before = logged()?;
+            olga.run(&words(line))?;
+            ensure!(logged()? > before, "`{line}` was not logged");
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn the_api_answers_nobody_without_a_certificate() -> Result<()> {
+    under_tls(|cluster| {
+        let (address, viewer) =
+            (cluster.node("controller-0").listen_address(), cluster.issue("viewer", "vera")?);
+        let curl = |flags: &str, scheme: &str, path: &str| {
+            let url = format!("{scheme}://{address}{path}");
+            let mut curl = Command::new("curl");
+            curl.current_dir(&viewer).args(words("--fail --noproxy * --cacert ca-cert.pem"));
+            curl.args(words(flags)).arg(url).run()
+        };
+        for path in ["/", "/v1/disks", "/metrics", "/healthz", "/openapi.json"] {
+            curl("--cert client-cert.pem --key client-key.pem", "https", path)?;
+            refused(curl("", "https", path), "")?;
+            refused(curl("", "http", path), "")?;
+        }
+        Ok(())
+    })
+}
+
+/// With `--client-cert-auth` alone, etcd would take any certificate of the authority, a guest's too.
+#[test]
+fn etcd_set_up_as_the_manual_says_lets_in_only_controllers() -> Result<()> {
+    let name = "controllers.tidewater.internal";
+    let builder = three_hosts()?.tls(true).store(Store::Etcd { members: 1 });
+    let flags = ["--client-cert-auth", "--client-cert-allowed-hostname", name];
+    let cluster = builder.args(Role::Etcd, &flags).build()?;
+    let controller = reissue(&cluster, "controller", "controller-0", &format!("--address {name}"))?;
+    boot_and_play(&cluster, || {
+        tenant(&cluster, "db", "ash")?;
+        let list = |directory: &Path, flags: &str| {
+            let mut etcdctl = Command::new("etcdctl");
+            etcdctl.arg(format!("--endpoints=https://{}", cluster.node("etcd-0").listen_address()));
+            etcdctl.current_dir(directory).args(words("--cacert ca-cert.pem")).args(words(flags));
+            etcdctl.args(["get", "", "--prefix", "--keys-only"]).run()
+        };
+        let own = "--cert client-cert.pem --key client-key.pem";
+        refused(list(&controller, "--command-timeout 2s"), "")?;
+        for directory in [cluster.issue("guest", "db")?, cluster.issue("host", "ash")?] {
+            refused(list(&directory, &format!("{own} --command-timeout 2s")), "")?;
+        }
+        ensure!(list(&controller, &format!("{own} --command-timeout 120s"))?.contains("disk/"));
+        Ok(())
+    })
+}

@@ -1,0 +1,74 @@
+//! Someone who has a key of the cluster, and follows none of its rules.
+
+use std::io;
+
+use anyhow::{Context, Result};
+use tidewater_agent::greeting::{Answer, Greeting, Wish, greet};
+use tidewater_api::Client;
+use tidewater_ownership::{Holder, Record};
+use tidewater_rig::{Cluster, PATIENCE};
+use tidewater_transport::{Connection, Security, Voucher};
+use tokio::net::UnixStream;
+
+pub(super) struct Rogue<'a> {
+    cluster: &'a Cluster,
+    pub security: Security,
+    pub api: Client,
+}
+
+/// Runs the part of a story that speaks protocols.
+pub(super) fn speak<T>(part: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    runtime.block_on(async { tokio::time::timeout(2 * PATIENCE, part).await? })
+}
+
+impl<'a> Rogue<'a> {
+    pub(super) fn new(cluster: &'a Cluster, role: &str, name: &str) -> Result<Self> {
+        let security = Security::load(cluster.issue(role, name)?)?;
+        let controller = cluster.node("controller-0").listen_address().to_string();
+        Ok(Self { cluster, api: Client::new(vec![controller], &security), security })
+    }
+
+    pub(super) async fn record(&self, disk: &str) -> Result<Record> {
+        Ok(self.api.locate(&disk.parse()?).await?.record)
+    }
+
+    pub(super) async fn dial(&self, host: &str) -> io::Result<Connection> {
+        self.security.connect(&self.cluster.node(host).listen_address().to_string(), host).await
+    }
+
+    pub(super) async fn ask(
+        &self,
+        record: &Record,
+        of: &Holder,
+        wish: Wish,
+    ) -> io::Result<(Connection, Answer)> {
+        let mut connection = self.dial(of.host.as_str()).await?;
+        let answer =
+            greet(&mut connection, &Greeting { disk: record.id, copy: of.copy, wish }).await?;
+        Ok((connection, answer))
+    }
+
+    /// Asks the owner to serve it the disk.
+    pub(super) async fn forward(
+        &self,
+        record: &Record,
+        voucher: Option<Voucher>,
+    ) -> Result<Connection, String> {
+        let wish = Wish::Forward { session: fastrand::u64(..), attempt: 0, voucher };
+        match self.ask(record, &record.owner, wish).await {
+            Ok((connection, Answer::Forward { .. })) => Ok(connection),
+            Ok((_, refusal)) => Err(format!("{refusal:?}")),
+            Err(error) => Err(error.to_string()),
+        }
+    }
+
+    /// What it learns when `client` connects to it.
+    pub(super) async fn meet(&self, client: &Security) -> Result<Voucher> {
+        let (near, far) = UnixStream::pair()?;
+        let (accepted, _) =
+            tokio::try_join!(self.security.accept(near.into()), client.start_tls(far.into()))?;
+        accepted.voucher().cloned().context("no voucher")
+    }
+}

@@ -1,0 +1,111 @@
+//! Small copies on simulated disks, and honest uses of them.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_mirror::{Error, Inbound, Item, Outbound, Pace, Welcome};
+use tidewater_ownership::{CopyId, Epoch, Memory, Position};
+use tidewater_simulation::{Disk, Fault, new_identity};
+use tidewater_volume::{Checkpoint, Edit, Ledger, Point, Runs, Volume};
+
+/// Its last block is short.
+const SIZE_BYTES: u64 = (64 << 10) + 512;
+pub(crate) const PEER: CopyId = CopyId(2);
+pub(crate) const PACE: Pace =
+    Pace { frame_bytes: 16 << 10, may_copy: true, bytes_per_second: None };
+
+#[derive(Debug)]
+pub(crate) struct Copy {
+    pub disk: Disk,
+    pub volume: Arc<Volume>,
+}
+
+pub(crate) fn data(sector: u8) -> Edit {
+    Edit::Data { offset: u64::from(sector % 128) * 512, data: vec![sector; 1024].into() }
+}
+
+pub(crate) fn point(sequence: u64) -> Point {
+    Point { position: Position { epoch: Epoch(1), sequence }, taken_at: 0 }
+}
+
+pub(crate) fn checkpoint(number: u64) -> Checkpoint {
+    Checkpoint { lineage: 1, number, position: point(number).position }
+}
+
+impl Copy {
+    /// With a little data.
+    pub(crate) fn new() -> io::Result<Self> {
+        fastrand::seed(0);
+        let disk = Disk::default();
+        let volume = Volume::create(Arc::new(disk.clone()), &new_identity(CopyId(1)), SIZE_BYTES)?;
+        [1, 60, 127].into_iter().try_for_each(|sector| volume.edit(&data(sector)))?;
+        Ok(Self { disk, volume: Arc::new(volume) })
+    }
+
+    /// It has a peer that is part of the way, a batch that is applied, and one that is staged.
+    pub(crate) fn owner() -> io::Result<Self> {
+        let copy = Self::new()?;
+        let volume = &copy.volume;
+        volume.remember(Memory { won: Epoch(1), asked: Epoch(1), ..Memory::default() })?;
+        let ledger = Ledger { settled: 1, horizon: 8, ..Ledger::new(PEER, 1, false) };
+        volume.track(|tracker| {
+            tracker.sync_image().and_then(|()| tracker.reset_view(ledger, Runs::new()))
+        })?;
+        volume.edit(&data(3)).and_then(|()| volume.commit())?;
+        volume.edit(&data(9)).and_then(|()| volume.note_rival("birch".parse().expect("a name")))?;
+        Ok(copy)
+    }
+
+    /// Opens it anew, as after `kill -9`.
+    pub(crate) fn restart(self) -> io::Result<Self> {
+        let Self { disk, volume } = self;
+        drop(volume);
+        disk.crash(Fault::Kill);
+        disk.restart();
+        let volume = Volume::open(Arc::new(disk.clone()))?.ok_or(io::ErrorKind::NotFound)?;
+        Ok(Self { disk, volume: Arc::new(volume) })
+    }
+
+    /// Does what an agent would do with a standby, and then with an owner.
+    pub(crate) fn put_to_use(&self) -> Result<(), Error> {
+        let volume = &self.volume;
+        let (_, welcome) = Inbound::open(volume, 0)?;
+        if let Some(frozen) = volume.replica().freeze(1 << 20)? {
+            let _ = frozen.read(0..volume.size_bytes().min(4096));
+        }
+        volume.replica().resign()?;
+        let _ = (volume.rival(), volume.durable_position());
+        if volume.size_bytes() >= SIZE_BYTES {
+            volume.edit(&data(5)).and_then(|()| volume.witness())?;
+        }
+        for view in volume.tracker().iter().flat_map(|tracker| tracker.views()) {
+            let Ledger { lineage, settled: number, .. } = view.backlog().ledger();
+            let checkpoint = Some(Checkpoint { lineage, number, position: Position::default() });
+            let welcome = Welcome { checkpoint, ..welcome.clone() };
+            let now = Instant::now();
+            let mut outbound = Outbound::open(volume, view.peer(), true, &welcome, now)?;
+            for seconds in 0..6 {
+                outbound.turn(now + Duration::from_secs(seconds), 0, &PACE)?;
+                for _ in 0..send(&mut outbound, now)? {
+                    outbound.applied(&Runs::new(), now)?;
+                }
+            }
+        }
+        Ok(volume.close()?)
+    }
+}
+
+/// Sends all that is planned to nowhere, and says how many frames that was.
+pub(crate) fn send(outbound: &mut Outbound, now: Instant) -> io::Result<usize> {
+    let mut frames = 0;
+    while let Some(item) = outbound.next_item() {
+        if let Item::Unread(claim) = item {
+            Item::read(&claim, outbound.view(), &outbound.key())?;
+        }
+        outbound.sending(now);
+        outbound.view().backlog().count_sent(100);
+        frames += 1;
+    }
+    Ok(frames)
+}

@@ -1,0 +1,55 @@
+//! What controllers store, and the JSON that they exchange with agents.
+
+use std::fs;
+use std::sync::LazyLock;
+
+use tidewater_api::agent::{Orders, Report, SwapRequest};
+use tidewater_ownership::{Change, Record};
+use tidewater_registry::Transaction;
+use tidewater_transport::Security;
+
+use crate::{block_on, script};
+
+const FILE_NAME: &str = "registry.redb";
+
+/// `input` is JSON: a record and changes to it, a message, or a backup.
+pub fn registry_entries(input: &[u8]) {
+    if let Ok((mut record, changes)) = serde_json::from_slice::<(Record, Vec<Change>)>(input) {
+        for change in changes {
+            record = record.apply(&change, 0).map_or(record, |applied| applied.record);
+        }
+    }
+    let _ = serde_json::from_slice::<Report>(input);
+    let _ = serde_json::from_slice::<Orders>(input);
+    let _ = serde_json::from_slice::<SwapRequest>(input);
+    if serde_json::from_slice::<serde_json::Value>(input).is_ok_and(|it| it["format"] == 1) {
+        let directory = tempfile::tempdir().expect("a directory");
+        let location = directory.path().to_string_lossy();
+        let _ = block_on(tidewater_controller::restore(&location, &Security::insecure(), input));
+    }
+}
+
+/// `input` overwrites parts of the embedded store's file.
+pub fn registry_file(input: &[u8]) {
+    static SOUND: LazyLock<Vec<u8>> = LazyLock::new(|| open_and_use(&[]).expect("a new store"));
+    let mut file = SOUND.clone();
+    let used: Vec<_> = (0..file.len()).filter(|at| file[*at] != 0).collect();
+    for (place, beyond, byte) in script::<(u16, u8, u8)>(input) {
+        let at = used[usize::from(place) % used.len()] + usize::from(beyond);
+        file.get_mut(at).into_iter().for_each(|old| *old = byte);
+    }
+    open_and_use(&file);
+}
+
+/// Returns the file as it is afterwards.
+fn open_and_use(file: &[u8]) -> Option<Vec<u8>> {
+    let directory = tempfile::tempdir().expect("a directory");
+    let path = directory.path().join(FILE_NAME);
+    fs::write(&path, file).expect("room for a file");
+    block_on(async {
+        let store = tidewater_registry::open(directory.path().to_str()?, None).await.ok()?;
+        store.list("").await.ok()?;
+        let _ = store.commit(Transaction::new().put("disk/db", "{}")).await.ok()?;
+        fs::read(&path).ok()
+    })
+}

@@ -1,0 +1,142 @@
+//! Each end of a stream, facing a peer that says anything in well-formed frames.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use serde::Deserialize;
+use tidewater_mirror::wire::FrameWriter;
+use tidewater_mirror::{Content, Custodian, Error, Message, Outbound, Span, Welcome, receive};
+use tidewater_ownership::{Epoch, MoveId, Record, Tally};
+use tidewater_volume::{BLOCK_BYTES, Edit, Runs};
+
+use crate::copies::{Copy, PACE, PEER, data, send};
+use crate::{block_on, script};
+
+#[derive(Deserialize)]
+enum SenderStep {
+    /// With the payload that it calls for, less some bytes.
+    Say(Message, u8),
+    Reconnect,
+    RestartReceiver,
+}
+
+#[derive(Deserialize)]
+enum ReceiverStep {
+    Applied(Runs),
+    Saved(u64),
+    /// The rest is what the owner does meanwhile.
+    Turn {
+        millis: u16,
+    },
+    Write {
+        sector: u8,
+    },
+    Trim {
+        sector: u8,
+    },
+    Verify,
+    Prepare,
+    Go,
+}
+
+struct Unreachable;
+
+impl Custodian for Unreachable {
+    async fn prepare(&self, _from: Epoch) -> io::Result<()> {
+        Ok(())
+    }
+
+    async fn commit(&self, _from: Epoch, _id: MoveId, _tally: Tally) -> io::Result<Record> {
+        Err(io::ErrorKind::TimedOut.into())
+    }
+
+    fn heard(&self, _bytes_received: u64) {}
+
+    fn bytes_received(&self) -> u64 {
+        0
+    }
+}
+
+fn payload(message: &Message, shortfall: u8) -> Bytes {
+    let Message::Blocks(spans) = message else { return Bytes::new() };
+    let bytes_of = |Span { bytes, content }: &Span| {
+        let length = bytes.end.saturating_sub(bytes.start).min(128 << 10);
+        match content {
+            Content::Data => length,
+            Content::Hashes => length.div_ceil(BLOCK_BYTES) * 16,
+            Content::Zeroes | Content::ExpectZeroes => 0,
+        }
+    };
+    let bytes: u64 = spans.iter().take(8).map(bytes_of).sum();
+    (0..bytes.saturating_sub(shortfall.into())).map(|_| 7).collect()
+}
+
+/// `input` is what an owner sends to a replica. Whatever that comes to, the replica opens again
+/// and can take over.
+pub fn inbound(input: &[u8]) {
+    let mut copy = Copy::new().expect("the disk is sound");
+    let mut steps = script(input).peekable();
+    while steps.peek().is_some() {
+        let (mut stream, mut restarts) = (Vec::new(), false);
+        block_on(async {
+            let mut writer = FrameWriter::new(&mut stream);
+            for step in &mut steps {
+                let SenderStep::Say(message, shortfall) = step else {
+                    restarts = matches!(step, SenderStep::RestartReceiver);
+                    break;
+                };
+                writer.write(&message, &[payload(&message, shortfall)]).await.expect("in memory");
+            }
+            let connection = tokio::io::join(&stream[..], tokio::io::sink());
+            let _ = receive(connection, &copy.volume, &Unreachable, std::future::pending()).await;
+        });
+        if restarts {
+            copy = copy.restart().expect("no stream leaves a copy that cannot be opened");
+        }
+    }
+    let _ = copy.put_to_use();
+}
+
+/// `input` is a replica's welcome and its replies. Whatever they are, the owner opens again.
+pub fn outbound(input: &[u8]) {
+    let Ok(((is_standby, welcome), steps)) = postcard::take_from_bytes(input) else { return };
+    let copy = Copy::owner().expect("the disk is sound");
+    let _ = hear_replies(&copy, is_standby, &welcome, steps);
+    let _ = copy.restart().expect("no reply leaves a copy that cannot be opened").put_to_use();
+}
+
+fn hear_replies(
+    copy: &Copy,
+    is_standby: bool,
+    welcome: &Welcome,
+    steps: &[u8],
+) -> Result<(), Error> {
+    let (volume, mut now) = (&copy.volume, Instant::now());
+    let mut outbound = Outbound::open(volume, PEER, is_standby, welcome, now)?;
+    for step in script(steps) {
+        match step {
+            ReceiverStep::Applied(differing) => outbound.applied(&differing, now)?,
+            ReceiverStep::Saved(number) => {
+                outbound.saved(number);
+                outbound.tracker().settle(outbound.view(), number)?;
+            }
+            ReceiverStep::Turn { millis } => {
+                now += Duration::from_millis(millis.into());
+                volume.commit()?;
+                outbound.turn(now, 0, &PACE)?;
+            }
+            ReceiverStep::Write { sector } => volume.edit(&data(sector))?,
+            ReceiverStep::Trim { sector } => volume.edit(&Edit::zero(data(sector).bytes()))?,
+            ReceiverStep::Verify => drop(outbound.verify(now, 0, &PACE)?),
+            ReceiverStep::Prepare => outbound.prepare(Epoch(1)),
+            ReceiverStep::Go => {
+                volume.commit()?;
+                outbound.go(now, 0, &PACE, (MoveId(1), Tally::default()), Vec::new())?;
+            }
+        }
+        send(&mut outbound, now)?;
+        let _ = (outbound.ceiling(&PACE), outbound.trailing_bytes(), outbound.bytes_remaining());
+    }
+    Ok(())
+}

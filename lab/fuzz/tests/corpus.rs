@@ -1,0 +1,28 @@
+//! Replays what the fuzzers have kept: inputs that reach far, and every one that found a bug.
+
+use std::fs;
+use std::path::Path;
+
+fn replay(target: &str, run: fn(&[u8])) {
+    let corpus = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target);
+    let inputs: Vec<_> = fs::read_dir(corpus).unwrap().map(|entry| entry.unwrap().path()).collect();
+    assert!(!inputs.is_empty(), "{target} has no corpus");
+    for input in inputs {
+        println!("{}", input.display());
+        run(&fs::read(input).unwrap());
+    }
+}
+
+macro_rules! survives_its_corpus {
+    ($($target:ident),+ $(,)?) => {$(
+        #[test]
+        fn $target() {
+            replay(stringify!($target), tidewater_fuzz::$target);
+        }
+    )+};
+}
+
+survives_its_corpus! {
+    nbd_server, nbd_client, greeting, frames, inbound, outbound, volume_files, registry_entries,
+    registry_file,
+}
