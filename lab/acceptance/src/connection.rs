@@ -46,8 +46,13 @@ pub(crate) fn runtime() -> Result<Runtime> {
     Ok(Builder::new_current_thread().enable_all().build()?)
 }
 
+/// Like libnbd, it takes its certificates from the URI.
 pub(crate) async fn connect(uri: &str) -> Result<Client> {
-    Ok(timeout(PATIENCE, Client::connect(uri, &Security::insecure())).await??)
+    let security = match uri.split_once("?tls-certificates=") {
+        Some((_, directory)) => Security::load(directory)?,
+        None => Security::insecure(),
+    };
+    Ok(timeout(PATIENCE, Client::connect(uri, &security)).await??)
 }
 
 /// # Panics

@@ -28,5 +28,6 @@ mod handoff;
 mod holding;
 mod moves;
 mod resizing;
+mod security;
 mod stage;
 mod standbys;
