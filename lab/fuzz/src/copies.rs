@@ -101,7 +101,7 @@ pub(crate) fn send(outbound: &mut Outbound, now: Instant) -> io::Result<usize> {
     let mut frames = 0;
     while let Some(item) = outbound.next_item() {
         if let Item::Unread(claim) = item {
-            Item::read(&claim, outbound.view(), &outbound.key())?;
+            outbound.reader().read(&claim)?;
         }
         outbound.sending(now);
         outbound.view().backlog().count_sent(100);

@@ -50,6 +50,9 @@ fn open_and_use(file: &[u8]) -> Option<Vec<u8>> {
         let store = tidewater_registry::open(directory.path().to_str()?, None).await.ok()?;
         store.list("").await.ok()?;
         let _ = store.commit(Transaction::new().put("disk/db", "{}")).await.ok()?;
-        fs::read(&path).ok()
-    })
+        Some(())
+    })?;
+    // The store's own thread closes it, and so gives up its lock.
+    fs::File::open(&path).and_then(|file| file.lock()).expect("the file is there");
+    fs::read(&path).ok()
 }

@@ -19,6 +19,7 @@ enum SenderStep {
     Say(Message, u8),
     Reconnect,
     RestartReceiver,
+    SayWithPayload(Message, Vec<u8>),
 }
 
 #[derive(Deserialize)]
@@ -63,7 +64,7 @@ fn payload(message: &Message, shortfall: u8) -> Bytes {
     let bytes_of = |Span { bytes, content }: &Span| {
         let length = bytes.end.saturating_sub(bytes.start).min(128 << 10);
         match content {
-            Content::Data => length,
+            Content::Data | Content::Packed(_) => length,
             Content::Hashes => length.div_ceil(BLOCK_BYTES) * 16,
             Content::Zeroes | Content::ExpectZeroes => 0,
         }
@@ -82,11 +83,15 @@ pub fn inbound(input: &[u8]) {
         block_on(async {
             let mut writer = FrameWriter::new(&mut stream);
             for step in &mut steps {
-                let SenderStep::Say(message, shortfall) = step else {
-                    restarts = matches!(step, SenderStep::RestartReceiver);
-                    break;
+                let (payload, message) = match step {
+                    SenderStep::Say(message, shortfall) => (payload(&message, shortfall), message),
+                    SenderStep::SayWithPayload(message, payload) => (payload.into(), message),
+                    SenderStep::Reconnect | SenderStep::RestartReceiver => {
+                        restarts = matches!(step, SenderStep::RestartReceiver);
+                        break;
+                    }
                 };
-                writer.write(&message, &[payload(&message, shortfall)]).await.expect("in memory");
+                writer.write(&message, &[payload]).await.expect("in memory");
             }
             let connection = tokio::io::join(&stream[..], tokio::io::sink());
             let _ = receive(connection, &copy.volume, &Unreachable, std::future::pending()).await;
