@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use tidewater_api::agent::{IMAGE_FILE, copy_directory};
-use tidewater_device::SECTOR_BYTES;
+use tidewater_device::{DISK_BYTES_MAX, SECTOR_BYTES};
 use tidewater_mirror::Heir;
 use tidewater_ownership::{CopyId, Epoch, Record};
 use tidewater_volume::storage::{Directory, LocalDirectory};
@@ -100,7 +100,10 @@ impl Shelf {
                 "{shown} must be a regular file, and none of the agent's own"
             )));
         }
-        if file.len() == 0 || !file.len().is_multiple_of(SECTOR_BYTES) || file.len() > 64 << 40 {
+        if file.len() == 0
+            || !file.len().is_multiple_of(SECTOR_BYTES)
+            || file.len() > DISK_BYTES_MAX
+        {
             let bytes = file.len();
             return Err(refuse(format!(
                 "{shown} has {bytes} bytes; a disk has a multiple of 512, from 512 to 64T"

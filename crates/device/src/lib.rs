@@ -7,6 +7,9 @@ use bytes::Bytes;
 /// Offsets and lengths are multiples of this.
 pub const SECTOR_BYTES: u64 = 512;
 
+/// The largest disk.
+pub const DISK_BYTES_MAX: u64 = 64 << 40;
+
 /// The most that one read or write may carry.
 pub const PAYLOAD_BYTES_MAX: u32 = 32 << 20;
 

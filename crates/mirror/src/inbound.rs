@@ -7,7 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_ownership::Epoch;
 use tidewater_volume::{
-    BLOCK_BYTES, Checkpoint, Edit, Replica, Runs, Volume, blocks_of, crash, pieces,
+    BLOCK_BYTES, COUNT_MAX, Checkpoint, Edit, Ledger, Replica, Runs, Volume, blocks_of, crash,
+    pieces,
 };
 
 use crate::message::{Content, Go, HASH_BYTES, Key, Message, Reply, Span, Welcome, hashes};
@@ -16,6 +17,8 @@ use crate::packing::unpack;
 /// The most that one frame can make this end read and hash.
 const COMPARED_BYTES_MAX: u64 = 64 << 20;
 const DIFFERING_RUNS_MAX: usize = 1 << 16;
+/// A standby, its replacement and the source's successor, with room to spare. Each costs a bitmap.
+const INHERITED_VIEWS_MAX: usize = 8;
 
 /// What is left to do about a frame.
 #[derive(Debug)]
@@ -158,7 +161,7 @@ impl Inbound {
                 }
             }
             Message::Checkpoint(checkpoint)
-                if checkpoint.lineage == lineage && checkpoint.number < u64::MAX / 2 =>
+                if checkpoint.lineage == lineage && checkpoint.number < COUNT_MAX =>
             {
                 return Ok(Step::Save(checkpoint));
             }
@@ -179,6 +182,14 @@ impl Inbound {
 
     fn get_ready(&self, go: &Go) -> io::Result<()> {
         crash::point("destination-before-sync");
+        let blocks = self.volume.size_bytes().div_ceil(BLOCK_BYTES);
+        let is_possible = |(ledger, owed): &(Ledger, Runs)| {
+            ledger.horizon <= blocks
+                && owed.iter().all(|run| run.start < run.end && run.end <= blocks)
+        };
+        if go.standbys.len() > INHERITED_VIEWS_MAX || !go.standbys.iter().all(is_possible) {
+            return Err(refuse("hands on too many standbys, or blocks outside the disk"));
+        }
         let replica = self.volume.replica();
         if replica.point().is_some_and(|point| point.position != go.checkpoint.position) {
             return Err(refuse("said \"go\" to a standby without its last point"));
@@ -187,13 +198,7 @@ impl Inbound {
         replica.save(go.checkpoint)?;
         crash::point("destination-after-sync");
 
-        let blocks = self.volume.size_bytes().div_ceil(BLOCK_BYTES);
         for (ledger, owed) in &go.standbys {
-            if ledger.horizon > blocks
-                || owed.iter().any(|run| run.start >= run.end || run.end > blocks)
-            {
-                return Err(refuse("owes a standby blocks outside the disk"));
-            }
             self.volume.track(|tracker| {
                 tracker.sync_image()?;
                 tracker.reset_view(*ledger, owed.clone())

@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 
 use tidewater_ownership::{CopyId, Epoch, MoveId, Position, Tally};
 use tidewater_volume::{
-    Backlog, Checkpoint, Claim, Edit, Ledger, Point, Progress, Runs, Tracker, View, Volume,
+    Backlog, COUNT_MAX, Checkpoint, Claim, Edit, Ledger, Point, Progress, Runs, Tracker, View,
+    Volume,
 };
 
 use crate::convergence::Convergence;
@@ -119,11 +120,12 @@ impl Outbound {
         if restart.is_some_and(|at| welcome.durable.epoch == at.epoch && welcome.durable > at) {
             return Err(Error::RolledBack(welcome.durable));
         }
-        let shared = welcome.checkpoint.filter(|theirs| {
-            ledger.is_some_and(|ours| {
-                ours.lineage == theirs.lineage && (1..=theirs.number).contains(&ours.settled)
-            })
-        });
+        let shared =
+            welcome.checkpoint.filter(|theirs| theirs.number < COUNT_MAX).filter(|theirs| {
+                ledger.is_some_and(|ours| {
+                    ours.lineage == theirs.lineage && (1..=theirs.number).contains(&ours.settled)
+                })
+            });
         let (tracker, view) = volume.track(|tracker| {
             let view = match tracker.view(peer).filter(|_| shared.is_some()) {
                 Some(view) => view,

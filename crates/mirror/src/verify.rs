@@ -69,6 +69,7 @@ impl Verification {
     pub(crate) fn answered(&mut self, differing: &Runs) {
         self.unanswered -= 1;
         let blocks: u64 = differing.iter().map(|run| run.end - run.start).sum();
-        self.comparison.bytes_different += blocks * BLOCK_BYTES;
+        let different = &mut self.comparison.bytes_different;
+        *different = different.saturating_add(blocks.saturating_mul(BLOCK_BYTES));
     }
 }

@@ -28,6 +28,6 @@ pub use guest::unblock;
 pub use image::Image;
 pub use lockstep::{Lockstep, Progress};
 pub use replica::{Frozen, Replica};
-pub use state::{Checkpoint, Identity, Point};
+pub use state::{COUNT_MAX, Checkpoint, Identity, Point};
 pub use tracking::{Backlog, Brake, Claim, Ledger, Marked, Tracker, View};
 pub use volume::Volume;

@@ -6,6 +6,7 @@ use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tidewater_device::DISK_BYTES_MAX;
 use tidewater_ownership::{CopyId, DiskId, DiskName, Epoch, Memory, Position};
 
 use crate::storage::{Directory, Slot, corrupt};
@@ -31,6 +32,10 @@ pub struct Checkpoint {
     /// The sender's, when it cut the checkpoint.
     pub position: Position,
 }
+
+/// No counter that started at zero gets here. One that a peer or a file puts here is a lie, and
+/// would overflow.
+pub const COUNT_MAX: u64 = u64::MAX / 2;
 
 /// An instant of the disk that a standby equals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +109,10 @@ impl StateFile {
     pub(crate) fn open(directory: &dyn Directory) -> io::Result<Self> {
         let (mut slot, state) = Slot::open(directory, Path::new(STATE_FILE))?
             .ok_or_else(|| corrupt("the state file is missing"))?;
+        let State { size_bytes, sequence, .. } = state;
+        if size_bytes > DISK_BYTES_MAX || sequence > COUNT_MAX {
+            return Err(corrupt("the state file has an impossible size or sequence"));
+        }
         // What was read may be what a failed sync left in the cache.
         slot.store(&state)?;
         Ok(Self { slot: slot.into(), durable: Mutex::new(state), failure: OnceLock::new() })

@@ -10,7 +10,7 @@ use tidewater_mirror::{Content, Custodian, Error, Message, Outbound, Span, Welco
 use tidewater_ownership::{Epoch, MoveId, Record, Tally};
 use tidewater_volume::{BLOCK_BYTES, Edit, Runs};
 
-use crate::copies::{Copy, PACE, PEER, data, send};
+use crate::copies::{Copy, PACE, PEER, SIZE_BYTES, data, send};
 use crate::{block_on, script};
 
 #[derive(Deserialize)]
@@ -20,6 +20,10 @@ enum SenderStep {
     Reconnect,
     RestartReceiver,
     SayWithPayload(Message, Vec<u8>),
+    /// An honest one, which chance would take long to find.
+    Start {
+        resumes: bool,
+    },
 }
 
 #[derive(Deserialize)]
@@ -59,6 +63,10 @@ impl Custodian for Unreachable {
     }
 }
 
+fn start(resumes: bool) -> Message {
+    Message::Start { lineage: 1, resumes, key: [0; 32], bytes_sent: 0, size_bytes: SIZE_BYTES }
+}
+
 fn payload(message: &Message, shortfall: u8) -> Bytes {
     let Message::Blocks(spans) = message else { return Bytes::new() };
     let bytes_of = |Span { bytes, content }: &Span| {
@@ -86,6 +94,7 @@ pub fn inbound(input: &[u8]) {
                 let (payload, message) = match step {
                     SenderStep::Say(message, shortfall) => (payload(&message, shortfall), message),
                     SenderStep::SayWithPayload(message, payload) => (payload.into(), message),
+                    SenderStep::Start { resumes } => (Bytes::new(), start(resumes)),
                     SenderStep::Reconnect | SenderStep::RestartReceiver => {
                         restarts = matches!(step, SenderStep::RestartReceiver);
                         break;

@@ -9,6 +9,7 @@ use tidewater_api::{
     CopyRole, CreateDisk, Disk, DiskFilter, ImportDisk, Page, Paging, RecoverDisk, RecoveredFrom,
     Verification,
 };
+use tidewater_device::DISK_BYTES_MAX;
 use tidewater_ownership::{Change, DiskId, DiskName, Epoch, Holder, HostName, Origin, Record};
 use utoipa_axum::routes;
 
@@ -21,7 +22,6 @@ use crate::store::Edit;
 use crate::view::{Cluster, new_holder};
 
 const SECTOR_BYTES: u64 = 512;
-const SIZE_BYTES_MAX: u64 = 64 << 40;
 /// How long an owner gets to show in a report that it has done what the record says.
 pub(super) const REPORT_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -90,7 +90,7 @@ async fn import_disk(
 }
 
 pub(super) fn check_size(size_bytes: u64) -> Answer<()> {
-    if size_bytes == 0 || size_bytes > SIZE_BYTES_MAX || !size_bytes.is_multiple_of(SECTOR_BYTES) {
+    if size_bytes == 0 || size_bytes > DISK_BYTES_MAX || !size_bytes.is_multiple_of(SECTOR_BYTES) {
         return Err(Failure::invalid(format!(
             "a disk cannot have {size_bytes} bytes: give a multiple of 512, from 512 up to 64T"
         )));

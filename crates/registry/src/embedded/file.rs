@@ -39,7 +39,9 @@ impl StoreFile {
         let failed = |error| open_error(directory, error);
         let path = directory.join(FILE_NAME);
         fs::create_dir_all(directory).map_err(|error| failed(error.into()))?;
-        let database = Database::create(&path).map_err(|error| failed(error.into()))?;
+        // Otherwise a file that was closed cleanly is trusted, and damage to it is served as data.
+        let database = Database::builder().set_check_integrity_on_open(true).create(&path);
+        let database = database.map_err(|error| failed(error.into()))?;
         match format(&database).map_err(failed)? {
             Some(FORMAT_SUPPORTED) => {}
             Some(found) => {

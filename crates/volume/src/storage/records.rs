@@ -145,7 +145,8 @@ impl Reader {
         let stride = window.len() - HEADER_BYTES + 1;
         for start in (self.offset..self.file.length()?).step_by(stride) {
             self.file.read_at(&mut window, start)?;
-            let later = window.windows(HEADER_BYTES).zip(start..);
+            let later = memchr::memchr_iter(salt[0], &window[..stride])
+                .map(|at| (&window[at..at + HEADER_BYTES], start + at as u64));
             let mut headers = later
                 .filter(|(bytes, _)| bytes.starts_with(&salt))
                 .filter_map(|(bytes, offset)| self.parse(bytes, offset));

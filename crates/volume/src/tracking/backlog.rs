@@ -231,7 +231,7 @@ impl Backlog {
         let mut run = self.dirty.take_run(self.cursor..self.blocks, blocks_max);
         if run.is_none() || self.cursor == 0 {
             run = Some(run.or_else(|| self.dirty.take_run(0..self.cursor, blocks_max))?);
-            self.ledger.passes += 1;
+            self.ledger.passes = self.ledger.passes.saturating_add(1);
         }
         run.inspect(|run| {
             self.cursor = run.end;
@@ -255,7 +255,7 @@ impl Backlog {
     }
 
     pub fn count_sent(&mut self, bytes: u64) {
-        self.ledger.bytes_sent += bytes;
+        self.ledger.bytes_sent = self.ledger.bytes_sent.saturating_add(bytes);
     }
 
     /// Closes the interval since the last checkpoint, as checkpoint `number`.

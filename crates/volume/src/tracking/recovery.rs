@@ -12,6 +12,7 @@ use super::intents::{Entry, file_name};
 use super::stage::Batch;
 use crate::edit::{BLOCK_BYTES, Edit, Runs, net_effect, overlap};
 use crate::image::Image;
+use crate::state::COUNT_MAX;
 use crate::storage::{Directory, Reader, corrupt, match_device};
 
 /// The tracking as it was at the crash. The image is durable, and holds every batch.
@@ -53,8 +54,8 @@ pub(crate) fn recover(
         replay.step(entry);
     }
     let mut log = reader.finish()?;
-    if replay.sequence < sequence_min {
-        return Err(corrupt("the intent log has been cut short"));
+    if !(sequence_min..COUNT_MAX).contains(&replay.sequence) {
+        return Err(corrupt("the intent log has been cut short, or ends on an impossible batch"));
     }
 
     let last = replay.sequence;

@@ -120,7 +120,13 @@ fn an_owner_that_overstates_its_epoch_is_fenced_all_the_same() -> Result<()> {
             replies.read::<Reply>().await?;
 
             cluster.operate("standby promote db")?;
-            let start = Message::Start { lineage: 1, resumes: false, key: [0; 32], bytes_sent: 0 };
+            let start = Message::Start {
+                lineage: 1,
+                resumes: false,
+                key: [0; 32],
+                bytes_sent: 0,
+                size_bytes: record.size_bytes,
+            };
             let _ = FrameWriter::new(frames).write(&start, &[]).await;
             let reply = replies.read::<Reply>().await;
             ensure!(reply.is_err(), "the new owner still listens: {reply:?}");
