@@ -25,6 +25,7 @@ mod dashboard;
 mod disks;
 mod evacuations;
 mod failover;
+mod hostile;
 mod monitoring;
 mod moves;
 mod restores;
