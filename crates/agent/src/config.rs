@@ -30,6 +30,9 @@ pub struct Config {
     /// A Unix socket for guests too. Whoever may open it may use every disk
     #[arg(long, value_name = "PATH")]
     pub nbd_socket: Option<PathBuf>,
+    /// Where Prometheus finds /metrics. Under --tls it needs a viewer's certificate
+    #[arg(long, value_name = "IP:PORT")]
+    pub metrics: Option<SocketAddr>,
     /// What its link can send, such as 25Gbit
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     pub uplink: Option<u64>,

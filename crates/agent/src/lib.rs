@@ -12,6 +12,7 @@ pub mod greeting;
 mod guests;
 mod host;
 mod meter;
+mod metrics;
 mod orders;
 mod peers;
 mod provision;

@@ -25,7 +25,7 @@ const INTERVAL_MIN: Duration = Duration::from_millis(10);
 /// A report doesn't wait longer than this for a slow disk.
 const WITNESS_PATIENCE: Duration = Duration::from_millis(50);
 
-struct Reporter {
+pub(crate) struct Reporter {
     host: Arc<Host>,
     registration: Registration,
     incarnation: u64,
@@ -43,15 +43,7 @@ pub(crate) async fn keep_reporting(
     store_seen: impl Fn(RegistryMark),
 ) -> ClientError {
     let context = Arc::clone(&host.context);
-    let mut reporter = Reporter {
-        host,
-        registration,
-        incarnation: fastrand::u64(..),
-        number: 0,
-        receipt: None,
-        meters: HashMap::new(),
-        forwarded: Meter::default(),
-    };
+    let mut reporter = Reporter::new(host, registration);
     let (mut witnessing, mut is_failing) = (None, false);
     loop {
         let round =
@@ -107,7 +99,20 @@ async fn witness(host: Arc<Host>) {
 }
 
 impl Reporter {
-    fn measure(&mut self) -> Report {
+    pub(crate) fn new(host: Arc<Host>, registration: Registration) -> Self {
+        Self {
+            host,
+            registration,
+            incarnation: fastrand::u64(..),
+            number: 0,
+            receipt: None,
+            meters: HashMap::new(),
+            forwarded: Meter::default(),
+        }
+    }
+
+    /// Rates are those since the last call.
+    pub(crate) fn measure(&mut self) -> Report {
         let (host, context, now) = (&self.host, &self.host.context, Instant::now());
         let space = rustix::fs::statvfs(&context.config.data).ok();
         let micros = |since: Instant| {

@@ -21,7 +21,7 @@ use crate::context::Context;
 use crate::guests::Exports;
 use crate::host::Host;
 use crate::provision::Shelf;
-use crate::{copy, orders, peers, report};
+use crate::{copy, metrics, orders, peers, report};
 
 /// Names the host that a data directory belongs to, and the newest registry that it has seen.
 const HOST_FILE: &str = "host";
@@ -63,6 +63,10 @@ pub async fn run(
     let early_lock = path.is_dir().then(|| lock(&path)).transpose()?;
     let (peer_listener, peer_address) = listen("--listen", config.listen).await?;
     let (nbd_listener, nbd_address) = listen("--nbd", config.nbd).await?;
+    let metrics_listener = match config.metrics {
+        Some(address) => Some(listen("--metrics", address).await?.0),
+        None => None,
+    };
     fs::DirBuilder::new()
         .recursive(true)
         .mode(0o700)
@@ -93,6 +97,9 @@ pub async fn run(
     services.spawn(tidewater_nbd::serve(nbd_listener, security.clone(), Arc::clone(&exports)));
     if let Some(listener) = unix_listener {
         services.spawn(tidewater_nbd::serve(listener, security, exports));
+    }
+    if let Some(listener) = metrics_listener {
+        services.spawn(metrics::serve(listener.into(), Arc::clone(&host), registration.clone()));
     }
     services.spawn(orders::follow(Arc::clone(&host)));
     let reporting = async {

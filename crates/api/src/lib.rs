@@ -3,6 +3,7 @@
 pub mod agent;
 mod client;
 mod failover;
+pub mod metrics;
 mod operator;
 pub mod units;
 pub mod wire;

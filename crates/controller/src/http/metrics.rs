@@ -1,52 +1,12 @@
 //! Metrics, worked out afresh for each scrape. The number of series does not grow with the fleet.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
-
-use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
-use prometheus_client::registry::Registry;
+use tidewater_api::metrics::{Scrape, count};
 use tidewater_api::{AlertKind, MoveState, StandbyState, Standbys};
 
 use crate::view::Cluster;
 
-struct Scrape(Registry);
-
-impl Scrape {
-    fn gauge(&mut self, name: &str, help: &str, value: f64) {
-        let gauge = Gauge::<f64, AtomicU64>::default();
-        gauge.set(value);
-        self.0.register(name, help, gauge);
-    }
-
-    fn family<L: ToString>(
-        &mut self,
-        name: &str,
-        help: &str,
-        label: &'static str,
-        values: impl IntoIterator<Item = (L, f64)>,
-    ) {
-        let family = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
-        for (series, value) in values {
-            family.get_or_create(&[(label, series.to_string())]).set(value);
-        }
-        self.0.register(name, help, family);
-    }
-}
-
-/// How often each of `kinds` occurs, zeroes included, so that a series never vanishes.
-fn count<K: ToString>(
-    kinds: impl IntoIterator<Item = K>,
-    seen: impl Iterator<Item = K>,
-) -> BTreeMap<String, f64> {
-    let mut counts: BTreeMap<_, _> =
-        kinds.into_iter().map(|kind| (kind.to_string(), 0.0)).collect();
-    seen.for_each(|kind| *counts.entry(kind.to_string()).or_default() += 1.0);
-    counts
-}
-
 pub(super) fn render(cluster: &Cluster) -> String {
-    let mut scrape = Scrape(Registry::with_prefix("tidewater"));
+    let mut scrape = Scrape::new("tidewater");
     scrape.gauge("controller_leader", "Whether this controller leads", f64::from(cluster.leading));
     let revision = cluster.catalog.revision.0 as f64;
     scrape.gauge(
@@ -59,10 +19,7 @@ pub(super) fn render(cluster: &Cluster) -> String {
         moves(cluster, &mut scrape);
         standbys(cluster, &mut scrape);
     }
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &scrape.0)
-        .expect("a string takes any text");
-    text
+    scrape.finish()
 }
 
 fn fleet(cluster: &Cluster, scrape: &mut Scrape) {

@@ -39,8 +39,10 @@ async fn health(State(controller): Shared) -> Answer<&'static str> {
 /// This controller's metrics. Only the leader's cover the cluster.
 #[utoipa::path(get, path = "/metrics", tag = "monitoring", responses((status = OK, body = String)))]
 async fn metrics(State(controller): Shared) -> impl IntoResponse {
-    let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    ([("content-type", content_type)], controller.read(super::metrics::render))
+    (
+        [("content-type", tidewater_api::metrics::CONTENT_TYPE)],
+        controller.read(super::metrics::render),
+    )
 }
 
 /// The cluster at a glance.

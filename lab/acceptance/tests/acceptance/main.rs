@@ -26,6 +26,8 @@ mod disks;
 mod evacuation;
 mod handoff;
 mod holding;
+mod hosts;
+mod metrics;
 mod moves;
 mod resizing;
 mod security;

@@ -1,0 +1,151 @@
+//! Serves `--metrics`. Nothing is counted for it, and nothing runs between scrapes.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use hyper::body::Incoming;
+use hyper::{Request, Response, StatusCode, header};
+use hyper_util::rt::TokioIo;
+use tidewater_api::agent::{CopyState, MoveReport, Registration, Report};
+use tidewater_api::metrics::{CONTENT_TYPE, Scrape, count};
+use tidewater_ownership::DiskId;
+use tidewater_transport::{Connection, Listener, Lobby, Role};
+use tidewater_volume::Volume;
+
+use crate::host::Host;
+use crate::report::Reporter;
+
+const SCRAPES_MAX: usize = 16;
+const SCRAPE_PATIENCE: Duration = Duration::from_secs(10);
+const REQUEST_BYTES_MAX: usize = 16 << 10;
+
+pub(crate) async fn serve(listener: Listener, host: Arc<Host>, registration: Registration) {
+    let lobby = Lobby::new(SCRAPES_MAX, SCRAPE_PATIENCE);
+    loop {
+        let connection = listener.accept().await;
+        let origin = connection.origin();
+        tokio::spawn(
+            lobby.admit(origin, answer(connection, Arc::clone(&host), registration.clone())),
+        );
+    }
+}
+
+async fn answer(
+    connection: Connection,
+    host: Arc<Host>,
+    registration: Registration,
+) -> io::Result<()> {
+    let connection = host.context.security.accept(connection).await?;
+    let may_look =
+        connection.peer().is_none_or(|peer| matches!(peer.role, Role::Viewer | Role::Operator));
+    let respond = |request: Request<Incoming>| {
+        let mut response = Response::new(String::new());
+        if !may_look {
+            *response.status_mut() = StatusCode::FORBIDDEN;
+        } else if request.uri().path() != "/metrics" {
+            *response.status_mut() = StatusCode::NOT_FOUND;
+        } else {
+            let report = Reporter::new(Arc::clone(&host), registration.clone()).measure();
+            *response.body_mut() = render(&host, &report);
+            response
+                .headers_mut()
+                .insert(header::CONTENT_TYPE, header::HeaderValue::from_static(CONTENT_TYPE));
+        }
+        std::future::ready(Ok::<_, Infallible>(response))
+    };
+    hyper::server::conn::http1::Builder::new()
+        .keep_alive(false)
+        .max_buf_size(REQUEST_BYTES_MAX)
+        .serve_connection(TokioIo::new(connection), hyper::service::service_fn(respond))
+        .await
+        .map_err(io::Error::other)
+}
+
+fn render(host: &Host, report: &Report) -> String {
+    let mut scrape = Scrape::new("tidewater_agent");
+    let is_in_touch = f64::from(host.context.is_in_touch());
+    scrape.gauge(
+        "controller_reachable",
+        "Whether a controller has just taken a report",
+        is_in_touch,
+    );
+    scrape.gauge(
+        "capacity_bytes",
+        "The size of the file system under --data",
+        report.capacity_bytes as f64,
+    );
+    scrape.gauge("free_bytes", "What is left of it", report.free_bytes as f64);
+    copies(report, &mut scrape);
+    guests(host, report, &mut scrape);
+    mirrors(report, &mut scrape);
+    scrape.finish()
+}
+
+fn copies(report: &Report, scrape: &mut Scrape) {
+    use CopyState::{Closed, Missing, Quarantined, Replica, Serving, Stale};
+    let name = |state: CopyState| format!("{state:?}").to_lowercase();
+    let all = [Serving, Closed, Replica, Stale, Quarantined, Missing].map(name);
+    let states = count(all, report.copies.iter().map(|copy| name(copy.state)));
+    scrape.family("copies", "Copies on this host", "state", states);
+    let allocated =
+        report.copies.iter().map(|copy| (name(copy.state), copy.allocated_bytes as f64));
+    scrape.family("copies_allocated_bytes", "The space that their images take", "state", allocated);
+}
+
+fn guests(host: &Host, report: &Report, scrape: &mut Scrape) {
+    let connections = report.guests.iter().map(|(disk, count)| (disk, f64::from(*count)));
+    scrape.family("guest_connections", "Guests' connections to this host", "disk", connections);
+    let forwarded = [("write", host.forwarded_bytes.load(Ordering::Relaxed) as f64)];
+    scrape.counters(
+        "forwarded_bytes",
+        "What guests here sent to owners elsewhere",
+        "request",
+        forwarded,
+    );
+
+    let mut owners = host.copies();
+    owners.retain(|copy| copy.has_opened() && !copy.volume.gate().is_refusing());
+    let mut of_owners = |name, help, measure: fn(&Volume) -> f64| {
+        let values =
+            owners.iter().map(|copy| (&copy.volume.identity().name, measure(&copy.volume)));
+        scrape.counters(name, help, "disk", values);
+    };
+    of_owners("disk_writes", "Writes and trims that this owner has taken", |it| {
+        it.written().0 as f64
+    });
+    of_owners("disk_written_bytes", "Their data", |it| it.written().1 as f64);
+    of_owners("disk_throttled_seconds", "How long a mirror has held the guest back", |it| {
+        it.brake().held().as_secs_f64()
+    });
+}
+
+fn mirrors(report: &Report, scrape: &mut Scrape) {
+    let name =
+        |disk: DiskId| report.copies.iter().find(|copy| copy.disk == disk).map(|copy| &copy.name);
+    let of_moves = |measure: fn(&MoveReport) -> u64| {
+        report.moves.iter().filter_map(move |job| Some((name(job.disk)?, measure(job) as f64)))
+    };
+    scrape.counters(
+        "move_sent_bytes",
+        "What a move from this host has sent",
+        "disk",
+        of_moves(|job| job.tally.bytes_sent),
+    );
+    scrape.family(
+        "move_remaining_bytes",
+        "What it has left to send",
+        "disk",
+        of_moves(|job| job.bytes_remaining),
+    );
+    let owed =
+        report.standbys.iter().filter_map(|it| Some((name(it.disk)?, it.bytes_remaining as f64)));
+    scrape.family(
+        "standby_remaining_bytes",
+        "What the standby of a disk here is owed",
+        "disk",
+        owed,
+    );
+}

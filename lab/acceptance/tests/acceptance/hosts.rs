@@ -1,0 +1,114 @@
+//! Stopping, rebooting and removing hosts.
+
+use anyhow::{Result, ensure};
+use tidewater_acceptance::{Connection, Layout, Pattern};
+use tidewater_rig::{
+    Cluster, FileSystem, Node, PATIENCE, PowerLoss, StandbyState, have_root, wait_for, wait_until,
+};
+
+use crate::stage::{GIB, MIB, Stage, play, story, three_hosts};
+
+/// The file system is mounted anew and the link is renewed, so nothing outlives it but files.
+fn reboot(node: &Node, is_clean: bool) -> Result<()> {
+    if is_clean {
+        ensure!(node.stop()?.success(), "{} did not exit 0", node.name());
+    }
+    node.cut_power(PowerLoss::Total)?;
+    node.start()
+}
+
+fn with_power_switches(story: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    play(three_hosts()?.file_systems(FileSystem::Ext4, GIB), story)
+}
+
+#[test]
+fn sigterm_under_load_makes_every_acknowledged_write_durable() -> Result<()> {
+    with_power_switches(|cluster| {
+        let guest = cluster.small_disk("db", "ash")?;
+        // It never flushes, and any error ends it.
+        let mut writing = guest.start(&cluster.node("birch").follow_uri("db"), Pattern::Random)?;
+        reboot(cluster.node("ash"), true)?;
+        writing.wait_for_more()?;
+        cluster.operate("standby add db --to cedar")?;
+        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        reboot(cluster.node("ash"), true)?;
+        writing.wait_for_more()?;
+        writing.stop()?;
+        cluster.ensure_owner("db", "ash", &guest)
+    })
+}
+
+/// Even comparing by hash would send 1/256 of the data, so the bound rules that out too.
+#[test]
+fn neither_a_reboot_nor_growth_reseeds_a_standby() -> Result<()> {
+    with_power_switches(|cluster| {
+        let guest = cluster.disk_with("db", "ash", Layout::scattered(GIB, 256 * MIB))?;
+        cluster.operate("standby add db --to cedar")?;
+        let (ash, cedar) = (cluster.node("ash"), cluster.node("cedar"));
+        let mut stamps = 1..;
+        let mut pass_a_write = || {
+            let sector = [stamps.next().unwrap_or_default(); 512];
+            // Between two of the guest's pieces.
+            let write = || Connection::open(&ash.copy_uri("db"))?.write(MIB / 2, &sector);
+            wait_for("the owner to serve", PATIENCE, write)?;
+            wait_until("the standby to have a new write", PATIENCE, || {
+                Ok(Connection::open(&cedar.copy_uri("db"))?.read(MIB / 2, 512)? == sector[..])
+            })?;
+            cluster.cli().wait_for_standby("db", StandbyState::Current)
+        };
+        pass_a_write()?;
+
+        let grow = || cluster.operate("disk resize db --size 2T").map(drop);
+        let upsets: [(&Node, &dyn Fn() -> Result<()>); 5] = [
+            (cedar, &|| reboot(ash, true)),
+            (ash, &|| reboot(cedar, true)),
+            (cedar, &|| reboot(ash, false)),
+            (ash, &|| reboot(cedar, false)),
+            (ash, &grow),
+        ];
+        for (number, (survivor, upset)) in upsets.into_iter().enumerate() {
+            let traffic = || {
+                let traffic = survivor.place().traffic()?;
+                anyhow::Ok(traffic.sent_bytes + traffic.received_bytes)
+            };
+            let before = traffic()?;
+            upset()?;
+            assert_ne!(cluster.operate("disk show db")?["standby"]["state"], "seeding");
+            pass_a_write()?;
+            let bytes = traffic()? - before;
+            println!("upset {number} cost {bytes} bytes");
+            ensure!(bytes < guest.layout.filled_bytes() / 256, "upset {number} cost {bytes} bytes");
+        }
+        guest.verify(&cedar.copy_uri("db"))
+    })
+}
+
+#[test]
+fn a_host_is_removed_only_once_it_is_down_and_owns_nothing() -> Result<()> {
+    story(|cluster| {
+        let guest = cluster.small_disk("db", "ash")?;
+        cluster.operate("standby add db --to cedar --sync")?;
+        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        ensure!(cluster.refusal("host remove ash")?.contains("is up"));
+        cluster.node("ash").kill();
+        wait_until("ash to be missed", PATIENCE, || {
+            Ok(cluster.refusal("host remove ash")?.contains("still owns"))
+        })?;
+
+        cluster.operate("standby promote db")?;
+        cluster.operate("host remove ash")?;
+        assert!(cluster.cli().hosts()?.iter().all(|host| host.name != "ash"));
+        assert!(cluster.cli().disk("db")?.copy_on("ash").is_none());
+        assert_eq!(cluster.cli().alerts()?.len(), 0);
+
+        // If it turns up after all, it joins as any host would, and its old copy serves nobody.
+        cluster.node("ash").start()?;
+        cluster.wait_until_up()?;
+        cluster.ensure_owner("db", "cedar", &guest)?;
+        cluster.move_to("db", "ash")?;
+        cluster.ensure_owner("db", "ash", &guest)
+    })
+}

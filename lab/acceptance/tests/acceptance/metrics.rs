@@ -1,0 +1,109 @@
+//! A real Prometheus scrapes a cluster under TLS, with the files that are shipped for it.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::os::unix::fs::symlink;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+use tidewater_rig::{Cluster, Node, PATIENCE, Process, Role, Run, wait_for};
+
+use crate::stage::{GIB, Stage, play, three_hosts};
+
+const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
+
+fn metrics_address(agent: &Node) -> SocketAddr {
+    (agent.place().address(), 17404).into()
+}
+
+fn start_prometheus(cluster: &Cluster, listen: SocketAddr) -> Result<Process> {
+    let agents = cluster.with_role(Role::Agent).map(metrics_address);
+    let targets: Vec<_> = agents.chain([cluster.node("controller-0").listen_address()]).collect();
+    let example = fs::read_to_string(format!("{DEPLOY}/prometheus.yml"))?.replace("5s", "1s");
+    let (settings, _) = example.split_once("static_configs:").context("it lists its targets")?;
+    let path = |name| cluster.sandbox().path(name);
+    fs::write(
+        path("prometheus.yml"),
+        format!("{settings}static_configs: {}", json!([{ "targets": targets }])),
+    )?;
+    symlink(format!("{DEPLOY}/prometheus-rules.yml"), path("prometheus-rules.yml"))?;
+    symlink(cluster.issue("viewer", "prometheus")?, path("viewer"))?;
+    let mut command = Command::new("prometheus");
+    command
+        .args(["--config.file=prometheus.yml", "--storage.tsdb.path=series"])
+        .current_dir(path(""));
+    cluster.sandbox().spawn("prometheus", command.arg(format!("--web.listen-address={listen}")))
+}
+
+/// The first value of `query`, once it has one.
+fn ask(prometheus: SocketAddr, query: &str) -> Result<f64> {
+    wait_for(query, PATIENCE, || {
+        let mut command = Command::new("promtool");
+        command.args(["query", "instant", "--format=json", &format!("http://{prometheus}"), query]);
+        let answer: Value = serde_json::from_str(&command.run()?)?;
+        Ok(answer[0]["value"][1].as_str().context("no series")?.parse()?)
+    })
+}
+
+fn fetch(address: SocketAddr, identity: &Path) -> Command {
+    let mut command = Command::new("curl");
+    command.args([
+        "-fsS",
+        "--noproxy",
+        "*",
+        "--cacert",
+        "ca-cert.pem",
+        "--cert",
+        "client-cert.pem",
+    ]);
+    command
+        .args(["--key", "client-key.pem", &format!("https://{address}/metrics")])
+        .current_dir(identity);
+    command
+}
+
+#[test]
+fn prometheus_scrapes_every_daemon_and_answers_every_query_of_the_grafana_dashboard() -> Result<()>
+{
+    play(three_hosts()?.tls(true), |cluster| {
+        for agent in cluster.with_role(Role::Agent) {
+            agent.kill();
+            agent.start_with(|it| drop(it.arg(format!("--metrics={}", metrics_address(agent)))))?;
+        }
+        let prometheus = (cluster.client().address(), 17405).into();
+        let _prometheus = start_prometheus(cluster, prometheus)?;
+        let disk = cluster.cli().disk_create("db", GIB, "ash")?;
+        let mut write = Command::new("/usr/bin/python3");
+        write.args(["-m", "nbd", "-c", "h.set_uri_allow_local_file(True)", "-c"]);
+        write.arg(format!("h.connect_uri('{}')", cluster.guest_uri(&disk.attach_uri, "db")?));
+        write.args(["-c", "h.pwrite(b'x' * 65536, 0)"]).run()?;
+        cluster.operate("standby add db --to cedar")?;
+        cluster.hold("db", "birch")?;
+
+        ask(prometheus, "sum(up) == 4")?;
+        ask(prometheus, "tidewater_agent_disk_written_bytes_total{disk='db'} == 65536")?;
+        ask(prometheus, "tidewater_agent_move_sent_bytes_total{disk='db'} > 0")?;
+        ask(prometheus, "sum(tidewater_agent_copies{state='replica'}) == 2")?;
+        ask(prometheus, "tidewater_moves{state='ready'} == 1")?;
+        let dashboard: Value =
+            serde_json::from_slice(&fs::read(format!("{DEPLOY}/grafana-dashboard.json"))?)?;
+        for panel in dashboard["panels"].as_array().context("no panels")? {
+            for target in panel["targets"].as_array().context("no targets")? {
+                let query = target["expr"].as_str().context("no query")?;
+                ask(prometheus, &query.replace("$__rate_interval", "1m"))?;
+            }
+        }
+
+        let (ash, page) = (metrics_address(cluster.node("ash")), cluster.sandbox().path("page"));
+        fs::write(&page, fetch(ash, &cluster.issue("viewer", "vera")?).run()?)?;
+        Command::new("promtool").args(["check", "metrics"]).stdin(fs::File::open(page)?).run()?;
+        let refusal =
+            fetch(ash, &cluster.issue("guest", "db")?).run().err().context("a guest may look")?;
+        ensure!(refusal.to_string().contains("403"), refusal);
+
+        cluster.node("controller-0").kill();
+        ask(prometheus, "sum(tidewater_agent_controller_reachable) == 0").map(drop)
+    })
+}
