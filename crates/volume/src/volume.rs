@@ -269,6 +269,8 @@ impl Volume {
         self.replica.sever_readers();
         let flushed = self.replica.settle().and_then(|()| self.flush());
         if let Some(tracker) = self.tracker() {
+            // Without this record, the next start merely sends or compares more.
+            let _ = tracker.record_sync();
             tracker.halt();
         }
         let unreported = self.lost_writes && self.state.get().cache == Cache::Lost;
