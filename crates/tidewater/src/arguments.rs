@@ -3,7 +3,7 @@
 use clap::{Parser, Subcommand};
 
 use crate::access::{Access, EVERY_COMMAND};
-use crate::commands::{ManualCommand, OperatorCommand, RegistryCommand, TlsCommand};
+use crate::commands::{Dashboard, ManualCommand, OperatorCommand, RegistryCommand, TlsCommand};
 use crate::daemon::Daemon;
 use crate::demo::Demo;
 
@@ -33,6 +33,8 @@ pub(crate) enum Command {
     Agent(Daemon<tidewater_agent::Config>),
     #[command(flatten)]
     Operate(OperatorCommand),
+    /// Let a browser on this machine see the dashboard, with no certificate of its own
+    Dashboard(Dashboard),
     /// Back the registry up, and restore it
     #[command(subcommand)]
     Registry(RegistryCommand),

@@ -50,6 +50,9 @@ fn run(Arguments { command, access, .. }: Arguments, output: &Output) -> anyhow:
             run_on(Builder::new_current_thread(), serve)
         }
         Command::Demo(demo) => run_on(Builder::new_multi_thread(), demo.run(output)),
+        Command::Dashboard(command) => {
+            run_on(Builder::new_current_thread(), command.run(&access, output))
+        }
         Command::Registry(command) => {
             run_on(Builder::new_current_thread(), command.run(&access, output))
         }

@@ -1,5 +1,6 @@
 //! Each command's flags, beside what it does.
 
+mod dashboard;
 mod disks;
 mod evacuations;
 mod events;
@@ -14,6 +15,7 @@ mod values;
 use clap::Subcommand;
 use tidewater_api::Client;
 
+pub(crate) use self::dashboard::Dashboard;
 pub(crate) use self::manual::ManualCommand;
 pub(crate) use self::registry::RegistryCommand;
 pub(crate) use self::tls::TlsCommand;

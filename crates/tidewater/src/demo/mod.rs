@@ -176,6 +176,7 @@ The cluster stays up until Ctrl-C. In another terminal:
     tidewater move start database --to {SOURCE} --wait
     tidewater standby add mail --sync
     tidewater disk show mail
+    tidewater dashboard
 
 To attach QEMU or libnbd to a disk, use its certificates in {guests}.
 The logs are in {logs}",

@@ -27,7 +27,7 @@ mod evacuation;
 mod handoff;
 mod holding;
 mod hosts;
-mod metrics;
+mod monitoring;
 mod moves;
 mod resizing;
 mod security;

@@ -1,4 +1,4 @@
-//! A real Prometheus scrapes a cluster under TLS, with the files that are shipped for it.
+//! Watching a cluster under TLS: with a real Prometheus and the files shipped for it, or a browser.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -64,13 +64,23 @@ fn fetch(address: SocketAddr, identity: &Path) -> Command {
     command
 }
 
+/// The linter predates OpenMetrics, in which a counter is described without its `_total`.
+fn in_older_format(page: &str) -> String {
+    let counters =
+        page.lines().filter_map(|it| it.strip_prefix("# TYPE ")?.strip_suffix(" counter"));
+    counters.fold(page.into(), |page, name| {
+        page.replace(&format!(" {name} "), &format!(" {name}_total "))
+    })
+}
+
 #[test]
 fn prometheus_scrapes_every_daemon_and_answers_every_query_of_the_grafana_dashboard() -> Result<()>
 {
     play(three_hosts()?.tls(true), |cluster| {
         for agent in cluster.with_role(Role::Agent) {
             agent.kill();
-            agent.start_with(|it| drop(it.arg(format!("--metrics={}", metrics_address(agent)))))?;
+            let flag = format!("--metrics={}", metrics_address(agent));
+            agent.start_with(|command| _ = command.arg(flag))?;
         }
         let prometheus = (cluster.client().address(), 17405).into();
         let _prometheus = start_prometheus(cluster, prometheus)?;
@@ -97,7 +107,7 @@ fn prometheus_scrapes_every_daemon_and_answers_every_query_of_the_grafana_dashbo
         }
 
         let (ash, page) = (metrics_address(cluster.node("ash")), cluster.sandbox().path("page"));
-        fs::write(&page, fetch(ash, &cluster.issue("viewer", "vera")?).run()?)?;
+        fs::write(&page, in_older_format(&fetch(ash, &cluster.issue("viewer", "vera")?).run()?))?;
         Command::new("promtool").args(["check", "metrics"]).stdin(fs::File::open(page)?).run()?;
         let refusal =
             fetch(ash, &cluster.issue("guest", "db")?).run().err().context("a guest may look")?;
@@ -105,5 +115,29 @@ fn prometheus_scrapes_every_daemon_and_answers_every_query_of_the_grafana_dashbo
 
         cluster.node("controller-0").kill();
         ask(prometheus, "sum(tidewater_agent_controller_reachable) == 0").map(drop)
+    })
+}
+
+#[test]
+fn the_dashboard_command_lets_a_browser_look_through_any_controller_and_change_nothing()
+-> Result<()> {
+    play(three_hosts()?.tls(true), |cluster| {
+        let controllers = format!("127.0.0.1:1,{}", cluster.node("controller-0").listen_address());
+        let mut command = Command::new(tidewater_rig::built_binary()?);
+        command.args(["dashboard", "--port=0", "--json", "--controller", &controllers, "--tls"]);
+        let relay =
+            cluster.sandbox().spawn("relay", command.arg(cluster.issue("operator", "olga")?))?;
+        let said: Value = wait_for("its address", PATIENCE, || {
+            Ok(serde_json::from_slice(&fs::read(relay.log())?)?)
+        })?;
+        let request = |method: &str, path: &str| {
+            let url = format!("{}{path}", said["url"].as_str().unwrap_or_default());
+            Command::new("curl").args(["-fsSi", "--noproxy", "*", "-X", method, &url]).run()
+        };
+        assert!(request("GET", "")?.contains("content-security-policy"));
+        assert!(request("GET", "v1/hosts?rack=south")?.contains("cedar"));
+        assert!(request("POST", "v1/hosts/ash/cordon").is_err());
+        assert!(request("GET", "v1/registry/backup").is_err());
+        Ok(())
     })
 }

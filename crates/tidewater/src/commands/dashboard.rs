@@ -1,0 +1,100 @@
+//! `dashboard`: passes a local browser's requests to the controllers, under our certificate.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode, Uri, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use clap::Args;
+use serde_json::json;
+use tidewater_api::wire::{base_url, http_client};
+use tokio::net::TcpListener;
+
+use crate::access::Access;
+use crate::daemon::stop_requested;
+use crate::output::Output;
+
+/// Less than the page's own patience, after which it would hang up on a controller that is silent.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Args)]
+pub(crate) struct Dashboard {
+    /// The port on 127.0.0.1. Every user of this machine can look, and none can change anything
+    #[arg(long, default_value_t = 7480)]
+    port: u16,
+}
+
+struct Relay {
+    http: reqwest::Client,
+    controllers: Vec<String>,
+    /// Moves on when that controller fails.
+    turn: AtomicUsize,
+}
+
+impl Dashboard {
+    pub(crate) async fn run(self, access: &Access, output: &Output) -> anyhow::Result<()> {
+        let (security, stop) = (access.security()?, stop_requested()?);
+        let controllers = access.controllers()?.iter().map(|it| base_url(it, &security)).collect();
+        let relay = Relay { http: http_client(&security), controllers, turn: 0.into() };
+        let listener = TcpListener::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, self.port))).await;
+        let listener = listener.context("cannot listen: choose another --port")?;
+        let url = format!("http://{}/", listener.local_addr()?);
+        output
+            .answer(&json!({ "url": url }), format!("The dashboard is at {url} until Ctrl-C."))?;
+        tokio::select! {
+            served = axum::serve(listener, get(pass_on).with_state(Arc::new(relay))) => Ok(served?),
+            () = stop => Ok(()),
+        }
+    }
+}
+
+/// A site that has pointed its own name at this machine is turned away by that name.
+fn may_pass(host: &str, path: &str) -> bool {
+    let is_local = matches!(host.split(':').next(), Some("127.0.0.1" | "localhost"));
+    // Any other path might be a way of spelling the registry's backup.
+    let is_plain = path.bytes().all(|it| it.is_ascii_alphanumeric() || b"/.-_".contains(&it));
+    is_local && is_plain && !path.contains("/registry")
+}
+
+async fn pass_on(State(relay): State<Arc<Relay>>, headers: HeaderMap, uri: Uri) -> Response {
+    let host = headers.get(header::HOST).and_then(|host| host.to_str().ok()).unwrap_or_default();
+    let Some(target) = uri.path_and_query().filter(|it| may_pass(host, it.path())) else {
+        return StatusCode::FORBIDDEN.into_response();
+    };
+    let mut failure = String::new();
+    for _ in &relay.controllers {
+        let turn = relay.turn.load(Ordering::Relaxed);
+        let controller = &relay.controllers[turn % relay.controllers.len()];
+        match fetch(&relay.http, format!("{controller}{target}")).await {
+            Ok(answer) => return answer,
+            Err(error) => failure = format!("{:#}", anyhow::Error::from(error)),
+        }
+        relay.turn.fetch_max(turn + 1, Ordering::Relaxed);
+    }
+    let problem = json!({ "kind": "unavailable", "message": failure });
+    (StatusCode::BAD_GATEWAY, problem.to_string()).into_response()
+}
+
+async fn fetch(http: &reqwest::Client, url: String) -> reqwest::Result<Response> {
+    let answer = http.get(url).timeout(PATIENCE).send().await?;
+    Ok((answer.status(), answer.headers().clone(), answer.bytes().await?).into_response())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn other_sites_and_the_backup_are_out_of_reach() {
+        assert!(may_pass("localhost:7480", "/dashboard/vendor/uPlot.min.css"));
+        assert!(!may_pass("localhost.example.com:7480", "/"));
+        for path in ["/v1/registry/backup", "/v1/x/../registry/backup", "/v1\\registry\\backup"] {
+            assert!(!may_pass("127.0.0.1:7480", path), "{path}");
+        }
+    }
+}
