@@ -157,8 +157,9 @@ impl Context {
 }
 
 impl Briefing {
+    /// The epoch counts for a record that was worked out from a verdict, whose version may be low.
     fn age(&self) -> impl Ord + use<> {
-        (self.generation, self.record.version, self.witnessed.is_some())
+        (self.generation, self.record.epoch, self.record.version, self.witnessed.is_some())
     }
 }
 

@@ -16,8 +16,6 @@ use crate::context::Backoff;
 const DRAIN_PATIENCE: Duration = Duration::from_millis(350);
 /// How long after "go" the source waits before it asks for the disk back.
 const VERDICT_PATIENCE: Duration = Duration::from_millis(1200);
-/// How many changes to the record may have passed this host by during a handoff.
-const UNHEARD_CHANGES_MAX: u64 = 8;
 
 /// Starts on the record's move, if that is new.
 pub(super) fn align(copy: &Arc<Copy>, record: &Record) {
@@ -45,8 +43,7 @@ fn believe(verdict: &Record, known: &Record, job: &Move, from: Epoch) -> Option<
     }
     let commit = Change::Commit { copy: job.to.copy, from, id: job.id, tally: Tally::default() };
     let after = known.apply(&commit, job.started_at).ok()?.record;
-    let version = verdict.version.clamp(after.version, after.version + UNHEARD_CHANGES_MAX);
-    (verdict.owner == job.to && verdict.epoch > from).then_some(Record { version, ..after })
+    (verdict.owner == job.to && verdict.epoch > from).then_some(after)
 }
 
 struct Handoff {

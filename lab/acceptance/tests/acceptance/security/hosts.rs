@@ -181,12 +181,13 @@ async fn take_and_lie(rogue: &Rogue<'_>, listener: &TcpListener) -> Result<()> {
         id: job.id,
         tally: Tally::default(),
     };
-    let swapped = rogue.api.swap(&job.to.host, &swap(&record, commit)).await?;
-    ensure!(swapped.won, "the source took the disk back");
-    let mut forged = Record { version: u64::MAX, ..swapped.located.record };
+    let mut forged = Record { version: u64::MAX, ..record.apply(&commit, 0)?.record };
     forged.retired.iter_mut().for_each(|retired| retired.discard = true);
-    let _ = replies.write(&Reply::Verdict(Box::new(forged)), &[]).await;
+    replies.write(&Reply::Verdict(Box::new(forged)), &[]).await?;
+    // The source hears the lie before the registry can tell it anything.
     while frames.read::<Message>().await.is_ok() {}
+    let swapped = rogue.api.swap(&job.to.host, &swap(&record, commit)).await?;
+    ensure!(swapped.won, "the source had tired of waiting");
     Ok(())
 }
 
