@@ -1,0 +1,54 @@
+//! A vhost-user-blk server.
+//!
+//! The hypervisor is trusted with the disk and with the memory that it shares. The guest is not:
+//! whatever it wrote is copied out of its memory once, and checked after that.
+//!
+//! A guest outlives the server. What the next server has to know is in notes that the
+//! hypervisor keeps until the guest resets the device.
+
+mod block;
+mod memory;
+mod notes;
+mod ring;
+mod session;
+mod setup;
+
+use tidewater_device::BlockDevice;
+
+pub use session::serve;
+
+/// Names a stretch of a disk's life in which no acknowledged write was lost.
+pub type Stamp = [u64; 2];
+
+/// What a socket leads to.
+pub trait Disk: 'static {
+    type Device: BlockDevice;
+
+    /// The guest sees the first 20 bytes as the serial number.
+    fn name(&self) -> &str;
+
+    fn size_bytes(&self) -> u64;
+
+    /// The stamp as last heard of. It may be out of date, but never ahead.
+    fn known_stamp(&self) -> Stamp;
+
+    /// Waits until the disk is being served, and says under which stamp.
+    fn current_stamp(&self) -> impl Future<Output = Stamp>;
+
+    /// The device answers `Severed` once `stamp` no longer holds. From then on the guest gets
+    /// nothing but errors, until it reboots.
+    fn open(&self, stamp: Stamp) -> Self::Device;
+}
+
+/// The guest broke a rule of virtio.
+#[derive(Debug, thiserror::Error)]
+enum Fault {
+    #[error("{0}")]
+    Rule(&'static str),
+    #[error(transparent)]
+    Memory(#[from] vm_memory::GuestMemoryError),
+}
+
+fn require(condition: bool, broken_rule: &'static str) -> Result<(), Fault> {
+    if condition { Ok(()) } else { Err(Fault::Rule(broken_rule)) }
+}

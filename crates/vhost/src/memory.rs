@@ -1,0 +1,98 @@
+//! The guest's memory. Every access is checked, and every write is logged while the guest migrates.
+
+use std::fs::File;
+use std::io;
+use std::sync::atomic::{AtomicU8, Ordering};
+
+use vhost::vhost_user::message::VhostUserMemoryRegion;
+use vm_memory::{
+    ByteValued, Bytes, FileOffset, GuestAddress, GuestMemoryMmap, GuestRegionMmap, MmapRegion,
+    VolatileMemory,
+};
+
+use crate::Fault;
+
+const LOG_PAGE_BYTES: u64 = 4096;
+
+#[derive(Default)]
+pub(crate) struct Memory {
+    guest: GuestMemoryMmap,
+    regions: Vec<VhostUserMemoryRegion>,
+    /// A bit for each page, which tells the hypervisor to send it again.
+    pub log: Option<MmapRegion>,
+    pub is_logging: bool,
+}
+
+/// Refuses a mapping past the file's end, where an access would end the process.
+pub(crate) fn map(file: File, offset: u64, length: u64) -> io::Result<MmapRegion> {
+    let metadata = file.metadata()?;
+    if metadata.is_file() && offset.saturating_add(length) > metadata.len() {
+        return Err(io::Error::other("shared memory is smaller than the hypervisor says"));
+    }
+    let length = length.try_into().map_err(io::Error::other)?;
+    MmapRegion::from_file(FileOffset::new(file, offset), length).map_err(io::Error::other)
+}
+
+impl Memory {
+    pub(crate) fn set_regions(
+        &mut self,
+        regions: &[VhostUserMemoryRegion],
+        files: Vec<File>,
+    ) -> io::Result<()> {
+        let mut table: Vec<_> = regions.iter().zip(files).collect();
+        table.sort_by_key(|(region, _)| region.guest_phys_addr);
+        let mapped = table.into_iter().map(|(region, file)| {
+            let mapping = map(file, region.mmap_offset, region.memory_size)?;
+            GuestRegionMmap::new(mapping, GuestAddress(region.guest_phys_addr))
+                .ok_or_else(|| io::Error::other("a region wraps around"))
+        });
+        let mapped = mapped.collect::<io::Result<_>>()?;
+        self.guest = GuestMemoryMmap::from_regions(mapped).map_err(io::Error::other)?;
+        self.regions = regions.to_vec();
+        Ok(())
+    }
+
+    /// The guest's address for one of the hypervisor's.
+    pub(crate) fn translate(&self, address: u64) -> Option<u64> {
+        self.regions.iter().find_map(|region| {
+            let offset = address.checked_sub(region.user_addr)?;
+            (offset < region.memory_size).then(|| region.guest_phys_addr + offset)
+        })
+    }
+
+    pub(crate) fn read(&self, address: u64, into: &mut [u8]) -> Result<(), Fault> {
+        Ok(self.guest.read_slice(into, GuestAddress(address))?)
+    }
+
+    pub(crate) fn read_value<T: ByteValued>(&self, address: u64) -> Result<T, Fault> {
+        Ok(self.guest.read_obj(GuestAddress(address))?)
+    }
+
+    pub(crate) fn write(&self, address: u64, bytes: &[u8]) -> Result<(), Fault> {
+        self.guest.write_slice(bytes, GuestAddress(address))?;
+        self.touch(address, bytes.len() as u64);
+        Ok(())
+    }
+
+    pub(crate) fn load_index(&self, address: u64) -> Result<u16, Fault> {
+        Ok(u16::from_le(self.guest.load(GuestAddress(address), Ordering::Acquire)?))
+    }
+
+    pub(crate) fn store_index(&self, address: u64, index: u16) -> Result<(), Fault> {
+        self.guest.store(index.to_le(), GuestAddress(address), Ordering::Release)?;
+        self.touch(address, 2);
+        Ok(())
+    }
+
+    /// Logs a range that has been written.
+    pub(crate) fn touch(&self, address: u64, length: u64) {
+        let Some(log) = self.log.as_ref().filter(|_| self.is_logging) else { return };
+        let end = address.saturating_add(length).div_ceil(LOG_PAGE_BYTES);
+        for page in address / LOG_PAGE_BYTES..end {
+            let byte = usize::try_from(page / 8).unwrap_or(usize::MAX);
+            if let Ok(bits) = log.get_atomic_ref::<AtomicU8>(byte) {
+                bits.fetch_or(1 << (page % 8), Ordering::Release);
+            }
+        }
+    }
+}

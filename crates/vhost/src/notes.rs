@@ -1,0 +1,164 @@
+//! What a server leaves for the next: the requests that it has taken and not answered, and the
+//! stamp that the guest relies on.
+//!
+//! They are in the protocol's "inflight" memory, which the hypervisor keeps and never reads. The
+//! guest cannot reach it. A server may die between any two stores. The layout, in 64-bit words:
+//!
+//! ```text
+//! standing, stamp, stamp, then for each ring: the answer being given, and a bit for each head
+//! ```
+
+use std::fs::File;
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
+use vm_memory::{MmapRegion, VolatileMemory};
+
+use crate::{Stamp, memory};
+
+pub(crate) const RING_SIZE_MAX: u16 = 1024;
+const HEADER_WORDS: usize = 3;
+const RING_WORDS: usize = 1 + RING_SIZE_MAX as usize / 64;
+
+/// Another layout needs other values, so that a server that doesn't know it gives errors.
+const NEW: u64 = 0;
+const STAMPED: u64 = 1;
+const SEVERED: u64 = 2;
+/// Set in the word of an answer, beside its head and the used index that it makes.
+const ANSWERING: u64 = 1 << 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// No request has been taken since the guest reset the device.
+    New,
+    Stamped(Stamp),
+    /// Writes that were acknowledged to this guest may be gone.
+    Severed,
+}
+
+pub(crate) struct Notes {
+    mapping: MmapRegion,
+    rings: u16,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct RingNotes<'a> {
+    notes: &'a Notes,
+    first_word: usize,
+}
+
+impl Notes {
+    pub(crate) fn size_bytes(rings: u16) -> u64 {
+        8 * (HEADER_WORDS + usize::from(rings) * RING_WORDS) as u64
+    }
+
+    pub(crate) fn blank_file(rings: u16) -> io::Result<File> {
+        let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+        let file = File::from(memfd_create("tidewater-notes", flags)?);
+        file.set_len(Self::size_bytes(rings))?;
+        fcntl_add_seals(&file, SealFlags::SHRINK)?;
+        Ok(file)
+    }
+
+    pub(crate) fn open(file: File, offset: u64, rings: u16) -> io::Result<Self> {
+        Ok(Self { mapping: memory::map(file, offset, Self::size_bytes(rings))?, rings })
+    }
+
+    pub(crate) fn standing(&self) -> Standing {
+        match self.load(0) {
+            NEW => Standing::New,
+            STAMPED => Standing::Stamped([self.load(1), self.load(2)]),
+            _ => Standing::Severed,
+        }
+    }
+
+    /// Does nothing unless the guest is new.
+    pub(crate) fn stamp(&self, stamp: Stamp) {
+        if self.standing() == Standing::New {
+            self.store(1, stamp[0]);
+            self.store(2, stamp[1]);
+            self.store(0, STAMPED);
+        }
+    }
+
+    pub(crate) fn sever(&self) {
+        self.store(0, SEVERED);
+    }
+
+    pub(crate) fn ring(&self, ring: usize) -> Option<RingNotes<'_>> {
+        let first_word = HEADER_WORDS + ring * RING_WORDS;
+        (ring < self.rings.into()).then_some(RingNotes { notes: self, first_word })
+    }
+
+    fn word(&self, word: usize) -> &AtomicU64 {
+        self.mapping.get_atomic_ref(8 * word).expect("rings and heads are checked against the size")
+    }
+
+    fn load(&self, word: usize) -> u64 {
+        self.word(word).load(Ordering::Acquire)
+    }
+
+    fn store(&self, word: usize, value: u64) {
+        self.word(word).store(value, Ordering::Release);
+    }
+}
+
+impl RingNotes<'_> {
+    pub(crate) fn is_taken(self, head: u16) -> bool {
+        let (word, bit) = self.place(head);
+        self.notes.load(word) & bit != 0
+    }
+
+    pub(crate) fn set_taken(self, head: u16, is_taken: bool) {
+        let (word, bit) = self.place(head);
+        self.notes.store(word, self.notes.load(word) & !bit | if is_taken { bit } else { 0 });
+    }
+
+    /// Runs `publish`, which sets the used index to `used`, and forgets `head`, as one step.
+    pub(crate) fn answer<E>(
+        self,
+        head: u16,
+        used: u16,
+        publish: impl FnOnce() -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.notes.store(self.first_word, ANSWERING | u64::from(used) << 16 | u64::from(head));
+        publish()?;
+        self.set_taken(head, false);
+        self.notes.store(self.first_word, 0);
+        Ok(())
+    }
+
+    /// The heads that were taken and that the guest, whose used index is `used`, still waits for.
+    pub(crate) fn recover(self, used: u16) -> Vec<u16> {
+        let answer = self.notes.load(self.first_word);
+        let [low, high, ..] = answer.to_le_bytes();
+        if answer >> 16 == ANSWERING >> 16 | u64::from(used) {
+            self.set_taken(u16::from_le_bytes([low, high]) % RING_SIZE_MAX, false);
+        }
+        self.notes.store(self.first_word, 0);
+        (0..RING_SIZE_MAX).filter(|head| self.is_taken(*head)).collect()
+    }
+
+    fn place(self, head: u16) -> (usize, u64) {
+        (self.first_word + 1 + usize::from(head / 64), 1 << (head % 64))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_that_dies_while_answering_has_answered_if_and_only_if_the_guest_can_see_it() {
+        for (used_after_death, unanswered) in [(u16::MAX, vec![7, 900]), (0, vec![7])] {
+            let notes = Notes::open(Notes::blank_file(2).unwrap(), 0, 2).unwrap();
+            let ring = notes.ring(1).unwrap();
+            ring.set_taken(900, true);
+            ring.set_taken(7, true);
+            ring.answer(900, 0, || Err("killed")).unwrap_err();
+            assert_eq!(ring.recover(used_after_death), unanswered);
+            assert_eq!(notes.ring(0).unwrap().recover(0), []);
+        }
+    }
+}

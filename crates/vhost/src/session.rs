@@ -1,0 +1,252 @@
+//! One hypervisor's connection. A single thread takes its messages and runs its guest's requests.
+//!
+//! A running request holds nothing of the guest's memory, so that may be remapped at any time.
+
+use std::future::poll_fn;
+use std::io;
+use std::os::unix::net::UnixStream;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::Poll;
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use rustix::net::{RecvFlags, recv};
+use tidewater_device::{BlockDevice, Error, Reply, Request};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use vhost::vhost_user::message::FrontendReq;
+use vhost::vhost_user::{BackendReqHandler, Error as ProtocolError};
+
+use crate::block::{self, Command, Outcome};
+use crate::notes::Standing;
+use crate::ring::Buffer;
+use crate::setup::Setup;
+use crate::{Disk, Fault, Stamp};
+
+/// No request is taken while this many are running, or they hold this much.
+const RUNNING_MAX: usize = 1024;
+const HELD_BYTES_MAX: usize = 16 << 20;
+/// The guest is interrupted after this many answers, even if more are about to be ready.
+const BATCH_ANSWERS: usize = 16;
+
+/// Serves a hypervisor until it leaves, and then until the last of its requests has ended. This
+/// blocks, so it needs a thread to itself.
+pub fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
+    socket.set_nonblocking(false)?;
+    let setup = Arc::new(Mutex::new(Setup::new(disk.size_bytes(), disk.known_stamp())));
+    let mut session = Session {
+        disk,
+        device: None,
+        setup: &setup,
+        running: FuturesUnordered::new(),
+        held_bytes: 0,
+        turn: 0,
+    };
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let ended = session.run(socket, Arc::clone(&setup)).await;
+        // The rings may be another server's by now, so these get no answer.
+        while session.running.next().await.is_some() {}
+        ended
+    })
+}
+
+struct Session<'a, D: Disk> {
+    disk: &'a D,
+    device: Option<(Stamp, Arc<D::Device>)>,
+    setup: &'a Mutex<Setup>,
+    running: FuturesUnordered<BoxFuture<'static, (Job, Result<Outcome, Severed>)>>,
+    held_bytes: usize,
+    /// The ring that was last looked at.
+    turn: usize,
+}
+
+struct Job {
+    ring: usize,
+    head: u16,
+    writable: Vec<Buffer>,
+    held_bytes: usize,
+}
+
+struct Severed(String);
+
+impl<'a, D: Disk> Session<'a, D> {
+    async fn run(&mut self, socket: UnixStream, setup: Arc<Mutex<Setup>>) -> io::Result<()> {
+        let watched = AsyncFd::with_interest(socket.try_clone()?, Interest::READABLE)?;
+        let mut handler = BackendReqHandler::from_stream(socket, setup);
+        loop {
+            // A guest that never lets up must not keep the hypervisor from being heard.
+            tokio::task::coop::consume_budget().await;
+            let needs_stamp = self.take_requests();
+            let setup = self.setup;
+            let kicked = poll_fn(|context| {
+                let rings = &lock(setup).rings;
+                let kicks = rings.iter().filter(|ring| ring.poll_kick(context).is_ready()).count();
+                if kicks > 0 { Poll::Ready(()) } else { Poll::Pending }
+            });
+            tokio::select! {
+                biased;
+                message = peek(&watched) => {
+                    if message? == u32::from(FrontendReq::GET_VRING_BASE) {
+                        self.settle().await;
+                    }
+                    self.setup().is_busy = !self.running.is_empty();
+                    self.setup().size_bytes = self.disk.size_bytes();
+                    match handler.handle_request() {
+                        Err(ProtocolError::Disconnected) => return Ok(()),
+                        handled => handled.map_err(io::Error::other)?,
+                    }
+                }
+                Some(ended) = self.running.next() => self.answer_batch(ended),
+                stamp = self.disk.current_stamp(), if needs_stamp => {
+                    self.setup().notes.iter().for_each(|notes| notes.stamp(stamp));
+                }
+                () = kicked, if !needs_stamp => {}
+            }
+        }
+    }
+
+    fn setup(&self) -> MutexGuard<'a, Setup> {
+        lock(self.setup)
+    }
+
+    /// Takes from the rings in turn. Says whether requests are waiting for a stamp.
+    fn take_requests(&mut self) -> bool {
+        let setup = &mut *self.setup();
+        if setup.standing() == Standing::New {
+            return setup.rings.iter().any(|ring| ring.has_requests(&setup.memory));
+        }
+        let mut empty_rings = 0;
+        while empty_rings < setup.rings.len()
+            && self.running.len() < RUNNING_MAX
+            && self.held_bytes < HELD_BYTES_MAX
+        {
+            self.turn = (self.turn + 1) % setup.rings.len();
+            let (ring, memory) = (&mut setup.rings[self.turn], &setup.memory);
+            let notes = setup.notes.as_ref().and_then(|notes| notes.ring(self.turn));
+            empty_rings += 1;
+            match notes.map_or(Ok(None), |notes| ring.take(memory, notes)) {
+                Ok(Some(head)) => {
+                    self.start(setup, self.turn, head);
+                    empty_rings = 0;
+                }
+                Ok(None) => {}
+                Err(fault) => abandon(setup, self.turn, &fault),
+            }
+        }
+        false
+    }
+
+    fn start(&mut self, setup: &Setup, ring: usize, head: u16) {
+        let chain = setup.rings[ring].chain(head, &setup.memory).unwrap_or_default();
+        let command = block::command(&chain, &setup.memory, setup.features)
+            .inspect_err(|fault| tracing::debug!(%fault, "a guest's request is malformed"));
+        let held_bytes = size_of_val(&*chain.writable)
+            + match &command {
+                Ok(Command::Disk(Request::Write { data, .. })) => data.len(),
+                Ok(Command::Disk(Request::Read { length, .. })) => *length as usize,
+                _ => 0,
+            };
+        self.held_bytes += held_bytes;
+        let job = Job { ring, head, writable: chain.writable, held_bytes };
+        let outcome = match (command, self.device(setup.standing())) {
+            (Ok(Command::Disk(request)), Some(device)) => {
+                return self
+                    .running
+                    .push(async move { (job, execute(&*device, request).await) }.boxed());
+            }
+            (Ok(Command::Identify), _) => Outcome::Done(block::serial(self.disk.name())),
+            (Ok(Command::Unsupported), _) => Outcome::Unsupported,
+            (Ok(Command::Disk(_)), None) | (Err(_), _) => Outcome::Failed,
+        };
+        self.running.push(std::future::ready((job, Ok(outcome))).boxed());
+    }
+
+    fn device(&mut self, standing: Standing) -> Option<Arc<D::Device>> {
+        let Standing::Stamped(stamp) = standing else { return None };
+        self.device.take_if(|(opened_with, _)| *opened_with != stamp);
+        let (_, device) = self.device.get_or_insert_with(|| (stamp, self.disk.open(stamp).into()));
+        Some(Arc::clone(device))
+    }
+
+    fn answer_batch(&mut self, first: (Job, Result<Outcome, Severed>)) {
+        let setup = &mut *self.setup();
+        let others = std::iter::from_fn(|| self.running.next().now_or_never().flatten());
+        for (job, outcome) in std::iter::once(first).chain(others).take(BATCH_ANSWERS) {
+            self.held_bytes -= job.held_bytes;
+            let outcome = outcome.unwrap_or_else(|severed| sever(setup, &severed));
+            let written_bytes = block::reply(&job.writable, &outcome, &setup.memory);
+            let (ring, memory) = (&mut setup.rings[job.ring], &setup.memory);
+            if let Some(notes) = setup.notes.as_ref().and_then(|notes| notes.ring(job.ring))
+                && let Err(fault) = ring.answer(job.head, written_bytes, memory, notes)
+            {
+                abandon(setup, job.ring, &fault);
+            }
+        }
+        setup.rings.iter_mut().for_each(|ring| ring.call_if_due(&setup.memory));
+    }
+
+    /// Readies the rings to be stopped: every request that any server has taken is answered.
+    async fn settle(&mut self) {
+        loop {
+            if let Some(ended) = self.running.next().await {
+                self.answer_batch(ended);
+                continue;
+            }
+            let setup = &mut *self.setup();
+            let mut rings = setup.rings.iter_mut().enumerate();
+            match rings.find_map(|(index, ring)| Some((index, ring.take_again()?))) {
+                Some((ring, head)) => self.start(setup, ring, head),
+                None => break,
+            }
+        }
+        // A guest that migrates leaves its stamp behind. If it was idle, it may not know yet.
+        let is_migrating = self.setup().memory.is_logging;
+        let standing = self.setup().standing();
+        if let Some(device) = self.device(standing).filter(|_| is_migrating)
+            && let Err(severed) = execute(&*device, Request::Read { offset: 0, length: 512 }).await
+        {
+            sever(&self.setup(), &severed);
+        }
+    }
+}
+
+fn lock(setup: &Mutex<Setup>) -> MutexGuard<'_, Setup> {
+    setup.lock().expect("only this thread locks it")
+}
+
+/// The type of the hypervisor's next message, which stays in the socket.
+async fn peek(socket: &AsyncFd<UnixStream>) -> io::Result<u32> {
+    let mut kind = [0; 4];
+    let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT;
+    socket.async_io(Interest::READABLE, |socket| Ok(recv(socket, &mut kind, flags)?)).await?;
+    Ok(u32::from_ne_bytes(kind))
+}
+
+async fn execute(device: &impl BlockDevice, request: Request) -> Result<Outcome, Severed> {
+    if request.check(device).is_err() {
+        return Ok(Outcome::Failed);
+    }
+    match device.execute(request).await {
+        Ok(Reply::Data(data)) => Ok(Outcome::Done(data)),
+        Ok(Reply::Done | Reply::Extents(_)) => Ok(Outcome::Done(Bytes::new())),
+        Err(Error::Severed(why)) => Err(Severed(why)),
+        Err(_) => Ok(Outcome::Failed),
+    }
+}
+
+/// Hanging up would only make the hypervisor come back, with the guest none the wiser.
+fn sever(setup: &Setup, Severed(why): &Severed) -> Outcome {
+    if let Some(notes) = setup.notes.as_ref().filter(|it| it.standing() != Standing::Severed) {
+        tracing::error!(why, "the guest will get only errors from this disk until it reboots");
+        notes.sever();
+    }
+    Outcome::Failed
+}
+
+fn abandon(setup: &mut Setup, ring: usize, fault: &Fault) {
+    if std::mem::take(&mut setup.rings[ring].is_enabled) {
+        tracing::warn!(ring, %fault, "a guest has broken its ring, which waits for a reset");
+    }
+}

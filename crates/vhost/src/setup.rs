@@ -1,0 +1,280 @@
+//! The hypervisor's messages, and the state that they build.
+
+use std::fs::File;
+use std::io;
+
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use vhost::vhost_user::message::*;
+use vhost::vhost_user::{Error, GpuBackend, Result, VhostUserBackendReqHandlerMut};
+use virtio_bindings::virtio_config::VIRTIO_F_VERSION_1;
+use virtio_bindings::virtio_ring::VIRTIO_RING_F_INDIRECT_DESC;
+
+use crate::memory::{self, Memory};
+use crate::notes::{Notes, RING_SIZE_MAX, Standing};
+use crate::ring::{Layout, Ring};
+use crate::{Stamp, block};
+
+pub(crate) struct Setup {
+    pub size_bytes: u64,
+    /// As it was when the hypervisor connected.
+    stamp_at_arrival: Stamp,
+    pub features: u64,
+    pub memory: Memory,
+    pub notes: Option<Notes>,
+    pub rings: Vec<Ring>,
+    /// Requests are running, and will be answered on the rings and notes as they are.
+    pub is_busy: bool,
+}
+
+fn unsupported<T>() -> Result<T> {
+    Err(Error::InvalidOperation("not offered"))
+}
+
+fn failed(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
+    Error::ReqHandlerError(io::Error::other(cause))
+}
+
+impl Setup {
+    pub(crate) fn new(size_bytes: u64, stamp_at_arrival: Stamp) -> Self {
+        let (memory, rings) = Default::default();
+        Self {
+            size_bytes,
+            stamp_at_arrival,
+            features: 0,
+            memory,
+            notes: None,
+            rings,
+            is_busy: false,
+        }
+    }
+
+    pub(crate) fn standing(&self) -> Standing {
+        self.notes.as_ref().map_or(Standing::New, Notes::standing)
+    }
+
+    /// Makes room for the ring, and returns its place.
+    fn place(&mut self, index: u32) -> Result<usize> {
+        let index = index as usize;
+        if index >= block::RINGS_MAX.into() {
+            return Err(Error::InvalidParam);
+        }
+        self.rings.resize_with(self.rings.len().max(index + 1), Ring::default);
+        Ok(index)
+    }
+
+    fn ring(&mut self, index: u32) -> Result<&mut Ring> {
+        self.place(index).map(|place| &mut self.rings[place])
+    }
+
+    fn stopped_ring(&mut self, index: u32) -> Result<&mut Ring> {
+        let ring = self.ring(index)?;
+        if ring.is_started() {
+            Err(Error::InvalidOperation("the ring is running"))
+        } else {
+            Ok(ring)
+        }
+    }
+
+    fn expect_idle(&self) -> Result<()> {
+        if self.is_busy { Err(Error::InvalidOperation("requests are running")) } else { Ok(()) }
+    }
+}
+
+impl VhostUserBackendReqHandlerMut for Setup {
+    fn set_owner(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    fn get_features(&mut self) -> Result<u64> {
+        let protocol =
+            VhostUserVirtioFeatures::PROTOCOL_FEATURES | VhostUserVirtioFeatures::LOG_ALL;
+        let rings = 1 << VIRTIO_F_VERSION_1 | 1 << VIRTIO_RING_F_INDIRECT_DESC;
+        Ok(block::FEATURES | rings | protocol.bits())
+    }
+
+    fn set_features(&mut self, features: u64) -> Result<()> {
+        self.features = features;
+        self.memory.is_logging = features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0;
+        Ok(())
+    }
+
+    fn get_protocol_features(&mut self) -> Result<VhostUserProtocolFeatures> {
+        Ok(VhostUserProtocolFeatures::MQ
+            | VhostUserProtocolFeatures::CONFIG
+            | VhostUserProtocolFeatures::LOG_SHMFD
+            | VhostUserProtocolFeatures::INFLIGHT_SHMFD)
+    }
+
+    fn set_protocol_features(&mut self, _: u64) -> Result<()> {
+        Ok(())
+    }
+
+    fn get_queue_num(&mut self) -> Result<u64> {
+        Ok(block::RINGS_MAX.into())
+    }
+
+    fn get_config(&mut self, offset: u32, size: u32, _: VhostUserConfigFlags) -> Result<Vec<u8>> {
+        let (space, offset) = (block::configuration(self.size_bytes), offset as usize);
+        space.get(offset..offset + size as usize).map(Vec::from).ok_or(Error::InvalidParam)
+    }
+
+    /// Nothing in it can be changed.
+    fn set_config(&mut self, _: u32, _: &[u8], _: VhostUserConfigFlags) -> Result<()> {
+        Ok(())
+    }
+
+    fn set_mem_table(
+        &mut self,
+        regions: &[VhostUserMemoryRegion],
+        files: Vec<File>,
+        _postcopy: Option<bool>,
+    ) -> Result<Option<Vec<VhostUserMemoryRegionBase>>> {
+        self.memory.set_regions(regions, files).map(|()| None).map_err(failed)
+    }
+
+    fn set_log_base(&mut self, log: &VhostUserLog, file: File) -> Result<()> {
+        self.memory.log = Some(memory::map(file, log.mmap_offset, log.mmap_size).map_err(failed)?);
+        Ok(())
+    }
+
+    fn get_inflight_fd(&mut self, asked: &VhostUserInflight) -> Result<(VhostUserInflight, File)> {
+        let (mmap_size, rings) = (Notes::size_bytes(asked.num_queues), asked.num_queues);
+        let file = Notes::blank_file(rings).map_err(failed)?;
+        Ok((VhostUserInflight::new(mmap_size, 0, rings, asked.queue_size), file))
+    }
+
+    fn set_inflight_fd(&mut self, given: &VhostUserInflight, file: File) -> Result<()> {
+        self.expect_idle()?;
+        self.rings.iter_mut().for_each(|ring| _ = ring.stop());
+        self.notes = Some(Notes::open(file, given.mmap_offset, given.num_queues).map_err(failed)?);
+        Ok(())
+    }
+
+    fn set_vring_num(&mut self, index: u32, size: u32) -> Result<()> {
+        let size =
+            u16::try_from(size).ok().filter(|it| it.is_power_of_two() && *it <= RING_SIZE_MAX);
+        self.stopped_ring(index)?.size = size.ok_or(Error::InvalidParam)?;
+        Ok(())
+    }
+
+    fn set_vring_addr(
+        &mut self,
+        index: u32,
+        _: VhostUserVringAddrFlags,
+        descriptors: u64,
+        used: u64,
+        available: u64,
+        _log: u64,
+    ) -> Result<()> {
+        let translate = |address| self.memory.translate(address).ok_or(Error::InvalidParam);
+        let (descriptors, available) = (translate(descriptors)?, translate(available)?);
+        self.ring(index)?.layout = Layout { descriptors, available, used: translate(used)? };
+        Ok(())
+    }
+
+    fn set_vring_base(&mut self, index: u32, base: u32) -> Result<()> {
+        self.stopped_ring(index)?.base = base.try_into().map_err(|_| Error::InvalidParam)?;
+        Ok(())
+    }
+
+    /// Starts the ring.
+    fn set_vring_kick(&mut self, index: u8, kick: Option<File>) -> Result<()> {
+        self.stopped_ring(index.into())?;
+        let kick = kick.ok_or(Error::InvalidOperation("rings are not polled"))?;
+        let kick = AsyncFd::with_interest(kick, Interest::READABLE).map_err(failed)?;
+        let notes = self.notes.as_ref().ok_or(Error::InvalidOperation(
+            "the hypervisor keeps no inflight memory, so a restart of the agent could lose requests",
+        ))?;
+        let ring = &mut self.rings[usize::from(index)];
+        let ring_notes = notes.ring(index.into()).ok_or(Error::InvalidParam)?;
+        let used = ring.start(kick, &self.memory, ring_notes).map_err(failed)?;
+        // Notes don't migrate. A guest that is new to them and has used its ring has come from
+        // another host, whose server vouched for it after this hypervisor connected.
+        if notes.standing() == Standing::New && ring.base != used {
+            notes.sever();
+        } else if used != 0 {
+            notes.stamp(self.stamp_at_arrival);
+        }
+        Ok(())
+    }
+
+    fn set_vring_call(&mut self, index: u8, call: Option<File>) -> Result<()> {
+        let place = self.place(index.into())?;
+        self.rings[place].call = call;
+        self.rings[place].announce(&self.memory);
+        Ok(())
+    }
+
+    fn set_vring_err(&mut self, _: u8, _: Option<File>) -> Result<()> {
+        Ok(())
+    }
+
+    fn set_vring_enable(&mut self, index: u32, is_enabled: bool) -> Result<()> {
+        let place = self.place(index)?;
+        self.rings[place].is_enabled = is_enabled;
+        self.rings[place].announce(&self.memory);
+        Ok(())
+    }
+
+    /// Stops the ring.
+    fn get_vring_base(&mut self, index: u32) -> Result<VhostUserVringState> {
+        self.expect_idle()?;
+        // The base is all that reaches another host. One that is behind the used index cannot be,
+        // so QEMU gives the migration up; and a server that gets it all the same gives errors.
+        let is_detained = self.memory.is_logging && self.standing() == Standing::Severed;
+        let base = self.ring(index)?.stop().wrapping_sub(is_detained.into());
+        Ok(VhostUserVringState::new(index, base.into()))
+    }
+
+    /// The protocol has withdrawn this, and asks that it be ignored.
+    fn reset_owner(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    fn reset_device(&mut self) -> Result<()> {
+        unsupported()
+    }
+
+    fn set_gpu_socket(&mut self, _: GpuBackend) -> Result<()> {
+        unsupported()
+    }
+
+    fn get_shared_object(&mut self, _: VhostUserSharedMsg) -> Result<File> {
+        unsupported()
+    }
+
+    fn get_max_mem_slots(&mut self) -> Result<u64> {
+        unsupported()
+    }
+
+    fn add_mem_region(
+        &mut self,
+        _: &VhostUserSingleMemoryRegion,
+        _: File,
+        _: Option<bool>,
+    ) -> Result<Option<VhostUserMemoryRegionBase>> {
+        unsupported()
+    }
+
+    fn remove_mem_region(&mut self, _: &VhostUserSingleMemoryRegion) -> Result<()> {
+        unsupported()
+    }
+
+    fn set_device_state_fd(
+        &mut self,
+        _: VhostTransferStateDirection,
+        _: VhostTransferStatePhase,
+        _: File,
+    ) -> Result<Option<File>> {
+        unsupported()
+    }
+
+    fn check_device_state(&mut self) -> Result<()> {
+        unsupported()
+    }
+
+    fn get_shmem_config(&mut self) -> Result<VhostUserShMemConfig> {
+        unsupported()
+    }
+}
