@@ -20,6 +20,8 @@ pub(crate) struct Context {
     pub config: Config,
     pub security: Security,
     pub client: Client,
+    /// Random, for each start of the agent.
+    pub incarnation: u64,
     /// The thread that makes decisions.
     pub runtime: Handle,
     /// Something has changed that the controller should hear of at once.
@@ -67,6 +69,7 @@ impl Context {
             config,
             security,
             client,
+            incarnation: fastrand::u64(..),
             runtime: Handle::current(),
             report_due: Notify::new(),
             reported_at: None.into(),

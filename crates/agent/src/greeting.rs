@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
-use tidewater_ownership::{CopyId, DiskId, Epoch, Holder, Position};
+use tidewater_ownership::{CopyId, DiskId, Epoch, Holder, HostName, Position};
 use tidewater_transport::{Connection, Voucher};
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -31,9 +31,18 @@ pub enum Wish {
     Mirror { from: CopyId, epoch: Epoch },
     /// A guest's requests follow, as NBD. They start once the session's earlier attempts have ended.
     /// A host that has no part in the disk needs the guest's voucher.
-    Forward { session: u64, attempt: u64, voucher: Option<Voucher> },
+    Forward { session: Session, attempt: u64, voucher: Option<Voucher> },
     /// An owner that is starting asks where its replica has got to.
     Probe { from: CopyId },
+}
+
+/// One guest's connection to the host that forwards for it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Session {
+    pub through: HostName,
+    /// Of that host's agent. A guest outlives it, and sends its requests again through the next.
+    pub incarnation: u64,
+    pub id: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! The disks that this host has a part in, and the guests attached to it.
 
 use std::collections::{BTreeMap, HashMap};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
@@ -10,7 +11,7 @@ use tidewater_ownership::{CopyId, DiskId, DiskName, Record};
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
 
-use crate::context::Context;
+use crate::context::{Context, News};
 use crate::copy::Copy;
 use crate::disk::Disk;
 
@@ -21,6 +22,10 @@ pub(crate) struct Host {
     /// Whether any orders have come since the start. It is sent anew with all orders.
     pub has_orders: watch::Sender<bool>,
     guests: Mutex<BTreeMap<DiskName, u32>>,
+    /// The disks that the last orders attach to this host.
+    pub attached: Mutex<HashMap<DiskId, News>>,
+    /// Their sockets, or why there is none.
+    pub sockets: Mutex<BTreeMap<DiskName, Result<PathBuf, String>>>,
     pub forwarded_bytes: AtomicU64,
     /// The errands in the orders, and the results of those that have ended.
     pub errands: Mutex<BTreeMap<u64, Option<Result<Verified, String>>>>,
@@ -40,6 +45,8 @@ impl Host {
             disks: Mutex::default(),
             has_orders: watch::Sender::new(false),
             guests: Mutex::default(),
+            attached: Mutex::default(),
+            sockets: Mutex::default(),
             forwarded_bytes: 0.into(),
             errands: Mutex::default(),
         })

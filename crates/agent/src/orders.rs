@@ -1,6 +1,6 @@
 //! Asks the controller for this host's orders, and hands them out.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -44,16 +44,21 @@ fn obey(host: &Arc<Host>, orders: Orders) {
     }));
 
     let wanted: HashSet<_> = records.iter().map(|record| record.id).collect();
+    let mut attached = HashMap::new();
     for record in records {
         let seen = record.copies().filter_map(|(holder, _)| witnessed.get_key_value(&holder.copy));
         let witnessed = Some(seen.map(|(copy, position)| (*copy, *position)).collect());
         let disk = host.keep(record.id, Vec::new());
+        if record.attached.contains(context.name()) {
+            attached.insert(record.id, disk.news.clone());
+        }
         disk.news.learn(Briefing {
             generation: mark.generation,
             record: Arc::new(record),
             witnessed,
         });
     }
+    *host.attached.lock() = attached;
     host.prune(|id| wanted.contains(id));
     host.has_orders.send_replace(true);
 

@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use crate::access::{has_part, is_owner, may_open, no_part};
 use crate::copy::{self, Copy, Tenure};
 use crate::disk::Disk;
-use crate::greeting::{Answer, Greeting, PATIENCE, Wish, answer, hear};
+use crate::greeting::{Answer, Greeting, PATIENCE, Session, Wish, answer, hear};
 use crate::guests::OwnCopy;
 use crate::host::Host;
 
@@ -27,17 +27,10 @@ const COPY_PATIENCE: Duration = Duration::from_secs(3);
 
 struct Peers {
     host: Arc<Host>,
-    sessions: Mutex<HashMap<Session, Attempt>>,
+    sessions: Mutex<HashMap<Key, Attempt>>,
 }
 
-/// One forwarded guest.
-#[derive(Clone, PartialEq, Eq, Hash)]
-struct Session {
-    /// The host that it comes through, under TLS. No other can end it.
-    through: Option<String>,
-    copy: CopyId,
-    id: u64,
-}
+type Key = (CopyId, Session);
 
 /// The newest connection of a session.
 #[derive(Clone)]
@@ -51,7 +44,7 @@ struct Attempt {
 /// What a peer has been found to have a right to.
 enum Grant {
     Stream { copy: Arc<Copy>, record: Arc<Record>, epoch: Epoch },
-    Forward { copy: Arc<Copy>, session: u64, attempt: u64 },
+    Forward { copy: Arc<Copy>, session: Session, attempt: u64 },
 }
 
 pub(crate) async fn serve(listener: Listener, host: Arc<Host>) {
@@ -80,6 +73,11 @@ pub(crate) async fn serve(listener: Listener, host: Arc<Host>) {
     }
 }
 
+/// Whether two sessions come through one host, to one copy.
+fn is_alike(one: &Key, other: &Key) -> bool {
+    (one.0, &one.1.through) == (other.0, &other.1.through)
+}
+
 impl Peers {
     /// `None` if an answer was all that the peer gets.
     async fn admit(
@@ -106,9 +104,13 @@ impl Peers {
             return Err(Answer::Forbidden(format!("{peer} has been revoked")));
         }
         let (from, epoch) = match greeting.wish {
-            Wish::Forward { session, attempt, ref voucher } => {
+            Wish::Forward { ref session, attempt, ref voucher } => {
+                // No host may end the sessions of another.
+                if let Some(peer) = peer.filter(|peer| peer.name != session.through.as_str()) {
+                    return Err(Answer::Forbidden(format!("{peer} is not {}", session.through)));
+                }
                 self.check_forwarder(&disk, peer, voucher.as_ref()).await?;
-                return Ok(Grant::Forward { copy, session, attempt });
+                return Ok(Grant::Forward { copy, session: session.clone(), attempt });
             }
             Wish::Mirror { from, epoch } => (from, epoch),
             Wish::Probe { from } => (from, Epoch::UNBORN),
@@ -194,11 +196,11 @@ impl Peers {
         &self,
         mut connection: Connection,
         copy: Arc<Copy>,
-        session: u64,
+        session: Session,
         number: u64,
     ) -> io::Result<()> {
-        let through = connection.peer().map(|peer| peer.name.clone());
-        let key = Session { through, copy: copy.id(), id: session };
+        let key = (copy.id(), session);
+        self.end_other_incarnations(&key).await;
         let tenure = *copy.tenure.borrow();
         let (Tenure::Owner { unbroken_since }, false) = (tenure, copy.volume.gate().is_refusing())
         else {
@@ -225,16 +227,34 @@ impl Peers {
         })
         .await;
         drop(turn);
-        let mut sessions = self.sessions.lock();
-        if sessions.get(&key).is_some_and(|newest| newest.number == number) {
-            sessions.remove(&key);
-        }
+        self.forget(&key, number);
         served?
     }
 
-    fn supersede(&self, key: &Session, number: u64) -> Option<Attempt> {
+    /// What a dead agent forwarded may still be waiting here, while its guest is back already.
+    async fn end_other_incarnations(&self, key: &Key) {
+        let is_other =
+            |other: &Key| is_alike(key, other) && other.1.incarnation != key.1.incarnation;
+        let others: Vec<_> = (self.sessions.lock().iter())
+            .filter(|(other, _)| is_other(other))
+            .map(|(other, attempt)| (other.clone(), attempt.clone()))
+            .collect();
+        others.iter().for_each(|(_, attempt)| attempt.stop.cancel());
+        for (other, attempt) in others {
+            drop(attempt.turn.lock().await);
+            self.forget(&other, attempt.number);
+        }
+    }
+
+    fn forget(&self, key: &Key, number: u64) {
         let mut sessions = self.sessions.lock();
-        let is_alike = |other: &&Session| (&other.through, other.copy) == (&key.through, key.copy);
+        if sessions.get(key).is_some_and(|newest| newest.number == number) {
+            sessions.remove(key);
+        }
+    }
+
+    fn supersede(&self, key: &Key, number: u64) -> Option<Attempt> {
+        let mut sessions = self.sessions.lock();
         let turn = match sessions.get(key) {
             Some(newest) if newest.number >= number => return None,
             Some(older) => {
@@ -242,7 +262,9 @@ impl Peers {
                 Arc::clone(&older.turn)
             }
             None if sessions.len() >= SESSIONS_MAX => return None,
-            None if sessions.keys().filter(is_alike).count() >= SESSIONS_PER_PEER_MAX => {
+            None if sessions.keys().filter(|other| is_alike(key, other)).count()
+                >= SESSIONS_PER_PEER_MAX =>
+            {
                 return None;
             }
             None => Arc::default(),

@@ -28,7 +28,6 @@ const WITNESS_PATIENCE: Duration = Duration::from_millis(50);
 pub(crate) struct Reporter {
     host: Arc<Host>,
     registration: Registration,
-    incarnation: u64,
     number: u64,
     receipt: Option<(Stamp, Instant)>,
     meters: HashMap<CopyId, Meters>,
@@ -103,7 +102,6 @@ impl Reporter {
         Self {
             host,
             registration,
-            incarnation: fastrand::u64(..),
             number: 0,
             receipt: None,
             meters: HashMap::new(),
@@ -123,7 +121,7 @@ impl Reporter {
         let mut report = Report {
             protocol_version: PROTOCOL_VERSION,
             registration: self.registration.clone(),
-            incarnation: self.incarnation,
+            incarnation: context.incarnation,
             number: self.number,
             echo: self.receipt.map(|(stamp, at)| (stamp, micros(at))),
             seen: *context.seen.lock(),
@@ -134,6 +132,7 @@ impl Reporter {
             capacity_bytes: space.as_ref().map_or(0, |space| space.f_blocks * space.f_frsize),
             free_bytes: space.as_ref().map_or(0, |space| space.f_bavail * space.f_frsize),
             guests: host.guests(),
+            sockets: host.sockets.lock().clone(),
             forwarded_bytes_per_second: self
                 .forwarded
                 .rate(host.forwarded_bytes.load(Ordering::Relaxed), now),

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::os::unix::fs::{DirBuilderExt, FileTypeExt, PermissionsExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 
 use crate::config::Config;
 use crate::context::Context;
-use crate::guests::Exports;
+use crate::guests::{Exports, keep_sockets, listen_unix};
 use crate::host::Host;
 use crate::provision::Shelf;
 use crate::{copy, metrics, orders, peers, report};
@@ -74,7 +74,8 @@ pub async fn run(
         .map_err(unusable)?;
     let _lock = early_lock.map_or_else(|| lock(&path), Ok)?;
     config.data = fs::canonicalize(&path).map_err(unusable)?;
-    let unix_listener = config.nbd_socket.as_deref().map(listen_unix).transpose()?;
+    config.vhost_dir = config.vhost_dir.map(std::path::absolute).transpose().map_err(unusable)?;
+    let unix_listener = config.nbd_socket.as_deref().map(listen_nbd_socket).transpose()?;
     let (slot, (owner, seen)) = open_host_file(&config).map_err(unusable)?;
     if owner != config.name {
         return Err(Error::OtherHost { path, owner });
@@ -101,6 +102,7 @@ pub async fn run(
     if let Some(listener) = metrics_listener {
         services.spawn(metrics::serve(listener.into(), Arc::clone(&host), registration.clone()));
     }
+    services.spawn(keep_sockets(Arc::clone(&host)));
     services.spawn(orders::follow(Arc::clone(&host)));
     let reporting = async {
         // A report is taken to list every copy, which matters to a registry that was restored.
@@ -144,20 +146,9 @@ async fn listen(
     bound.map_err(|cause| Error::Listen { flag, address: address.to_string(), cause })
 }
 
-fn listen_unix(path: &Path) -> Result<UnixListener, Error> {
-    let bind = || {
-        let is_socket = fs::symlink_metadata(path).is_ok_and(|file| file.file_type().is_socket());
-        if is_socket && std::os::unix::net::UnixStream::connect(path).is_err() {
-            fs::remove_file(path)?;
-        }
-        let listener = UnixListener::bind(path)?;
-        fs::set_permissions(path, fs::Permissions::from_mode(0o660)).map(|()| listener)
-    };
-    bind().map_err(|cause| Error::Listen {
-        flag: "--nbd-socket",
-        address: path.display().to_string(),
-        cause,
-    })
+fn listen_nbd_socket(path: &Path) -> Result<UnixListener, Error> {
+    let address = path.display().to_string();
+    listen_unix(path).map_err(|cause| Error::Listen { flag: "--nbd-socket", address, cause })
 }
 
 type HostFile = (HostName, RegistryMark);

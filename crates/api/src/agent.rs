@@ -54,6 +54,9 @@ pub struct Report {
     pub free_bytes: u64,
     /// Guest connections to this host, by disk.
     pub guests: BTreeMap<DiskName, u32>,
+    /// The vhost-user-blk socket of each attached disk, or why there is none.
+    #[serde(default)]
+    pub sockets: BTreeMap<DiskName, Result<PathBuf, String>>,
     /// Guests' traffic to and from other hosts.
     pub forwarded_bytes_per_second: u64,
     pub copies: Vec<CopyReport>,

@@ -120,6 +120,14 @@ impl Client {
         self.bare(Method::POST, &format!("/v1/disks/{disk}/verify")).await
     }
 
+    pub async fn attach_disk(&self, disk: &DiskName, host: &HostName) -> Answer<Attachment> {
+        self.bare(Method::PUT, &format!("/v1/disks/{disk}/attachments/{host}")).await
+    }
+
+    pub async fn detach_disk(&self, disk: &DiskName, host: &HostName) -> Answer<Disk> {
+        self.bare(Method::DELETE, &format!("/v1/disks/{disk}/attachments/{host}")).await
+    }
+
     pub async fn add_standby(&self, disk: &DiskName, request: &AddStandby) -> Answer<Disk> {
         self.send(Method::POST, &format!("/v1/disks/{disk}/standby"), request).await
     }

@@ -5,11 +5,13 @@
 //! which opens that copy's write gate only on winning a swap to the next [`Epoch`].
 
 mod change;
+mod continuity;
 mod custody;
 mod ids;
 mod record;
 
 pub use change::{Applied, Change, Refusal};
+pub use continuity::{BadContinuity, Continuity};
 pub use custody::{Action, Custody, Event, Memory, Standing};
 pub use ids::{BadName, CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
 pub use record::{

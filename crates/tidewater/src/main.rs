@@ -7,6 +7,7 @@ mod daemon;
 mod demo;
 mod exit;
 mod output;
+mod recipes;
 mod tables;
 mod wait;
 

@@ -97,6 +97,7 @@ impl Row for Disk {
 impl ForPeople for Disk {
     fn for_people(&self) -> String {
         let (size, used) = (show_size(self.size_bytes), show_size(self.allocated_bytes));
+        let attached: Vec<_> = self.attached.iter().map(|host| host.as_str()).collect();
         let origin = self.recovered_from.as_ref().map(|from| {
             let age = from.age_seconds.map_or("of unknown age".to_owned(), |seconds| {
                 format!("as the disk was {} ago", show_seconds(seconds))
@@ -108,6 +109,7 @@ impl ForPeople for Disk {
             ("Size", Some(format!("{size}, of which {used} is allocated"))),
             ("Owner", Some(format!("{}, at epoch {}", self.owner, self.epoch))),
             ("Attach", Some(self.attach_uri.clone())),
+            ("Sockets on", (!attached.is_empty()).then(|| attached.join(", "))),
             ("VM", self.vm.clone()),
             ("Move", self.moving.map(|id| id.to_string())),
             ("Standby", self.standby.as_ref().map(standby)),

@@ -13,7 +13,11 @@ mod ring;
 mod session;
 mod setup;
 
+use std::os::fd::OwnedFd;
+
 use tidewater_device::BlockDevice;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 
 pub use session::serve;
 
@@ -25,7 +29,7 @@ pub trait Disk: 'static {
     type Device: BlockDevice;
 
     /// The guest sees the first 20 bytes as the serial number.
-    fn name(&self) -> &str;
+    fn name(&self) -> String;
 
     fn size_bytes(&self) -> u64;
 
@@ -47,6 +51,11 @@ enum Fault {
     Rule(&'static str),
     #[error(transparent)]
     Memory(#[from] vm_memory::GuestMemoryError),
+}
+
+fn watch(descriptor: OwnedFd) -> std::io::Result<AsyncFd<OwnedFd>> {
+    // SAFETY: it owns the descriptor, which this crate never replaces.
+    Ok(unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?)
 }
 
 fn require(condition: bool, broken_rule: &'static str) -> Result<(), Fault> {

@@ -158,7 +158,7 @@ mod tests {
             ring.set_taken(7, true);
             ring.answer(900, 0, || Err("killed")).unwrap_err();
             assert_eq!(ring.recover(used_after_death), unanswered);
-            assert_eq!(notes.ring(0).unwrap().recover(0), []);
+            assert!(notes.ring(0).unwrap().recover(0).is_empty());
         }
     }
 }

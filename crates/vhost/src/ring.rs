@@ -3,6 +3,7 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::os::fd::OwnedFd;
 use std::sync::atomic::{Ordering, fence};
 use std::task::{Context, Poll};
 
@@ -37,7 +38,7 @@ pub(crate) struct Ring {
     pub call: Option<File>,
     pub is_enabled: bool,
     /// From its start until the hypervisor stops it.
-    kick: Option<AsyncFd<File>>,
+    kick: Option<AsyncFd<OwnedFd>>,
     next_available: u16,
     next_used: u16,
     /// Taken by an earlier server.
@@ -62,7 +63,7 @@ impl Ring {
     /// Picks up where the last server left off. Returns the used index.
     pub(crate) fn start(
         &mut self,
-        kick: AsyncFd<File>,
+        kick: AsyncFd<OwnedFd>,
         memory: &Memory,
         notes: RingNotes<'_>,
     ) -> Result<u16, Fault> {

@@ -4,6 +4,7 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Poll;
@@ -23,7 +24,7 @@ use crate::block::{self, Command, Outcome};
 use crate::notes::Standing;
 use crate::ring::Buffer;
 use crate::setup::Setup;
-use crate::{Disk, Fault, Stamp};
+use crate::{Disk, Fault, Stamp, watch};
 
 /// No request is taken while this many are running, or they hold this much.
 const RUNNING_MAX: usize = 1024;
@@ -73,7 +74,7 @@ struct Severed(String);
 
 impl<'a, D: Disk> Session<'a, D> {
     async fn run(&mut self, socket: UnixStream, setup: Arc<Mutex<Setup>>) -> io::Result<()> {
-        let watched = AsyncFd::with_interest(socket.try_clone()?, Interest::READABLE)?;
+        let watched = watch(socket.try_clone()?.into())?;
         let mut handler = BackendReqHandler::from_stream(socket, setup);
         loop {
             // A guest that never lets up must not keep the hypervisor from being heard.
@@ -156,7 +157,7 @@ impl<'a, D: Disk> Session<'a, D> {
                     .running
                     .push(async move { (job, execute(&*device, request).await) }.boxed());
             }
-            (Ok(Command::Identify), _) => Outcome::Done(block::serial(self.disk.name())),
+            (Ok(Command::Identify), _) => Outcome::Done(block::serial(&self.disk.name())),
             (Ok(Command::Unsupported), _) => Outcome::Unsupported,
             (Ok(Command::Disk(_)), None) | (Err(_), _) => Outcome::Failed,
         };
@@ -217,7 +218,7 @@ fn lock(setup: &Mutex<Setup>) -> MutexGuard<'_, Setup> {
 }
 
 /// The type of the hypervisor's next message, which stays in the socket.
-async fn peek(socket: &AsyncFd<UnixStream>) -> io::Result<u32> {
+async fn peek(socket: &AsyncFd<OwnedFd>) -> io::Result<u32> {
     let mut kind = [0; 4];
     let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT;
     socket.async_io(Interest::READABLE, |socket| Ok(recv(socket, &mut kind, flags)?)).await?;

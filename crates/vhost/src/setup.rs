@@ -3,8 +3,7 @@
 use std::fs::File;
 use std::io;
 
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
+use vhost::VhostUserMemoryRegionBase;
 use vhost::vhost_user::message::*;
 use vhost::vhost_user::{Error, GpuBackend, Result, VhostUserBackendReqHandlerMut};
 use virtio_bindings::virtio_config::VIRTIO_F_VERSION_1;
@@ -13,7 +12,7 @@ use virtio_bindings::virtio_ring::VIRTIO_RING_F_INDIRECT_DESC;
 use crate::memory::{self, Memory};
 use crate::notes::{Notes, RING_SIZE_MAX, Standing};
 use crate::ring::{Layout, Ring};
-use crate::{Stamp, block};
+use crate::{Stamp, block, watch};
 
 pub(crate) struct Setup {
     pub size_bytes: u64,
@@ -182,7 +181,7 @@ impl VhostUserBackendReqHandlerMut for Setup {
     fn set_vring_kick(&mut self, index: u8, kick: Option<File>) -> Result<()> {
         self.stopped_ring(index.into())?;
         let kick = kick.ok_or(Error::InvalidOperation("rings are not polled"))?;
-        let kick = AsyncFd::with_interest(kick, Interest::READABLE).map_err(failed)?;
+        let kick = watch(kick.into()).map_err(failed)?;
         let notes = self.notes.as_ref().ok_or(Error::InvalidOperation(
             "the hypervisor keeps no inflight memory, so a restart of the agent could lose requests",
         ))?;

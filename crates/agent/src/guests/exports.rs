@@ -1,11 +1,12 @@
 //! Which export a name means, and who may open it.
 
+use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_nbd::{Peer, Refusal};
-use tidewater_ownership::{DiskName, Record, Role};
+use tidewater_ownership::{Continuity, DiskName, Record, Role};
 use tidewater_volume::unblock;
 use tokio::time::timeout;
 
@@ -38,6 +39,10 @@ enum Kind {
     Follow(Box<Follower>),
 }
 
+fn parse<T: FromStr<Err: ToString>>(text: &str) -> Result<T, Refusal> {
+    text.parse().map_err(|error: T::Err| Refusal::NotFound(error.to_string()))
+}
+
 impl tidewater_nbd::Exports for Exports {
     type Device = Export;
 
@@ -59,17 +64,18 @@ impl tidewater_nbd::Exports for Exports {
 
     async fn open(&self, export: &str, peer: &Peer) -> Result<Export, Refusal> {
         let followed = export.strip_prefix(FOLLOW);
-        let name: DiskName = followed
-            .unwrap_or(export)
-            .parse()
-            .map_err(|error| Refusal::NotFound(format!("{error}")))?;
+        let (name, continuity) = match followed.and_then(|it| it.split_once('@')) {
+            Some((name, continuity)) => (name, Some(parse(continuity)?)),
+            None => (followed.unwrap_or(export), None),
+        };
+        let name: DiskName = parse(name)?;
         if !may_open(peer.identity(), &name) {
             return Err(Refusal::Forbidden(format!(
                 "only a guest certificate named {name} opens that disk"
             )));
         }
         let kind = if followed.is_some() {
-            Kind::Follow(Box::new(self.follow(&name, peer).await?))
+            Kind::Follow(Box::new(self.follow(&name, continuity, peer).await?))
         } else {
             let starting = || {
                 Refusal::Unavailable(format!("{name} is not ready here; is a controller in reach?"))
@@ -85,18 +91,31 @@ impl Exports {
         self.0.records().find(|(_, record)| record.name == *name)
     }
 
-    async fn follow(&self, name: &DiskName, peer: &Peer) -> Result<Follower, Refusal> {
+    /// A client that reconnects by itself names the `continuity` that its guest relies on.
+    async fn follow(
+        &self,
+        name: &DiskName,
+        continuity: Option<Continuity>,
+        peer: &Peer,
+    ) -> Result<Follower, Refusal> {
         let (context, briefing) = (&self.0.context, self.locate(name).await?);
         let host = context.name().as_str();
+        let record = Arc::clone(&briefing.record);
+        let continuity = continuity.unwrap_or(record.continuity());
+        if record.has_broken(continuity) || continuity.since > record.epoch {
+            return Err(Refusal::NotFound(format!(
+                "writes to {name} may have been lost since this name was given out. Restart the \
+                 guest with the name that `tidewater disk attach {name} --host {host}` prints"
+            )));
+        }
+        let follower = Follower::new(&self.0, briefing).relying_on(continuity);
         match peer {
-            Peer::Authenticated(_, voucher) => {
-                Ok(Follower::new(&self.0, briefing).vouching(voucher.clone()))
-            }
+            Peer::Authenticated(_, voucher) => Ok(follower.vouching(voucher.clone())),
             // The owner would refuse it, and the guest would only find out by hanging.
-            _ if context.security.is_tls() && !has_part(host, &briefing.record) => {
+            _ if context.security.is_tls() && !has_part(host, &record) => {
                 Err(Refusal::Forbidden(no_part(host, name)))
             }
-            _ => Ok(Follower::new(&self.0, briefing)),
+            _ => Ok(follower),
         }
     }
 

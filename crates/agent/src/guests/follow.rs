@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_mirror::{Class, Link};
 use tidewater_nbd::{Client, ClientError};
-use tidewater_ownership::{CopyId, Epoch, Record};
+use tidewater_ownership::{Continuity, CopyId, Epoch, Record};
 use tidewater_transport::Voucher;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 use super::own::OwnCopy;
 use crate::context::{Backoff, Briefing, News};
 use crate::copy::Copy;
-use crate::greeting::{Answer, Greeting, Wish, dial, overhead};
+use crate::greeting::{Answer, Greeting, Session, Wish, dial, overhead};
 use crate::host::Host;
 
 /// After this long without an answer, the registry is asked whether the owner has changed.
@@ -35,9 +35,9 @@ pub(super) struct Follower {
     host: Arc<Host>,
     news: News,
     size_bytes: u64,
-    /// As it was when the guest connected.
-    unbroken_since: Epoch,
-    session: u64,
+    /// As it was when the guest connected, unless it has been here before.
+    continuity: Continuity,
+    session: Session,
     attempts: AtomicU64,
     voucher: Option<Voucher>,
     complaint: Once,
@@ -49,8 +49,16 @@ pub(super) struct Follower {
 
 #[derive(Debug)]
 enum Route {
-    Local(Arc<Copy>),
-    Remote(Remote),
+    Local(Arc<Copy>, Epoch),
+    Remote(Remote, Epoch),
+}
+
+impl Route {
+    /// As the owner said when the route was made.
+    fn unbroken_since(&self) -> Epoch {
+        let (Self::Local(_, since) | Self::Remote(_, since)) = self;
+        *since
+    }
 }
 
 #[derive(Debug)]
@@ -69,15 +77,16 @@ fn severed(why: &str) -> Error {
 
 impl Follower {
     pub(super) fn new(host: &Arc<Host>, briefing: Briefing) -> Self {
-        let Record { size_bytes, unbroken_since, .. } = *briefing.record;
+        let (size_bytes, continuity) = (briefing.record.size_bytes, briefing.record.continuity());
+        let (through, incarnation) = (host.context.name().clone(), host.context.incarnation);
         let news = News::default();
         news.learn(briefing);
         Self {
             host: Arc::clone(host),
             news,
             size_bytes,
-            unbroken_since,
-            session: fastrand::u64(..),
+            continuity,
+            session: Session { through, incarnation, id: fastrand::u64(..) },
             attempts: 0.into(),
             voucher: None,
             complaint: Once::new(),
@@ -90,6 +99,23 @@ impl Follower {
     /// For a guest that showed a certificate. With that, this host needs no part in the disk.
     pub(super) fn vouching(self, voucher: Voucher) -> Self {
         Self { voucher: Some(voucher), ..self }
+    }
+
+    /// For a guest that may have been acknowledged writes on an earlier connection.
+    pub(super) fn relying_on(self, continuity: Continuity) -> Self {
+        Self { continuity, ..self }
+    }
+
+    /// Waits for the owner to serve. One that is starting may have yet to admit a loss, and a guest
+    /// that has written nothing should not suffer for it.
+    pub(super) async fn await_continuity(host: &Arc<Host>, briefing: Briefing) -> Continuity {
+        let mut scout = Self::new(host, briefing);
+        let known = scout.continuity;
+        scout.continuity.since = Epoch(u64::MAX);
+        scout
+            .search(None)
+            .await
+            .map_or(known, |route| Continuity { since: route.unbroken_since(), ..known })
     }
 
     /// The newest record that this connection or this host has heard of.
@@ -120,19 +146,22 @@ impl Follower {
         {
             return Ok(route);
         }
-        if let Some(Route::Remote(remote)) = self.route.lock().take().as_deref() {
+        if let Some(Route::Remote(remote, _)) = self.route.lock().take().as_deref() {
             remote.abandoned.cancel();
         }
         let mut backoff = Backoff::up_to(Duration::from_millis(250));
         for tries in 0.. {
             let record = self.record();
+            if record.has_broken(self.continuity) {
+                break;
+            }
             let found = tokio::select! {
                 found = self.connect(&record) => found,
                 replaced = self.until_replaced(record.owner.copy) => replaced.map(|()| None)?,
             };
             match found {
-                Some((_, since)) if since > self.unbroken_since => break,
-                Some((route, _)) => {
+                Some(route) if route.unbroken_since() > self.continuity.since => break,
+                Some(route) => {
                     return Ok(Arc::clone(self.route.lock().insert(Arc::new(route))));
                 }
                 None if self.record().owner != record.owner => {}
@@ -144,18 +173,18 @@ impl Follower {
         Err(severed("the owner may have lost unflushed writes"))
     }
 
-    /// A route to the owner that `record` names, and since when it has lost no write. There is none
-    /// until the owner has grown to the size that the guest was told.
-    async fn connect(&self, record: &Record) -> Option<(Route, Epoch)> {
+    /// A route to the owner that `record` names. There is none until the owner has grown to
+    /// the size that the guest was told.
+    async fn connect(&self, record: &Record) -> Option<Route> {
         let (context, owner) = (&self.host.context, &record.owner);
         if owner.host == *context.name() {
             let copy = self.host.disk(record.id)?.copy(owner.copy)?;
             let since = copy.ownership().await?;
             return (copy.volume.size_bytes() >= self.size_bytes)
-                .then_some((Route::Local(copy), since));
+                .then_some(Route::Local(copy, since));
         }
         let wish = Wish::Forward {
-            session: self.session,
+            session: self.session.clone(),
             attempt: self.attempts.fetch_add(1, Ordering::Relaxed),
             voucher: self.voucher.clone(),
         };
@@ -181,7 +210,7 @@ impl Follower {
             heard_at: Instant::now().into(),
             abandoned: CancellationToken::new(),
         };
-        Some((Route::Remote(remote), unbroken_since))
+        Some(Route::Remote(remote, unbroken_since))
     }
 
     async fn until_replaced(&self, owner: CopyId) -> Result<(), Error> {
@@ -248,14 +277,14 @@ impl BlockDevice for Follower {
         loop {
             let answer = match route.as_deref() {
                 None => None,
-                Some(Route::Local(copy)) => {
+                Some(Route::Local(copy, _)) => {
                     // The record may be larger than the copy, which would not track such a write.
                     if copy.volume.size_bytes() < self.size_bytes {
                         request.check(&OwnCopy::new(Arc::clone(copy)))?;
                     }
                     Some(copy.volume.execute(request.clone(), self.hung_up.cancelled()).await)
                 }
-                Some(Route::Remote(remote)) => {
+                Some(Route::Remote(remote, _)) => {
                     let forwarded =
                         self.hung_up.run_until_cancelled(self.forward(remote, &request));
                     Box::pin(forwarded).await.ok_or_else(gone)?

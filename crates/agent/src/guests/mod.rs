@@ -3,6 +3,10 @@
 mod exports;
 mod follow;
 mod own;
+mod sockets;
+mod unix;
 
 pub(crate) use exports::Exports;
 pub(crate) use own::OwnCopy;
+pub(crate) use sockets::keep_sockets;
+pub(crate) use unix::listen_unix;

@@ -21,6 +21,10 @@ pub struct Disk {
     pub copies: Vec<DiskCopy>,
     pub standby: Option<Standby>,
     pub vm: Option<String>,
+    /// The hosts that keep a socket for its guest.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub attached: Vec<HostName>,
     /// The move under way.
     #[schema(value_type = Option<String>)]
     pub moving: Option<MoveId>,
@@ -111,6 +115,25 @@ pub struct RecoveredFrom {
     #[schema(value_type = Option<String>, format = DateTime)]
     pub point_taken_at: Option<Timestamp>,
     pub age_seconds: Option<f64>,
+}
+
+/// How a hypervisor on `host` reaches the disk, wherever that is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Attachment {
+    #[schema(value_type = String)]
+    pub disk: DiskName,
+    #[schema(value_type = String)]
+    pub host: HostName,
+    /// For vhost-user-blk.
+    #[schema(value_type = String)]
+    pub socket: PathBuf,
+    /// The address and the export, together.
+    pub nbd_uri: String,
+    pub nbd_address: String,
+    /// Safe to reconnect to: it is refused once acknowledged writes may have been lost.
+    pub nbd_export: String,
+    /// Whether NBD needs the guest's certificate.
+    pub nbd_tls: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]

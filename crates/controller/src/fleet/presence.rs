@@ -1,6 +1,7 @@
 //! One host's latest report.
 
 use std::collections::{BTreeMap, HashMap};
+use std::path::PathBuf;
 
 use tidewater_api::agent::{CopyReport, CopyState, MoveReport, Report, StandbyReport};
 use tidewater_ownership::{CopyId, DiskName, MoveId};
@@ -25,6 +26,7 @@ pub(crate) struct Presence {
     pub capacity_bytes: u64,
     pub free_bytes: u64,
     pub guests: BTreeMap<DiskName, u32>,
+    pub sockets: BTreeMap<DiskName, Result<PathBuf, String>>,
     pub forwarded_bytes_per_second: u64,
     pub copies: HashMap<CopyId, CopyReport>,
     /// The copies that may deserve an alert.
@@ -58,6 +60,7 @@ impl Presence {
             capacity_bytes: report.capacity_bytes,
             free_bytes: report.free_bytes,
             guests: report.guests,
+            sockets: report.sockets,
             forwarded_bytes_per_second: report.forwarded_bytes_per_second,
             troubled: troubled.map(|copy| copy.copy).collect(),
             copies: report.copies.into_iter().map(|it| (it.copy, it)).collect(),

@@ -2,6 +2,7 @@
 
 mod access;
 mod agents;
+mod attachments;
 mod dashboard;
 mod destination;
 mod disks;
@@ -50,6 +51,7 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
         .merge(hosts::routes())
         .merge(disks::routes())
         .merge(resizing::routes())
+        .merge(attachments::routes())
         .merge(standbys::routes())
         .merge(moves::routes())
         .merge(evacuations::routes())

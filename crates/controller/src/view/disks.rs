@@ -19,6 +19,7 @@ impl Cluster {
             copies: record.copies().filter_map(|part| self.copy(record, part)).collect(),
             standby: self.standby(record),
             vm: record.vm.clone(),
+            attached: record.attached.clone(),
             moving: record.moving.as_ref().map(|job| job.id),
             serving: self.is_serving(record),
             allocated_bytes: owner.map_or(0, |copy| copy.allocated_bytes),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_api::{Host, Rack, Status};
-use tidewater_ownership::{HostName, Role};
+use tidewater_ownership::{HostName, Record, Role};
 
 use super::Cluster;
 use crate::clock;
@@ -21,6 +21,11 @@ impl Cluster {
         let (presence, up) = (self.presence(name), self.is_up(name));
         let guests =
             presence.iter().flat_map(|it| it.guests.values()).map(|it| u64::from(*it)).sum();
+        // An agent that has just started doesn't know yet whether its guests will be back.
+        let is_listening =
+            |record: &Record| presence.is_some_and(|it| it.sockets.contains_key(&record.name));
+        let knows_guests =
+            self.catalog.on_host(name).all(|it| !it.attached.contains(name) || is_listening(it));
         let registration = &entry.registration;
         Host {
             name: name.clone(),
@@ -28,7 +33,7 @@ impl Cluster {
             up,
             cordoned: entry.cordoned || self.catalog.evacuation_of(name).is_some(),
             // A host that is only cut off from the controllers may still have its guests.
-            safe_to_power_off: up && disks + standbys + incoming + guests == 0,
+            safe_to_power_off: up && knows_guests && disks + standbys + incoming + guests == 0,
             disks,
             standbys,
             incoming,

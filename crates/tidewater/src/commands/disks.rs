@@ -47,6 +47,20 @@ pub(crate) enum DiskCommand {
         #[arg(long)]
         prefix: Option<String>,
     },
+    /// Give a hypervisor a socket that follows the disk, and print the lines to paste
+    Attach {
+        disk: DiskName,
+        /// Where the guest runs. It need not be the owner
+        #[arg(long)]
+        host: HostName,
+    },
+    /// Remove a host's socket for a disk. Refused while a guest there uses the disk
+    Detach {
+        disk: DiskName,
+        /// Where the guest ran
+        #[arg(long)]
+        host: HostName,
+    },
     /// Grow a disk, and its standby. Guests see the new size when they next connect
     Resize {
         disk: DiskName,
@@ -95,6 +109,11 @@ impl DiskCommand {
             Self::List { host, vm, standby, prefix } => {
                 output.show(&client.disks(&DiskFilter { host, vm, standby, prefix }).await?)
             }
+            Self::Attach { disk, host } => output.show(&client.attach_disk(&disk, &host).await?),
+            Self::Detach { disk, host } => output.answer(
+                &client.detach_disk(&disk, &host).await?,
+                format!("Detached {disk} from {host}."),
+            ),
             Self::Resize { disk, size } => output.show(&client.resize_disk(&disk, size).await?),
             Self::Delete { disk } => {
                 output.answer(&client.delete_disk(&disk).await?, format!("Deleted {disk}."))

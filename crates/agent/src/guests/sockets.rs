@@ -1,0 +1,173 @@
+//! A vhost-user-blk socket for each disk that is attached to this host.
+
+use std::collections::{BTreeMap, HashMap};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use tidewater_ownership::{Continuity, DiskId, DiskName, Epoch, Record};
+use tidewater_vhost::Stamp;
+use tokio::net::UnixListener;
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+
+use super::follow::Follower;
+use super::unix::listen_unix;
+use crate::context::{Briefing, News};
+use crate::host::Host;
+
+const EXTENSION: &str = "sock";
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// After a restart, a guest counts as attached for this long while it may be on its way back.
+/// QEMU's NBD client tries at least every 16 s.
+const RETURN_PATIENCE: Duration = Duration::from_secs(20);
+
+/// Dropping it closes the listener. The file stays, as a sign that a guest may return.
+struct Socket {
+    disk: DiskName,
+    listening: AbortHandle,
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        self.listening.abort();
+    }
+}
+
+/// Keeps the sockets as the orders say.
+pub(crate) async fn keep_sockets(host: Arc<Host>) {
+    let (config, mut orders) = (&host.context.config, host.has_orders.subscribe());
+    let directory = config.vhost_dir.clone().unwrap_or_else(|| config.data.join("vhost"));
+    let mut sockets = HashMap::<DiskId, Socket>::new();
+    drop(orders.wait_for(|has_orders| *has_orders).await);
+    loop {
+        let wanted = host.attached.lock().clone();
+        sockets.retain(|id, _| wanted.contains_key(id));
+        let mut states = BTreeMap::new();
+        for (id, news) in wanted {
+            let Some(record) = news.record() else { continue };
+            let path = directory.join(format!("{}.{EXTENSION}", record.name));
+            let mut state = Ok(path.clone());
+            if !sockets.contains_key(&id) {
+                match open(Arc::new(Followed { host: Arc::clone(&host), news }), &path) {
+                    Ok(socket) => drop(sockets.insert(id, socket)),
+                    Err(error) => {
+                        state = Err(format!("cannot listen on {}: {error}", path.display()))
+                    }
+                }
+            }
+            states.insert(record.name.clone(), state);
+        }
+        let is_retrying = states.values().any(Result::is_err);
+        let before = std::mem::replace(&mut *host.sockets.lock(), states.clone());
+        for (disk, state) in &before {
+            if let (Ok(path), false) = (state, sockets.values().any(|it| it.disk == *disk)) {
+                drop(fs::remove_file(path));
+            }
+        }
+        if before != states {
+            host.context.report_due.notify_one();
+        }
+        tokio::select! {
+            _ = orders.changed() => {}
+            () = sleep(RETRY_INTERVAL), if is_retrying => {}
+        }
+    }
+}
+
+fn open(disk: Arc<Followed>, path: &Path) -> io::Result<Socket> {
+    let directory = path.parent().map(PathBuf::from).unwrap_or_default();
+    fs::DirBuilder::new().recursive(true).mode(0o750).create(&directory)?;
+    let name = disk.record().name.clone();
+    let mut returning = path.exists().then(|| disk.host.attach(&name));
+    let listener = listen_unix(path)?;
+    // The directory's group is the one that hypervisors run in.
+    std::os::unix::fs::chown(path, None, Some(fs::metadata(directory)?.gid()))?;
+    let listening = tokio::spawn(async move {
+        // One hypervisor at a time, so that no write of one lands over a write of the next.
+        loop {
+            let accepted = timeout(RETURN_PATIENCE, accept(&listener)).await;
+            let attending = accepted.map(|socket| attend(socket, Arc::clone(&disk)));
+            drop(returning.take());
+            if let Ok(attending) = attending
+                && let Err(error) = attending.await
+            {
+                tracing::warn!(disk = %disk.record().name, %error, "a hypervisor's connection ended");
+            }
+        }
+    });
+    Ok(Socket { disk: name, listening: listening.abort_handle() })
+}
+
+async fn accept(listener: &UnixListener) -> UnixStream {
+    loop {
+        match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
+            Ok(socket) => return socket,
+            Err(_) => sleep(RETRY_INTERVAL).await,
+        }
+    }
+}
+
+/// Starts at once, and carries on if the future is dropped.
+fn attend(socket: UnixStream, disk: Arc<Followed>) -> impl Future<Output = io::Result<()>> {
+    let (finish, finished) = tokio::sync::oneshot::channel();
+    let name = disk.record().name.clone();
+    let span = tracing::info_span!("vhost", disk = %name);
+    let attachment = disk.host.attach(&name);
+    let spawned = thread::Builder::new().name(format!("vhost {name}")).spawn(move || {
+        let _attachment = attachment;
+        drop(finish.send(span.in_scope(|| tidewater_vhost::serve(socket, &*disk))));
+    });
+    async move {
+        spawned?;
+        finished.await.map_err(io::Error::other)?
+    }
+}
+
+/// The disk behind a socket, wherever it is.
+struct Followed {
+    host: Arc<Host>,
+    news: News,
+}
+
+impl Followed {
+    fn briefing(&self) -> Briefing {
+        self.news.briefing().expect("it was attached by a record")
+    }
+
+    fn record(&self) -> Arc<Record> {
+        self.briefing().record
+    }
+}
+
+fn stamp(Continuity { since, disk }: Continuity) -> Stamp {
+    [since.0, disk]
+}
+
+impl tidewater_vhost::Disk for Followed {
+    type Device = Follower;
+
+    fn name(&self) -> String {
+        self.record().name.to_string()
+    }
+
+    fn size_bytes(&self) -> u64 {
+        self.record().size_bytes
+    }
+
+    fn known_stamp(&self) -> Stamp {
+        stamp(self.record().continuity())
+    }
+
+    async fn current_stamp(&self) -> Stamp {
+        stamp(Follower::await_continuity(&self.host, self.briefing()).await)
+    }
+
+    fn open(&self, [since, disk]: Stamp) -> Follower {
+        let continuity = Continuity { since: Epoch(since), disk };
+        Follower::new(&self.host, self.briefing()).relying_on(continuity)
+    }
+}

@@ -1,0 +1,51 @@
+//! What a guest relies on when it reconnects.
+
+use std::fmt;
+use std::str::FromStr;
+
+use crate::ids::Epoch;
+use crate::record::Record;
+
+/// One stretch of one disk's life in which no acknowledged write can have been lost. Moves and
+/// restarts don't end it. The owner's loss of power does, and so does deleting the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Continuity {
+    pub since: Epoch,
+    /// Random bits of the disk's id, which tell it from a later disk of the same name.
+    pub disk: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("what follows the @ must be as `tidewater disk attach` printed it")]
+pub struct BadContinuity;
+
+impl Record {
+    pub fn continuity(&self) -> Continuity {
+        let disk = self.id.as_u64_pair().1 & u64::from(u32::MAX);
+        Continuity { since: self.unbroken_since, disk }
+    }
+
+    /// Whether this record shows that `continuity` is over. An older record cannot.
+    pub fn has_broken(&self, continuity: Continuity) -> bool {
+        let now = self.continuity();
+        self.deleted || now.disk != continuity.disk || now.since > continuity.since
+    }
+}
+
+impl fmt::Display for Continuity {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{}-{:08x}", self.since, self.disk)
+    }
+}
+
+impl FromStr for Continuity {
+    type Err = BadContinuity;
+
+    fn from_str(text: &str) -> Result<Self, BadContinuity> {
+        let (since, disk) = text.split_once('-').ok_or(BadContinuity)?;
+        match (since.parse(), u64::from_str_radix(disk, 16)) {
+            (Ok(since), Ok(disk)) => Ok(Self { since: Epoch(since), disk }),
+            _ => Err(BadContinuity),
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! What to tell a hypervisor about an attachment.
+
+use tidewater_api::Attachment;
+
+use crate::output::ForPeople;
+
+impl ForPeople for Attachment {
+    fn for_people(&self) -> String {
+        let Self { disk, host, nbd_export, .. } = self;
+        let socket = self.socket.display();
+        let (address, port) = self.nbd_address.rsplit_once(':').unwrap_or_default();
+        let address = address.trim_matches(['[', ']']);
+        let (credentials, tls) = match self.nbd_tls {
+            true => (
+                "\n  -object tls-creds-x509,id=disk0-tls,endpoint=client,dir=GUEST_CERTIFICATES",
+                ",tls-creds=disk0-tls",
+            ),
+            false => ("", ""),
+        };
+        format!(
+            "\
+{disk} is attached to {host}, at {socket}
+
+QEMU, with the VM's memory in place of 4G:
+  -m 4G -object memory-backend-memfd,id=ram,size=4G,share=on -machine memory-backend=ram
+  -chardev socket,id=disk0,path={socket},reconnect=1
+  -device vhost-user-blk-pci,chardev=disk0
+
+libvirt:
+  <memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>
+  <disk type='vhostuser' device='disk'>
+    <driver name='qemu' type='raw'/>
+    <source type='unix' path='{socket}'><reconnect enabled='yes' timeout='1'/></source>
+    <target dev='vda' bus='virtio'/>
+  </disk>
+
+Cloud Hypervisor:
+  --memory size=4G,shared=on --disk vhost_user=on,socket={socket}
+
+QEMU over NBD instead. This name is refused once writes may have been lost; then attach again:{credentials}
+  -blockdev nbd,node-name=disk0,server.type=inet,server.host={address},server.port={port},\
+export={nbd_export},reconnect-delay=60,discard=unmap{tls}
+  -device virtio-blk-pci,drive=disk0"
+        )
+    }
+}
