@@ -1,5 +1,6 @@
 //! A vhost-user-blk socket for each disk that is attached to this host.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::os::unix::net::UnixStream;
@@ -51,9 +52,9 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
             let Some(record) = news.record() else { continue };
             let path = directory.join(format!("{}.{EXTENSION}", record.name));
             let mut state = Ok(path.clone());
-            if !sockets.contains_key(&id) {
+            if let Entry::Vacant(place) = sockets.entry(id) {
                 match open(Arc::new(Followed { host: Arc::clone(&host), news }), &path) {
-                    Ok(socket) => drop(sockets.insert(id, socket)),
+                    Ok(socket) => _ = place.insert(socket),
                     Err(error) => {
                         state = Err(format!("cannot listen on {}: {error}", path.display()))
                     }

@@ -233,6 +233,7 @@ impl State {
             })
         });
         let mut report = Report {
+            sockets: Default::default(),
             protocol_version: PROTOCOL_VERSION,
             registration,
             incarnation,

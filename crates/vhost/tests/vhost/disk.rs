@@ -1,0 +1,107 @@
+//! A disk in memory that tells what it was asked, and can hold a request back.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_device::{BlockDevice, Error, Reply, Request};
+use tidewater_vhost::{Disk, Stamp};
+use tokio::sync::watch;
+
+pub(crate) const SIZE_BYTES: usize = 1 << 20;
+/// Writes here wait while the disk is holding, and are lost if their server goes meanwhile.
+pub(crate) const SLOW_OFFSET: u64 = 64 << 10;
+
+#[derive(Default)]
+pub(crate) struct State {
+    pub bytes: Vec<u8>,
+    pub stamp: Stamp,
+    pub executed: Vec<Request>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Slow {
+    Passes,
+    Held,
+    Lost,
+}
+
+#[derive(Clone)]
+pub(crate) struct Ram {
+    pub state: Arc<Mutex<State>>,
+    pub slow: watch::Sender<Slow>,
+    /// The stamp that it was opened with.
+    opened_with: Stamp,
+}
+
+impl Ram {
+    pub(crate) fn new() -> Self {
+        let state = Mutex::new(State { bytes: vec![0; SIZE_BYTES], ..State::default() }).into();
+        Self { state, slow: watch::Sender::new(Slow::Passes), opened_with: Stamp::default() }
+    }
+
+    pub(crate) fn lose_writes(&self) {
+        self.state.lock().stamp[0] += 1;
+    }
+}
+
+impl Disk for Ram {
+    type Device = Self;
+
+    fn name(&self) -> String {
+        "ram".into()
+    }
+
+    fn size_bytes(&self) -> u64 {
+        SIZE_BYTES as u64
+    }
+
+    fn known_stamp(&self) -> Stamp {
+        self.state.lock().stamp
+    }
+
+    async fn current_stamp(&self) -> Stamp {
+        self.known_stamp()
+    }
+
+    fn open(&self, stamp: Stamp) -> Self {
+        Self { opened_with: stamp, ..self.clone() }
+    }
+}
+
+impl BlockDevice for Ram {
+    fn size_bytes(&self) -> u64 {
+        SIZE_BYTES as u64
+    }
+
+    fn is_read_only(&self) -> bool {
+        false
+    }
+
+    async fn execute(&self, request: Request) -> Result<Reply, Error> {
+        if matches!(request, Request::Write { offset: SLOW_OFFSET, .. }) {
+            let mut slow = self.slow.subscribe();
+            if *slow.wait_for(|slow| *slow != Slow::Held).await.unwrap() == Slow::Lost {
+                return Err(Error::Io("its server has died".into()));
+            }
+        }
+        let state = &mut *self.state.lock();
+        if state.stamp != self.opened_with {
+            return Err(Error::Severed("writes were lost".into()));
+        }
+        state.executed.push(request.clone());
+        let range = |offset: u64, length: u64| {
+            usize::try_from(offset).unwrap()..usize::try_from(offset + length).unwrap()
+        };
+        match request {
+            Request::Read { offset, length } => {
+                return Ok(Reply::Data(state.bytes[range(offset, length.into())].to_vec().into()));
+            }
+            Request::Write { offset, data, .. } => {
+                state.bytes[range(offset, data.len() as u64)].copy_from_slice(&data);
+            }
+            Request::Zero { offset, length, .. } => state.bytes[range(offset, length)].fill(0),
+            Request::Flush | Request::Extents { .. } => {}
+        }
+        Ok(Reply::Done)
+    }
+}

@@ -1,0 +1,249 @@
+//! A hypervisor and its guest's driver. The guest's memory is a file, and its addresses offsets.
+
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixStream;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use rustix::fs::{MemfdFlags, memfd_create};
+use vhost::vhost_user::message::{VhostUserHeaderFlag, VhostUserInflight, VhostUserVirtioFeatures};
+use vhost::vhost_user::{Frontend, VhostUserFrontend};
+use vhost::{VhostBackend, VhostUserDirtyLogRegion, VhostUserMemoryRegionInfo, VringConfigData};
+use virtio_bindings::virtio_blk::VIRTIO_BLK_T_OUT;
+use vmm_sys_util::eventfd::{EFD_NONBLOCK, EventFd};
+
+use crate::disk::Ram;
+
+pub(crate) const MEMORY_BYTES: u64 = 1 << 20;
+pub(crate) const RING_SIZE: u16 = 64;
+pub(crate) const NEXT: u16 = 1;
+pub(crate) const WRITABLE: u16 = 2;
+pub(crate) const INDIRECT: u16 = 4;
+pub(crate) const OK: u8 = 0;
+pub(crate) const FAILED: u8 = 1;
+pub(crate) const UNSUPPORTED: u8 = 2;
+pub(crate) const LOG_ALL: u64 = VhostUserVirtioFeatures::LOG_ALL.bits();
+
+const RINGS: u16 = 2;
+/// Within a ring's pages, which start with its descriptors.
+const AVAILABLE: u64 = 0x800;
+pub(crate) const USED: u64 = 0x1000;
+const HYPERVISOR_ADDRESS: u64 = 0x7000_0000;
+
+/// Address, length, flags, next.
+pub(crate) type Descriptor = (u64, u32, u16, u16);
+
+pub(crate) struct Driver {
+    pub memory: File,
+    /// What the guest accepts of what is offered.
+    pub features: u64,
+    /// The ring that requests go to.
+    pub ring: u16,
+    notes: Option<(VhostUserInflight, File)>,
+    connection: Option<(Frontend, JoinHandle<std::io::Result<()>>)>,
+    kicks: [EventFd; 2],
+    free: u64,
+    next_head: u16,
+}
+
+/// A request that has been made.
+#[derive(Clone, Copy)]
+pub(crate) struct Ticket {
+    pub head: u16,
+    pub data: u64,
+    pub status: u64,
+}
+
+pub(crate) fn shared(bytes: u64) -> File {
+    let file = File::from(memfd_create("test", MemfdFlags::CLOEXEC).unwrap());
+    file.set_len(bytes).unwrap();
+    file
+}
+
+fn event() -> EventFd {
+    EventFd::new(EFD_NONBLOCK).unwrap()
+}
+
+fn start_of(ring: u16) -> u64 {
+    u64::from(ring) * 0x2000
+}
+
+impl Driver {
+    pub(crate) fn new() -> Self {
+        let (memory, kicks) = (shared(MEMORY_BYTES), [event(), event()]);
+        let (features, free) = (!LOG_ALL, start_of(RINGS));
+        Self { memory, features, ring: 0, notes: None, connection: None, kicks, free, next_head: 0 }
+    }
+
+    pub(crate) fn on(disk: &Ram) -> Self {
+        let mut driver = Self::new();
+        driver.connect(disk);
+        driver
+    }
+
+    /// As QEMU does after a server's death, it takes each ring's used index for its base.
+    pub(crate) fn connect(&mut self, disk: &Ram) {
+        self.connect_at(disk, [0, 1].map(|ring| self.index(start_of(ring) + USED)));
+    }
+
+    pub(crate) fn connect_at(&mut self, disk: &Ram, bases: [u16; 2]) {
+        let ((ours, theirs), disk) = (UnixStream::pair().unwrap(), disk.clone());
+        let server = thread::spawn(move || tidewater_vhost::serve(theirs, &disk));
+        let mut frontend = Frontend::from_stream(ours, RINGS.into());
+        frontend.set_features(frontend.get_features().unwrap() & self.features).unwrap();
+        let protocol = frontend.get_protocol_features().unwrap();
+        frontend.set_protocol_features(protocol).unwrap();
+        frontend.set_hdr_flags(VhostUserHeaderFlag::NEED_REPLY);
+        let asked = VhostUserInflight::new(0, 0, RINGS, RING_SIZE);
+        let notes = self.notes.get_or_insert_with(|| frontend.get_inflight_fd(&asked).unwrap());
+        frontend.set_inflight_fd(&notes.0, notes.1.as_raw_fd()).unwrap();
+        let region = VhostUserMemoryRegionInfo {
+            memory_size: MEMORY_BYTES,
+            userspace_addr: HYPERVISOR_ADDRESS,
+            mmap_handle: self.memory.as_raw_fd(),
+            ..Default::default()
+        };
+        frontend.set_mem_table(&[region]).unwrap();
+        for ring in 0..RINGS {
+            let (index, start) = (ring.into(), HYPERVISOR_ADDRESS + start_of(ring));
+            let layout = VringConfigData {
+                queue_max_size: RING_SIZE,
+                queue_size: RING_SIZE,
+                desc_table_addr: start,
+                avail_ring_addr: start + AVAILABLE,
+                used_ring_addr: start + USED,
+                ..Default::default()
+            };
+            frontend.set_vring_num(index, RING_SIZE).unwrap();
+            frontend.set_vring_addr(index, &layout).unwrap();
+            frontend.set_vring_base(index, bases[index]).unwrap();
+            frontend.set_vring_kick(index, &self.kicks[index]).unwrap();
+            frontend.set_vring_call(index, &event()).unwrap();
+        }
+        (0..RINGS).for_each(|ring| frontend.set_vring_enable(ring.into(), true).unwrap());
+        self.connection = Some((frontend, server));
+    }
+
+    pub(crate) fn frontend(&mut self) -> &mut Frontend {
+        &mut self.connection.as_mut().unwrap().0
+    }
+
+    /// The server answers nothing more once it has seen this. The thread is its last requests'.
+    pub(crate) fn hang_up(&mut self) -> JoinHandle<std::io::Result<()>> {
+        self.connection.take().unwrap().1
+    }
+
+    /// As after a migration, or a reset.
+    pub(crate) fn forget_notes(&mut self) {
+        self.notes = None;
+    }
+
+    /// Returns the log.
+    pub(crate) fn start_logging(&mut self) -> File {
+        let (log, frontend) = (shared(4096), self.frontend());
+        let region = VhostUserDirtyLogRegion {
+            mmap_size: 4096,
+            mmap_offset: 0,
+            mmap_handle: log.as_raw_fd(),
+        };
+        frontend.set_log_base(0, Some(region)).unwrap();
+        frontend.set_features(frontend.get_features().unwrap()).unwrap();
+        log
+    }
+
+    /// Returns the rings' bases.
+    pub(crate) fn stop(&mut self) -> [u16; 2] {
+        [0, 1].map(|ring| self.frontend().get_vring_base(ring).unwrap().try_into().unwrap())
+    }
+
+    pub(crate) fn read(&self, address: u64, length: usize) -> Vec<u8> {
+        let mut bytes = vec![0; length];
+        self.memory.read_exact_at(&mut bytes, address).unwrap();
+        bytes
+    }
+
+    /// Puts `bytes` at the start of a fresh page.
+    pub(crate) fn place(&mut self, bytes: &[u8]) -> u64 {
+        let address = self.free;
+        self.free = (address + 1 + bytes.len() as u64).next_multiple_of(4096);
+        self.memory.write_all_at(bytes, address).unwrap();
+        address
+    }
+
+    pub(crate) fn header(&mut self, kind: u32, offset: u64) -> u64 {
+        self.place(&[u64::from(kind).to_le_bytes(), (offset / 512).to_le_bytes()].concat())
+    }
+
+    pub(crate) fn table(descriptors: &[Descriptor], first: u16) -> Vec<u8> {
+        let encode = |&(address, length, flags, next): &Descriptor| {
+            let next = next.wrapping_add(first).to_le_bytes();
+            [&address.to_le_bytes()[..], &length.to_le_bytes(), &flags.to_le_bytes(), &next]
+                .concat()
+        };
+        descriptors.iter().flat_map(encode).collect()
+    }
+
+    /// Each `next` counts from the first of `descriptors`. Returns the head.
+    pub(crate) fn submit(&mut self, descriptors: &[Descriptor]) -> u16 {
+        let head = self.next_head;
+        self.next_head = (head + 4) % RING_SIZE;
+        let place = start_of(self.ring) + 16 * u64::from(head);
+        self.memory.write_all_at(&Self::table(descriptors, head), place).unwrap();
+        self.offer(head);
+        head
+    }
+
+    pub(crate) fn offer(&mut self, head: u16) {
+        let available = start_of(self.ring) + AVAILABLE;
+        let index = self.index(available);
+        let entry = available + 4 + 2 * u64::from(index % RING_SIZE);
+        self.memory.write_all_at(&head.to_le_bytes(), entry).unwrap();
+        self.memory.write_all_at(&index.wrapping_add(1).to_le_bytes(), available + 2).unwrap();
+        self.kicks[usize::from(self.ring)].write(1).unwrap();
+    }
+
+    /// `flags` are those of the data's descriptor.
+    pub(crate) fn request(&mut self, kind: u32, offset: u64, data: &[u8], flags: u16) -> Ticket {
+        let (header, length) = (self.header(kind, offset), data.len().try_into().unwrap());
+        let (data, status) = (self.place(data), self.place(&[0xff]));
+        let chain =
+            [(header, 16, NEXT, 1), (data, length, flags | NEXT, 2), (status, 1, WRITABLE, 0)];
+        Ticket { head: self.submit(&chain), data, status }
+    }
+
+    pub(crate) fn write(&mut self, offset: u64, byte: u8) -> Ticket {
+        self.request(VIRTIO_BLK_T_OUT, offset, &[byte; 512], 0)
+    }
+
+    /// The heads that have been answered, in order, as far back as the ring goes.
+    pub(crate) fn answers(&self) -> Vec<u16> {
+        let used = start_of(self.ring) + USED;
+        let (count, head) = (self.index(used), |entry| self.index(used + 2 + 8 * u64::from(entry)));
+        (count.saturating_sub(RING_SIZE)..count).map(|entry| head(entry % RING_SIZE)).collect()
+    }
+
+    /// A test that waits for a head makes too few requests to have used it twice.
+    pub(crate) fn await_answer(&self, head: u16) {
+        let start = Instant::now();
+        while !self.answers().contains(&head) {
+            assert!(start.elapsed() < Duration::from_secs(120), "{head} was never answered");
+            thread::yield_now();
+        }
+    }
+
+    pub(crate) fn status(&self, ticket: Ticket) -> u8 {
+        self.await_answer(ticket.head);
+        self.read(ticket.status, 1)[0]
+    }
+
+    pub(crate) fn write_and_wait(&mut self, offset: u64, byte: u8) -> u8 {
+        let ticket = self.write(offset, byte);
+        self.status(ticket)
+    }
+
+    fn index(&self, half: u64) -> u16 {
+        u16::from_le_bytes(self.read(half + 2, 2).try_into().unwrap())
+    }
+}

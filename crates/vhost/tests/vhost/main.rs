@@ -1,0 +1,7 @@
+//! The server, against rust-vmm's frontend and a driver that can break every rule.
+
+mod disk;
+mod driver;
+mod hostile;
+mod requests;
+mod restarts;

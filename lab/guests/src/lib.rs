@@ -1,0 +1,9 @@
+//! Linux guests in QEMU, which fsync checksummed files on ext4 and take orders on a serial port.
+//!
+//! QEMU emulates the processor, so they need neither KVM nor root.
+
+mod files;
+mod machine;
+
+pub use files::{Files, check_file_system, make_file_system};
+pub use machine::{Machine, repository};

@@ -1,0 +1,166 @@
+//! One virtual machine, and its console.
+
+use std::cell::Cell;
+use std::fs;
+use std::io::Write;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use tidewater_rig::{PATIENCE, Place, Process, Run, Sandbox, wait_for};
+
+use crate::files::Files;
+
+/// `$1` has Debian's packages, unpacked, and `$2` has the guest's init. The modules are numbered in
+/// the order in which they load.
+const MAKE_INITRD: &str = r#"
+set -e
+cd "$2"
+mkdir bin dev mnt modules proc sys tmp
+chmod +x init
+cp "$1"/bin/busybox bin
+for module in _ring '' _pci_modern_dev _pci_legacy_dev _pci _blk; do
+  cp "$(find "$1"/lib/modules -name "virtio$module.ko")" modules/$((number += 1)).ko
+done
+find . | bin/busybox cpio -o -H newc >../initrd
+cp "$1"/boot/vmlinuz-* ../kernel
+"#;
+
+pub fn repository() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
+
+/// It may be in one QEMU after another. They all append to one transcript.
+#[derive(Debug)]
+pub struct Machine<'a> {
+    sandbox: &'a Sandbox,
+    name: String,
+    tools: PathBuf,
+    /// Names the QEMU that takes orders now.
+    pub host: String,
+    qemu: Option<Process>,
+    orders: Cell<u32>,
+    boots: usize,
+}
+
+/// A connection to the console. It has to last until QEMU has passed its order on.
+struct Call(UnixStream);
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        drop(self.0.shutdown(Shutdown::Both));
+    }
+}
+
+impl<'a> Machine<'a> {
+    pub fn new(sandbox: &'a Sandbox, name: &str, host: &str) -> Result<Self> {
+        Command::new(repository().join("scripts/fetch-guest")).run()?;
+        let tools = repository().join(".cache/guest").canonicalize()?;
+        let root = sandbox.path(name).join("root");
+        fs::create_dir_all(&root)?;
+        fs::write(root.join("init"), include_str!("init.sh"))?;
+        Command::new("sh").args(["-c", MAKE_INITRD, "sh"]).args([&tools, &root]).run()?;
+        let (name, host) = (name.into(), host.into());
+        Ok(Self { sandbox, name, tools, host, qemu: None, orders: 0.into(), boots: 0 })
+    }
+
+    /// What starts it on `host`, less its disks.
+    pub fn command_line(&self, host: &str) -> String {
+        let (tools, home) = (self.tools.display(), self.sandbox.path(&self.name));
+        let (home, transcript) = (home.display(), self.transcript_path());
+        let libraries = "lib/x86_64-linux-gnu";
+        format!(
+            "env LD_LIBRARY_PATH={tools}/usr/{libraries}:{tools}/{libraries} \
+             QEMU_MODULE_DIR={tools}/usr/{libraries}/qemu {tools}/usr/bin/qemu-system-x86_64 \
+             -L {tools}/usr/share/qemu -L {tools}/usr/share/seabios -nodefaults -display none \
+             -accel tcg -smp 2 -m 256M -object memory-backend-memfd,id=ram,size=256M,share=on \
+             -machine memory-backend=ram -kernel {home}/kernel -initrd {home}/initrd \
+             -append 'console=ttyS0 loglevel=1 no_timer_check' \
+             -chardev file,id=console,append=on,path={} -serial chardev:console \
+             -serial unix:{home}/{host},server=on,wait=off",
+            transcript.display()
+        )
+    }
+
+    /// Ends any QEMU that this started before.
+    pub fn boot(&mut self, place: &Place, disks: &str) -> Result<()> {
+        self.qemu = None;
+        let line = format!("exec {} {disks}", self.command_line(&self.host));
+        let name = format!("{}-qemu", self.name);
+        self.qemu = Some(self.sandbox.spawn(&name, place.command("sh").args(["-c", &line]))?);
+        self.await_boot()
+    }
+
+    /// Resets the machine, inside the same QEMU.
+    pub fn reboot(&mut self) -> Result<()> {
+        let _call = self.send("reboot -f")?;
+        self.await_boot()
+    }
+
+    pub fn await_boot(&mut self) -> Result<()> {
+        self.boots += 1;
+        wait_for("the guest to boot", PATIENCE, || {
+            ensure!(self.transcript()?.matches("booted\n").count() == self.boots, "it has not");
+            Ok(())
+        })
+    }
+
+    /// Runs a shell command in the guest. Returns whether it succeeded, and all that the console
+    /// showed meanwhile.
+    pub fn attempt(&self, command: &str) -> Result<(bool, String)> {
+        let before = self.transcript()?.len();
+        let _call = self.send(command)?;
+        wait_for(&format!("the guest to finish `{command}`"), PATIENCE, || {
+            let (transcript, end) = (self.transcript()?, format!("done {} ", self.orders.get()));
+            let (output, status) = transcript[before..].split_once(&end).context("it has not")?;
+            Ok((status.starts_with("0\n"), output.to_owned()))
+        })
+    }
+
+    pub fn run(&self, command: &str) -> Result<String> {
+        let (has_succeeded, output) = self.attempt(command)?;
+        ensure!(has_succeeded, "`{command}` failed in the guest: {output}");
+        Ok(output)
+    }
+
+    /// The files that the guest has been told are durable. Fails if it has had any error.
+    pub fn synced(&self) -> Result<Files> {
+        let transcript = self.transcript()?;
+        ensure!(!transcript.contains("failed "), "the guest could not write or read back a file");
+        Ok(transcript.lines().filter_map(|line| line.strip_prefix("synced ")).collect())
+    }
+
+    /// Waits until every writer has synced a few more files.
+    pub fn wait_for_more(&self) -> Result<()> {
+        let before = self.synced()?;
+        wait_for("the guest to write", PATIENCE, || match self.synced() {
+            Ok(now) if !now.is_well_past(&before) => Err(anyhow::anyhow!("it has not")),
+            ended => Ok(ended.map(drop)),
+        })?
+    }
+
+    /// Fails unless the guest reads back every file that it has synced.
+    pub fn verify(&self) -> Result<()> {
+        self.synced()?.expect_in(&self.run("list_files")?)
+    }
+
+    /// The connection has to last until QEMU has passed the order on.
+    fn send(&self, command: &str) -> Result<UnixStream> {
+        self.orders.set(self.orders.get() + 1);
+        let mut port = UnixStream::connect(self.sandbox.path(&self.name).join(&self.host))?;
+        writeln!(port, "{} {command}", self.orders.get())?;
+        Ok(port)
+    }
+
+    fn transcript_path(&self) -> PathBuf {
+        self.sandbox.log_path(&self.name)
+    }
+
+    /// Its whole lines.
+    fn transcript(&self) -> Result<String> {
+        let mut bytes = fs::read(self.transcript_path())?;
+        bytes.truncate(bytes.iter().rposition(|byte| *byte == b'\n').map_or(0, |end| end + 1));
+        Ok(String::from_utf8_lossy(&bytes).replace('\r', ""))
+    }
+}

@@ -1,0 +1,55 @@
+//! `disk attach` and `disk detach`, with no VM.
+
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+use tidewater_rig::{Cluster, PATIENCE, Run, wait_for, wait_until};
+
+use crate::stage::{DISK, is_safe_to_power_off, play, three_hosts};
+
+fn attach(cluster: &Cluster, field: &str) -> Result<String> {
+    let attachment: Value = cluster.cli().json(&["disk", "attach", DISK, "--host", "cedar"])?;
+    Ok(attachment[field].as_str().context("no such field")?.to_owned())
+}
+
+#[test]
+fn a_socket_outlives_its_agent_and_holds_its_host_while_it_is_in_use() -> Result<()> {
+    play(three_hosts()?, |cluster| {
+        let detach = || cluster.cli().run(&["disk", "detach", DISK, "--host", "cedar"]);
+        let socket = attach(cluster, "socket")?;
+        ensure!(is_safe_to_power_off(cluster, "cedar")?);
+
+        let _gone = UnixStream::connect(&socket)?;
+        ensure!(detach().is_err_and(|error| error.is_refusal()));
+        cluster.node("cedar").restart()?;
+        let hypervisor = wait_for("the socket", PATIENCE, || {
+            // The guest is away for a moment, and must not be forgotten meanwhile.
+            assert!(!is_safe_to_power_off(cluster, "cedar")?);
+            Ok(UnixStream::connect(&socket)?)
+        })?;
+
+        drop(hypervisor);
+        wait_until("cedar to be free", PATIENCE, || is_safe_to_power_off(cluster, "cedar"))?;
+        detach()?;
+        wait_until("the socket to go", PATIENCE, || Ok(!Path::new(&socket).exists()))
+    })
+}
+
+#[test]
+fn the_name_for_reconnecting_outlives_moves_and_restarts_but_not_the_disk() -> Result<()> {
+    play(three_hosts()?, |cluster| {
+        let (cli, uri) = (cluster.cli(), attach(cluster, "nbd_uri")?);
+        let open = |uri: &str| cluster.client().command("nbdinfo").arg(uri).run();
+        cli.move_start(DISK, &["--to", "birch", "--wait"])?;
+        cluster.node("birch").restart()?;
+        open(&uri)?;
+        ensure!(attach(cluster, "nbd_uri")? == uri);
+
+        cli.disk_delete(DISK)?;
+        cli.disk_create(DISK, 1 << 30, "ash")?;
+        ensure!(open(&uri).is_err(), "a guest was handed another disk");
+        open(&attach(cluster, "nbd_uri")?).map(drop)
+    })
+}

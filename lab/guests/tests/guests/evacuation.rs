@@ -1,0 +1,134 @@
+//! The VM leaves with its disks, by the example that ships.
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::{env, fs};
+
+use anyhow::{Result, ensure};
+use serde_json::Value;
+use tidewater_guests::{Machine, repository};
+use tidewater_rig::{Cluster, PATIENCE, Process, Role, Run, built_binary, have_root, wait_until};
+
+use crate::power::{FLUSH, hosts_with_plugs, lose_a_write};
+use crate::stage::{DISK, expect_no_harm, is_safe_to_power_off, play, three_hosts};
+
+/// Stands in for ssh: it runs a command in the network namespace of the host's agent.
+fn ssh(cluster: &Cluster) -> String {
+    let ways = cluster.with_role(Role::Agent).map(|host| {
+        let command = host.place().command("sh");
+        let words = [command.get_program()].into_iter().chain(command.get_args());
+        let words: Vec<_> = words.map(|word| word.to_string_lossy()).collect();
+        format!("{}) {} -c \"$2\";; ", host.name(), words.join(" "))
+    });
+    format!("sh -c 'case $1 in {}esac' ssh", ways.collect::<String>())
+}
+
+fn example() -> PathBuf {
+    repository().join("examples/qemu-vm")
+}
+
+/// An operator's shell, in which the example works.
+fn shell(cluster: &Cluster, script: &str) -> Result<Command> {
+    let mut shell = cluster.client().command("sh");
+    let programs = [built_binary()?, example()].map(|program| program.with_file_name(""));
+    let path = env::var_os("PATH").unwrap_or_default();
+    shell
+        .args(["-c", script])
+        .env("PATH", env::join_paths(programs.into_iter().chain(env::split_paths(&path)))?);
+    shell.env("TIDEWATER_CONTROLLER", cluster.node("controller-0").listen_address().to_string());
+    shell
+        .env("TIDEWATER_INSECURE", "1")
+        .env("VM_SSH", ssh(cluster))
+        .env("VM_DIR", cluster.sandbox().path("web"));
+    Ok(shell)
+}
+
+/// Any QEMU that it starts ends with the sandbox.
+fn spawn(cluster: &Cluster, script: &str) -> Result<Process> {
+    cluster.sandbox().spawn("operator", &mut shell(cluster, script)?)
+}
+
+fn succeeds(mut process: Process) -> Result<bool> {
+    wait_until("a command to end", PATIENCE, || Ok(process.exit_status()?.is_some()))?;
+    Ok(process.wait()?.success())
+}
+
+fn qmp(cluster: &Cluster, host: &str, request: &str) -> Result<Value> {
+    Ok(serde_json::from_str(&shell(cluster, &format!("qemu-vm qmp web {host} {request}"))?.run()?)?)
+}
+
+fn start<'a>(cluster: &'a Cluster, host: &str, disks: &str) -> Result<Machine<'a>> {
+    let mut guest = Machine::new(cluster.sandbox(), "web", host)?;
+    fs::write(cluster.sandbox().path("web/web.cmd"), guest.command_line("{host}"))?;
+    ensure!(succeeds(spawn(cluster, &format!("qemu-vm start web {host} {disks}"))?)?);
+    guest.await_boot()?;
+    guest.run("open_disk && start_writing")?;
+    guest.wait_for_more()?;
+    Ok(guest)
+}
+
+#[test]
+fn a_vm_leaves_with_its_disks_and_stays_running_if_its_memory_cannot() -> Result<()> {
+    play(three_hosts()?, |cluster| {
+        let cli = cluster.cli();
+        cli.run(&["disk", "create", "logs", "--size", "64M", "--host", "ash", "--vm", "web"])?;
+        cli.run(&["host", "cordon", "cedar"])?;
+        let mut guest = start(cluster, "ash", "db logs")?;
+        let evacuate = || spawn(cluster, "tidewater evacuate --host ash --exec 'qemu-vm migrate'");
+        let limit = |rate| {
+            qmp(cluster, "ash", &format!("migrate-set-parameters '{{\"max-bandwidth\":{rate}}}'"))
+        };
+        let owners = || anyhow::Ok([cli.disk(DISK)?.owner, cli.disk("logs")?.owner]);
+        let cursor = cli.json::<Value>(&["events", "--once"])?["cursor"].take();
+
+        // So slow that the destination is sure to die halfway.
+        limit(100_000)?;
+        let doomed = evacuate()?;
+        wait_until("the memory to be on its way", PATIENCE, || {
+            Ok(qmp(cluster, "birch", "query-migrate")?["status"] == "active")
+        })?;
+        guest.wait_for_more()?;
+        drop(qmp(cluster, "birch", "quit"));
+        ensure!(!succeeds(doomed)?, "the evacuation claims to have worked");
+        ensure!(owners()? == ["ash", "ash"]);
+        guest.wait_for_more()?;
+        ensure!(!is_safe_to_power_off(cluster, "ash")?);
+
+        limit(1_000_000_000)?;
+        ensure!(succeeds(evacuate()?)?, "the evacuation failed");
+        ensure!(owners()? == ["birch", "birch"]);
+        ensure!(is_safe_to_power_off(cluster, "ash")?);
+        cluster.node("ash").kill();
+        guest.host = "birch".into();
+        guest.wait_for_more()?;
+        expect_no_harm(cluster, &guest)?;
+
+        let told: Value =
+            cli.json(&["events", "--once", "--after", cursor.as_str().unwrap_or_default()])?;
+        let events = told["events"].as_array().into_iter().flatten();
+        let of_disk =
+            events.filter(|it| it["kind"] == "move" && it["vm"] == "web" && it["disk"] == DISK);
+        let mut states: Vec<_> = of_disk.filter_map(|event| event["state"].as_str()).collect();
+        states.retain(|state| ["ready", "aborted", "completed"].contains(state));
+        states.dedup();
+        ensure!(states == ["ready", "aborted", "ready", "completed"], "{told}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_guest_cannot_migrate_away_from_the_news_of_a_lost_write() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    play(hosts_with_plugs()?, |cluster| {
+        let guest = start(cluster, "birch", DISK)?;
+        lose_a_write(cluster, &guest, || Ok(()))?;
+        let migrate = "TIDEWATER_VM=web TIDEWATER_DISKS=db TIDEWATER_FROM=birch TIDEWATER_TO=cedar qemu-vm migrate";
+        ensure!(!succeeds(spawn(cluster, migrate)?)?, "the guest has migrated");
+        let refusal = fs::read_to_string(cluster.sandbox().path("web/web.cedar.log"))?;
+        ensure!(refusal.contains("last_avail_idx"), "it failed for another reason: {refusal}");
+        ensure!(!guest.attempt(FLUSH)?.0, "a flush covered up a lost write");
+        Ok(())
+    })
+}

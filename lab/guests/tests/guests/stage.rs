@@ -1,0 +1,64 @@
+//! Three hosts, and a disk on ash with an empty file system.
+
+use anyhow::{Context, Result};
+use tidewater_guests::{Machine, check_file_system, make_file_system};
+use tidewater_rig::{Builder, Cluster, Run, built_binary};
+
+pub(crate) const DISK: &str = "db";
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Protocol {
+    Vhost,
+    Nbd,
+}
+
+pub(crate) fn three_hosts() -> Result<Builder> {
+    Ok(Cluster::builder(built_binary()?).hosts(["ash", "birch", "cedar"]))
+}
+
+pub(crate) fn play(cluster: Builder, story: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
+    let cluster = cluster.start()?;
+    let told = || {
+        let image = cluster.node("ash").import_dir().join("db.raw");
+        make_file_system(&image)?;
+        let import = ["disk", "import", DISK, "--path", &image.to_string_lossy()];
+        cluster.cli().run(&[&import[..], &["--host", "ash", "--vm", "web"]].concat())?;
+        story(&cluster)?;
+        cluster.ensure_no_crash()
+    };
+    cluster.sandbox().explain(told())
+}
+
+/// The lines for QEMU's disk, as `disk attach` prints them.
+pub(crate) fn attach(cluster: &Cluster, host: &str, protocol: Protocol) -> Result<String> {
+    let printed = cluster.cli().command(&["disk", "attach", DISK, "--host", host]).run()?;
+    let heading = if protocol == Protocol::Vhost { "QEMU, with" } else { "QEMU over NBD" };
+    let recipe = printed.split("\n\n").find(|it| it.starts_with(heading)).context("no recipe")?;
+    let lines = recipe.lines().skip(1).filter(|line| !line.contains("memory-backend"));
+    Ok(lines.collect::<String>())
+}
+
+/// A guest that has begun to write.
+pub(crate) fn boot<'a>(cluster: &'a Cluster, host: &str, disks: &str) -> Result<Machine<'a>> {
+    let mut guest = Machine::new(cluster.sandbox(), "web", host)?;
+    guest.boot(cluster.client(), disks)?;
+    guest.run("open_disk && start_writing")?;
+    guest.wait_for_more()?;
+    Ok(guest)
+}
+
+/// The guest has had no error and reads back every file, and the owner's image passes e2fsck.
+pub(crate) fn expect_no_harm(cluster: &Cluster, guest: &Machine) -> Result<()> {
+    guest.run("stop_writing")?;
+    guest.verify()?;
+    guest.run("! dmesg | grep -E 'I/O error|EXT4-fs (error|warning)' && umount /mnt")?;
+    let (disk, image) = (cluster.cli().disk(DISK)?, cluster.sandbox().path("final.raw"));
+    let uri = cluster.guest_uri(&disk.attach_uri, DISK)?;
+    cluster.client().command("nbdcopy").arg(uri).arg(&image).run()?;
+    check_file_system(&image)
+}
+
+pub(crate) fn is_safe_to_power_off(cluster: &Cluster, host: &str) -> Result<bool> {
+    let hosts = cluster.cli().hosts()?;
+    Ok(hosts.iter().any(|it| it.name == host && it.other["safe_to_power_off"] == true))
+}
