@@ -44,15 +44,6 @@ pub struct Machine<'a> {
     boots: usize,
 }
 
-/// A connection to the console. It has to last until QEMU has passed its order on.
-struct Call(UnixStream);
-
-impl Drop for Call {
-    fn drop(&mut self) {
-        drop(self.0.shutdown(Shutdown::Both));
-    }
-}
-
 impl<'a> Machine<'a> {
     pub fn new(sandbox: &'a Sandbox, name: &str, host: &str) -> Result<Self> {
         Command::new(repository().join("scripts/fetch-guest")).run()?;

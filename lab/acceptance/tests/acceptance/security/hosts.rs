@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_acceptance::Pattern;
-use tidewater_agent::greeting::{Answer, Wish, answer, hear};
+use tidewater_agent::greeting::{Answer, Session, Wish, answer, hear};
 use tidewater_api::agent::{
     CopyReport, CopyState, PROTOCOL_VERSION, Registration, RegistryMark, Report, SwapRequest,
 };
+use tidewater_device::Request;
 use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use tidewater_mirror::{Message, Reply, Welcome};
 use tidewater_ownership::{Change, CopyId, DiskId, Epoch, Memory, Position, Record, Tally};
@@ -50,6 +51,37 @@ fn a_host_is_served_a_disk_only_with_a_part_in_it_or_its_guests_voucher() -> Res
 
             cluster.operate("standby add db --to cedar")?;
             cedar.forward(&record, None).await.map(drop).map_err(anyhow::Error::msg)
+        })
+    })
+}
+
+#[test]
+fn what_a_dead_agent_forwarded_never_lands_once_its_successor_is_served() -> Result<()> {
+    under_tls(|cluster| {
+        tenant(cluster, "db", "ash")?;
+        cluster.operate("disk attach db --host birch")?;
+        cluster.operate("disk attach db --host cedar")?;
+        let (birch, cedar) =
+            (Rogue::new(cluster, "host", "birch")?, Rogue::new(cluster, "host", "cedar")?);
+        speak(async {
+            let record = cedar.record("db").await?;
+            let open = async |host: &Rogue<'_>, through: &str, incarnation| {
+                let session =
+                    Session { through: through.parse()?, incarnation, id: fastrand::u64(..) };
+                let connection = host.forward_in(session, &record, None).await;
+                connection.map(tidewater_nbd::Client::over).map_err(anyhow::Error::msg)
+            };
+            let write = Request::Write { offset: 0, data: vec![1; 512].into(), fua: false };
+            let (dead, bystander) =
+                (open(&cedar, "cedar", 1).await?, open(&birch, "birch", 1).await?);
+            ensure!(open(&birch, "cedar", 2).await.is_err(), "one host spoke for another");
+            let _sibling = open(&cedar, "cedar", 1).await?;
+            dead.execute(write.clone()).await?;
+
+            let successor = open(&cedar, "cedar", 2).await?;
+            ensure!(dead.execute(write.clone()).await.is_err(), "a late write has landed");
+            successor.execute(write.clone()).await?;
+            Ok(bystander.execute(write).await.map(drop)?)
         })
     })
 }
@@ -211,6 +243,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         capacity_bytes: u64::MAX,
         free_bytes: u64::MAX,
         guests: Default::default(),
+        sockets: Default::default(),
         forwarded_bytes_per_second: u64::MAX,
         copies,
         moves: Vec::new(),

@@ -3,7 +3,7 @@
 use std::io;
 
 use anyhow::{Context, Result};
-use tidewater_agent::greeting::{Answer, Greeting, Wish, greet};
+use tidewater_agent::greeting::{Answer, Greeting, Session, Wish, greet};
 use tidewater_api::Client;
 use tidewater_ownership::{Holder, Record};
 use tidewater_rig::{Cluster, PATIENCE};
@@ -12,6 +12,7 @@ use tokio::net::UnixStream;
 
 pub(super) struct Rogue<'a> {
     cluster: &'a Cluster,
+    name: String,
     pub security: Security,
     pub api: Client,
 }
@@ -27,7 +28,12 @@ impl<'a> Rogue<'a> {
     pub(super) fn new(cluster: &'a Cluster, role: &str, name: &str) -> Result<Self> {
         let security = Security::load(cluster.issue(role, name)?)?;
         let controller = cluster.node("controller-0").listen_address().to_string();
-        Ok(Self { cluster, api: Client::new(vec![controller], &security), security })
+        Ok(Self {
+            cluster,
+            name: name.into(),
+            api: Client::new(vec![controller], &security),
+            security,
+        })
     }
 
     pub(super) async fn record(&self, disk: &str) -> Result<Record> {
@@ -56,7 +62,18 @@ impl<'a> Rogue<'a> {
         record: &Record,
         voucher: Option<Voucher>,
     ) -> Result<Connection, String> {
-        let wish = Wish::Forward { session: fastrand::u64(..), attempt: 0, voucher };
+        let through = self.name.parse().expect("its name would do for a host");
+        self.forward_in(Session { through, incarnation: 0, id: fastrand::u64(..) }, record, voucher)
+            .await
+    }
+
+    pub(super) async fn forward_in(
+        &self,
+        session: Session,
+        record: &Record,
+        voucher: Option<Voucher>,
+    ) -> Result<Connection, String> {
+        let wish = Wish::Forward { session, attempt: 0, voucher };
         match self.ask(record, &record.owner, wish).await {
             Ok((connection, Answer::Forward { .. })) => Ok(connection),
             Ok((_, refusal)) => Err(format!("{refusal:?}")),
