@@ -30,7 +30,7 @@ pub struct Config {
     /// A Unix socket for guests too. Whoever may open it may use every disk
     #[arg(long, value_name = "PATH")]
     pub nbd_socket: Option<PathBuf>,
-    /// Where `disk attach` puts its sockets, for this directory's group to use [default: DATA/vhost]
+    /// Where `disk attach` puts its sockets. Whoever may open one may use its disk [default: DATA/vhost]
     #[arg(long, value_name = "DIR")]
     pub vhost_dir: Option<PathBuf>,
     /// Where Prometheus finds /metrics. Under --tls it needs a viewer's certificate

@@ -2,9 +2,9 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::net::UnixStream;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io, thread};
@@ -80,13 +80,10 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
 }
 
 fn open(disk: Arc<Followed>, path: &Path) -> io::Result<Socket> {
-    let directory = path.parent().map(PathBuf::from).unwrap_or_default();
-    fs::DirBuilder::new().recursive(true).mode(0o750).create(&directory)?;
+    fs::DirBuilder::new().recursive(true).mode(0o750).create(path.with_file_name(""))?;
     let name = disk.record().name.clone();
     let mut returning = path.exists().then(|| disk.host.attach(&name));
     let listener = listen_unix(path)?;
-    // The directory's group is the one that hypervisors run in.
-    std::os::unix::fs::chown(path, None, Some(fs::metadata(directory)?.gid()))?;
     let listening = tokio::spawn(async move {
         // One hypervisor at a time, so that no write of one lands over a write of the next.
         loop {
