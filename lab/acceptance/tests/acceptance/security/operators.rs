@@ -9,6 +9,8 @@ use tidewater_rig::{Role, Run, Store};
 use super::{boot_and_play, refused, reissue, tenant, under_tls};
 use crate::stage::{three_hosts, words};
 
+/// Has curl or etcdctl show the certificate in its directory.
+const OWN: &str = "--cert client-cert.pem --key client-key.pem";
 const CHANGES: [&str; 8] = [
     "disk create new --size 1G --host ash",
     "standby add db --to birch",
@@ -19,6 +21,11 @@ const CHANGES: [&str; 8] = [
     "host cordon birch",
     "host revoke birch",
 ];
+
+fn curl(directory: &Path, line: &str) -> Result<String> {
+    let common = words("--fail --noproxy * --cacert ca-cert.pem");
+    Command::new("curl").current_dir(directory).args(common).args(words(line)).run()
+}
 
 #[test]
 fn only_an_operator_changes_anything_and_each_change_is_logged_with_its_name() -> Result<()> {
@@ -52,18 +59,27 @@ fn the_api_answers_nobody_without_a_certificate() -> Result<()> {
     under_tls(|cluster| {
         let (address, viewer) =
             (cluster.node("controller-0").listen_address(), cluster.issue("viewer", "vera")?);
-        let curl = |flags: &str, scheme: &str, path: &str| {
-            let url = format!("{scheme}://{address}{path}");
-            let mut curl = Command::new("curl");
-            curl.current_dir(&viewer).args(words("--fail --noproxy * --cacert ca-cert.pem"));
-            curl.args(words(flags)).arg(url).run()
-        };
         for path in ["/", "/v1/disks", "/metrics", "/healthz", "/openapi.json"] {
-            curl("--cert client-cert.pem --key client-key.pem", "https", path)?;
-            refused(curl("", "https", path), "")?;
-            refused(curl("", "http", path), "")?;
+            curl(&viewer, &format!("{OWN} https://{address}{path}"))?;
+            for scheme in ["https", "http"] {
+                refused(curl(&viewer, &format!("{scheme}://{address}{path}")), "")?;
+            }
         }
         Ok(())
+    })
+}
+
+#[test]
+fn another_sites_page_cannot_act_with_the_certificate_in_an_operators_browser() -> Result<()> {
+    under_tls(|cluster| {
+        let (address, olga) =
+            (cluster.node("controller-0").listen_address(), cluster.issue("operator", "olga")?);
+        let post = |flags: &str| {
+            let url = format!("https://{address}/v1/hosts/ash/cordon");
+            curl(&olga, &format!("{OWN} -X POST {flags} {url}"))
+        };
+        refused(post("-H Origin:https://example.com"), "403")?;
+        post("").map(drop)
     })
 }
 
@@ -83,12 +99,11 @@ fn etcd_set_up_as_the_manual_says_lets_in_only_controllers() -> Result<()> {
             etcdctl.current_dir(directory).args(words("--cacert ca-cert.pem")).args(words(flags));
             etcdctl.args(["get", "", "--prefix", "--keys-only"]).run()
         };
-        let own = "--cert client-cert.pem --key client-key.pem";
         refused(list(&controller, "--command-timeout 2s"), "")?;
         for directory in [cluster.issue("guest", "db")?, cluster.issue("host", "ash")?] {
-            refused(list(&directory, &format!("{own} --command-timeout 2s")), "")?;
+            refused(list(&directory, &format!("{OWN} --command-timeout 2s")), "")?;
         }
-        ensure!(list(&controller, &format!("{own} --command-timeout 120s"))?.contains("disk/"));
+        ensure!(list(&controller, &format!("{OWN} --command-timeout 120s"))?.contains("disk/"));
         Ok(())
     })
 }
