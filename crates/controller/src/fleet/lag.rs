@@ -14,14 +14,17 @@ pub(crate) struct Lag {
     complete_until: Option<Seconds>,
     /// Whether it is known to have had a point, or known never to have had one.
     pub had_point: Option<bool>,
+    /// When its owner last found it caught up, and so with a point.
+    pub caught_up_at: Option<Seconds>,
 }
 
 impl Lag {
-    pub(super) const NEW: Self = Self { complete_until: None, had_point: Some(false) };
+    pub(super) const NEW: Self =
+        Self { complete_until: None, had_point: Some(false), caught_up_at: None };
 
     /// For a former owner that becomes the standby: it has all that the old standby had.
     pub(super) fn inherited(self) -> Self {
-        Self { had_point: Some(false), ..self }
+        Self { complete_until: self.complete_until, ..Self::NEW }
     }
 
     /// The owner measured `lag_seconds` at `measured` or later.

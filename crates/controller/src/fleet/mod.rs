@@ -199,6 +199,9 @@ impl Fleet {
                 continue;
             }
             self.witness(report.copy, report.durable);
+            if report.caught_up && presence.measured.is_some() {
+                self.lags.entry(report.copy).or_default().caught_up_at = presence.measured;
+            }
             if let (Some(measured), Some(lag_seconds)) = (presence.measured, report.lag_seconds) {
                 self.lags.entry(report.copy).or_default().observe(measured, lag_seconds);
             }

@@ -79,10 +79,9 @@ impl Cluster {
                 own.is_fresh(self.fleet.now()) || says_owner != Some(false)
             }
             Some((own, _)) => {
-                let owner = self.presence(&record.owner.host);
-                says_owner == Some(true)
-                    && report.is_some_and(|report| report.caught_up)
-                    && owner.is_some_and(|owner| owner.measured_since(own.received))
+                let caught_up_at =
+                    self.fleet.lags.get(&standby.copy).and_then(|lag| lag.caught_up_at);
+                says_owner == Some(true) && caught_up_at >= Some(own.received)
             }
             None => says_owner.unwrap_or(self.had_point(standby) != Some(false)),
         }
