@@ -4,7 +4,8 @@
 //! whatever it wrote is copied out of its memory once, and checked after that.
 //!
 //! A guest outlives the server. What the next server has to know is in notes that the
-//! hypervisor keeps until the guest resets the device.
+//! hypervisor keeps until the guest resets the device. Notes don't migrate, so a guest is served on
+//! another host only if its rings were stopped with nothing left to know.
 
 mod block;
 mod memory;
@@ -32,9 +33,6 @@ pub trait Disk: 'static {
     fn name(&self) -> String;
 
     fn size_bytes(&self) -> u64;
-
-    /// The stamp as last heard of. It may be out of date, but never ahead.
-    fn known_stamp(&self) -> Stamp;
 
     /// Waits until the disk is being served, and says under which stamp.
     fn current_stamp(&self) -> impl Future<Output = Stamp>;

@@ -30,7 +30,7 @@ const ANSWERING: u64 = 1 << 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Standing {
-    /// No request has been taken since the guest reset the device.
+    /// No request has been taken since the guest reset the device, or came to this host.
     New,
     Stamped(Stamp),
     /// Writes that were acknowledged to this guest may be gone.
@@ -82,8 +82,11 @@ impl Notes {
         }
     }
 
-    pub(crate) fn sever(&self) {
-        self.store(0, SEVERED);
+    /// Hanging up would only make the hypervisor come back, with the guest none the wiser.
+    pub(crate) fn sever(&self, why: &str) {
+        if self.word(0).swap(SEVERED, Ordering::AcqRel) != SEVERED {
+            tracing::error!(why, "the guest will get only errors from this disk until it reboots");
+        }
     }
 
     pub(crate) fn ring(&self, ring: usize) -> Option<RingNotes<'_>> {

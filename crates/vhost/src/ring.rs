@@ -20,6 +20,9 @@ const DESCRIPTOR_BYTES: u32 = 16;
 /// Both halves of a ring start with flags, then an index, then their entries.
 const INDEX: u64 = 2;
 const ENTRIES: u64 = 4;
+/// In the used half's flags, of which drivers read only the lowest bit: this ring cannot be taken
+/// over without its notes. The guest's memory is all that reaches another host.
+const NEEDS_NOTES: u16 = 1 << 15;
 
 /// Guest addresses.
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,8 +36,6 @@ pub(crate) struct Layout {
 pub(crate) struct Ring {
     pub size: u16,
     pub layout: Layout,
-    /// Where the hypervisor thinks that the next request is.
-    pub base: u16,
     pub call: Option<File>,
     pub is_enabled: bool,
     /// From its start until the hypervisor stops it.
@@ -44,6 +45,7 @@ pub(crate) struct Ring {
     /// Taken by an earlier server.
     replay: Vec<u16>,
     is_call_due: bool,
+    needs_notes: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -60,20 +62,33 @@ pub(crate) struct Chain {
 }
 
 impl Ring {
-    /// Picks up where the last server left off. Returns the used index.
+    /// Picks up where the last server left off. Returns whether that needs its notes.
     pub(crate) fn start(
         &mut self,
         kick: AsyncFd<OwnedFd>,
         memory: &Memory,
         notes: RingNotes<'_>,
-    ) -> Result<u16, Fault> {
+    ) -> Result<bool, Fault> {
         require(self.size > 0, "a ring has no size")?;
         self.next_used = memory.load_index(self.layout.used.wrapping_add(INDEX))?;
         self.replay = notes.recover(self.next_used);
         self.next_available =
             self.replay.iter().fold(self.next_used, |next, _| next.wrapping_add(1));
+        self.needs_notes = memory.load_index(self.layout.used)? & NEEDS_NOTES != 0;
         self.kick = Some(kick);
-        Ok(self.next_used)
+        Ok(self.needs_notes)
+    }
+
+    pub(crate) fn set_needs_notes(
+        &mut self,
+        needs_notes: bool,
+        memory: &Memory,
+    ) -> Result<(), Fault> {
+        if self.is_started() && self.needs_notes != needs_notes {
+            memory.store_index(self.layout.used, if needs_notes { NEEDS_NOTES } else { 0 })?;
+            self.needs_notes = needs_notes;
+        }
+        Ok(())
     }
 
     /// The last server may have died between an answer and telling anybody of it.
@@ -84,13 +99,10 @@ impl Ring {
         }
     }
 
-    /// Returns where the next server should start, if it has no notes.
+    /// Returns the number of requests that have been answered.
     pub(crate) fn stop(&mut self) -> u16 {
-        if self.kick.take().is_some() {
-            self.base = self.next_used;
-        }
-        self.is_enabled = false;
-        self.base
+        (self.kick, self.is_enabled) = (None, false);
+        self.next_used
     }
 
     pub(crate) fn is_started(&self) -> bool {
@@ -132,6 +144,7 @@ impl Ring {
         let head = memory.load_index(self.layout.available.wrapping_add(entry))?;
         require(head < self.size, "a request starts outside its ring")?;
         require(!notes.is_taken(head), "a request was made again before its answer")?;
+        self.set_needs_notes(true, memory)?;
         notes.set_taken(head, true);
         self.next_available = self.next_available.wrapping_add(1);
         Ok(Some(head))

@@ -36,7 +36,7 @@ const BATCH_ANSWERS: usize = 16;
 /// blocks, so it needs a thread to itself.
 pub fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
     socket.set_nonblocking(false)?;
-    let setup = Arc::new(Mutex::new(Setup::new(disk.size_bytes(), disk.known_stamp())));
+    let setup = Arc::default();
     let mut session = Session {
         disk,
         device: None,
@@ -89,9 +89,9 @@ impl<'a, D: Disk> Session<'a, D> {
             tokio::select! {
                 biased;
                 message = peek(&watched) => {
-                    if message? == u32::from(FrontendReq::GET_VRING_BASE) {
-                        self.settle().await;
-                    }
+                    let is_stopping = message? == u32::from(FrontendReq::GET_VRING_BASE);
+                    let is_settled = is_stopping && self.settle().await;
+                    self.setup().is_settled = is_settled;
                     self.setup().is_busy = !self.running.is_empty();
                     self.setup().size_bytes = self.disk.size_bytes();
                     match handler.handle_request() {
@@ -188,8 +188,9 @@ impl<'a, D: Disk> Session<'a, D> {
         setup.rings.iter_mut().for_each(|ring| ring.call_if_due(&setup.memory));
     }
 
-    /// Readies the rings to be stopped: every request that any server has taken is answered.
-    async fn settle(&mut self) {
+    /// Readies the rings to be stopped: every request that any server has taken is answered. Says
+    /// whether all that was written is durable too, so that the guest needs its stamp no longer.
+    async fn settle(&mut self) -> bool {
         loop {
             if let Some(ended) = self.running.next().await {
                 self.answer_batch(ended);
@@ -202,14 +203,10 @@ impl<'a, D: Disk> Session<'a, D> {
                 None => break,
             }
         }
-        // A guest that migrates leaves its stamp behind. If it was idle, it may not know yet.
-        let is_migrating = self.setup().memory.is_logging;
         let standing = self.setup().standing();
-        if let Some(device) = self.device(standing).filter(|_| is_migrating)
-            && let Err(severed) = execute(&*device, Request::Read { offset: 0, length: 512 }).await
-        {
-            sever(&self.setup(), &severed);
-        }
+        let Some(device) = self.device(standing) else { return standing == Standing::New };
+        let flushed = execute(&*device, Request::Flush).await;
+        matches!(flushed.unwrap_or_else(|severed| sever(&self.setup(), &severed)), Outcome::Done(_))
     }
 }
 
@@ -237,12 +234,8 @@ async fn execute(device: &impl BlockDevice, request: Request) -> Result<Outcome,
     }
 }
 
-/// Hanging up would only make the hypervisor come back, with the guest none the wiser.
 fn sever(setup: &Setup, Severed(why): &Severed) -> Outcome {
-    if let Some(notes) = setup.notes.as_ref().filter(|it| it.standing() != Standing::Severed) {
-        tracing::error!(why, "the guest will get only errors from this disk until it reboots");
-        notes.sever();
-    }
+    setup.notes.iter().for_each(|notes| notes.sever(why));
     Outcome::Failed
 }
 

@@ -12,18 +12,19 @@ use virtio_bindings::virtio_ring::VIRTIO_RING_F_INDIRECT_DESC;
 use crate::memory::{self, Memory};
 use crate::notes::{Notes, RING_SIZE_MAX, Standing};
 use crate::ring::{Layout, Ring};
-use crate::{Stamp, block, watch};
+use crate::{block, watch};
 
+#[derive(Default)]
 pub(crate) struct Setup {
     pub size_bytes: u64,
-    /// As it was when the hypervisor connected.
-    stamp_at_arrival: Stamp,
     pub features: u64,
     pub memory: Memory,
     pub notes: Option<Notes>,
     pub rings: Vec<Ring>,
     /// Requests are running, and will be answered on the rings and notes as they are.
     pub is_busy: bool,
+    /// Every request has been answered, and every write is durable.
+    pub is_settled: bool,
 }
 
 fn unsupported<T>() -> Result<T> {
@@ -35,19 +36,6 @@ fn failed(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
 }
 
 impl Setup {
-    pub(crate) fn new(size_bytes: u64, stamp_at_arrival: Stamp) -> Self {
-        let (memory, rings) = Default::default();
-        Self {
-            size_bytes,
-            stamp_at_arrival,
-            features: 0,
-            memory,
-            notes: None,
-            rings,
-            is_busy: false,
-        }
-    }
-
     pub(crate) fn standing(&self) -> Standing {
         self.notes.as_ref().map_or(Standing::New, Notes::standing)
     }
@@ -172,8 +160,8 @@ impl VhostUserBackendReqHandlerMut for Setup {
         Ok(())
     }
 
-    fn set_vring_base(&mut self, index: u32, base: u32) -> Result<()> {
-        self.stopped_ring(index)?.base = base.try_into().map_err(|_| Error::InvalidParam)?;
+    /// The ring and its notes know better: after a server's death, the hypervisor only guesses.
+    fn set_vring_base(&mut self, _: u32, _: u32) -> Result<()> {
         Ok(())
     }
 
@@ -187,13 +175,9 @@ impl VhostUserBackendReqHandlerMut for Setup {
         ))?;
         let ring = &mut self.rings[usize::from(index)];
         let ring_notes = notes.ring(index.into()).ok_or(Error::InvalidParam)?;
-        let used = ring.start(kick, &self.memory, ring_notes).map_err(failed)?;
-        // Notes don't migrate. A guest that is new to them and has used its ring has come from
-        // another host, whose server vouched for it after this hypervisor connected.
-        if notes.standing() == Standing::New && ring.base != used {
-            notes.sever();
-        } else if used != 0 {
-            notes.stamp(self.stamp_at_arrival);
+        let needs_notes = ring.start(kick, &self.memory, ring_notes).map_err(failed)?;
+        if needs_notes && notes.standing() == Standing::New {
+            notes.sever("it has migrated from a host that could not make its writes durable");
         }
         Ok(())
     }
@@ -219,11 +203,12 @@ impl VhostUserBackendReqHandlerMut for Setup {
     /// Stops the ring.
     fn get_vring_base(&mut self, index: u32) -> Result<VhostUserVringState> {
         self.expect_idle()?;
-        // The base is all that reaches another host. One that is behind the used index cannot be,
-        // so QEMU gives the migration up; and a server that gets it all the same gives errors.
-        let is_detained = self.memory.is_logging && self.standing() == Standing::Severed;
-        let base = self.ring(index)?.stop().wrapping_sub(is_detained.into());
-        Ok(VhostUserVringState::new(index, base.into()))
+        let place = self.place(index)?;
+        let ring = &mut self.rings[place];
+        if self.is_settled {
+            ring.set_needs_notes(false, &self.memory).map_err(failed)?;
+        }
+        Ok(VhostUserVringState::new(index, ring.stop().into()))
     }
 
     /// The protocol has withdrawn this, and asks that it be ignored.

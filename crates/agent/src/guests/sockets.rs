@@ -141,10 +141,6 @@ impl Followed {
     }
 }
 
-fn stamp(Continuity { since, disk }: Continuity) -> Stamp {
-    [since.0, disk]
-}
-
 impl tidewater_vhost::Disk for Followed {
     type Device = Follower;
 
@@ -156,12 +152,10 @@ impl tidewater_vhost::Disk for Followed {
         self.record().size_bytes
     }
 
-    fn known_stamp(&self) -> Stamp {
-        stamp(self.record().continuity())
-    }
-
     async fn current_stamp(&self) -> Stamp {
-        stamp(Follower::await_continuity(&self.host, self.briefing()).await)
+        let Continuity { since, disk } =
+            Follower::await_continuity(&self.host, self.briefing()).await;
+        [since.0, disk]
     }
 
     fn open(&self, [since, disk]: Stamp) -> Follower {

@@ -55,12 +55,8 @@ impl Disk for Ram {
         SIZE_BYTES as u64
     }
 
-    fn known_stamp(&self) -> Stamp {
-        self.state.lock().stamp
-    }
-
     async fn current_stamp(&self) -> Stamp {
-        self.known_stamp()
+        self.state.lock().stamp
     }
 
     fn open(&self, stamp: Stamp) -> Self {

@@ -83,12 +83,7 @@ impl Driver {
         driver
     }
 
-    /// As QEMU does after a server's death, it takes each ring's used index for its base.
     pub(crate) fn connect(&mut self, disk: &Ram) {
-        self.connect_at(disk, [0, 1].map(|ring| self.index(start_of(ring) + USED)));
-    }
-
-    pub(crate) fn connect_at(&mut self, disk: &Ram, bases: [u16; 2]) {
         let ((ours, theirs), disk) = (UnixStream::pair().unwrap(), disk.clone());
         let server = thread::spawn(move || tidewater_vhost::serve(theirs, &disk));
         let mut frontend = Frontend::from_stream(ours, RINGS.into());
@@ -118,7 +113,8 @@ impl Driver {
             };
             frontend.set_vring_num(index, RING_SIZE).unwrap();
             frontend.set_vring_addr(index, &layout).unwrap();
-            frontend.set_vring_base(index, bases[index]).unwrap();
+            // As QEMU does after a server's death.
+            frontend.set_vring_base(index, self.index(start_of(ring) + USED)).unwrap();
             frontend.set_vring_kick(index, &self.kicks[index]).unwrap();
             frontend.set_vring_call(index, &event()).unwrap();
         }

@@ -1,5 +1,7 @@
 //! A guest outlives its server, and may change hosts.
 
+use tidewater_device::Request;
+
 use crate::disk::{Ram, SLOW_OFFSET, Slow};
 use crate::driver::{Driver, FAILED, OK};
 
@@ -31,7 +33,14 @@ fn only_unanswered_requests_are_replayed_though_later_ones_overtook_them() {
     driver.stop();
     assert_eq!(driver.answers(), [old.head, slow.head, late.head]);
     let state = disk.state.lock();
-    assert_eq!((state.executed.len(), state.bytes[0], state.bytes[64 << 10]), (4, 3, 1));
+    assert_eq!(
+        (
+            state.executed.iter().filter(|it| it.is_write()).count(),
+            state.bytes[0],
+            state.bytes[64 << 10]
+        ),
+        (4, 3, 1)
+    );
 }
 
 #[test]
@@ -67,19 +76,38 @@ fn a_loss_before_the_first_request_is_none_of_the_guests() {
     assert_eq!(driver.write_and_wait(0, 1), OK);
 }
 
+/// The status of a guest's first write on another host, after `leave` on the first.
+fn status_after_migration(leave: impl FnOnce(&mut Driver, &Ram)) -> u8 {
+    let disk = Ram::new();
+    let mut driver = Driver::on(&disk);
+    assert_eq!(driver.write_and_wait(0, 1), OK);
+    leave(&mut driver, &disk);
+    driver.hang_up().join().unwrap().unwrap();
+    driver.forget_notes();
+    driver.connect(&disk);
+    driver.write_and_wait(0, 2)
+}
+
 #[test]
-fn a_guest_that_migrates_learns_of_a_loss_on_either_side() {
-    for (is_lost_before, is_lost_after) in [(false, false), (true, false), (false, true)] {
-        let disk = Ram::new();
-        let mut driver = Driver::on(&disk);
-        assert_eq!(driver.write_and_wait(0, 1), OK);
-        is_lost_before.then(|| disk.lose_writes());
-        driver.start_logging();
-        let bases = driver.stop();
-        driver.forget_notes();
-        driver.connect_at(&disk, bases);
-        is_lost_after.then(|| disk.lose_writes());
-        let expected = if is_lost_before || is_lost_after { FAILED } else { OK };
-        assert_eq!(driver.write_and_wait(0, 2), expected);
-    }
+fn a_guest_that_leaves_has_its_writes_made_durable_and_so_can_lose_none() {
+    let status = status_after_migration(|driver, disk| {
+        driver.stop();
+        assert_eq!(disk.state.lock().executed.last(), Some(&Request::Flush));
+        disk.lose_writes();
+    });
+    assert_eq!(status, OK);
+}
+
+#[test]
+fn a_loss_that_an_idle_guest_has_not_met_follows_it_to_another_host() {
+    let status = status_after_migration(|driver, disk| {
+        disk.lose_writes();
+        driver.stop();
+    });
+    assert_eq!(status, FAILED);
+}
+
+#[test]
+fn a_guest_that_left_a_dead_server_gets_errors_and_no_guesses() {
+    assert_eq!(status_after_migration(|_, _| {}), FAILED);
 }

@@ -116,18 +116,40 @@ fn a_vm_leaves_with_its_disks_and_stays_running_if_its_memory_cannot() -> Result
     })
 }
 
+/// Migrates the VM, and not its disk.
+fn migrate(cluster: &Cluster, from: &str, to: &str) -> Result<bool> {
+    let order =
+        format!("TIDEWATER_VM=web TIDEWATER_DISKS=db TIDEWATER_FROM={from} TIDEWATER_TO={to}");
+    succeeds(spawn(cluster, &format!("{order} qemu-vm migrate"))?)
+}
+
 #[test]
-fn a_guest_cannot_migrate_away_from_the_news_of_a_lost_write() -> Result<()> {
+fn a_vm_stays_while_its_agent_is_down_and_can_leave_ahead_of_its_disk() -> Result<()> {
+    play(three_hosts()?, |cluster| {
+        let mut guest = start(cluster, "birch", DISK)?;
+        cluster.node("birch").kill();
+        ensure!(!migrate(cluster, "birch", "cedar")?, "the guest has left its requests behind");
+        cluster.node("birch").start()?;
+        guest.wait_for_more()?;
+        for (from, to) in [("birch", "cedar"), ("cedar", "birch")] {
+            ensure!(migrate(cluster, from, to)?);
+            guest.host = to.into();
+            guest.wait_for_more()?;
+        }
+        expect_no_harm(cluster, &guest)
+    })
+}
+
+#[test]
+fn the_news_of_a_lost_write_follows_an_idle_guest_that_migrates() -> Result<()> {
     if !have_root() {
         return Ok(());
     }
     play(hosts_with_plugs()?, |cluster| {
-        let guest = start(cluster, "birch", DISK)?;
+        let mut guest = start(cluster, "birch", DISK)?;
         lose_a_write(cluster, &guest, || Ok(()))?;
-        let migrate = "TIDEWATER_VM=web TIDEWATER_DISKS=db TIDEWATER_FROM=birch TIDEWATER_TO=cedar qemu-vm migrate";
-        ensure!(!succeeds(spawn(cluster, migrate)?)?, "the guest has migrated");
-        let refusal = fs::read_to_string(cluster.sandbox().path("web/web.cedar.log"))?;
-        ensure!(refusal.contains("last_avail_idx"), "it failed for another reason: {refusal}");
+        ensure!(migrate(cluster, "birch", "cedar")?);
+        guest.host = "cedar".into();
         ensure!(!guest.attempt(FLUSH)?.0, "a flush covered up a lost write");
         Ok(())
     })
