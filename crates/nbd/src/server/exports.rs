@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_device::BlockDevice;
-use tidewater_transport::{Identity, Voucher};
+use tidewater_transport::{Identity, Role, Voucher};
 
 /// For each identity, so that one guest cannot take the places of the others.
 pub const CONNECTIONS_PER_EXPORT_MAX: usize = 128;
@@ -79,7 +79,8 @@ struct User {
 
 pub(super) struct Opened<Device> {
     pub device: Device,
-    place: Place,
+    pub name: String,
+    _place: Place,
 }
 
 /// One connection's entry in the census.
@@ -98,10 +99,12 @@ impl<E: Exports> Catalogue<E> {
     }
 
     pub(super) async fn open(&self, name: &str, peer: &Peer) -> Result<Opened<E::Device>, Refusal> {
-        let user =
-            User { export: name.to_owned(), identity: peer.identity().map(Identity::to_string) };
-        let place = self.take_place(user)?;
-        Ok(Opened { device: self.exports.open(name, peer).await?, place })
+        // A guest has one disk, by however many names.
+        let guest = peer.identity().filter(|identity| identity.role == Role::Guest);
+        let export = guest.map_or(name, |guest| &guest.name).to_owned();
+        let _place =
+            self.take_place(User { export, identity: peer.identity().map(Identity::to_string) })?;
+        Ok(Opened { device: self.exports.open(name, peer).await?, name: name.to_owned(), _place })
     }
 
     fn take_place(&self, user: User) -> Result<Place, Refusal> {
@@ -125,12 +128,6 @@ impl<E: Exports> Catalogue<E> {
 impl<E> Clone for Catalogue<E> {
     fn clone(&self) -> Self {
         Self { exports: self.exports.clone(), census: self.census.clone() }
-    }
-}
-
-impl<Device> Opened<Device> {
-    pub(super) fn name(&self) -> &str {
-        &self.place.user.export
     }
 }
 

@@ -90,8 +90,8 @@ async fn attend(
     Agreement { export, dialect }: Agreement<impl tidewater_device::BlockDevice>,
     security: &Security,
 ) {
-    let span = tracing::info_span!("nbd", export = export.name());
-    let thread_name = format!("nbd {}", export.name());
+    let span = tracing::info_span!("nbd", export = export.name);
+    let thread_name = format!("nbd {}", export.name);
     let revoked = security.revoked(connection.peer());
     let served = async move {
         let outcome = on_own_thread(&thread_name, connection, async move |connection| {

@@ -11,6 +11,7 @@ use crc_fast::crc32_iscsi as crc;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidewater_acceptance::Pattern;
 use tidewater_mirror::wire::exchange_versions;
+use tidewater_nbd::CONNECTIONS_PER_EXPORT_MAX;
 use tidewater_rig::{Cluster, PATIENCE, StandbyState, wait_for};
 use tidewater_transport::Connection;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -116,6 +117,28 @@ async fn attach(guest: &Rogue<'_>, address: SocketAddr, export: &str) -> Result<
     connection.flush().await?;
     connection.read_exact(&mut [0; 10]).await?;
     Ok(connection)
+}
+
+#[test]
+fn a_guest_gets_no_more_connections_by_spelling_its_export_another_way() -> Result<()> {
+    under_tls(|cluster| {
+        tenant(cluster, "greedy", "ash")?;
+        let (greedy, address) =
+            (Rogue::new(cluster, "guest", "greedy")?, cluster.node("birch").nbd_address());
+        speak(async {
+            let mut open = Vec::new();
+            for _ in 0..CONNECTIONS_PER_EXPORT_MAX {
+                open.push(attach(&greedy, address, "follow/greedy").await?);
+            }
+            let continuity =
+                Rogue::new(cluster, "host", "ash")?.record("greedy").await?.continuity();
+            let alias = format!("follow/greedy@{continuity}");
+            refused(attach(&greedy, address, &alias).await, "")?;
+            open.pop();
+            while attach(&greedy, address, &alias).await.is_err() {}
+            Ok(())
+        })
+    })
 }
 
 fn read_request(offset: u64, length: u32) -> Vec<u8> {

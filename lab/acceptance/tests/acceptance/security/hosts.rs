@@ -46,6 +46,10 @@ fn a_host_is_served_a_disk_only_with_a_part_in_it_or_its_guests_voucher() -> Res
             for voucher in [genuine.clone(), meet("operator", "olga").await?] {
                 cedar.forward(&record, Some(voucher)).await.map_err(anyhow::Error::msg)?;
             }
+            let session = Session { through: "ash".parse()?, incarnation: 0, id: 0 };
+            let as_another = Wish::Forward { session, attempt: 0, voucher: Some(genuine.clone()) };
+            let (_, answer) = cedar.ask(&record, &record.owner, as_another).await?;
+            ensure!(matches!(answer, Answer::Forbidden(_)), "{answer:?}");
             let guest = Rogue::new(cluster, "guest", "db")?;
             refused(guest.forward(&record, Some(genuine)).await, "is not a host")?;
 
