@@ -89,7 +89,7 @@ impl Disk {
                 self.reconcile(&record, &find, &mut releasing).await;
             }
             drop(busy);
-            let is_retrying = !self.missing.lock().is_empty();
+            let is_retrying = self.lacks_a_needed_copy();
             tokio::select! {
                 _ = news.changed() => {}
                 () = self.attention.notified() => {}
@@ -97,6 +97,12 @@ impl Disk {
             }
             busy = self.busy.lock().await;
         }
+    }
+
+    /// A retired copy may never have been made, and nothing waits for one.
+    fn lacks_a_needed_copy(&self) -> bool {
+        let Some(record) = self.news.record() else { return false };
+        self.missing.lock().keys().any(|id| record.role(*id) != Some(Role::Retired))
     }
 
     async fn reconcile(
@@ -123,7 +129,10 @@ impl Disk {
             match self.provide(record, id, role, find).await {
                 Ok(volume) => self.adopt(volume),
                 Err(error) => {
-                    if self.missing.lock().insert(id, error.to_string()).is_none() {
+                    let is_news = self.missing.lock().insert(id, error.to_string()).is_none();
+                    if is_news && role == Role::Retired {
+                        tracing::debug!(disk = %record.name, copy = %id, %error, "no old copy");
+                    } else if is_news {
                         tracing::error!(disk = %record.name, copy = %id, ?role, %error, "no copy");
                     }
                     self.copies.send_modify(|_| {});

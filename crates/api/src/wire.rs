@@ -54,6 +54,8 @@ impl From<Problem> for ClientError {
     }
 }
 
+const KEEPALIVE: std::time::Duration = std::time::Duration::from_secs(1);
+
 /// An HTTP client that reaches only controllers, and never through a proxy.
 pub fn http_client(security: &tidewater_transport::Security) -> reqwest::Client {
     // Without TLS no handshake is ever made, but the library insists on a configuration.
@@ -70,6 +72,10 @@ pub fn http_client(security: &tidewater_transport::Security) -> reqwest::Client 
         .no_proxy()
         .redirect(reqwest::redirect::Policy::none())
         .connect_timeout(std::time::Duration::from_secs(5))
+        // A controller that lost power under a request resets it only when it hears from us.
+        .tcp_keepalive(KEEPALIVE)
+        .tcp_keepalive_interval(KEEPALIVE)
+        .tcp_keepalive_retries(30)
         // Shorter than a controller's patience with an idle connection.
         .pool_idle_timeout(std::time::Duration::from_secs(15))
         .tls_backend_preconfigured(tls)

@@ -1,5 +1,7 @@
 //! Stopping, rebooting and removing hosts.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Layout, Pattern};
 use tidewater_rig::{
@@ -83,6 +85,41 @@ fn neither_a_reboot_nor_growth_reseeds_a_standby() -> Result<()> {
             ensure!(bytes < guest.layout.filled_bytes() / 256, "upset {number} cost {bytes} bytes");
         }
         guest.verify(&cedar.copy_uri("db"))
+    })
+}
+
+#[test]
+fn a_stale_copy_that_was_lost_is_not_offered_and_alarms_nobody() -> Result<()> {
+    story(|cluster| {
+        let guest = cluster.small_disk("db", "ash")?;
+        cluster.move_to("db", "birch")?;
+        cluster.node("ash").wipe()?;
+        cluster.node("ash").start()?;
+        wait_until("the copy to be struck off", PATIENCE, || {
+            Ok(cluster.cli().disk("db")?.copy_on("ash").is_none())
+        })?;
+        ensure!(cluster.refusal("disk recover db --as old --from ash")?.contains("no stale copy"));
+        assert_eq!(cluster.cli().alerts()?.len(), 0);
+        ensure!(!cluster.node("ash").log()?.contains("ERROR"));
+        cluster.move_to("db", "ash")?;
+        cluster.ensure_owner("db", "ash", &guest)
+    })
+}
+
+#[test]
+fn a_command_finds_out_that_its_controller_lost_power_under_it() -> Result<()> {
+    with_power_switches(|cluster| {
+        cluster.node("ash").pause()?;
+        // Left to itself, the client's TCP would first ask after 15 s.
+        let hasty = cluster.cli().with_timeout(Duration::from_secs(14));
+        std::thread::scope(|scope| {
+            let creating = scope.spawn(|| hasty.disk_create("db", GIB, "ash"));
+            wait_for("the request to arrive", PATIENCE, || Ok(cluster.cli().disk("db")?))?;
+            reboot(cluster.node("controller-0"), false)?;
+            cluster.node("ash").resume()?;
+            assert_eq!(creating.join().expect("it does not panic")?.owner, "ash");
+            Ok(())
+        })
     })
 }
 
