@@ -9,7 +9,8 @@ use jiff::Timestamp;
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewater_ownership::HostName;
+use tidewater_api::Disk;
+use tidewater_ownership::{DiskName, HostName};
 use tidewater_registry::Revision;
 use tidewater_transport::Security;
 use tokio::sync::{Notify, watch};
@@ -223,6 +224,15 @@ impl Controller {
             })
         })
         .await;
+    }
+
+    /// A disk as the catalog has it, once a swap of its roles has settled.
+    pub(crate) async fn settled_disk(&self, name: &DiskName) -> Answer<Disk> {
+        self.until(|cluster| match cluster.record(name) {
+            Ok(record) if cluster.awaits_successor(record) => None,
+            found => Some(found.map(|record| cluster.disk(record))),
+        })
+        .await
     }
 
     async fn await_reports(&self, seconds: f64, are_in: impl Fn(&Cluster) -> bool) {

@@ -16,15 +16,21 @@ pub(crate) struct Lag {
     pub had_point: Option<bool>,
     /// When its owner last found it caught up, and so with a point.
     pub caught_up_at: Option<Seconds>,
+    /// When it took over from a standby that was promoted.
+    pub inherited_at: Option<Seconds>,
 }
 
 impl Lag {
-    pub(super) const NEW: Self =
-        Self { complete_until: None, had_point: Some(false), caught_up_at: None };
+    pub(super) const NEW: Self = Self {
+        complete_until: None,
+        had_point: Some(false),
+        caught_up_at: None,
+        inherited_at: None,
+    };
 
     /// For a former owner that becomes the standby: it has all that the old standby had.
-    pub(super) fn inherited(self) -> Self {
-        Self { complete_until: self.complete_until, ..Self::NEW }
+    pub(super) fn inherited(self, now: Seconds) -> Self {
+        Self { complete_until: self.complete_until, inherited_at: Some(now), ..Self::NEW }
     }
 
     /// The owner measured `lag_seconds` at `measured` or later.

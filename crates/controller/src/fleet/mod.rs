@@ -243,7 +243,7 @@ impl Fleet {
                 self.seeding.extend(after.map(|record| (holder.copy, record.id)));
                 let promoted = old_job.filter(|job| job.successor == holder.copy);
                 let old = promoted.and_then(|job| self.lags.get(&job.to.copy));
-                self.lags.insert(holder.copy, old.map_or(Lag::NEW, |old| old.inherited()));
+                self.lags.insert(holder.copy, old.map_or(Lag::NEW, |old| old.inherited(now)));
             }
         }
         for (holder, _) in before.into_iter().flat_map(Record::copies) {

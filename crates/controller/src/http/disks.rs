@@ -57,7 +57,8 @@ async fn list_disks(
     responses((status = OK, body = Disk)))]
 async fn show_disk(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<Disk> {
     controller.await_figures().await;
-    controller.read_current(|cluster| Ok(Json(cluster.disk(cluster.record(&disk)?)))).await
+    controller.catch_up().await?;
+    controller.settled_disk(&disk).await.map(Json)
 }
 
 /// Makes a thin disk of zeroes, and waits until its owner has claimed it.
@@ -201,6 +202,7 @@ fn recovery_source<'a>(
         }
         unseeded => {
             let stale = record.retired.iter().filter(|it| it.owned.is_some() && !it.discard);
+            let stale = stale.filter(|it| !cluster.is_missing(&it.holder));
             let hosts: Vec<_> = stale.clone().map(|it| it.holder.host.as_str()).collect();
             let newest = stale.filter(|it| Some(&it.holder.host) == from).max_by_key(|it| it.owned);
             let newest = newest.ok_or_else(|| {

@@ -103,7 +103,7 @@ async fn promote_standby(
     if ending.state != MoveState::Completed {
         return Err(refusal(&disk, ending.error.as_deref().unwrap_or("it was aborted")));
     }
-    controller.read(|cluster| Ok(Json(cluster.disk(cluster.record(&disk)?))))
+    controller.settled_disk(&disk).await.map(Json)
 }
 
 fn promotion(

@@ -144,7 +144,10 @@ impl Cluster {
         // A first seeding is expected to take long, as long as it is under way.
         let counts =
             is_seeded || has_lost_point || self.is_known_down(owner) || self.is_known_down(host);
-        let could_tell = self.seconds_listening() >= UP_SECONDS
+        // Only a lower figure ends an alert, not a fresh doubt about the present one.
+        let key = (AlertKind::StandbyLag, Some(disk.clone()), Some(host.clone()));
+        let could_tell = self.fleet.alerts.contains_key(&key)
+            || self.seconds_listening() >= UP_SECONDS
             || self.presence(owner).is_some_and(|it| it.measured_since(self.fleet.listening_since));
         let lag_seconds = self.lag_seconds(record, standby);
         let is_late = counts && could_tell && lag_seconds > LAG_SECONDS_MAX;
@@ -157,7 +160,7 @@ impl Cluster {
         }
         // A connection that breaks for a moment is no news, but a standby's own trouble is.
         let is_own = self.copy_report(standby).is_some_and(|copy| copy.error.is_some());
-        let is_lasting = is_own || is_late || !is_seeded;
+        let is_lasting = is_own || is_late || !(is_seeded || self.awaits_successor(record));
         if let Some(error) = self.standby_error(record, standby).filter(|_| is_lasting) {
             let message = format!("the standby of {disk} on {host} cannot advance: {error}");
             firing.about_disk(AlertKind::StandbyError, record, host, message);

@@ -33,6 +33,7 @@ impl Cluster {
             Role::Owner => (CopyRole::Owner, record.epoch),
             Role::Incoming => (CopyRole::Incoming, record.epoch),
             Role::Standby => (CopyRole::Standby, record.epoch),
+            Role::Retired if self.is_missing(holder) => return None,
             Role::Retired => {
                 (CopyRole::Stale, record.retired.iter().find(|it| it.holder == *holder)?.owned?)
             }

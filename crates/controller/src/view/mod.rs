@@ -67,6 +67,10 @@ impl Cluster {
         self.presence(&holder.host)?.copies.get(&holder.copy)
     }
 
+    pub(crate) fn is_missing(&self, holder: &Holder) -> bool {
+        self.copy_report(holder).is_some_and(|copy| copy.state == CopyState::Missing)
+    }
+
     pub(crate) fn is_serving(&self, record: &Record) -> bool {
         let state = self.copy_report(&record.owner).map(|copy| copy.state);
         self.is_up(&record.owner.host) && state == Some(CopyState::Serving)

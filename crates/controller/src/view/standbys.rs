@@ -10,6 +10,8 @@ use crate::clock;
 use crate::fleet::{LAG_SECONDS_MAX, has_point};
 
 const WORST_SHOWN: usize = 100;
+/// How long a former owner gets to report that it has become the standby.
+const SUCCESSOR_SECONDS: f64 = 1.5;
 
 impl Cluster {
     pub(crate) fn standbys(&self) -> Standbys {
@@ -85,6 +87,17 @@ impl Cluster {
             }
             None => says_owner.unwrap_or(self.had_point(standby) != Some(false)),
         }
+    }
+
+    /// Whether the roles have just been swapped, and the former owner has yet to say if it has a
+    /// point. It does unless it crashed, which only it can tell.
+    pub(crate) fn awaits_successor(&self, record: &Record) -> bool {
+        record.standby.as_ref().is_some_and(|standby| {
+            let since = self.fleet.lags.get(&standby.holder.copy).and_then(|lag| lag.inherited_at);
+            since.is_some_and(|since| self.fleet.now() - since < SUCCESSOR_SECONDS)
+                && self.is_up(&standby.holder.host)
+                && self.copy_report(&standby.holder).is_none()
+        })
     }
 
     pub(super) fn had_point(&self, standby: &Holder) -> Option<bool> {

@@ -8,6 +8,7 @@ use crate::cluster::{Cluster, assert_refused, move_to, name, until};
 on_both_registries! {
     a_standby_goes_to_another_rack_and_swaps_roles_on_promotion,
     lag_grows_in_silence_and_through_a_change_of_leader_and_its_alert_clears,
+    a_lag_alert_outlasts_a_report_of_unknown_age,
     a_standby_that_lost_its_point_is_seeding_and_offers_nothing,
     without_its_owner_an_async_standby_is_recovered_from_and_never_promoted,
     a_sync_standby_is_promoted_over_a_dead_owner_and_its_move,
@@ -51,6 +52,24 @@ async fn lag_grows_in_silence_and_through_a_change_of_leader_and_its_alert_clear
     }
     cluster.agent("ash").start();
     until(async || cluster.client.alerts().await.unwrap().is_empty().then_some(())).await;
+}
+
+/// An agent's first report is such a one, and a new leader has no other way to know the lag.
+async fn a_lag_alert_outlasts_a_report_of_unknown_age(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    let lagging = |report: &mut agent::Report| report.standbys[0].lag_seconds = Some(60.0);
+    cluster.agents["ash"].script(lagging);
+    cluster.kill_controllers().await;
+    cluster.start_controllers().await;
+    let since = until(async || cluster.alert(AlertKind::StandbyLag).await).await.since;
+
+    cluster.agents["ash"].script(move |report| {
+        lagging(report);
+        (report.echo, report.standbys[0].error) = (None, Some("restarted".to_owned()));
+    });
+    until(async || cluster.alert(AlertKind::StandbyError).await).await;
+    assert_eq!(cluster.alert(AlertKind::StandbyLag).await.map(|it| it.since), Some(since));
 }
 
 async fn a_standby_that_lost_its_point_is_seeding_and_offers_nothing(cluster: Cluster) {

@@ -37,6 +37,26 @@ fn a_standby_in_another_rack_lives_through_a_move() -> Result<()> {
 }
 
 #[test]
+fn after_a_swap_of_roles_the_former_owner_is_never_shown_as_seeding() -> Result<()> {
+    story(|cluster| {
+        let guest = protected_disk(cluster, &["--to", "birch"])?;
+        let mut writing = guest.start(&cluster.node("cedar").follow_uri("db"), Pattern::Random)?;
+        for _ in 0..5 {
+            let promoted = cluster.cli().standby_promote("db")?;
+            cluster.move_to("db", "ash")?;
+            for disk in [promoted, cluster.cli().disk("db")?] {
+                let standby = disk.standby.context("the standby is gone")?;
+                assert_ne!(standby.state, StandbyState::Seeding);
+            }
+            writing.wait_for_more()?;
+        }
+        writing.stop()?;
+        ensure!(!cluster.node("controller-0").log()?.contains("kind=standby_"), "an alert fired");
+        catches_up(cluster, "birch", &guest)
+    })
+}
+
+#[test]
 fn an_evacuation_rehomes_the_standbys_too() -> Result<()> {
     story(|cluster| {
         let guest = protected_disk(cluster, &["--to", "birch"])?;
