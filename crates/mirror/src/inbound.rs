@@ -167,10 +167,7 @@ impl Inbound {
             }
             Message::Checkpoint(_) => return Err(refuse("cut a checkpoint of another stream")),
             Message::Ping => {}
-            Message::Prepare(epoch) => {
-                self.volume.image().sync()?;
-                return Ok(Step::Prepare(epoch));
-            }
+            Message::Prepare(epoch) => return Ok(Step::Prepare(epoch)),
             Message::Go(go) if go.frames == frames_before && go.checkpoint.lineage == lineage => {
                 self.get_ready(&go)?;
                 return Ok(Step::Go(go));

@@ -4,6 +4,7 @@
 //! applies what comes off it. Neither touches a socket or reads a clock, so a simulation can run
 //! them; [`Mirror`] and [`receive`] do that for them.
 
+mod checkpoints;
 mod convergence;
 mod flight;
 mod inbound;

@@ -101,6 +101,8 @@ pub enum Reply {
     /// The sender's epoch is too old.
     Fenced,
     Failed(String),
+    /// The receiver is waiting for its disk. The connection is sound, and a new one would not help.
+    Busy,
 }
 
 /// A message and its payload.

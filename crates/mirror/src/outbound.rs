@@ -15,6 +15,7 @@ use tidewater_volume::{
     Volume,
 };
 
+use crate::checkpoints::{Checkpoints, RunUp};
 use crate::convergence::Convergence;
 use crate::flight::{Flight, Meaning, bytes_in};
 use crate::message::{Blocks, Frame, Go, Key, Message, Welcome};
@@ -26,10 +27,7 @@ use crate::verify::{Comparison, Verification};
 const STALL: Duration = Duration::from_millis(600);
 /// Between a standby's durable points, and an idle stream's signs of life.
 const HEARTBEAT: Duration = Duration::from_millis(200);
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
-const CHECKPOINT_BYTES: u64 = 24 << 20;
-/// Copying waits rather than leave more unsaved than this. It bounds what a crash resends.
-const UNSAVED_BYTES_MAX: u64 = 96 << 20;
+const WINDOW_BYTES_MAX: u64 = 32 << 20;
 /// A standby's writes are sent early once they weigh this much.
 const POINT_BYTES: u64 = 24 << 20;
 
@@ -80,9 +78,17 @@ pub struct Outbound {
     planned_weight: u64,
     arrived_weight: u64,
     is_stalled: bool,
-    is_prepared: bool,
+    preparation: Preparation,
     verification: Option<Verification>,
     heartbeat_at: Instant,
+}
+
+#[derive(Debug)]
+enum Preparation {
+    Asked,
+    Answered,
+    Syncing(RunUp),
+    Done,
 }
 
 #[derive(Debug, Default)]
@@ -93,16 +99,6 @@ struct Points {
     has_committed: bool,
     /// The standby durably has all that was acknowledged before this.
     as_of: Option<Instant>,
-}
-
-#[derive(Debug)]
-struct Checkpoints {
-    number: u64,
-    cut_at: Instant,
-    copied_bytes: u64,
-    /// Those not yet saved, with `copied_bytes` as it was at each.
-    unsaved: VecDeque<(u64, u64)>,
-    saved_bytes: u64,
 }
 
 impl Outbound {
@@ -161,17 +157,11 @@ impl Outbound {
             flight: Flight::new(now),
             convergence: Convergence::default(),
             standby: is_standby.then(Points::default),
-            checkpoints: Checkpoints {
-                number,
-                cut_at: now,
-                copied_bytes: 0,
-                unsaved: VecDeque::new(),
-                saved_bytes: 0,
-            },
+            checkpoints: Checkpoints::after(number, now),
             planned_weight: weight,
             arrived_weight: weight,
             is_stalled: false,
-            is_prepared: false,
+            preparation: Preparation::Done,
             verification: None,
             heartbeat_at: now,
         };
@@ -213,7 +203,12 @@ impl Outbound {
 
     /// The latest time for the next turn, if nothing happens before.
     pub fn deadline(&self, now: Instant) -> Instant {
-        if self.flight.is_empty() { self.heartbeat_at } else { now + STALL / 6 }
+        match self.preparation {
+            Preparation::Syncing(_) if self.checkpoints.are_saved() => now,
+            Preparation::Syncing(_) => now + Duration::from_millis(10),
+            _ if self.flight.is_empty() => self.heartbeat_at,
+            _ => now + STALL / 6,
+        }
     }
 
     pub fn bytes_remaining(&self) -> u64 {
@@ -224,8 +219,7 @@ impl Outbound {
 
     /// Whether a turn would copy, if the link let it.
     pub fn wants_to_copy(&self) -> bool {
-        let unsaved_bytes = self.checkpoints.copied_bytes - self.checkpoints.saved_bytes;
-        let has_room = self.flight.has_room() && unsaved_bytes < UNSAVED_BYTES_MAX;
+        let has_room = self.flight.has_room() && self.checkpoints.may_copy();
         has_room && self.verification.is_none() && self.view.backlog().has_bulk()
     }
 
@@ -259,17 +253,28 @@ impl Outbound {
     }
 
     /// How far `Brake::written` may go, if this stream is to hold the guest back.
-    pub fn ceiling(&self, pace: &Pace) -> Option<u64> {
-        let by_limit = pace.bytes_per_second.map_or(u64::MAX, |rate| bytes_in(STALL / 4, rate));
-        let window = (2 * self.flight.bytes_max()).min(by_limit).clamp(64 << 10, 32 << 20);
+    pub fn ceiling(&self, now: Instant, pace: &Pace) -> Option<u64> {
+        let run_up = match &self.preparation {
+            Preparation::Syncing(run_up) => run_up.ceiling(now),
+            _ => None,
+        };
         let holds = !self.is_stalled && self.view.backlog().is_mirroring();
-        holds.then_some(self.arrived_weight + window)
+        holds.then(|| run_up.unwrap_or(u64::MAX).min(self.arrived_weight + self.window(pace)))
+    }
+
+    /// How far the guest may run ahead of the peer.
+    fn window(&self, pace: &Pace) -> u64 {
+        let by_limit = pace.bytes_per_second.map_or(u64::MAX, |rate| bytes_in(STALL / 4, rate));
+        by_limit.clamp(64 << 10, WINDOW_BYTES_MAX)
     }
 
     /// Plans whatever is due. `unix_millis` only labels points. Returns the bytes claimed for
     /// copying.
     pub fn turn(&mut self, now: Instant, unix_millis: u64, pace: &Pace) -> io::Result<u64> {
-        self.choose_mode(now);
+        self.choose_mode(now, pace);
+        if self.is_time_to_sync(now) {
+            return self.take_turn(now, unix_millis, pace, None, true);
+        }
         let claim_bytes = (pace.may_copy && self.wants_to_copy()).then_some(pace.frame_bytes);
         let is_due = claim_bytes.is_some() || now >= self.heartbeat_at || self.has_news();
         if !is_due || !self.flight.has_room() {
@@ -304,7 +309,7 @@ impl Outbound {
                 points.as_of = points.as_of.max(as_of);
                 self.volume.lockstep().confirm(self.view.peer(), progress);
             }
-            (Meaning::Prepared, ..) => self.is_prepared = true,
+            (Meaning::Prepared, ..) => self.preparation = Preparation::Answered,
             (Meaning::Nothing | Meaning::Comparison | Meaning::Point { .. }, ..) => {}
         }
         Ok(())
@@ -312,20 +317,17 @@ impl Outbound {
 
     /// The peer has made checkpoint `number` durable. The caller then has the tracker settle it.
     pub fn saved(&mut self, number: u64) {
-        let checkpoints = &mut self.checkpoints;
-        while let Some((_, bytes)) = checkpoints.unsaved.pop_front_if(|(cut, _)| *cut <= number) {
-            checkpoints.saved_bytes = bytes;
-        }
+        self.checkpoints.saved(number);
     }
 
-    /// Starts on a handoff: the peer syncs what it has, and gets ready to ask for the next epoch.
+    /// Starts on a handoff: the peer gets ready to ask for the next epoch, and syncs what it has.
     pub fn prepare(&mut self, epoch: Epoch) {
-        self.is_prepared = false;
+        self.preparation = Preparation::Asked;
         self.plan(Message::Prepare(epoch).into(), Meaning::Prepared);
     }
 
     pub fn is_prepared(&self) -> bool {
-        self.is_prepared
+        matches!(self.preparation, Preparation::Done)
     }
 
     /// Plans the last writes and "go", unless something is dirty. The gate must be drained, and
@@ -343,7 +345,7 @@ impl Outbound {
         if !backlog.is_whole() || backlog.fed_bytes() > 0 {
             return Ok(false);
         }
-        let checkpoint = self.checkpoint(&backlog, self.checkpoints.number);
+        let checkpoint = self.checkpoint(&backlog, self.checkpoints.number());
         drop(backlog);
         let go = Go { id, frames: self.flight.planned(), checkpoint, tally, standbys };
         self.plan(Message::Go(Box::new(go)).into(), Meaning::Nothing);
@@ -376,7 +378,25 @@ impl Outbound {
         })
     }
 
-    fn choose_mode(&mut self, now: Instant) {
+    /// Advances the run-up to a handoff, and says whether its next round starts now.
+    fn is_time_to_sync(&mut self, now: Instant) -> bool {
+        let written = self.volume.brake().written();
+        match &mut self.preparation {
+            Preparation::Answered => {
+                self.preparation = Preparation::Syncing(RunUp::new(written, now))
+            }
+            Preparation::Syncing(run_up) if self.checkpoints.are_saved() => {
+                if !run_up.goes_on(written, now) {
+                    self.preparation = Preparation::Done;
+                }
+            }
+            _ => return false,
+        }
+        !self.is_prepared()
+    }
+
+    fn choose_mode(&mut self, now: Instant, pace: &Pace) {
+        let is_held = self.trailing_bytes() >= self.window(pace);
         self.is_stalled = self.flight.silence(now) >= STALL;
         let remaining = self.bytes_remaining();
         let mut backlog = self.view.backlog();
@@ -384,7 +404,10 @@ impl Outbound {
         if self.standby.is_some() {
             backlog.start_mirroring();
         } else if self.is_stalled {
-            backlog.stop_mirroring();
+            // Otherwise the guest would pay for the silence afterwards, until the peer caught up.
+            if is_held {
+                backlog.stop_mirroring();
+            }
         } else if self.convergence.should_mirror(backlog.ledger().passes, remaining)
             && !backlog.is_mirroring()
         {
@@ -437,14 +460,18 @@ impl Outbound {
             if !claim.compare {
                 claimed += bytes;
             }
-            self.checkpoints.copied_bytes += bytes;
+            self.checkpoints.count_copied(bytes);
             self.flight.plan(bytes, Meaning::Claim);
             self.items.push_back(Item::Unread(claim));
         }
         if is_whole {
             self.plan_point(backlog, now, unix_millis, as_of, is_forced);
         }
-        self.plan_checkpoint(backlog, now);
+        self.plan_checkpoint(
+            backlog,
+            now,
+            is_forced && self.verification.is_none() && !self.is_prepared(),
+        );
         Ok(claimed)
     }
 
@@ -501,16 +528,10 @@ impl Outbound {
         self.plan(Message::Point { point, durably }.into(), meaning);
     }
 
-    fn plan_checkpoint(&mut self, backlog: &mut Backlog, now: Instant) {
-        let Checkpoints { copied_bytes, saved_bytes, cut_at, ref unsaved, .. } = self.checkpoints;
-        let uncut_bytes = copied_bytes - unsaved.back().map_or(saved_bytes, |(_, bytes)| *bytes);
-        let is_due = uncut_bytes >= CHECKPOINT_BYTES
-            || (now >= cut_at + CHECKPOINT_INTERVAL && unsaved.len() < 2);
-        if is_due && backlog.needs_cut() {
-            let number = self.checkpoints.number + 1;
+    fn plan_checkpoint(&mut self, backlog: &mut Backlog, now: Instant, is_forced: bool) {
+        if backlog.needs_cut() && (is_forced || self.checkpoints.is_due(now)) {
+            let number = self.checkpoints.cut(now);
             backlog.cut(number);
-            (self.checkpoints.number, self.checkpoints.cut_at) = (number, now);
-            self.checkpoints.unsaved.push_back((number, copied_bytes));
             self.plan(
                 Message::Checkpoint(self.checkpoint(backlog, number)).into(),
                 Meaning::Nothing,

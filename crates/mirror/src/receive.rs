@@ -12,12 +12,13 @@ use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::sync::{Mutex, mpsc, watch};
 
 use crate::inbound::{Inbound, Step};
-use crate::message::{Message, Reply, Span};
+use crate::message::{Content, Message, Reply, Span};
 use crate::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 
 /// A sender shows signs of life several times a second. Its limit may delay a frame, though.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 
+const BUSY_INTERVAL: Duration = Duration::from_secs(2);
 const WAITING_FRAMES_MAX: usize = 8;
 const LITTLE_BYTES: usize = 128 << 10;
 
@@ -109,7 +110,7 @@ struct Receiver<'a, W> {
     replies: Mutex<FrameWriter<W>>,
     /// Held by work that overlaps with the stream, for as long as that runs.
     chores: Arc<Mutex<()>>,
-    /// Held while blocks are being written.
+    /// Held by work that the stream waits for.
     writing: Arc<Mutex<()>>,
 }
 
@@ -123,7 +124,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
     ) -> io::Result<()> {
         let (mut inbound, welcome) = Inbound::open(self.volume, custodian.bytes_received())?;
         self.reply(Reply::Welcome(welcome)).await?;
-        let mut next = None;
+        let (mut next, mut is_catching_up) = (None, false);
         loop {
             if next.is_none() {
                 next = arrivals.recv().await;
@@ -146,13 +147,33 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                     self.reply(Inbound::save(self.volume, checkpoint)?).await?;
                 }
             }
-            match inbound.apply(message, payload)? {
+            // A guest may be waiting for a point, unless it ends a catch-up.
+            let is_quick = match message {
+                Message::Point { .. } => !std::mem::take(&mut is_catching_up),
+                Message::Ping | Message::Checkpoint(_) | Message::Prepare(_) | Message::Go(_) => {
+                    true
+                }
+                Message::Start { .. } | Message::Blocks(_) | Message::CatchUp => false,
+            };
+            is_catching_up |= matches!(message, Message::CatchUp);
+            let apply =
+                move |_: &Volume| inbound.apply(message, payload).map(|step| (inbound, step));
+            let step;
+            (inbound, step) = self.in_step(is_quick, apply).await?;
+            match step {
                 Step::Done { .. } => {}
                 Step::Save(checkpoint) if inbound.saves_in_step() => {
-                    self.reply(Inbound::save(self.volume, checkpoint)?).await?;
+                    let saved =
+                        self.in_step(false, move |volume| Inbound::save(volume, checkpoint));
+                    self.reply(saved.await?).await?;
                 }
                 Step::Save(checkpoint) => drop(unsaved.send_replace(Some(checkpoint))),
-                Step::Prepare(epoch) => custodian.prepare(epoch).await?,
+                Step::Prepare(epoch) => {
+                    if inbound.saves_in_step() {
+                        retire.send_replace(());
+                    }
+                    custodian.prepare(epoch).await?;
+                }
                 Step::Go(go) => {
                     let mut tally = go.tally;
                     let micros = u64::try_from(arrived.elapsed().as_micros()).unwrap_or(0);
@@ -176,25 +197,41 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         }
     }
 
-    /// Much data is written on another thread, so that more can arrive meanwhile. A little is not
-    /// worth the journey.
     async fn apply_blocks(
         &self,
         mut inbound: Inbound,
         frames: Vec<(Vec<Span>, Bytes)>,
     ) -> io::Result<Inbound> {
-        let is_little =
-            frames.iter().map(|(_, payload)| payload.len()).sum::<usize>() <= LITTLE_BYTES;
-        let running = Arc::clone(&self.writing).lock_owned().await;
-        let apply = move || {
-            (inbound.apply_blocks(frames).map(|differing| (inbound, differing)), drop(running)).0
-        };
-        let (inbound, differing) = if is_little { apply()? } else { unblock(apply).await? };
+        let is_quick =
+            frames.iter().all(|(spans, _)| spans.iter().all(|span| span.content == Content::Data))
+                && frames.iter().map(|(_, payload)| payload.len()).sum::<usize>() <= LITTLE_BYTES;
+        let apply =
+            move |_: &Volume| inbound.apply_blocks(frames).map(|differing| (inbound, differing));
+        let (inbound, differing) = self.in_step(is_quick, apply).await?;
         let durable = self.volume.durable_position();
         for differing in differing {
             self.reply(Reply::Applied { differing, durable }).await?;
         }
         Ok(inbound)
+    }
+
+    /// Runs work that the next frame must wait for. Unless it `is_quick` it goes to another thread,
+    /// so that more can arrive meanwhile, and the sender can be told that this end is alive.
+    async fn in_step<T: Send + 'static>(
+        &self,
+        is_quick: bool,
+        work: impl FnOnce(&Volume) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        if is_quick {
+            return work(self.volume);
+        }
+        let mut running = std::pin::pin!(self.holding(&self.writing, work));
+        loop {
+            match tokio::time::timeout(BUSY_INTERVAL, &mut running).await {
+                Ok(result) => return result,
+                Err(_) => self.reply(Reply::Busy).await?,
+            }
+        }
     }
 
     /// Checkpoints that arrive during a sync share the next.
@@ -204,25 +241,32 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
     ) -> io::Result<()> {
         while unsaved.changed().await.is_ok() {
             let Some(checkpoint) = *unsaved.borrow_and_update() else { continue };
-            let saved = self.chore(move |volume| Inbound::save(volume, checkpoint)).await?;
+            let saved =
+                self.holding(&self.chores, move |volume| Inbound::save(volume, checkpoint)).await?;
             self.reply(saved).await?;
         }
         Ok(())
     }
 
+    /// Syncs a standby's image, to free its journal or to get ahead of a handoff.
     async fn keep_retiring(&self, mut due: watch::Receiver<()>) -> io::Result<()> {
         while due.changed().await.is_ok() {
-            self.chore(|volume| volume.replica().retire_segment()).await?;
+            let tidy = |volume: &Volume| match volume.replica().needs_retiring() {
+                true => volume.replica().retire_segment(),
+                false => volume.image().sync(),
+            };
+            self.holding(&self.chores, tidy).await?;
         }
         Ok(())
     }
 
-    async fn chore<T: Send + 'static>(
+    /// Runs `work` on another thread, which holds `lock` even if this future is dropped.
+    async fn holding<T: Send + 'static>(
         &self,
+        lock: &Arc<Mutex<()>>,
         work: impl FnOnce(&Volume) -> T + Send + 'static,
     ) -> T {
-        let (running, volume) =
-            (Arc::clone(&self.chores).lock_owned().await, Arc::clone(self.volume));
+        let (running, volume) = (Arc::clone(lock).lock_owned().await, Arc::clone(self.volume));
         unblock(move || (work(&volume), drop(running)).0).await
     }
 

@@ -3,7 +3,7 @@
 //! Four loops share it: one plans turns, one writes frames in order, one reads replies, and one
 //! settles checkpoints. The first to fail ends the stream.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -50,6 +50,8 @@ struct Stream<'a> {
     /// Bytes on the link for each byte of a frame.
     overhead: f64,
     started: Instant,
+    /// When the peer last said that it is there, and waiting for its disk.
+    busy_at: Cell<Instant>,
     /// A reply has come.
     replied: Notify,
     verdict: RefCell<Option<oneshot::Sender<Record>>>,
@@ -101,6 +103,7 @@ impl Mirror {
             limit: Link::default(),
             overhead,
             started: Instant::now(),
+            busy_at: Instant::now().into(),
             replied: Notify::new(),
             verdict: None.into(),
         };
@@ -179,7 +182,9 @@ impl Stream<'_> {
     ) -> Result<Instant, Error> {
         let (now, unix_millis) = (Instant::now(), unix_millis());
         let outbound = &mut *self.outbound.borrow_mut();
-        if outbound.silence(now) > SILENCE_MAX {
+        if outbound.silence(now).min(now.saturating_duration_since(self.busy_at.get()))
+            > SILENCE_MAX
+        {
             return Err(Error::Peer(format!("the peer has been silent for {SILENCE_MAX:?}")));
         }
         self.limit.set_rate(wishes.limit_bytes_per_second);
@@ -253,7 +258,7 @@ impl Stream<'_> {
         pending: &Pending,
         leftovers: &mut Leftovers,
     ) {
-        let mut ceiling = outbound.ceiling(pace).filter(|_| wishes.must_converge);
+        let mut ceiling = outbound.ceiling(Instant::now(), pace).filter(|_| wishes.must_converge);
         if let Some(squeeze) = &pending.squeeze {
             let little = outbound.bytes_in(TRAILING_TIME, pace).max(64 << 10);
             let is_little = outbound.trailing_bytes() <= little;
@@ -339,6 +344,7 @@ impl Stream<'_> {
                     // A stream that fails at every sync gets nowhere, however much it applies.
                     self.mirror.gauges.lock().heard_at = Instant::now();
                 }
+                Reply::Busy => self.busy_at.set(Instant::now()),
                 Reply::Verdict(record) => {
                     let verdict = self
                         .verdict

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use tidewater_device::{Error, Extent, Reply, Request};
 
 use crate::edit::{Edit, in_memory, pieces, within};
+use crate::storage::File;
 use crate::tracking::{PIECE_BYTES_MAX, Staged};
 use crate::volume::Volume;
 
@@ -38,7 +39,7 @@ impl Volume {
             }
             self.gate().enter().await
         };
-        let _pass = tokio::select! {
+        let pass = tokio::select! {
             biased;
             pass = admitted => pass?,
             () = hung_up => return Err(Error::Severed("the guest has gone".into())),
@@ -65,7 +66,8 @@ impl Volume {
             Request::Zero { offset, length, .. } => {
                 self.elsewhere(move |volume| volume.edit(&Edit::Zero { offset, length })).await?;
             }
-            Request::Flush => {}
+            // It changes nothing, so a handoff need not wait for it. The new owner syncs for itself.
+            Request::Flush => drop(pass),
         }
         if durably {
             let flushed = self.elsewhere(Volume::flush);
@@ -137,18 +139,39 @@ impl Volume {
     }
 
     async fn read(self: &Arc<Self>, bytes: Range<u64>) -> io::Result<Vec<u8>> {
+        let overlaid = |mut buffer: Vec<u8>, edits: Vec<Edit>| {
+            edits.iter().for_each(|edit| edit.overlay(&mut buffer, bytes.start));
+            buffer
+        };
+        if let Some(tracker) = self.tracker() {
+            // Unless a batch ends meanwhile, any write that this races is still staged afterwards,
+            // and covers whatever was read of it. So the read need not wait for a commit.
+            let applied = tracker.applied_sequence();
+            let buffer = self.read_image(bytes.clone(), false).await?;
+            if let (Some(still), staged) = tracker.staged_in(&bytes)
+                && still == applied
+            {
+                return Ok(overlaid(buffer, staged));
+            }
+        }
         // Looked up first: an edit that has left the stage by the time of the read is in the image.
-        let staged = self.tracker().map(|tracker| tracker.staged_in(&bytes));
+        let staged = self.tracker().map(|tracker| tracker.staged_in(&bytes).1).unwrap_or_default();
+        Ok(overlaid(self.read_image(bytes.clone(), true).await?, staged))
+    }
+
+    async fn read_image(
+        self: &Arc<Self>,
+        bytes: Range<u64>,
+        is_steady: bool,
+    ) -> io::Result<Vec<u8>> {
         let offset = bytes.start;
         let mut buffer = vec![0; in_memory(bytes.end - offset)];
-        if !self.image().file().read_cached(&mut buffer, offset) {
-            let read = move |volume: &Self| {
-                volume.image().file().read_at(&mut buffer, offset).map(|()| buffer)
-            };
-            buffer = self.elsewhere(read).await?;
+        let guarded = if is_steady { bytes } else { offset..offset };
+        if self.image().steadily(guarded.clone(), |file| file.read_cached(&mut buffer, offset)) {
+            return Ok(buffer);
         }
-        staged.iter().flatten().for_each(|edit| edit.overlay(&mut buffer, offset));
-        Ok(buffer)
+        let read = move |file: &dyn File| file.read_at(&mut buffer, offset).map(|()| buffer);
+        self.elsewhere(move |volume| volume.image().steadily(guarded, read)).await
     }
 
     /// Which parts of `bytes` are holes. It blocks.

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::edit::{Edit, in_memory};
+use crate::exclusion::{Access, Exclusion};
 use crate::state::{Cache, StateFile};
 use crate::storage::{File, data_in};
 
@@ -24,6 +25,7 @@ pub struct Image {
     synced: Mutex<u64>,
     /// A failed sync may have dropped any unsynced write, and the next would succeed regardless.
     failure: OnceLock<String>,
+    exclusion: Exclusion,
     /// The state of the copy whose image this is. A failure of either is one of both.
     state: Option<Arc<StateFile>>,
 }
@@ -36,6 +38,7 @@ impl Image {
             edits: 1.into(),
             synced: 0.into(),
             failure: OnceLock::new(),
+            exclusion: Exclusion::default(),
             state,
         }
     }
@@ -88,17 +91,22 @@ impl Image {
         &*self.file
     }
 
+    /// Runs `read` while nothing writes to `bytes`.
+    pub(crate) fn steadily<T>(&self, bytes: Range<u64>, read: impl FnOnce(&dyn File) -> T) -> T {
+        self.exclusion.with(bytes, Access::Read, || read(&*self.file))
+    }
+
     pub(crate) fn edits(&self) -> u64 {
         self.edits.load(Ordering::Acquire)
     }
 
     pub(crate) fn apply(&self, edit: &Edit) -> io::Result<()> {
         self.check()?;
-        let result = match edit {
+        let result = self.exclusion.with(edit.bytes(), Access::Write, || match edit {
             Edit::Data { offset, data } => self.file.write_at(&[data], *offset),
             Edit::Zero { .. } if self.is_hole(&edit.bytes())? => Ok(()),
             Edit::Zero { .. } => self.file.punch(edit.bytes()),
-        };
+        });
         self.edits.fetch_add(1, Ordering::Release);
         result
     }

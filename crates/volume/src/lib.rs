@@ -10,6 +10,7 @@
 mod buffer;
 pub mod crash;
 mod edit;
+mod exclusion;
 pub mod experiment;
 mod gate;
 mod guest;

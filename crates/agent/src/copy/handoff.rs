@@ -1,5 +1,6 @@
 //! The source's side of a handoff, from a level mirror to a verdict.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,10 +13,10 @@ use tracing::Instrument;
 use super::state::{Copy, Departure};
 use crate::context::Backoff;
 
-/// How long the gate may be closed before "go".
-const DRAIN_PATIENCE: Duration = Duration::from_millis(350);
+/// How long the gate may be closed before "go": at first, and after that has often been too short.
+const DRAIN_PATIENCE: Range<Duration> = Duration::from_millis(350)..Duration::from_secs(12);
 /// How long after "go" the source waits before it asks for the disk back.
-const VERDICT_PATIENCE: Duration = Duration::from_millis(1200);
+const VERDICT_PATIENCE: Duration = Duration::from_millis(2200);
 
 /// Starts on the record's move, if that is new.
 pub(super) fn align(copy: &Arc<Copy>, record: &Record) {
@@ -26,7 +27,13 @@ pub(super) fn align(copy: &Arc<Copy>, record: &Record) {
     let Some(mirror) = copy.mirror(job.to.copy) else { return };
     let bytes_before = if record.is_promotion(job) { mirror.gauges().bytes_sent } else { 0 };
     let (id, to) = (job.id, job.to.clone());
-    let handoff = Handoff { copy: Arc::clone(copy), id, mirror: Arc::clone(&mirror), bytes_before };
+    let handoff = Handoff {
+        copy: Arc::clone(copy),
+        id,
+        mirror: Arc::clone(&mirror),
+        bytes_before,
+        drain_patience: DRAIN_PATIENCE.start,
+    };
     *departure =
         Some(Departure { id, to, mirror, bytes_before, is_switching: false, handed_over: None });
     copy.spawn(handoff.run().instrument(tracing::info_span!("move", %id)));
@@ -51,10 +58,11 @@ struct Handoff {
     id: MoveId,
     mirror: Arc<Mirror>,
     bytes_before: u64,
+    drain_patience: Duration,
 }
 
 impl Handoff {
-    async fn run(self) {
+    async fn run(mut self) {
         let (mut news, mut status) = (self.copy.news.subscribe(), self.mirror.status());
         let mut backoff = Backoff::up_to(Duration::from_secs(2));
         while let Some(job) = self.job() {
@@ -78,18 +86,17 @@ impl Handoff {
         (is_ours && !self.copy.volume.gate().is_refusing()).then_some(job)
     }
 
-    async fn attempt(&self) -> Option<()> {
-        let Self { copy, mirror, .. } = self;
+    async fn attempt(&mut self) -> Option<()> {
+        let (copy, mirror) = (&Arc::clone(&self.copy), Arc::clone(&self.mirror));
         // All that can be done while the guest runs is done first. Both ends check that they can
         // reach a controller, since a closed gate opens only through one.
         let epoch = copy.volume.memory().won;
-        let located = copy.context.locate(&copy.volume.identity().name);
-        let (located, prepared) = tokio::join!(located, mirror.prepare(epoch));
-        copy.news.learn(located.ok()?);
-        prepared?;
+        copy.news.learn(copy.context.locate(&copy.volume.identity().name).await.ok()?);
+        let (volume, rival) = (Arc::clone(&copy.volume), self.job()?.to.host);
+        let noted = unblock(move || volume.note_rival(rival));
+        let (noted, prepared) = tokio::join!(noted, mirror.prepare(epoch));
+        noted.ok().and(prepared)?;
         let (job, record) = (self.job()?, copy.news.record()?);
-        let (volume, rival) = (Arc::clone(&copy.volume), job.to.host.clone());
-        unblock(move || volume.note_rival(rival)).await.ok()?;
 
         let mut status = mirror.status();
         let squeezed = tokio::select! {
@@ -130,20 +137,25 @@ impl Handoff {
     }
 
     async fn switch(
-        &self,
+        &mut self,
         record: &Record,
         job: &Move,
         epoch: Epoch,
         closed_at: Instant,
         squeezed: impl Sized,
     ) -> Option<Record> {
-        let Self { copy, mirror, .. } = self;
+        let (copy, mirror) = (&Arc::clone(&self.copy), Arc::clone(&self.mirror));
         let volume = Arc::clone(&copy.volume);
         let drained = async {
             volume.gate().drained().await;
             unblock(move || volume.commit()).await
         };
-        timeout(DRAIN_PATIENCE, drained).await.ok()?.ok()?;
+        let Ok(committed) = timeout(self.drain_patience, drained).await else {
+            // It is this host's own disk that is slow, and the guest waits for that in any case.
+            self.drain_patience = DRAIN_PATIENCE.end.min(2 * self.drain_patience);
+            return None;
+        };
+        committed.ok()?;
         drop(squeezed);
         crash::point("source-before-go");
         if !mirror.status().borrow().is_level

@@ -271,8 +271,10 @@ impl Tracker {
         Ok(staged)
     }
 
-    pub(crate) fn staged_in(&self, bytes: &Range<u64>) -> Vec<Edit> {
-        self.front.lock().stage.edits_in(bytes)
+    /// The last batch applied, unless tracking has ended, and the edits since that touch `bytes`.
+    pub(crate) fn staged_in(&self, bytes: &Range<u64>) -> (Option<u64>, Vec<Edit>) {
+        let front = self.front.lock();
+        ((!front.halted).then_some(front.applied), front.stage.edits_in(bytes))
     }
 
     /// Somebody is waiting for what is staged.

@@ -1,0 +1,149 @@
+//! When to ask the peer to make things durable, and how far ahead of that copying may run.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+const INTERVAL: Duration = Duration::from_secs(1);
+const BYTES: u64 = 24 << 20;
+/// Copying waits rather than leave more unsaved than this. It bounds what a crash resends.
+const UNSAVED_BYTES_MAX: u64 = 96 << 20;
+
+/// A sync this short is a fit pause for a handoff.
+const SHORT_SYNC: Duration = Duration::from_millis(8);
+/// One this long is worth slowing the guest for.
+const LONG_SYNC: Duration = Duration::from_millis(400);
+const ROUNDS_MAX: u32 = 8;
+
+#[derive(Debug)]
+pub(crate) struct Checkpoints {
+    number: u64,
+    cut_at: Instant,
+    copied_bytes: u64,
+    /// Those not yet saved, with `copied_bytes` as it was at each.
+    unsaved: VecDeque<(u64, u64)>,
+    saved_bytes: u64,
+}
+
+/// The syncs before a handoff, one after the other. Each has only what arrived during the last, so
+/// they get shorter, and so does the one that the guest must wait for. If the peer's disk is too
+/// slow for that, the guest is slowed until they do.
+#[derive(Debug)]
+pub(crate) struct RunUp {
+    started: Instant,
+    /// `Brake::written`, when this round and the one before it started.
+    written: (u64, u64),
+    last: Option<Duration>,
+    rounds: u32,
+    bytes_per_second: Option<u64>,
+}
+
+impl Checkpoints {
+    pub(crate) fn after(number: u64, now: Instant) -> Self {
+        Self { number, cut_at: now, copied_bytes: 0, unsaved: VecDeque::new(), saved_bytes: 0 }
+    }
+
+    pub(crate) fn number(&self) -> u64 {
+        self.number
+    }
+
+    pub(crate) fn may_copy(&self) -> bool {
+        self.copied_bytes - self.saved_bytes < UNSAVED_BYTES_MAX
+    }
+
+    pub(crate) fn count_copied(&mut self, bytes: u64) {
+        self.copied_bytes += bytes;
+    }
+
+    pub(crate) fn is_due(&self, now: Instant) -> bool {
+        let cut_bytes = self.unsaved.back().map_or(self.saved_bytes, |(_, bytes)| *bytes);
+        self.copied_bytes - cut_bytes >= BYTES
+            || (now >= self.cut_at + INTERVAL && self.unsaved.len() < 2)
+    }
+
+    pub(crate) fn cut(&mut self, now: Instant) -> u64 {
+        (self.number, self.cut_at) = (self.number + 1, now);
+        self.unsaved.push_back((self.number, self.copied_bytes));
+        self.number
+    }
+
+    pub(crate) fn saved(&mut self, number: u64) {
+        while let Some((_, bytes)) = self.unsaved.pop_front_if(|(cut, _)| *cut <= number) {
+            self.saved_bytes = bytes;
+        }
+    }
+
+    pub(crate) fn are_saved(&self) -> bool {
+        self.unsaved.is_empty()
+    }
+}
+
+impl RunUp {
+    pub(crate) fn new(written: u64, now: Instant) -> Self {
+        Self {
+            started: now,
+            written: (written, written),
+            last: None,
+            rounds: 0,
+            bytes_per_second: None,
+        }
+    }
+
+    /// A round's sync has ended. Says whether another is worth it.
+    pub(crate) fn goes_on(&mut self, written: u64, now: Instant) -> bool {
+        let took = now.saturating_duration_since(self.started);
+        let has_shrunk = self.last.is_none_or(|last| took < last * 3 / 4);
+        let must_slow = !has_shrunk && took >= LONG_SYNC && self.bytes_per_second.is_none();
+        if must_slow {
+            let synced_bytes = u128::from(self.written.0 - self.written.1);
+            self.bytes_per_second = u64::try_from(synced_bytes * 1000 / took.as_millis() / 3).ok();
+        }
+        (self.started, self.written, self.last) = (now, (written, self.written.0), Some(took));
+        self.rounds += 1;
+        took > SHORT_SYNC && self.rounds < ROUNDS_MAX && (has_shrunk || must_slow)
+    }
+
+    /// How far `Brake::written` may go, if the guest must be slowed. It never stops the guest.
+    pub(crate) fn ceiling(&self, now: Instant) -> Option<u64> {
+        let time = now.saturating_duration_since(self.started);
+        let rate = self.bytes_per_second?.max(1 << 20);
+        Some(self.written.0 + (64 << 10) + crate::flight::bytes_in(time, rate))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The last sync's length in milliseconds, and whether the guest was slowed. Rates are in bytes
+    /// a millisecond, and every sync takes `fixed` more than its bytes do.
+    fn run_up(guest: u64, disk: u64, fixed: u64) -> (u64, bool) {
+        let (mut now, mut written, mut unsynced) = (Instant::now(), 0, guest * 1000);
+        let mut run_up = RunUp::new(written, now);
+        loop {
+            let took = fixed + unsynced / disk;
+            now += Duration::from_millis(took);
+            let ceiling = run_up.ceiling(now);
+            unsynced = (guest * took).min(ceiling.map_or(u64::MAX, |ceiling| ceiling - written));
+            written += unsynced;
+            if !run_up.goes_on(written, now) {
+                return (fixed + unsynced / disk, ceiling.is_some());
+            }
+        }
+    }
+
+    #[test]
+    fn a_disk_that_outruns_the_guest_gets_to_a_short_sync_with_no_slowing() {
+        assert_eq!(run_up(100_000, 1_000_000, 1), (1, false));
+    }
+
+    #[test]
+    fn a_guest_that_outruns_the_disk_is_slowed_until_the_sync_is_short() {
+        let (millis, was_slowed) = run_up(100_000, 50_000, 1);
+        assert!(was_slowed && millis < 50, "{millis} ms");
+    }
+
+    #[test]
+    fn a_disk_that_is_slow_for_any_sync_is_not_waited_for_for_ever() {
+        assert_eq!(run_up(1000, 1_000_000, 700).0, 700);
+    }
+}

@@ -1,0 +1,48 @@
+//! Keeps a guest's read from overlapping a write in time.
+//!
+//! The page cache copies with no lock, so such a read could see half a sector. No disk does that.
+
+use std::ops::Range;
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::edit::overlap;
+
+/// Users of the same bytes go in the order in which they came. Others never wait.
+#[derive(Debug, Default)]
+pub(crate) struct Exclusion {
+    users: Mutex<Users>,
+    left: Condvar,
+}
+
+#[derive(Debug, Default)]
+struct Users {
+    tickets: u64,
+    inside: Vec<(u64, Range<u64>, Access)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Access {
+    Read,
+    Write,
+}
+
+impl Exclusion {
+    pub(crate) fn with<T>(&self, bytes: Range<u64>, access: Access, work: impl FnOnce() -> T) -> T {
+        let mut users = self.users.lock();
+        users.tickets += 1;
+        let ticket = users.tickets;
+        users.inside.push((ticket, bytes.clone(), access));
+        // The file system already keeps writes apart.
+        let is_in_the_way = |(other, theirs, kind): &(u64, Range<u64>, Access)| {
+            *other < ticket && *kind != access && overlap(theirs, &bytes).is_some()
+        };
+        self.left.wait_while(&mut users, |users| users.inside.iter().any(is_in_the_way));
+        drop(users);
+
+        let result = work();
+        self.users.lock().inside.retain(|(other, ..)| *other != ticket);
+        self.left.notify_all();
+        result
+    }
+}
