@@ -12,7 +12,7 @@ const UNSAVED_BYTES_MAX: u64 = 96 << 20;
 const SHORT_SYNC: Duration = Duration::from_millis(8);
 /// One this long is worth slowing the guest for.
 const LONG_SYNC: Duration = Duration::from_millis(400);
-const ROUNDS_MAX: u32 = 8;
+const ROUNDS_MAX: u32 = 12;
 
 #[derive(Debug)]
 pub(crate) struct Checkpoints {

@@ -77,7 +77,9 @@ impl Totals {
         // Remarks about signals and errors come first.
         let start =
             output.find("{\n").with_context(|| format!("fio died, perhaps cut off: {output}"))?;
-        Ok(Self(serde_json::from_str::<Value>(&output[start..])?["jobs"][0].take()))
+        // More of them may follow.
+        let mut values = serde_json::Deserializer::from_str(&output[start..]).into_iter::<Value>();
+        Ok(Self(values.next().context("fio printed no result")??["jobs"][0].take()))
     }
 
     /// The number at a JSON pointer such as `/write/iops`; NaN if there is none.

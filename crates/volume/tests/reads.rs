@@ -1,0 +1,49 @@
+//! A guest's read, racing writes from another connection on a real file.
+
+use std::sync::Arc;
+
+use tidewater_device::{Reply, Request};
+use tidewater_ownership::{CopyId, DiskId};
+use tidewater_volume::storage::LocalDirectory;
+use tidewater_volume::{Edit, Identity, Volume};
+
+const BYTES: u32 = 256 << 10;
+
+async fn race(is_tracked: bool) {
+    let folder = tempfile::tempdir().unwrap();
+    let name = "db".parse().unwrap();
+    let identity = Identity { disk: DiskId::nil(), name, copy: CopyId(1), image: "image".into() };
+    let directory = Arc::new(LocalDirectory(folder.path().into()));
+    let volume = Arc::new(Volume::create(directory, &identity, BYTES.into()).unwrap());
+    volume.gate().open();
+    if is_tracked {
+        volume.track(|_| Ok(())).unwrap();
+    }
+
+    let writer = Arc::clone(&volume);
+    let writing = std::thread::spawn(move || {
+        for fill in (0..=u8::MAX).cycle().take(if is_tracked { 200 } else { 5000 }) {
+            writer
+                .edit(&Edit::Data { offset: 0, data: vec![fill; BYTES as usize].into() })
+                .unwrap();
+            writer.commit().unwrap();
+        }
+    });
+    while !writing.is_finished() {
+        let read =
+            volume.execute(Request::Read { offset: 0, length: BYTES }, std::future::pending());
+        let Reply::Data(data) = read.await.unwrap() else { panic!("a read returns data") };
+        assert!(data.chunks(512).all(|sector| sector == [sector[0]; 512]), "a sector is torn");
+    }
+    writing.join().unwrap();
+}
+
+#[tokio::test]
+async fn no_read_sees_half_a_sector() {
+    race(false).await;
+}
+
+#[tokio::test]
+async fn no_read_sees_half_a_sector_while_writes_are_tracked() {
+    race(true).await;
+}
