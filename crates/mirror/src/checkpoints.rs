@@ -97,7 +97,9 @@ impl RunUp {
             let synced_bytes = u128::from(self.written.0 - self.written.1);
             self.bytes_per_second = u64::try_from(synced_bytes * 1000 / took.as_millis() / 3).ok();
         }
-        (self.started, self.written, self.last) = (now, (written, self.written.0), Some(took));
+        (self.started, self.written) = (now, (written, self.written.0));
+        // The next round still has what the guest wrote at full speed.
+        self.last = (!must_slow).then_some(took);
         self.rounds += 1;
         took > SHORT_SYNC && self.rounds < ROUNDS_MAX && (has_shrunk || must_slow)
     }
