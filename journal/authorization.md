@@ -48,3 +48,17 @@ and in it an owner that still serves is believed over a challenger. What is left
 A staged edit that ended before it began, and a peer's checkpoint number of 2^64 - 1, each overflowed. And redb trusts a file
 that was closed cleanly, so a damaged one panicked at the first write; the store now has it checked on opening. That showed only
 once the target closed its sample file before copying it: a file copied while open is checked anyway.
+
+After those fixes every target ran for ten minutes, twice, and found nothing. The second time, at commit 6cafbf8, one core
+each on a shared machine:
+
+| target | runs | target | runs |
+| --- | --- | --- | --- |
+| `nbd_server` | 18,680,882 | `inbound` | 416,720 |
+| `nbd_client` | 14,918,652 | `outbound` | 441,091 |
+| `greeting` | 12,992,686 | `volume_files` | 602,967 |
+| `frames` | 22,768,410 | `registry_file` | 161,904 |
+| `registry_entries` | 9,831,867 | | |
+
+`outbound` drives the sender's state machine, not the task around it. A guest's virtio rings have tests with noise, but no
+target.
