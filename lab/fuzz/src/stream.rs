@@ -150,7 +150,8 @@ fn hear_replies(
             }
         }
         send(&mut outbound, now)?;
-        let _ = (outbound.ceiling(&PACE), outbound.trailing_bytes(), outbound.bytes_remaining());
+        let _ =
+            (outbound.ceiling(now, &PACE), outbound.trailing_bytes(), outbound.bytes_remaining());
     }
     Ok(())
 }
