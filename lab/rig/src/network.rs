@@ -78,7 +78,7 @@ impl Network {
 
     /// A bridge in a namespace of its own. It needs root.
     pub fn bridged() -> Result<Self> {
-        let base = Ipv4Addr::new(10, 77, 0, 0);
+        let base = Ipv4Addr::new(10, 213, 0, 0);
         let switch = Place::in_new_namespace(base)?;
         shell(&switch, "ip link add switch up type bridge")?;
         Ok(Self { base, fabric: Fabric::Bridge { switch }, wiring: Mutex::default() })

@@ -1,0 +1,81 @@
+//! What the fleet's processes use over a stretch of time.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use anyhow::Result;
+use tidewater_rig::{Cluster, Node, Role, Usage};
+use tokio::time::Instant;
+
+use crate::figures::{Figures, percentile};
+
+const MIB: f64 = (1 << 20) as f64;
+
+/// Each process's usage at the start of the stretch.
+#[derive(Debug)]
+pub(crate) struct Baseline<'a>(Vec<(&'a Node, Usage, Instant)>);
+
+#[derive(Debug)]
+pub(crate) struct Cost {
+    cores: f64,
+    mib: f64,
+    threads: f64,
+}
+
+impl<'a> Baseline<'a> {
+    pub(crate) fn take(cluster: &'a Cluster, roles: &[Role]) -> Result<Self> {
+        let nodes = cluster.nodes().iter().filter(|node| roles.contains(&node.role()));
+        nodes.map(|node| Ok((node, node.usage()?, Instant::now()))).collect::<Result<_>>().map(Self)
+    }
+
+    fn costs(&self, role: Role) -> Result<Vec<Cost>> {
+        let cost = |(node, before, since): &(&Node, Usage, Instant)| {
+            let (now, id) = (node.usage()?, node.process_id().unwrap_or_default());
+            Ok(Cost {
+                cores: now.cpu.saturating_sub(before.cpu).div_duration_f64(since.elapsed()),
+                mib: now.pss_bytes as f64 / MIB,
+                threads: fs::read_dir(format!("/proc/{id}/task"))?.count() as f64,
+            })
+        };
+        self.0.iter().filter(|(node, ..)| node.role() == role).map(cost).collect()
+    }
+
+    /// Agents are judged on their mean, since the kernel counts a process's time in ticks of 10 ms.
+    pub(crate) fn describe_agents(&self, figures: &Figures, are_idle: bool) -> Result<()> {
+        let costs = self.costs(Role::Agent)?;
+        let mean = |of: fn(&Cost) -> f64| costs.iter().map(of).sum::<f64>() / costs.len() as f64;
+        let (percent, mib) = (100.0 * mean(|it| it.cores), worst(&costs, |it| it.mib));
+        match are_idle {
+            true => figures.at_most("agent: mean CPU, % of a core", percent, 0.2),
+            false => figures.note("agent: mean CPU, % of a core", percent),
+        }
+        figures.at_most("agent: largest PSS, MiB", mib, 20.0);
+        figures.note("agent: mean PSS, MiB", mean(|it| it.mib));
+        figures.note("agent: mean threads", mean(|it| it.threads));
+        Ok(())
+    }
+
+    pub(crate) fn describe_controllers(&self, figures: &Figures) -> Result<()> {
+        let (costs, etcd) = (self.costs(Role::Controller)?, self.costs(Role::Etcd)?);
+        figures.at_most("controller: most CPU, cores", worst(&costs, |it| it.cores), 2.0);
+        figures.note("controller: all together, cores", costs.iter().map(|it| it.cores).sum());
+        figures.at_most("controller: largest PSS, MiB", worst(&costs, |it| it.mib), 1024.0);
+        figures.note("etcd: most CPU, cores", worst(&etcd, |it| it.cores));
+        figures.note("etcd: largest PSS, MiB", worst(&etcd, |it| it.mib));
+        Ok(())
+    }
+}
+
+fn worst(costs: &[Cost], of: fn(&Cost) -> f64) -> f64 {
+    percentile(costs.iter().map(of), 100)
+}
+
+/// The series that a controller or a member of etcd shows.
+pub(crate) fn metrics(node: &Node) -> Result<Vec<String>> {
+    let (mut stream, mut page) = (TcpStream::connect(node.listen_address())?, String::new());
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
+    stream.read_to_string(&mut page)?;
+    let body = page.split_once("\r\n\r\n").unwrap_or_default().1;
+    Ok(body.lines().filter(|line| !line.starts_with('#')).map(str::to_owned).collect())
+}

@@ -1,0 +1,175 @@
+//! One evacuation under load, from the guests' start to the check of every byte.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tidewater_api::{EvacuationState, MoveState, StartEvacuation};
+use tidewater_ownership::{DiskName, HostName};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::figures::{Figures, percentile};
+use crate::guest::{Crowd, Experience};
+use crate::population::{PATIENCE, Population, Tenant, for_each, until};
+use crate::watcher::{Seen, Watcher};
+
+const WARM_UP: Duration = Duration::from_secs(3);
+/// One in this many of the protected disks that stay has a guest,
+const PROTECTED_GUEST_STRIDE: usize = 20;
+/// which writes this share of a link.
+const PROTECTED_GUEST_SHARE: f64 = 0.02;
+
+#[derive(Debug)]
+pub(crate) struct Trial {
+    pub sources: Vec<HostName>,
+    pub order: StartEvacuation,
+    /// What all the sources together can send, in bytes per second.
+    pub capacity: u64,
+    /// With faults, the targets for time and alerts don't apply.
+    pub has_faults: bool,
+}
+
+type Guests = JoinSet<(DiskName, Tenant, Experience)>;
+
+impl Trial {
+    pub(crate) fn of_hosts(sources: &[HostName], link: u64) -> Self {
+        Self {
+            sources: sources.to_vec(),
+            order: StartEvacuation { hosts: sources.to_vec(), ..StartEvacuation::default() },
+            capacity: link * sources.len() as u64,
+            has_faults: false,
+        }
+    }
+
+    /// `meddle` runs beside the evacuation, and names the hosts that it took down. No other host's
+    /// guests may notice anything, and no move between other hosts may start over.
+    pub(crate) async fn run(
+        &self,
+        population: &mut Population,
+        figures: &Figures,
+        meddle: impl AsyncFnOnce(&Watcher) -> Result<Vec<HostName>>,
+    ) -> Result<()> {
+        population.fill(&self.sources).await?;
+        let (client, load) = (population.client.clone(), population.load);
+        let all_disks = population.tenants.keys().cloned().collect();
+        let crowd = Arc::new(Crowd::default());
+        let guests = self.start_guests(population, &crowd).await?;
+        sleep(WARM_UP).await;
+        let (before, since) = (crowd.written_bytes.load(Relaxed), Instant::now());
+        sleep(WARM_UP).await;
+        let written = (crowd.written_bytes.load(Relaxed) - before) as f64;
+        let rate = written / since.elapsed().as_secs_f64();
+        figures.note("guests write before the order, MB/s", rate / 1e6);
+
+        let revision = client.status().await?.revision;
+        let ordered_at = Instant::now();
+        let evacuation = client.evacuate(&self.order).await?;
+        figures.at_most("`evacuate` accepted, s", ordered_at.elapsed().as_secs_f64(), 1.0);
+        let watcher = Watcher::start(&client, evacuation, all_disks);
+        let ended = until("the evacuation", async || {
+            let seen = watcher.seen();
+            let (disks, standbys) = (seen.latest.disks_left, seen.latest.standbys_left);
+            ensure!(seen.latest.state.is_final(), "{disks} disks, {standbys} standbys are left");
+            Ok(())
+        });
+        let (downed, ()) = tokio::try_join!(meddle(&watcher), ended)?;
+        let writes = client.status().await?.revision - revision;
+
+        crowd.is_stopping.store(true, Relaxed);
+        let guests = timeout(PATIENCE, guests.join_all()).await.context("a guest hangs")?;
+        let (mut written_to, mut stalls) = (BTreeSet::new(), Vec::new());
+        for (name, tenant, Experience { longest_write, disturbances }) in guests {
+            if !downed.contains(&tenant.home) {
+                ensure!(disturbances == 0, "the guest of {name} met {disturbances} errors");
+                stalls.push(longest_write.as_secs_f64() * 1e3);
+            }
+            written_to.insert(name.clone());
+            population.tenants.insert(name, tenant);
+        }
+        self.check(&watcher.seen(), load.disks_per_host, &downed)?;
+        self.describe(&watcher.seen(), (load.data_mib << 20) as f64, figures)?;
+        drop(watcher);
+        figures.note("registry writes", writes as f64);
+        figures.note("a guest's longest write: median guest, ms", percentile(stalls.clone(), 50));
+        figures.note("a guest's longest write: worst guest, ms", percentile(stalls, 100));
+        population.verify(|name, _| written_to.contains(name)).await?;
+        figures.note("disks read back and right, with their standbys", written_to.len() as f64);
+        Ok(())
+    }
+
+    async fn start_guests(
+        &self,
+        population: &mut Population,
+        crowd: &Arc<Crowd>,
+    ) -> Result<Guests> {
+        let (link, mut protected) = (population.load.link as f64, 0_usize);
+        let busy = population.tenants.extract_if(.., |_, tenant| {
+            protected += usize::from(tenant.is_protected);
+            self.sources.contains(&tenant.home)
+                || tenant.is_protected && protected.is_multiple_of(PROTECTED_GUEST_STRIDE)
+        });
+        let located = for_each(busy, async |(name, tenant)| {
+            let uri = population.client.disk(&name).await?.attach_uri.replace("/follow/", "/");
+            Ok((name, tenant, uri))
+        });
+        let mut guests = JoinSet::new();
+        for (name, mut tenant, uri) in located.await? {
+            let rate = match self.sources.contains(&tenant.home) {
+                true => 2.0 * link / population.load.disks_per_host as f64,
+                false => PROTECTED_GUEST_SHARE * link,
+            };
+            let crowd = Arc::clone(crowd);
+            guests.spawn(async move {
+                let experience = tenant.guest.work(&uri, rate, &crowd).await;
+                (name, tenant, experience)
+            });
+        }
+        Ok(guests)
+    }
+
+    fn check(&self, seen: &Seen, disks_per_host: usize, downed: &[HostName]) -> Result<()> {
+        let evacuation = &seen.latest;
+        ensure!(evacuation.state == EvacuationState::Completed, "{:?}", evacuation.error);
+        let completed = evacuation.moves.iter().filter(|job| job.state == MoveState::Completed);
+        let (completed, wanted) = (completed.count(), self.sources.len() * disks_per_host);
+        ensure!(completed == wanted, "{completed} moves completed, of {wanted}");
+        for job in &seen.restarted {
+            ensure!(downed.contains(&job.to), "a move started over for no reason: {job:?}");
+        }
+        Ok(())
+    }
+
+    fn describe(&self, seen: &Seen, disk_bytes: f64, figures: &Figures) -> Result<()> {
+        let evacuation = &seen.latest;
+        let ended_at = evacuation.ended_at.context("the evacuation has no end")?;
+        let seconds = ended_at.duration_since(evacuation.started_at).as_secs_f64();
+        let data_bytes = evacuation.moves.len() as f64 * disk_bytes;
+        let wire_limit = data_bytes / self.capacity as f64;
+        let show_ms = |percent| percentile(seen.show_seconds.iter().map(|it| it * 1e3), percent);
+        let is_fair = !self.has_faults;
+        let judge = |name, value, target, applies| match applies {
+            true => figures.at_most(name, value, target),
+            false => figures.note(name, value),
+        };
+        figures.note("moves completed", evacuation.moves.len() as f64);
+        figures.note("most under way at once", seen.most_under_way as f64);
+        figures.note("moves that said they slow their guests", seen.throttled.len() as f64);
+        figures.note("moves sent elsewhere", seen.restarted.len() as f64);
+        figures.note("time, s", seconds);
+        figures.note("wire limit, s", wire_limit);
+        let is_admitted = is_fair && !self.order.all_at_once;
+        judge("time over the wire limit", seconds / wire_limit, 1.25, is_admitted);
+        figures.note("data moved, MB/s", data_bytes / seconds / 1e6);
+        figures.note("moves' bytes over the data", evacuation.bytes_sent as f64 / data_bytes);
+        let pauses = || evacuation.moves.iter().map(|job| job.pause_ms);
+        figures.note("handoff pause: median, ms", percentile(pauses(), 50));
+        figures.note("handoff pause: worst, ms", percentile(pauses(), 100));
+        judge("standbys with a lag alert", seen.lagging.len() as f64, 0.0, is_fair);
+        figures.note("`disk show`: median, ms", show_ms(50));
+        judge("`disk show`: p99, ms", show_ms(99), 50.0, is_fair);
+        Ok(())
+    }
+}

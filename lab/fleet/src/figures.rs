@@ -1,0 +1,45 @@
+//! Printing figures as they are taken.
+
+use std::cell::Cell;
+use std::fs;
+
+#[derive(Debug, Default)]
+pub(crate) struct Figures {
+    misses: Cell<usize>,
+}
+
+impl Figures {
+    pub(crate) fn begin(&self, title: &str) {
+        let load = fs::read_to_string("/proc/loadavg").unwrap_or_default();
+        let fields: Vec<_> = load.split([' ', '/']).collect();
+        let field = |index: usize| fields.get(index).copied().unwrap_or("?");
+        println!("\n{title} (machine: load average {}, {} threads)", field(0), field(4));
+    }
+
+    pub(crate) fn note(&self, name: &str, value: f64) {
+        println!("  {name:<58}{}", digits(value));
+    }
+
+    pub(crate) fn at_most(&self, name: &str, value: f64, target: f64) {
+        let verdict = if value <= target { "within" } else { "MISSED" };
+        self.misses.set(self.misses.get() + usize::from(value > target));
+        println!("  {name:<58}{}  {verdict} {target}", digits(value));
+    }
+
+    pub(crate) fn misses(&self) -> usize {
+        self.misses.get()
+    }
+}
+
+fn digits(value: f64) -> String {
+    let decimals = if value.fract() == 0.0 || value >= 100.0 { 0 } else { 3 };
+    format!("{value:>10.decimals$}")
+}
+
+/// The value that `percent` of `values` do not exceed, or 0 if there are none.
+pub(crate) fn percentile(values: impl IntoIterator<Item = f64>, percent: usize) -> f64 {
+    let mut values: Vec<_> = values.into_iter().collect();
+    values.sort_by(f64::total_cmp);
+    let rank = (values.len() * percent).div_ceil(100);
+    values.get(rank.saturating_sub(1)).copied().unwrap_or_default()
+}

@@ -1,0 +1,181 @@
+//! A guest that knows every byte of its disk, in four bytes for each block.
+//!
+//! It has one write in flight, and repeats that until it is acknowledged or refused. So each block
+//! holds exactly its last acknowledged version.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use fastrand::Rng;
+use tidewater_device::{Error, Reply, Request};
+use tidewater_nbd::{Client, ClientError};
+use tidewater_transport::Security;
+use tokio::time::{Instant, sleep, sleep_until};
+
+pub(crate) const BLOCK_BYTES: usize = 16 << 10;
+/// Data lies in islands, spread evenly over the disk.
+const ISLAND_BLOCKS: usize = 64;
+/// A guest that was held up makes up for no more than this.
+const ARREARS_MAX: Duration = Duration::from_millis(200);
+const RECONNECT_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(Debug)]
+pub(crate) struct Guest {
+    seed: u64,
+    size_bytes: u64,
+    versions: Vec<u32>,
+}
+
+/// What all the guests of a trial share.
+#[derive(Debug, Default)]
+pub(crate) struct Crowd {
+    pub is_stopping: AtomicBool,
+    pub written_bytes: AtomicU64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Experience {
+    pub longest_write: Duration,
+    /// Errors and lost connections, apart from the refusal that ends its stay.
+    pub disturbances: usize,
+}
+
+async fn connect(uri: &str) -> Result<Client> {
+    Ok(Client::connect(uri, &Security::insecure()).await?)
+}
+
+async fn read(client: &Client, offset: u64, length: usize) -> Result<impl AsRef<[u8]>> {
+    match client.execute(Request::Read { offset, length: length.try_into()? }).await? {
+        Reply::Data(data) => Ok(data),
+        other => bail!("a read was answered with {other:?}"),
+    }
+}
+
+impl Guest {
+    pub(crate) fn new(seed: u64, size_bytes: u64, data_bytes: usize) -> Self {
+        Self { seed, size_bytes, versions: vec![0; data_bytes.div_ceil(BLOCK_BYTES)] }
+    }
+
+    /// Writes all its data, and flushes it.
+    pub(crate) async fn install(&self, uri: &str) -> Result<()> {
+        let client = connect(uri).await?;
+        for (offset, data) in self.islands() {
+            client.execute(Request::Write { offset, data: data.into(), fua: false }).await?;
+        }
+        Ok(client.execute(Request::Flush).await.map(drop)?)
+    }
+
+    /// Writes to one host's own copy, four times in five to a fifth of its data, until the crowd
+    /// stops or the disk leaves.
+    pub(crate) async fn work(&mut self, uri: &str, rate: f64, crowd: &Crowd) -> Experience {
+        let mut random = Rng::with_seed(self.seed ^ crowd.written_bytes.load(Relaxed));
+        let interval = Duration::from_secs_f64(BLOCK_BYTES as f64 / rate);
+        let mut due = Instant::now() + interval.mul_f64(random.f64());
+        let (mut experience, mut client) = (Experience::default(), None);
+        while !crowd.is_stopping.load(Relaxed) {
+            sleep_until(due).await;
+            let block = random.usize(..self.versions.len());
+            let block = if random.u8(..4) > 0 { block - block % 5 } else { block };
+            let started = Instant::now();
+            let has_landed = self.write(block, uri, &mut client, &mut experience).await;
+            experience.longest_write = experience.longest_write.max(started.elapsed());
+            if !has_landed {
+                break;
+            }
+            crowd.written_bytes.fetch_add(BLOCK_BYTES as u64, Relaxed);
+            due = (due + interval).max(Instant::now() - ARREARS_MAX);
+        }
+        experience
+    }
+
+    async fn write(
+        &mut self,
+        block: usize,
+        uri: &str,
+        client: &mut Option<Client>,
+        experience: &mut Experience,
+    ) -> bool {
+        let (offset, version) = (self.offset(block), self.versions[block] + 1);
+        let mut is_in_doubt = false;
+        loop {
+            if client.is_none() {
+                *client = connect(uri).await.ok();
+            }
+            if let Some(connected) = client {
+                let data = self.content(block, version).into();
+                match connected.execute(Request::Write { offset, data, fua: false }).await {
+                    Ok(_) => {
+                        self.versions[block] = version;
+                        return true;
+                    }
+                    Err(ClientError::Device(Error::NotOwner)) if !is_in_doubt => return false,
+                    // An earlier try may have landed, so it is settled wherever the disk is now.
+                    Err(ClientError::Device(Error::NotOwner)) => {
+                        let (host, disk) = uri.rsplit_once('/').unwrap_or_default();
+                        let follow = format!("{host}/follow/{disk}");
+                        Box::pin(self.write(block, &follow, &mut None, experience)).await;
+                        return false;
+                    }
+                    Err(_) => (*client, is_in_doubt) = (None, true),
+                }
+            }
+            experience.disturbances += 1;
+            sleep(RECONNECT_DELAY).await;
+        }
+    }
+
+    /// Fails unless every block is as it was last written.
+    pub(crate) async fn verify(&self, uri: &str) -> Result<()> {
+        let client = connect(uri).await?;
+        for (offset, data) in self.islands() {
+            let found = read(&client, offset, data.len()).await?;
+            ensure!(found.as_ref() == data, "{uri} is wrong in the island at byte {offset}");
+        }
+        Ok(())
+    }
+
+    /// Fails unless all the rest of the disk is zeroes.
+    pub(crate) async fn verify_holes(&self, uri: &str) -> Result<()> {
+        let (client, mut offset) = (connect(uri).await?, 0);
+        let blocks = self.versions.len();
+        let starts: Vec<_> = (0..blocks).map(|block| self.offset(block)).collect();
+        while offset < self.size_bytes {
+            let request = Request::Extents { offset, length: self.size_bytes - offset };
+            let Reply::Extents(extents) = client.execute(request).await? else { bail!("no map") };
+            extents.first().context("an empty map")?;
+            for extent in extents {
+                let data = offset..if extent.hole { offset } else { offset + extent.length };
+                let pages = data.step_by(4096);
+                let is_foreign =
+                    |at: &u64| starts.binary_search(&(at - at % BLOCK_BYTES as u64)).is_err();
+                for at in pages.filter(is_foreign) {
+                    let found = read(&client, at, 4096).await?;
+                    ensure!(found.as_ref() == [0; 4096], "{uri} has stray data at byte {at}");
+                }
+                offset += extent.length;
+            }
+        }
+        Ok(())
+    }
+
+    fn islands(&self) -> impl Iterator<Item = (u64, Vec<u8>)> {
+        (0..).step_by(ISLAND_BLOCKS).zip(self.versions.chunks(ISLAND_BLOCKS)).map(|(first, all)| {
+            let blocks = (first..).zip(all).map(|(block, version)| self.content(block, *version));
+            (self.offset(first), blocks.collect::<Vec<_>>().concat())
+        })
+    }
+
+    fn offset(&self, block: usize) -> u64 {
+        let islands = self.versions.len().div_ceil(ISLAND_BLOCKS) as u64;
+        let stride = (self.size_bytes / islands) >> 20 << 20;
+        (block / ISLAND_BLOCKS) as u64 * stride + (block % ISLAND_BLOCKS * BLOCK_BYTES) as u64
+    }
+
+    /// Incompressible, and unlike any other disk's, block's or version's.
+    fn content(&self, block: usize, version: u32) -> Vec<u8> {
+        let mut data = vec![0; BLOCK_BYTES];
+        Rng::with_seed(self.seed ^ ((block as u64) << 32 | u64::from(version))).fill(&mut data);
+        data
+    }
+}

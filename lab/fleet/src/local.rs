@@ -1,0 +1,186 @@
+//! The whole fleet on this machine, and the trials that it is put through.
+
+use std::env;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tidewater_api::{Client, StartEvacuation};
+use tidewater_ownership::HostName;
+use tidewater_rig::{Cluster, Role, Store, built_binary};
+use tidewater_transport::Security;
+use tokio::time::{Instant, sleep};
+
+use crate::cost::{Baseline, metrics};
+use crate::evacuation::Trial;
+use crate::faults::{Saboteur, leader};
+use crate::figures::Figures;
+use crate::population::{Load, Population, for_each};
+
+/// One disk in this many has a standby.
+const STANDBY_STRIDE: usize = 8;
+/// Each host's witnessed positions are written at most once in this long.
+const WITNESS_SECONDS: u64 = 120;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Options {
+    #[arg(long, default_value_t = 2000)]
+    hosts: usize,
+    #[arg(long, default_value_t = 50)]
+    racks: usize,
+    /// How many hosts a trial evacuates, unless it takes a whole rack.
+    #[arg(long, default_value_t = 30)]
+    evacuate: usize,
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "admitted,all-at-once,rack,faults,rolling,restart"
+    )]
+    trials: Vec<Kind>,
+    /// How long the fleet is left alone for, each time that its cost is measured.
+    #[arg(long, default_value_t = 30)]
+    idle_seconds: u64,
+    /// Where the hosts keep their data.
+    #[arg(long, value_name = "DIR", default_value_os_t = env::temp_dir())]
+    under: PathBuf,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+enum Kind {
+    /// Only the cost at rest, which every run measures.
+    None,
+    /// An evacuation as an operator would order it.
+    Admitted,
+    /// With admission off.
+    AllAtOnce,
+    /// A whole rack, whose uplink carries half of what its hosts can send.
+    Rack,
+    /// The leading controller, etcd's leader and a destination rack are killed in turn.
+    Faults,
+    /// Every controller and agent is restarted during the evacuation.
+    Rolling,
+    /// Every agent is killed and started together.
+    Restart,
+}
+
+struct Fleet<'a> {
+    options: &'a Options,
+    cluster: &'a Cluster,
+    racks: Vec<Vec<HostName>>,
+    population: Population,
+    figures: &'a Figures,
+}
+
+fn rack_name(index: usize) -> String {
+    format!("rack-{index}")
+}
+
+pub(crate) async fn run(options: &Options, load: Load, figures: &Figures) -> Result<()> {
+    let started = Instant::now();
+    let mut builder = Cluster::builder(built_binary()?)
+        .under(&options.under)
+        .controllers(3)
+        .store(Store::Etcd { members: 3 })
+        .args(Role::Agent, &["--uplink", &format!("{}bit", 8 * load.link)]);
+    let mut racks = vec![Vec::new(); options.racks];
+    for index in 0..options.hosts {
+        let (name, rack) = (format!("host-{index:04}"), index * options.racks / options.hosts);
+        racks[rack].push(name.parse()?);
+        builder = builder.host(name, rack_name(rack));
+    }
+    let cluster = &builder.start()?;
+    figures.begin(&format!("{} hosts in {} racks", options.hosts, options.racks));
+    figures.note("all hosts up, s", started.elapsed().as_secs_f64());
+
+    let controllers = cluster.with_role(Role::Controller).map(|it| it.listen_address().to_string());
+    let client = Client::new(controllers.collect(), &Security::insecure());
+    let population = Population::new(client, load);
+    let mut fleet = Fleet { options, cluster, racks, population, figures };
+    cluster.sandbox().explain(fleet.perform().await)
+}
+
+impl Fleet<'_> {
+    async fn perform(&mut self) -> Result<()> {
+        let (hosts, figures, started) = (self.racks.concat(), self.figures, Instant::now());
+        self.population.settle(&hosts).await?;
+        figures.note("disks made and written, s", started.elapsed().as_secs_f64());
+        self.rest(true).await?;
+        let started = Instant::now();
+        self.population.protect(&hosts, STANDBY_STRIDE).await?;
+        figures.note("standbys added and current, s", started.elapsed().as_secs_f64());
+        self.rest(false).await?;
+        for &kind in self.options.trials.iter().filter(|kind| **kind != Kind::None) {
+            figures.begin(&format!("Trial: {kind:?}"));
+            self.try_out(kind).await?;
+            self.cluster.ensure_no_crash()?;
+        }
+        figures.begin("At the end");
+        self.population.verify(|_, _| true).await?;
+        let disks = self.population.tenants.len();
+        figures.note("disks read back and right, with their standbys", disks as f64);
+        Ok(())
+    }
+
+    async fn rest(&self, are_agents_idle: bool) -> Result<()> {
+        let (client, figures, seconds) =
+            (&self.population.client, self.figures, self.options.idle_seconds);
+        sleep(Duration::from_secs(seconds / 3)).await;
+        let baseline = Baseline::take(self.cluster, &[Role::Agent, Role::Controller, Role::Etcd])?;
+        let (since, before) = (Instant::now(), client.status().await?);
+        sleep(Duration::from_secs(seconds)).await;
+        let writes = client.status().await?.revision - before.revision;
+        let allowed = before.hosts * (since.elapsed().as_secs() + 2) / WITNESS_SECONDS
+            + before.hosts.div_ceil(WITNESS_SECONDS);
+        figures.begin(&format!("At rest: {} disks, {} standbys", before.disks, before.standbys));
+        figures.at_most(&format!("registry writes in {seconds} s"), writes as f64, allowed as f64);
+        baseline.describe_controllers(figures)?;
+        baseline.describe_agents(figures, are_agents_idle)?;
+        let series = metrics(leader(self.cluster, Role::Controller).await?)?.len();
+        figures.note("metrics series", series as f64);
+        ensure!(series < 200, "{series} series of metrics are too many");
+        Ok(())
+    }
+
+    async fn try_out(&mut self, kind: Kind) -> Result<()> {
+        let Self { cluster, racks, population, figures, .. } = self;
+        let (client, link) = (population.client.clone(), population.load.link);
+        let saboteur = Saboteur { cluster, client: client.clone(), racks, figures };
+        // Spread over the first half of the racks, so that some racks only receive.
+        let half = racks[..racks.len().div_ceil(2)].concat();
+        let stride = (half.len() / self.options.evacuate).max(1);
+        let sources: Vec<_> =
+            half.into_iter().step_by(stride).take(self.options.evacuate).collect();
+        let mut trial = Trial::of_hosts(&sources, link);
+        match kind {
+            Kind::None | Kind::Admitted => {}
+            Kind::AllAtOnce => trial.order.all_at_once = true,
+            Kind::Faults | Kind::Rolling => trial.has_faults = true,
+            Kind::Rack => {
+                trial = Trial::of_hosts(&racks[0], link);
+                trial.capacity /= 2;
+                trial.order = StartEvacuation { racks: vec![rack_name(0)], ..Default::default() };
+                client.set_rack_uplink(&rack_name(0), Some(trial.capacity)).await?;
+            }
+            Kind::Restart => {
+                saboteur.restart_all().await?;
+                return population.await_standbys().await;
+            }
+        }
+        let baseline = Baseline::take(cluster, &[Role::Controller, Role::Etcd])?;
+        let tried = trial.run(population, figures, async |watcher| match kind {
+            Kind::Faults => saboteur.strike(watcher).await,
+            Kind::Rolling => saboteur.roll(watcher).await,
+            _ => Ok(Vec::new()),
+        });
+        tried.await?;
+        if !trial.has_faults {
+            baseline.describe_controllers(figures)?;
+        }
+
+        client.set_rack_uplink(&rack_name(0), None).await?;
+        population.evict(&trial.sources).await?;
+        for_each(&trial.sources, async |host| Ok(client.uncordon_host(host).await?)).await?;
+        population.settle(&trial.sources).await?;
+        population.protect(&trial.sources, STANDBY_STRIDE).await
+    }
+}

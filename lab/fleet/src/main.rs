@@ -1,0 +1,55 @@
+//! Runs a whole fleet, and holds it against its targets. `docs/scale.md` has the figures.
+//!
+//! A broken promise ends the run with an error. A figure that misses its target is marked, and
+//! fails the run only under `--strict`, since it depends on the machine.
+
+mod cost;
+mod evacuation;
+mod faults;
+mod figures;
+mod guest;
+mod local;
+mod outside;
+mod population;
+mod watcher;
+
+use anyhow::{Result, ensure};
+use clap::{Parser, Subcommand};
+
+use crate::figures::Figures;
+use crate::population::Load;
+
+#[derive(Debug, Parser)]
+#[command(about)]
+struct Arguments {
+    #[command(subcommand)]
+    place: Place,
+    #[command(flatten)]
+    load: Load,
+    /// Fail if any figure misses its target.
+    #[arg(long, global = true)]
+    strict: bool,
+}
+
+#[derive(Debug, Subcommand)]
+enum Place {
+    /// Starts the fleet on this machine.
+    Run(local::Options),
+    /// Evacuates hosts of a running, insecure cluster that holds nothing else.
+    Outside(outside::Options),
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let Arguments { place, load, strict } = Arguments::parse();
+    println!("seed {}", load.seed);
+    let figures = Figures::default();
+    match place {
+        Place::Run(options) => local::run(&options, load, &figures).await?,
+        Place::Outside(options) => outside::run(&options, load, &figures).await?,
+    }
+    let misses = figures.misses();
+    println!("\nEvery promise held, and {misses} figures missed their targets.");
+    ensure!(!strict || misses == 0, "{misses} figures missed their targets");
+    Ok(())
+}

@@ -1,0 +1,163 @@
+//! The fleet's disks: making them, checking them, and putting them back after a trial.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tidewater_api::units::parse_rate;
+use tidewater_api::{AddStandby, Client, CopyRole, CreateDisk, DiskFilter, StandbyState};
+use tidewater_ownership::{DiskName, HostName};
+use tokio::time::{Instant, sleep};
+
+use crate::guest::{BLOCK_BYTES, Guest};
+
+/// For anything that is going to happen at all, even in a large fleet on a busy machine.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(900);
+const REQUESTS_AT_ONCE: usize = 192;
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub(crate) struct Load {
+    #[arg(long, global = true, default_value_t = 20)]
+    pub disks_per_host: usize,
+    /// The data on each disk that moves.
+    #[arg(long, global = true, default_value_t = 16)]
+    pub data_mib: usize,
+    /// What each host's link carries. An evacuated host's guests write twice that.
+    #[arg(long, global = true, default_value = "40Mbit", value_parser = parse_rate)]
+    pub link: u64,
+    #[arg(long, global = true, default_value_t = fastrand::u64(..), hide_default_value = true)]
+    pub seed: u64,
+}
+
+/// A disk, and the host that it starts each trial on.
+#[derive(Debug)]
+pub(crate) struct Tenant {
+    pub home: HostName,
+    pub is_protected: bool,
+    pub guest: Guest,
+}
+
+#[derive(Debug)]
+pub(crate) struct Population {
+    pub client: Client,
+    pub load: Load,
+    pub tenants: BTreeMap<DiskName, Tenant>,
+    random: Rng,
+}
+
+/// Does `work` for each item, many at a time.
+pub(crate) async fn for_each<T, U>(
+    items: impl IntoIterator<Item = T>,
+    work: impl AsyncFn(T) -> Result<U>,
+) -> Result<Vec<U>> {
+    stream::iter(items)
+        .map(|item| work(item))
+        .buffer_unordered(REQUESTS_AT_ONCE)
+        .try_collect()
+        .await
+}
+
+/// Tries until `probe` succeeds.
+pub(crate) async fn until<T>(what: &str, probe: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let started = Instant::now();
+    loop {
+        match probe().await {
+            Err(_) if started.elapsed() < PATIENCE => sleep(Duration::from_millis(250)).await,
+            result => return result.with_context(|| format!("waited {PATIENCE:?} for {what}")),
+        }
+    }
+}
+
+impl Population {
+    pub(crate) fn new(client: Client, load: Load) -> Self {
+        Self { client, load, tenants: BTreeMap::new(), random: Rng::with_seed(load.seed) }
+    }
+
+    /// Gives each host its disks, of 200 GB to 2 TB, with one block of data each.
+    pub(crate) async fn settle(&mut self, hosts: &[HostName]) -> Result<()> {
+        let mut requests = Vec::new();
+        for index in 0..self.load.disks_per_host {
+            for host in hosts {
+                let name = format!("{host}-disk-{index}").parse()?;
+                let size_bytes = self.random.u64(200..=2000) * 1_000_000_000 >> 20 << 20;
+                let guest = Guest::new(self.random.u64(..), size_bytes, BLOCK_BYTES);
+                requests
+                    .push((CreateDisk { name, size_bytes, host: host.clone(), vm: None }, guest));
+            }
+        }
+        let settled = for_each(requests, async |(request, guest)| {
+            guest.install(&self.client.create_disk(&request).await?.attach_uri).await?;
+            Ok((request.name, Tenant { home: request.host, is_protected: false, guest }))
+        });
+        let settled = settled.await?;
+        self.tenants.extend(settled);
+        Ok(())
+    }
+
+    /// Gives every `stride`th disk on `hosts` a standby, and waits until all are current.
+    pub(crate) async fn protect(&mut self, hosts: &[HostName], stride: usize) -> Result<()> {
+        let tenants = self.tenants.iter_mut().filter(|(_, it)| hosts.contains(&it.home));
+        let mut chosen: Vec<_> = tenants.step_by(stride).collect();
+        self.random.shuffle(&mut chosen);
+        let protected = for_each(chosen, async |(name, tenant)| {
+            tenant.is_protected = true;
+            Ok(self.client.add_standby(name, &AddStandby::default()).await.map(drop)?)
+        });
+        protected.await?;
+        self.await_standbys().await
+    }
+
+    pub(crate) async fn await_standbys(&self) -> Result<()> {
+        let filter = DiskFilter { standby: Some(true), ..DiskFilter::default() };
+        until("the standbys to be current", async || {
+            for disk in self.client.disks(&filter).await? {
+                let state = disk.standby.as_ref().map(|standby| standby.state);
+                ensure!(state == Some(StandbyState::Current), "{disk:?}");
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Gives the disks of `hosts` the data that a trial moves.
+    pub(crate) async fn fill(&mut self, hosts: &[HostName]) -> Result<()> {
+        let tenants = self.tenants.iter_mut().filter(|(_, it)| hosts.contains(&it.home));
+        let seeded: Vec<_> = tenants.map(|tenant| (tenant, self.random.u64(..))).collect();
+        let filled = for_each(seeded, async |((name, tenant), seed)| {
+            let disk = self.client.disk(name).await?;
+            tenant.guest = Guest::new(seed, disk.size_bytes, self.load.data_mib << 20);
+            tenant.guest.install(&disk.attach_uri).await
+        });
+        filled.await?;
+        self.await_standbys().await
+    }
+
+    /// Reads back the disks that `wanted` picks, and their standbys.
+    pub(crate) async fn verify(&self, wanted: impl Fn(&DiskName, &Tenant) -> bool) -> Result<()> {
+        let tenants = self.tenants.iter().filter(|(name, tenant)| wanted(name, tenant));
+        let verified = for_each(tenants, async |(name, Tenant { home, is_protected, guest })| {
+            let disk = self.client.disk(name).await?;
+            guest.verify(&disk.attach_uri).await?;
+            if disk.owner != *home {
+                guest.verify_holes(&disk.attach_uri).await?;
+            }
+            let standby = disk.copies.iter().find(|copy| copy.role == CopyRole::Standby);
+            ensure!(standby.is_some() == *is_protected, "{name} has lost or gained a standby");
+            match standby {
+                Some(copy) => until("a standby", async || guest.verify(&copy.uri).await).await,
+                None => Ok(()),
+            }
+        });
+        verified.await.map(drop)
+    }
+
+    /// Deletes the disks that started on `hosts`.
+    pub(crate) async fn evict(&mut self, hosts: &[HostName]) -> Result<()> {
+        let leaving = self.tenants.extract_if(.., |_, tenant| hosts.contains(&tenant.home));
+        let deleted =
+            for_each(leaving, async |(name, _)| Ok(self.client.delete_disk(&name).await?));
+        deleted.await.map(drop)
+    }
+}

@@ -1,0 +1,113 @@
+//! What an operator sees, looking all the time.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use tidewater_api::{AlertKind, Client, Evacuation, EventKind, Move, MoveState};
+use tidewater_ownership::DiskName;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+const SHOW_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Stops looking when it is dropped.
+#[derive(Debug)]
+pub(crate) struct Watcher {
+    seen: Arc<Mutex<Seen>>,
+    _tasks: JoinSet<()>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Seen {
+    pub latest: Evacuation,
+    /// When `latest` was asked for.
+    pub asked_at: Instant,
+    pub show_seconds: Vec<f64>,
+    pub lagging: BTreeSet<DiskName>,
+    pub most_under_way: usize,
+    /// Moves that said at some time that they slow their guests.
+    pub throttled: BTreeSet<DiskName>,
+    /// For each move that was replaced, or sent elsewhere once under way: how it stood before.
+    pub restarted: Vec<Move>,
+}
+
+pub(crate) fn is_under_way(job: &Move) -> bool {
+    job.state != MoveState::Queued && !job.state.is_final()
+}
+
+impl Watcher {
+    /// `disks` are those to time `disk show` on.
+    pub(crate) fn start(client: &Client, evacuation: Evacuation, disks: Vec<DiskName>) -> Self {
+        let seen = Arc::new(Mutex::new(Seen {
+            latest: evacuation,
+            asked_at: Instant::now(),
+            show_seconds: Vec::new(),
+            lagging: BTreeSet::new(),
+            most_under_way: 0,
+            throttled: BTreeSet::new(),
+            restarted: Vec::new(),
+        }));
+        let mut tasks = JoinSet::new();
+        tasks.spawn(follow_evacuation(client.clone(), Arc::clone(&seen)));
+        tasks.spawn(follow_alerts(client.clone(), Arc::clone(&seen)));
+        tasks.spawn(show_disks(client.clone(), Arc::clone(&seen), disks));
+        Self { seen, _tasks: tasks }
+    }
+
+    pub(crate) fn seen(&self) -> MutexGuard<'_, Seen> {
+        self.seen.lock()
+    }
+}
+
+async fn follow_evacuation(client: Client, seen: Arc<Mutex<Seen>>) {
+    let id = seen.lock().latest.id.clone();
+    loop {
+        let asked_at = Instant::now();
+        if let Ok(evacuation) = client.evacuation(&id).await {
+            seen.lock().take_in(evacuation, asked_at);
+        }
+        sleep(LOOK_INTERVAL).await;
+    }
+}
+
+/// From the events, so that no brief alert slips through.
+async fn follow_alerts(client: Client, seen: Arc<Mutex<Seen>>) {
+    let (mut cursor, lag) = (None, AlertKind::StandbyLag.to_string());
+    loop {
+        if let Ok(news) = client.events(cursor.as_deref()).await {
+            let alerts = news.events.into_iter().filter(|event| event.kind == EventKind::Alert);
+            let alerts = alerts.filter(|event| event.message.starts_with(&lag));
+            seen.lock().lagging.extend(alerts.filter_map(|event| event.disk));
+            cursor = Some(news.cursor);
+        }
+        sleep(LOOK_INTERVAL).await;
+    }
+}
+
+async fn show_disks(client: Client, seen: Arc<Mutex<Seen>>, disks: Vec<DiskName>) {
+    while let Some(disk) = fastrand::choice(&disks) {
+        let started = Instant::now();
+        let _ = client.disk(disk).await;
+        seen.lock().show_seconds.push(started.elapsed().as_secs_f64());
+        sleep(SHOW_INTERVAL).await;
+    }
+}
+
+impl Seen {
+    fn take_in(&mut self, evacuation: Evacuation, asked_at: Instant) {
+        let now: HashMap<_, _> = evacuation.moves.iter().map(|job| (&job.disk, job)).collect();
+        let restarted = self.latest.moves.iter().filter(|before| {
+            let after = now.get(&before.disk);
+            after.is_none_or(|it| it.id != before.id || is_under_way(before) && it.to != before.to)
+        });
+        self.restarted.extend(restarted.cloned());
+        let throttled = evacuation.moves.iter().filter(|job| job.throttled > 0.0);
+        self.throttled.extend(throttled.map(|job| job.disk.clone()));
+        let under_way = evacuation.moves.iter().filter(|job| is_under_way(job)).count();
+        self.most_under_way = self.most_under_way.max(under_way);
+        (self.latest, self.asked_at) = (evacuation, asked_at);
+    }
+}

@@ -1,0 +1,26 @@
+//! The fleet at 50 hosts. It is held to the promises, and to none of the targets for speed.
+
+use std::process::Command;
+
+fn put_through(trials: &str) {
+    let shape = ["--hosts=50", "--racks=5", "--evacuate=3", "--disks-per-host=12"];
+    let load = ["--data-mib=1", "--link=8Mbit", "--idle-seconds=1"];
+    let mut fleet = Command::new(env!("CARGO_BIN_EXE_tidewater-fleet"));
+    let status = fleet.arg("run").args(shape).args(load).args(["--trials", trials]).status();
+    assert!(status.unwrap().success());
+}
+
+#[test]
+fn hosts_and_racks_are_emptied_with_every_byte_right() {
+    put_through("admitted,all-at-once,rack");
+}
+
+#[test]
+fn an_evacuation_outlives_its_leaders_and_a_destination_rack() {
+    put_through("faults");
+}
+
+#[test]
+fn restarting_everything_in_the_middle_of_an_evacuation_loses_nothing() {
+    put_through("rolling,restart");
+}
