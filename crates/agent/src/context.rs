@@ -11,9 +11,11 @@ use tidewater_mirror::Link;
 use tidewater_ownership::{Change, CopyId, DiskId, DiskName, HostName, Position, Record};
 use tidewater_transport::Security;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::config::Config;
+
+const STARTS_AT_ONCE: usize = 3;
 
 #[derive(Debug)]
 pub(crate) struct Context {
@@ -30,6 +32,8 @@ pub(crate) struct Context {
     pub reported_at: Mutex<Option<Instant>>,
     /// The newest state of the registry that this host has seen.
     pub seen: Mutex<RegistryMark>,
+    /// A turn to open or claim a copy. Without turns, a start takes a thread for every disk.
+    pub start_turns: Semaphore,
     addresses: Mutex<HashMap<HostName, String>>,
     uplink: Arc<Link>,
     rack_link: Arc<Link>,
@@ -74,6 +78,7 @@ impl Context {
             report_due: Notify::new(),
             reported_at: None.into(),
             seen: seen.into(),
+            start_turns: Semaphore::new(STARTS_AT_ONCE),
             addresses: Mutex::default(),
             uplink,
             rack_link: Arc::default(),

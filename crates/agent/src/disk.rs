@@ -76,7 +76,7 @@ impl Disk {
         let mut releasing = BTreeSet::new();
         let mut busy = self.busy.lock().await;
         for id in found {
-            let shelf = self.shelf();
+            let (shelf, _turn) = (self.shelf(), self.context.start_turns.acquire().await);
             match unblock(move || shelf.open(id)).await {
                 Ok(volume) => volume.into_iter().for_each(|volume| self.adopt(volume)),
                 Err(error) => tracing::error!(copy = %id, %error, "cannot open a copy"),

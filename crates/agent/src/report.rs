@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 
 use tidewater_api::agent::{
     CopyReport, CopyState, PROTOCOL_VERSION, Registration, RegistryMark, Report, Stamp,
+    StandbyReport,
 };
 use tidewater_api::{ClientError, ProblemKind};
 use tidewater_ownership::{CopyId, Memory, Position};
 use tidewater_volume::unblock;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep_until, timeout};
 
 use crate::copy::Meters;
 use crate::disk::Disk;
@@ -19,7 +20,9 @@ use crate::host::Host;
 use crate::meter::Meter;
 
 const INTERVAL: Duration = Duration::from_secs(1);
-/// While there is a standby's lag or a move's progress to tell of.
+/// While there are standbys, whose lag includes the age of the last report.
+const QUIET_INTERVAL: Duration = Duration::from_millis(500);
+/// While there is a move's or a standby's progress to tell of.
 const BUSY_INTERVAL: Duration = Duration::from_millis(250);
 const INTERVAL_MIN: Duration = Duration::from_millis(10);
 /// A report doesn't wait longer than this for a slow disk.
@@ -30,6 +33,8 @@ pub(crate) struct Reporter {
     registration: Registration,
     number: u64,
     receipt: Option<(Stamp, Instant)>,
+    /// The copies in the last report, unless the leader may lack that.
+    told: Option<HashMap<CopyId, CopyReport>>,
     meters: HashMap<CopyId, Meters>,
     forwarded: Meter,
 }
@@ -50,7 +55,8 @@ pub(crate) async fn keep_reporting(
         if timeout(WITNESS_PATIENCE, round).await.is_ok() {
             witnessing = None;
         }
-        let report = reporter.measure();
+        let mut report = reporter.measure();
+        let (interval, copies) = (interval(&report), reporter.abridge(&mut report));
         store_seen(report.seen);
         match context.client.report(context.name(), &report).await {
             Ok(receipt) => {
@@ -58,6 +64,10 @@ pub(crate) async fn keep_reporting(
                     tracing::info!("in touch with a controller");
                 }
                 reporter.receipt = Some((receipt.stamp, Instant::now()));
+                if receipt.wants_every_copy {
+                    continue;
+                }
+                reporter.told = Some(copies);
                 *context.reported_at.lock() = Some(Instant::now());
             }
             Err(
@@ -73,11 +83,25 @@ pub(crate) async fn keep_reporting(
             }
             Err(_) => {}
         }
-        let is_busy = is_failing || !report.moves.is_empty() || !report.standbys.is_empty();
-        sleep(INTERVAL_MIN).await;
-        let _ =
-            timeout(if is_busy { BUSY_INTERVAL } else { INTERVAL }, context.report_due.notified())
-                .await;
+        let interval = if is_failing { BUSY_INTERVAL } else { interval };
+        let earliest = Instant::now() + INTERVAL_MIN;
+        let _ = timeout(interval, context.report_due.notified()).await;
+        if Instant::now() < earliest {
+            sleep_until(earliest.into()).await;
+        }
+    }
+}
+
+fn interval(report: &Report) -> Duration {
+    let is_written =
+        |disk| report.copies.iter().any(|it| it.disk == disk && it.writes_per_second > 0);
+    let is_quiet = |standby: &StandbyReport| standby.caught_up && !is_written(standby.disk);
+    if !report.moves.is_empty() || !report.standbys.iter().all(is_quiet) {
+        BUSY_INTERVAL
+    } else if report.standbys.is_empty() {
+        INTERVAL
+    } else {
+        QUIET_INTERVAL
     }
 }
 
@@ -104,9 +128,23 @@ impl Reporter {
             registration,
             number: 0,
             receipt: None,
+            told: None,
             meters: HashMap::new(),
             forwarded: Meter::default(),
         }
+    }
+
+    /// Leaves out the copies that the leader knows as they are, and returns them all. A report can't
+    /// say that a copy has gone, except by being whole.
+    fn abridge(&mut self, report: &mut Report) -> HashMap<CopyId, CopyReport> {
+        let copies: HashMap<_, _> = report.copies.iter().map(|it| (it.copy, it.clone())).collect();
+        if let Some(told) =
+            self.told.take().filter(|it| it.keys().all(|id| copies.contains_key(id)))
+        {
+            report.copies.retain(|copy| told.get(&copy.copy) != Some(copy));
+            report.changed_since = Some(report.number - 1);
+        }
+        copies
     }
 
     /// Rates are those since the last call.
@@ -136,6 +174,7 @@ impl Reporter {
             forwarded_bytes_per_second: self
                 .forwarded
                 .rate(host.forwarded_bytes.load(Ordering::Relaxed), now),
+            changed_since: None,
             copies: Vec::new(),
             moves: Vec::new(),
             standbys: Vec::new(),

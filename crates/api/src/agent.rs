@@ -59,6 +59,8 @@ pub struct Report {
     pub sockets: BTreeMap<DiskName, Result<PathBuf, String>>,
     /// Guests' traffic to and from other hosts.
     pub forwarded_bytes_per_second: u64,
+    /// With the number of an earlier report, `copies` leaves out those that are as they were then.
+    pub changed_since: Option<u64>,
     pub copies: Vec<CopyReport>,
     /// The moves that leave this host, and those that were completed in the last few seconds.
     pub moves: Vec<MoveReport>,
@@ -85,6 +87,8 @@ pub struct RegistryMark {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Receipt {
     pub stamp: Stamp,
+    /// The report was not taken, since the leader lacks the one that it builds on.
+    pub wants_every_copy: bool,
 }
 
 /// One for each copy on the host, and one for each that the orders expect and the host lacks.

@@ -50,6 +50,9 @@ pub(crate) struct Controller {
     pub replan: Notify,
     /// Held for a round of planning, so that two rounds don't spend the same budget.
     pub planning: tokio::sync::Mutex<()>,
+    /// Reports queue here for `cluster`. Waiting for that blocks a thread, and thousands of them
+    /// would leave none to renew the leader's lease.
+    pub hearing: tokio::sync::Mutex<()>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -91,6 +94,7 @@ impl Controller {
             suspect_restore: Notify::new(),
             replan: Notify::new(),
             planning: tokio::sync::Mutex::new(()),
+            hearing: tokio::sync::Mutex::new(()),
         }
     }
 

@@ -12,6 +12,7 @@ mod tables;
 mod wait;
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 use clap::{CommandFactory, Parser};
 use tokio::runtime::Builder;
@@ -19,6 +20,9 @@ use tokio::runtime::Builder;
 use crate::arguments::{Arguments, Command};
 use crate::daemon::stop_requested;
 use crate::output::Output;
+
+/// Outlasts the gap between an agent's reports, each of which may need helper threads.
+const HELPER_KEEP_ALIVE: Duration = Duration::from_millis(1500);
 
 fn main() -> ExitCode {
     let arguments = match Arguments::try_parse() {
@@ -66,7 +70,7 @@ fn run_on(
     mut runtime: Builder,
     work: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
-    let runtime = runtime.enable_all().build()?;
+    let runtime = runtime.thread_keep_alive(HELPER_KEEP_ALIVE).enable_all().build()?;
     let outcome = runtime.block_on(work);
     // A name that is still being resolved must not keep the process alive.
     runtime.shutdown_background();

@@ -1,10 +1,14 @@
 //! A thread for each long-lived connection.
 
 use std::io;
+use std::time::Duration;
 
 use tokio::sync::oneshot;
 
 use crate::connection::Connection;
+
+/// A host has many connections that are mostly idle, so their helper threads don't linger.
+const HELPER_KEEP_ALIVE: Duration = Duration::from_millis(300);
 
 /// Starts `work` at once, on a new thread with a runtime of its own. The socket wakes that thread
 /// directly, and whatever blocks there delays no other connection.
@@ -25,7 +29,11 @@ where
     let spawned = std::thread::Builder::new().name(name.replace('\0', "")).spawn(move || {
         let _entered = span.enter();
         // The outcome is sent before the runtime is dropped, which waits for blocking tasks.
-        let _ = match tokio::runtime::Builder::new_current_thread().enable_all().build() {
+        let _ = match tokio::runtime::Builder::new_current_thread()
+            .thread_keep_alive(HELPER_KEEP_ALIVE)
+            .enable_all()
+            .build()
+        {
             Ok(runtime) => finish.send(runtime.block_on(async {
                 connection.reregister()?;
                 Ok(work(connection).await)

@@ -79,6 +79,7 @@ pub(crate) async fn run(options: &Options, load: Load, figures: &Figures) -> Res
     let started = Instant::now();
     let mut builder = Cluster::builder(built_binary()?)
         .under(&options.under)
+        .nice_agents()
         .controllers(3)
         .store(Store::Etcd { members: 3 })
         .args(Role::Agent, &["--uplink", &format!("{}bit", 8 * load.link)]);

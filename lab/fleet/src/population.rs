@@ -81,7 +81,8 @@ impl Population {
         for index in 0..self.load.disks_per_host {
             for host in hosts {
                 let name = format!("{host}-disk-{index}").parse()?;
-                let size_bytes = self.random.u64(200..=2000) * 1_000_000_000 >> 20 << 20;
+                let size_bytes =
+                    (self.random.u64(200..=2000) * 1_000_000_000).next_multiple_of(4096);
                 let guest = Guest::new(self.random.u64(..), size_bytes, BLOCK_BYTES);
                 requests
                     .push((CreateDisk { name, size_bytes, host: host.clone(), vm: None }, guest));

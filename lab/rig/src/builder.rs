@@ -62,6 +62,7 @@ pub struct Builder {
     tls: bool,
     namespaces: bool,
     egress_mbit: u64,
+    are_agents_nice: bool,
     file_systems: Option<(FileSystem, u64)>,
     args: Vec<(Which, OsString)>,
     env: Vec<(Which, (String, String))>,
@@ -78,6 +79,7 @@ impl Cluster {
             tls: false,
             namespaces: false,
             egress_mbit: 0,
+            are_agents_nice: false,
             file_systems: None,
             args: Vec::new(),
             env: Vec::new(),
@@ -127,6 +129,11 @@ impl Builder {
     /// Namespaces, and for each node a sparse loop-mounted file system: what power cuts need.
     pub fn file_systems(self, kind: FileSystem, size_bytes: u64) -> Self {
         Self { file_systems: Some((kind, size_bytes)), ..self.namespaces() }
+    }
+
+    /// Lowers the agents' priority, so that thousands of them leave the other nodes their CPU.
+    pub fn nice_agents(self) -> Self {
+        Self { are_agents_nice: true, ..self }
     }
 
     pub fn args(mut self, which: impl Into<Which>, args: &[&str]) -> Self {
@@ -189,7 +196,7 @@ impl Builder {
             |role| security_args(authority, role, node.name(), Some(node.place().address()));
         let listen = ("--listen", node.listen_address().to_string());
         let data = node.data_dir().display().to_string();
-        let (program, mut args) = match node.role() {
+        let (mut program, mut args) = match node.role() {
             Role::Etcd => ("etcd".into(), etcd_args(node, nodes, authority)?),
             Role::Controller => {
                 let store = match self.store {
@@ -215,6 +222,9 @@ impl Builder {
             }
         };
         args.extend(chosen(&self.args, node));
+        if self.are_agents_nice && node.role() == Role::Agent {
+            args.insert(0, std::mem::replace(&mut program, "nice".into()).into());
+        }
         Ok(Launch { program, args, env: chosen(&self.env, node) })
     }
 }

@@ -168,10 +168,24 @@ impl Copy {
         });
     }
 
-    async fn insist(&self, what: &str, work: impl Fn() -> io::Result<()> + Clone + Send + 'static) {
+    async fn insist(
+        &self,
+        what: &str,
+        work: impl Fn() -> io::Result<()> + Clone + Send + Sync + 'static,
+    ) {
         let mut backoff = Backoff::up_to(Duration::from_secs(1));
         let mut has_failed = false;
-        while let Err(error) = unblock(work.clone()).await {
+        // A handoff never waits behind other disks: one end has opened, and the other has a stream.
+        let is_starting = !self.has_opened() && self.intake.lock().is_none();
+        let attempt = || {
+            let work = work.clone();
+            async move {
+                let _turn =
+                    if is_starting { Some(self.context.start_turns.acquire().await) } else { None };
+                unblock(work).await
+            }
+        };
+        while let Err(error) = attempt().await {
             if !std::mem::replace(&mut has_failed, true) {
                 tracing::error!(%error, "cannot {what}; will try again");
             }

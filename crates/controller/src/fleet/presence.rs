@@ -1,6 +1,6 @@
 //! One host's latest report.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
 
 use tidewater_api::agent::{CopyReport, CopyState, MoveReport, Report, StandbyReport};
@@ -67,6 +67,18 @@ impl Presence {
             moves: report.moves.into_iter().map(|it| (it.id, it)).collect(),
             standbys: report.standbys.into_iter().map(|it| (it.copy, it)).collect(),
         }
+    }
+
+    /// Puts back the copies that `report` left out. Fails unless it builds on this one.
+    pub(crate) fn complete(&self, report: &mut Report) -> bool {
+        if (report.incarnation, report.changed_since) != (self.incarnation, Some(self.number)) {
+            return false;
+        }
+        let changed: HashSet<_> = report.copies.iter().map(|it| it.copy).collect();
+        report
+            .copies
+            .extend(self.copies.values().filter(|it| !changed.contains(&it.copy)).cloned());
+        true
     }
 
     /// Whether `report` was sent before this one. Incarnations have no order, so one that was

@@ -35,22 +35,32 @@ async fn report(
     Path(host): Path<HostName>,
     body: Bytes,
 ) -> Reply<Receipt> {
-    let report = parse(&host, &body)?;
+    let mut report = parse(&host, &body)?;
+    let mut turn = controller.hearing.lock().await;
+    if report.changed_since.is_some() {
+        let cluster = controller.cluster.read();
+        if !cluster.presence(&host).is_some_and(|earlier| earlier.complete(&mut report)) {
+            return Ok(Json(Receipt { stamp: cluster.fleet.stamp(), wants_every_copy: true }));
+        }
+    }
     let is_registered = |cluster: &Cluster| {
         cluster.catalog.hosts.get(&host).is_some_and(|it| it.registration == report.registration)
     };
     if !controller.read(is_registered) {
+        drop(turn);
         // Before it can get orders from a registry that has lost its disks.
         let doubt = controller.read(|it| Doubt::raised_by(&it.catalog, &host, &report));
         settle_doubts(&controller, doubt.as_slice()).await?;
         let register = |cluster: &Cluster| Ok((register(cluster, &host, &report)?, ()));
         controller.decide(&caller.without_request(), register).await?;
+        turn = controller.hearing.lock().await;
     }
+    let _turn = turn;
     let Cluster { catalog, fleet, .. } = &mut *controller.cluster.write();
     if fleet.hear(catalog, &host, report) || catalog.awaits(&host) {
         controller.replan.notify_one();
     }
-    Ok(Json(Receipt { stamp: fleet.stamp() }))
+    Ok(Json(Receipt { stamp: fleet.stamp(), wants_every_copy: false }))
 }
 
 fn parse(host: &HostName, body: &[u8]) -> Answer<Report> {

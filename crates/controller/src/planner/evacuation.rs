@@ -74,7 +74,10 @@ impl Round {
             let sum = |of: fn(&Disk) -> u64| -> f64 {
                 group.iter().map(|index| of(&self.disks[*index]) as f64).sum()
             };
-            sum(|disk| disk.write_bytes_per_second) / sum(|disk| disk.allocated_bytes).max(1.0)
+            let to_standbys =
+                sum(|disk| disk.standby.as_ref().map_or(0, |_| disk.write_bytes_per_second));
+            (sum(|disk| disk.write_bytes_per_second) + to_standbys)
+                / sum(|disk| disk.allocated_bytes).max(1.0)
         };
         groups.sort_by(|one, other| intensity(other).total_cmp(&intensity(one)));
         let ranks = self.disks.iter().filter_map(|disk| disk.job.as_ref().map(|job| job.rank));

@@ -127,7 +127,7 @@ async fn report(
         let echo = receipt.map(|(stamp, at)| (stamp, at.elapsed().as_micros().try_into().unwrap()));
         let report = state.lock().report(&name, registration.clone(), (incarnation, number), echo);
         match client.report(&name, &report).await {
-            Ok(Receipt { stamp }) => receipt = Some((stamp, Instant::now())),
+            Ok(Receipt { stamp, .. }) => receipt = Some((stamp, Instant::now())),
             Err(ClientError::Unknown(_)) => {}
             Err(refusal) => state.lock().refusal = Some(refusal),
         }
@@ -235,6 +235,7 @@ impl State {
         let mut report = Report {
             sockets: Default::default(),
             protocol_version: PROTOCOL_VERSION,
+            changed_since: None,
             registration,
             incarnation,
             number,

@@ -3,8 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
@@ -43,8 +42,8 @@ pub struct Tracker {
     /// Held from sealing a batch until it is applied. Whoever has it sees the image between batches.
     log: Mutex<Log>,
     commit_due: Condvar,
-    sync_due: Condvar,
-    has_threads: AtomicBool,
+    /// Set once it runs in the background.
+    this: OnceLock<Weak<Self>>,
 }
 
 #[derive(Debug)]
@@ -57,6 +56,7 @@ struct Front {
     /// Why the last commit failed. New writes are refused until one succeeds.
     fault: Option<(io::ErrorKind, String)>,
     hurried: bool,
+    has_syncer: bool,
     halted: bool,
 }
 
@@ -140,6 +140,7 @@ impl Tracker {
             synced,
             fault: None,
             hurried: false,
+            has_syncer: false,
             halted: false,
         };
         Ok(Arc::new(Self {
@@ -156,21 +157,32 @@ impl Tracker {
                 regions: Default::default(),
             }),
             commit_due: Condvar::new(),
-            sync_due: Condvar::new(),
-            has_threads: false.into(),
+            this: OnceLock::new(),
         }))
     }
 
     /// Starts the threads that commit and sync unasked. A simulation does that itself instead.
     pub fn run_in_background(self: &Arc<Self>) -> io::Result<()> {
-        if !self.has_threads.swap(true, Ordering::Relaxed) {
-            let (committer, syncer) = (Arc::clone(self), Arc::clone(self));
+        if self.this.set(Arc::downgrade(self)).is_ok() {
+            let committer = Arc::clone(self);
             std::thread::Builder::new()
                 .name("commit".into())
                 .spawn(move || committer.keep_committing())?;
-            std::thread::Builder::new().name("sync".into()).spawn(move || syncer.keep_syncing())?;
+            self.sync_soon();
         }
         Ok(())
+    }
+
+    /// The thread that syncs lasts only while there is something to sync, since most disks idle.
+    fn sync_soon(&self) {
+        let Some(syncer) = self.this.get().and_then(Weak::upgrade) else { return };
+        if !std::mem::replace(&mut self.front.lock().has_syncer, true)
+            && let Err(error) =
+                std::thread::Builder::new().name("sync".into()).spawn(move || syncer.keep_syncing())
+        {
+            tracing::warn!(%error, "cannot sync the image until the next write");
+            self.front.lock().has_syncer = false;
+        }
     }
 
     pub fn views(&self) -> Vec<Arc<View>> {
@@ -356,7 +368,7 @@ impl Tracker {
             front.applied = sequence;
             front.synced
         };
-        self.sync_due.notify_one();
+        self.sync_soon();
         if let Err(error) = log.intents.compact(&views, sequence, synced) {
             tracing::warn!(%error, "cannot shorten the intent log");
         }
@@ -403,7 +415,6 @@ impl Tracker {
         let _log = self.log.lock();
         self.front.lock().halted = true;
         self.commit_due.notify_all();
-        self.sync_due.notify_all();
     }
 
     pub(crate) fn remove_files(&self) {
@@ -450,9 +461,10 @@ impl Tracker {
                 tracing::warn!(%error, "cannot sync the image");
             }
             let mut front = self.front.lock();
-            let synced = front.synced;
-            self.sync_due
-                .wait_while(&mut front, |front| !front.halted && synced == Some(front.applied));
+            if front.synced == Some(front.applied) {
+                front.has_syncer = false;
+                return;
+            }
         }
     }
 
