@@ -132,7 +132,8 @@ impl Population {
             tenant.guest.install(&disk.attach_uri).await
         });
         filled.await?;
-        self.await_standbys().await
+        // That was faster than a link, so the standbys lag until they too read back right.
+        self.verify(|_, tenant| tenant.is_protected && hosts.contains(&tenant.home)).await
     }
 
     /// Reads back the disks that `wanted` picks, and their standbys.

@@ -79,7 +79,8 @@ async fn follow_alerts(client: Client, seen: Arc<Mutex<Seen>>) {
     loop {
         if let Ok(news) = client.events(cursor.as_deref()).await {
             let alerts = news.events.into_iter().filter(|event| event.kind == EventKind::Alert);
-            let alerts = alerts.filter(|event| event.message.starts_with(&lag));
+            let alerts =
+                alerts.filter(|event| event.state == "firing" && event.message.starts_with(&lag));
             seen.lock().lagging.extend(alerts.filter_map(|event| event.disk));
             cursor = Some(news.cursor);
         }
