@@ -24,6 +24,8 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const QUIET_INTERVAL: Duration = Duration::from_millis(500);
 /// While there is a move's or a standby's progress to tell of.
 const BUSY_INTERVAL: Duration = Duration::from_millis(250);
+/// The leader may have ignored a copy, if it heard of that before it had the copy's record.
+const REPORTS_PER_WHOLE: u64 = 32;
 const INTERVAL_MIN: Duration = Duration::from_millis(10);
 /// A report doesn't wait longer than this for a slow disk.
 const WITNESS_PATIENCE: Duration = Duration::from_millis(50);
@@ -83,7 +85,9 @@ pub(crate) async fn keep_reporting(
             }
             Err(_) => {}
         }
-        let interval = if is_failing { BUSY_INTERVAL } else { interval };
+        // Asking an overloaded leader more often would keep it so.
+        let interval =
+            if is_failing { BUSY_INTERVAL.mul_f64(1.0 + 2.0 * fastrand::f64()) } else { interval };
         let earliest = Instant::now() + INTERVAL_MIN;
         let _ = timeout(interval, context.report_due.notified()).await;
         if Instant::now() < earliest {
@@ -134,12 +138,17 @@ impl Reporter {
         }
     }
 
-    /// Leaves out the copies that the leader knows as they are, and returns them all. A report can't
-    /// say that a copy has gone, except by being whole.
+    /// Leaves out the copies that the leader knows as they are, and returns them all. A report is
+    /// whole if a copy has come or gone.
     fn abridge(&mut self, report: &mut Report) -> HashMap<CopyId, CopyReport> {
         let copies: HashMap<_, _> = report.copies.iter().map(|it| (it.copy, it.clone())).collect();
-        if let Some(told) =
-            self.told.take().filter(|it| it.keys().all(|id| copies.contains_key(id)))
+        if let Some(told) = self.told.take()
+            && told.len() == copies.len()
+            && told.keys().all(|id| copies.contains_key(id))
+            && !report
+                .number
+                .wrapping_add(self.host.context.incarnation)
+                .is_multiple_of(REPORTS_PER_WHOLE)
         {
             report.copies.retain(|copy| told.get(&copy.copy) != Some(copy));
             report.changed_since = Some(report.number - 1);

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::config::Config;
 use crate::failure::{Answer, Failure};
 use crate::fleet::{FRESH_SECONDS, UP_SECONDS};
+use crate::inbox::Inbox;
 use crate::store::{Edit, RequestEntry, Store};
 use crate::view::Cluster;
 
@@ -50,9 +51,7 @@ pub(crate) struct Controller {
     pub replan: Notify,
     /// Held for a round of planning, so that two rounds don't spend the same budget.
     pub planning: tokio::sync::Mutex<()>,
-    /// Reports queue here for `cluster`. Waiting for that blocks a thread, and thousands of them
-    /// would leave none to renew the leader's lease.
-    pub hearing: tokio::sync::Mutex<()>,
+    pub inbox: Inbox,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -94,7 +93,7 @@ impl Controller {
             suspect_restore: Notify::new(),
             replan: Notify::new(),
             planning: tokio::sync::Mutex::new(()),
-            hearing: tokio::sync::Mutex::new(()),
+            inbox: Inbox::default(),
         }
     }
 

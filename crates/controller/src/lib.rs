@@ -12,6 +12,7 @@ mod duties;
 mod failure;
 mod fleet;
 mod http;
+mod inbox;
 pub mod planner;
 mod store;
 mod view;

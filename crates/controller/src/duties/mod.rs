@@ -5,6 +5,7 @@
 mod adoption;
 mod alerting;
 mod election;
+mod hearing;
 mod housekeeping;
 mod mirror;
 mod planning;
@@ -19,9 +20,10 @@ use crate::controller::Controller;
 /// Never ends.
 pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
     // Apart, so that a long round of planning never holds up the orders that follow a swap.
-    let mut mirror = tokio::task::JoinSet::new();
-    let shared = controller.clone();
-    mirror.spawn(async move { mirror::run(&shared).await });
+    let mut apart = tokio::task::JoinSet::new();
+    let (first, second) = (controller.clone(), controller.clone());
+    apart.spawn(async move { mirror::run(&first).await });
+    apart.spawn(async move { hearing::run(&second).await });
     election::run(controller, || async {
         tokio::join!(
             planning::run(controller),

@@ -153,23 +153,23 @@ impl Fleet {
                 pending.outcome = Some(outcome);
             }
         }
-        let presence = Presence::new(report, now, measured, previous);
-        let changed_phase = presence.moves.values().any(|report| {
+        let changed_phase = report.moves.iter().any(|report| {
             let before = previous.and_then(|previous| previous.moves.get(&report.id));
             before.is_none_or(|before| before.phase != report.phase)
         });
+        self.hear_copies(catalog, host, &report.copies);
+        let presence = Presence::new(report, now, measured, self.hosts.remove(host));
         let stillborn = presence.troubled.iter().any(|copy| {
             presence.copies.get(copy).is_some_and(|it| catalog.index.unborn.contains(&it.disk))
         });
-        self.hear_copies(catalog, host, &presence);
         self.hear_standbys(catalog, host, &presence);
         self.hear_moves(catalog, host, &presence);
         self.hosts.insert(host.clone(), presence);
         changed_phase || stillborn
     }
 
-    fn hear_copies(&mut self, catalog: &Catalog, host: &HostName, presence: &Presence) {
-        for report in presence.copies.values() {
+    fn hear_copies(&mut self, catalog: &Catalog, host: &HostName, copies: &[CopyReport]) {
+        for report in copies {
             let Some(record) = catalog.disks.get(&report.disk) else { continue };
             let part = record.copies().find(|(it, _)| it.copy == report.copy && it.host == *host);
             match part.map(|(_, role)| role) {

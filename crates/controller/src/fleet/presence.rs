@@ -1,6 +1,6 @@
 //! One host's latest report.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 
 use tidewater_api::agent::{CopyReport, CopyState, MoveReport, Report, StandbyReport};
@@ -40,13 +40,16 @@ impl Presence {
         report: Report,
         received: Seconds,
         measured: Option<Seconds>,
-        previous: Option<&Self>,
+        previous: Option<Self>,
     ) -> Self {
-        let former_incarnation = previous.and_then(|previous| {
+        let former_incarnation = previous.as_ref().and_then(|previous| {
             let restarted = previous.incarnation != report.incarnation;
             if restarted { Some(previous.incarnation) } else { previous.former_incarnation }
         });
-        let troubled = report.copies.iter().filter(|copy| {
+        let base = previous.filter(|_| report.changed_since.is_some());
+        let mut copies = base.map(|base| base.copies).unwrap_or_default();
+        copies.extend(report.copies.into_iter().map(|it| (it.copy, it)));
+        let troubled = copies.values().filter(|copy| {
             copy.error.is_some()
                 || matches!(copy.state, CopyState::Quarantined | CopyState::Missing)
         });
@@ -63,22 +66,16 @@ impl Presence {
             sockets: report.sockets,
             forwarded_bytes_per_second: report.forwarded_bytes_per_second,
             troubled: troubled.map(|copy| copy.copy).collect(),
-            copies: report.copies.into_iter().map(|it| (it.copy, it)).collect(),
+            copies,
             moves: report.moves.into_iter().map(|it| (it.id, it)).collect(),
             standbys: report.standbys.into_iter().map(|it| (it.copy, it)).collect(),
         }
     }
 
-    /// Puts back the copies that `report` left out. Fails unless it builds on this one.
-    pub(crate) fn complete(&self, report: &mut Report) -> bool {
-        if (report.incarnation, report.changed_since) != (self.incarnation, Some(self.number)) {
-            return false;
-        }
-        let changed: HashSet<_> = report.copies.iter().map(|it| it.copy).collect();
-        report
-            .copies
-            .extend(self.copies.values().filter(|it| !changed.contains(&it.copy)).cloned());
-        true
+    /// Whether `report` says what has changed since this one, and so needs this for the rest.
+    pub(crate) fn is_base_of(&self, report: &Report) -> bool {
+        (report.incarnation, report.changed_since) == (self.incarnation, Some(self.number))
+            && report.copies.iter().all(|copy| self.copies.contains_key(&copy.copy))
     }
 
     /// Whether `report` was sent before this one. Incarnations have no order, so one that was

@@ -12,10 +12,11 @@ use tokio::time::{Instant, timeout_at};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
-use crate::controller::Caller;
+use crate::controller::{CONFLICTS_MAX, Caller};
 use crate::duties::settle_doubts;
 use crate::failure::{Answer, Failure};
 use crate::fleet::Doubt;
+use crate::inbox::Reception;
 use crate::store::{Edit, Heard, HostEntry};
 use crate::view::Cluster;
 
@@ -36,31 +37,18 @@ async fn report(
     body: Bytes,
 ) -> Reply<Receipt> {
     let mut report = parse(&host, &body)?;
-    let mut turn = controller.hearing.lock().await;
-    if report.changed_since.is_some() {
-        let cluster = controller.cluster.read();
-        if !cluster.presence(&host).is_some_and(|earlier| earlier.complete(&mut report)) {
-            return Ok(Json(Receipt { stamp: cluster.fleet.stamp(), wants_every_copy: true }));
-        }
-    }
-    let is_registered = |cluster: &Cluster| {
-        cluster.catalog.hosts.get(&host).is_some_and(|it| it.registration == report.registration)
-    };
-    if !controller.read(is_registered) {
-        drop(turn);
+    for _ in 0..CONFLICTS_MAX {
+        report = match controller.inbox.hand_in(&host, report).await? {
+            Reception::Answered(receipt) => return Ok(Json(receipt)),
+            Reception::Returned(report) => *report,
+        };
         // Before it can get orders from a registry that has lost its disks.
         let doubt = controller.read(|it| Doubt::raised_by(&it.catalog, &host, &report));
         settle_doubts(&controller, doubt.as_slice()).await?;
         let register = |cluster: &Cluster| Ok((register(cluster, &host, &report)?, ()));
         controller.decide(&caller.without_request(), register).await?;
-        turn = controller.hearing.lock().await;
     }
-    let _turn = turn;
-    let Cluster { catalog, fleet, .. } = &mut *controller.cluster.write();
-    if fleet.hear(catalog, &host, report) || catalog.awaits(&host) {
-        controller.replan.notify_one();
-    }
-    Ok(Json(Receipt { stamp: fleet.stamp(), wants_every_copy: false }))
+    Err(Failure::unavailable(format!("another agent keeps registering as {host}")))
 }
 
 fn parse(host: &HostName, body: &[u8]) -> Answer<Report> {

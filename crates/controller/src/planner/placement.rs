@@ -1,8 +1,13 @@
 //! The best host for a new copy.
 
+use std::collections::BTreeMap;
+
 use tidewater_ownership::HostName;
 
 use super::model::{Disk, Site, Sites};
+
+/// The best of this many faultless hosts is good enough, whatever the size of the fleet.
+const CHOICES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -42,6 +47,15 @@ struct Cost {
     scatter: u64,
 }
 
+impl Cost {
+    /// No host that comes later among the candidates can be better, except by being emptier.
+    fn is_faultless(self) -> bool {
+        let is_risky =
+            self.displaces_standby || self.unreachable || self.shares_rack_with_other_copy;
+        !is_risky && !self.crosses_capped_uplink && self.other_senders == 0
+    }
+}
+
 /// What is known about the network at this moment.
 pub(super) trait Traffic {
     fn is_silent(&self, destination: &HostName) -> bool;
@@ -75,7 +89,11 @@ pub(super) fn place_together(
     let mut no_place = NoPlace::default();
     let mut best: Option<(Cost, &HostName)> = None;
     let wishes: Vec<_> = disks.iter().map(|disk| Wish::new(sites, disk, purpose)).collect();
-    for (number, (host, site)) in (0..).zip(&sites.hosts) {
+    let mut faultless = 0;
+    for (number, (host, site)) in (0..).zip(candidates(sites, disks)) {
+        if faultless == CHOICES {
+            break;
+        }
         let needed = disks.iter().map(|disk| disk.bytes_needed_on(host));
         if disks.iter().any(|disk| disk.owner == *host) {
             continue;
@@ -90,10 +108,27 @@ pub(super) fn place_together(
         } else {
             let costs = wishes.iter().map(|wish| wish.cost(number, host, site, traffic));
             let candidate = costs.max().map(|cost| (cost, host));
+            faultless += usize::from(candidate.is_some_and(|(cost, _)| cost.is_faultless()));
             best = best.into_iter().chain(candidate).min();
         }
     }
     best.map(|(_, host)| host.clone()).ok_or(no_place)
+}
+
+/// Every host once: those that the disks have a reason to like, then the rest from anywhere on.
+fn candidates<'a>(
+    sites: &'a Sites,
+    disks: &[&'a Disk],
+) -> impl Iterator<Item = (&'a HostName, &'a Site)> {
+    let liked = disks.iter().flat_map(|disk| {
+        let seeds = disk.seeds.iter().map(|(host, _)| host);
+        seeds.chain(&disk.siblings).chain(disk.job.iter().map(|job| &job.to))
+    });
+    let liked: BTreeMap<_, _> = liked.filter_map(|host| sites.hosts.get_key_value(host)).collect();
+    let seed = disks.first().map_or(0, |disk| disk.id.as_u64_pair().1);
+    let start = fastrand::Rng::with_seed(seed).usize(..=sites.hosts.len());
+    let all = sites.hosts.iter().skip(start).chain(sites.hosts.iter().take(start));
+    liked.clone().into_iter().chain(all.filter(move |(host, _)| !liked.contains_key(host)))
 }
 
 fn is_occupied(disk: &Disk, host: &HostName, purpose: Purpose) -> bool {

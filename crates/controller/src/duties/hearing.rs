@@ -1,0 +1,42 @@
+//! Taking in the hosts' reports, as many as are waiting under one hold of the lock.
+//!
+//! Waiting for that lock blocks a thread. If each report did so itself, a large fleet would leave
+//! none to renew the leader's lease, and would slow down just when it has fallen behind.
+
+use tidewater_api::agent::{Receipt, Report};
+use tidewater_ownership::HostName;
+
+use crate::controller::Controller;
+use crate::inbox::Reception;
+use crate::view::Cluster;
+
+pub(super) async fn run(controller: &Controller) {
+    loop {
+        controller.inbox.arrived.notified().await;
+        let cluster = &mut *controller.cluster.write();
+        let waiting = std::mem::take(&mut *controller.inbox.waiting.lock());
+        for (host, report, sender) in waiting {
+            let _ = sender.send(receive(controller, cluster, &host, report));
+        }
+    }
+}
+
+fn receive(
+    controller: &Controller,
+    cluster: &mut Cluster,
+    host: &HostName,
+    report: Report,
+) -> Reception {
+    let Cluster { catalog, fleet, .. } = cluster;
+    let wants_every_copy = report.changed_since.is_some()
+        && fleet.hosts.get(host).is_none_or(|earlier| !earlier.is_base_of(&report));
+    if !wants_every_copy {
+        if catalog.hosts.get(host).is_none_or(|it| it.registration != report.registration) {
+            return Reception::Returned(Box::new(report));
+        }
+        if fleet.hear(catalog, host, report) || catalog.awaits(host) {
+            controller.replan.notify_one();
+        }
+    }
+    Reception::Answered(Receipt { stamp: fleet.stamp(), wants_every_copy })
+}

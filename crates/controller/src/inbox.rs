@@ -1,0 +1,40 @@
+//! The reports that wait to be heard.
+
+use parking_lot::Mutex;
+use tidewater_api::agent::{Receipt, Report};
+use tidewater_ownership::HostName;
+use tokio::sync::{Notify, oneshot};
+
+use crate::failure::{Answer, Failure};
+
+/// More than a report from each host of the largest fleet.
+const WAITING_MAX: usize = 32_768;
+
+#[derive(Debug, Default)]
+pub(crate) struct Inbox {
+    pub waiting: Mutex<Vec<(HostName, Report, oneshot::Sender<Reception>)>>,
+    pub arrived: Notify,
+}
+
+#[derive(Debug)]
+pub(crate) enum Reception {
+    Answered(Receipt),
+    /// Its host must register first.
+    Returned(Box<Report>),
+}
+
+impl Inbox {
+    pub(crate) async fn hand_in(&self, host: &HostName, report: Report) -> Answer<Reception> {
+        let (sender, reception) = oneshot::channel();
+        {
+            let mut waiting = self.waiting.lock();
+            if waiting.len() < WAITING_MAX {
+                waiting.push((host.clone(), report, sender));
+            } else {
+                drop(sender);
+            }
+        }
+        self.arrived.notify_one();
+        reception.await.map_err(|_| Failure::unavailable("too many reports are waiting"))
+    }
+}
