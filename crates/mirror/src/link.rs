@@ -18,7 +18,7 @@ const PLACES: usize = 3;
 /// Bulk copy is guaranteed one byte for this many that go ahead of it.
 const BULK_GUARANTEE: f64 = 7.0;
 
-/// A move's rank, and something unique to break ties.
+/// A copy's rank, and something unique to it. Copies of one rank share their turn.
 pub(crate) type Rank = (u64, u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,10 +62,12 @@ impl Link {
         let steps = match class {
             Class::Guest => -2.0,
             Class::Standby => -1.0,
-            Class::Bulk { rank } => match bucket.ranks.range(..rank).take(PLACES - 1).count() {
-                0 if bucket.credit >= step => -3.0,
-                place => place as f64,
-            },
+            Class::Bulk { rank } => {
+                match bucket.ranks.range(..(rank.0, 0)).take(PLACES - 1).count() {
+                    0 if bucket.credit >= step => -3.0,
+                    place => place as f64,
+                }
+            }
         };
         Duration::from_secs_f64((steps * step - bucket.level).max(0.0) / rate)
     }

@@ -26,8 +26,8 @@ pub(super) async fn align(copy: &Arc<Copy>, record: &Record) {
         mirror.wish(Wishes {
             links: copy.context.links_to(&holder.host),
             limit_bytes_per_second: job.and_then(|job| job.limit_bytes_per_second),
-            // Seeding a standby comes after every move.
-            rank: job.map_or(u64::MAX, |job| job.rank),
+            // Standbys are seeded after every move, and one after another.
+            rank: job.map_or(holder.copy.0 | 1 << 63, |job| job.rank),
             must_converge: job.is_some(),
         });
     }

@@ -89,7 +89,8 @@ impl Round {
             let Some(to) = self.choose_or_wait(group) else { continue };
             for &index in group {
                 if self.disks[index].job.is_none() {
-                    rank += 1;
+                    // An agent shares its link among moves of one rank.
+                    rank += u64::from(!self.order(group).all_at_once);
                     let held = group.len() > 1 || self.order(group).hold;
                     self.apply(index, Step::Start { to: to.clone(), rank, held });
                 }

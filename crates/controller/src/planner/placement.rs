@@ -148,6 +148,7 @@ struct Wish<'a> {
     planned: Option<&'a HostName>,
     siblings: Option<&'a HostName>,
     other_copys_rack: Option<&'a String>,
+    /// The owner's rack, if leaving it crosses a cap and there is a choice.
     capped_rack: Option<&'a String>,
 }
 
@@ -155,6 +156,8 @@ impl<'a> Wish<'a> {
     fn new(sites: &'a Sites, disk: &'a Disk, purpose: Purpose) -> Self {
         let is_move = purpose == Purpose::Move;
         let rack = |host| sites.hosts.get(host).map(|site| &site.rack);
+        let has_open_host =
+            |rack: &String| sites.hosts.values().any(|it| it.rack == *rack && it.is_open());
         let destination = disk.job.as_ref().map(|job| &job.to);
         let other_copy =
             if is_move { disk.standby.as_ref() } else { destination.or(Some(&disk.owner)) };
@@ -163,7 +166,8 @@ impl<'a> Wish<'a> {
             planned: destination.filter(|_| is_move),
             siblings: disk.siblings.as_ref().filter(|_| is_move),
             other_copys_rack: other_copy.and_then(rack),
-            capped_rack: rack(&disk.owner).filter(|rack| sites.rack_uplinks.contains_key(*rack)),
+            capped_rack: rack(&disk.owner)
+                .filter(|rack| sites.rack_uplinks.contains_key(*rack) && has_open_host(rack)),
         }
     }
 

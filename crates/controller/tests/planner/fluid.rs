@@ -1,141 +1,177 @@
-//! Whole evacuations in virtual time. Guests write uniformly, and leave with their disks. A write
-//! behind the copy's cursor must cross the link, and one into a hole makes the disk grow.
-//! `--nocapture` prints the figures.
+//! Whole evacuations in virtual time, with the real planner.
+//!
+//! Guests write uniformly, and leave with their disks. A write behind the copy's cursor must cross
+//! the link, so must every write to a disk with a standby, and one into a hole makes the disk grow.
+//! Links are shared as an agent shares them. Disks, latency and headers are left out.
 
 use std::collections::BTreeMap;
 
-use tidewater_controller::planner::{Disk, Job, Sites, Stage, plan, seconds_left};
+use tidewater_controller::planner::{Disk, Sites, Stage, plan};
 use tidewater_ownership::HostName;
 
-use crate::{LINK, TERABYTE, disks, sites};
+use crate::{disks, sites};
 
-const STEP_SECONDS: f64 = 2.0;
-const GUEST: u64 = 300_000_000;
+/// Planning rounds in an evacuation that runs at its wire limit.
+const STEPS: f64 = 1500.0;
+/// Guests are slowed rather than leave bulk copy less than this share of a link.
+const BULK_SHARE_MIN: f64 = 0.125;
 
-struct Guest {
-    bytes_per_second: f64,
-    size_bytes: f64,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Policy {
+    Planner,
+    AllAtOnce,
+    /// Each source starts a move when its last has ended.
+    OneAtATime,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Guest {
+    pub bytes_per_second: f64,
+    pub size_bytes: f64,
     allocated_bytes: f64,
     copied_bytes: f64,
 }
 
-/// Seconds until the last disk has left. `guests[n]` belongs to the disk with id `n`.
+/// `guests[n]` belongs to the disk with id `n`.
+#[derive(Clone, Debug)]
+pub(crate) struct Fleet {
+    pub sites: Sites,
+    pub disks: Vec<Disk>,
+    pub guests: Vec<Guest>,
+    link: f64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Outcome {
+    pub seconds: f64,
+    pub over_wire_limit: f64,
+    /// The least that any guest could write, over what it wanted to.
+    pub guest_share: f64,
+}
+
 #[expect(
     clippy::cast_possible_truncation,
     clippy::cast_sign_loss,
     reason = "bytes, to the nearest"
 )]
-fn evacuate(sites: &Sites, mut disks: Vec<Disk>, mut guests: Vec<Guest>) -> f64 {
-    let mut seconds = 0.0;
-    while !disks.is_empty() {
-        disks = plan(sites.clone(), disks).disks;
-        disks.sort_by_key(|disk| disk.job.as_ref().map(|job| job.rank));
-        let is_admitted = |job: &Job| job.stage != Stage::Queued;
-        let mut budgets: BTreeMap<HostName, f64> = BTreeMap::new();
-        budgets.extend(
-            disks
-                .iter()
-                .filter(|it| it.job.as_ref().is_some_and(is_admitted))
-                .map(|it| (it.owner.clone(), 0.0)),
-        );
-        let cap =
-            sites.rack_uplinks.get("s").map_or(f64::MAX, |cap| *cap as f64 / budgets.len() as f64);
-        budgets.values_mut().for_each(|budget| *budget = cap.min(LINK as f64) * STEP_SECONDS);
-        let mut inbound = BTreeMap::new();
-        for disk in &mut disks {
-            let guest = &mut guests[disk.id.as_u128() as usize];
-            let written = guest.bytes_per_second * STEP_SECONDS;
-            guest.copied_bytes -= written * guest.copied_bytes / guest.size_bytes;
-            guest.allocated_bytes += written * (1.0 - guest.allocated_bytes / guest.size_bytes);
-            let job = disk.job.as_mut().unwrap();
-            if let Some(budget) = budgets.get_mut(&disk.owner).filter(|_| is_admitted(job)) {
-                let room = inbound.entry(job.to.clone()).or_insert(LINK as f64 * STEP_SECONDS);
-                let sent = (guest.allocated_bytes - guest.copied_bytes).min(*budget).min(*room);
-                (*budget, *room) = (*budget - sent, *room - sent);
-                guest.copied_bytes += sent;
-                job.bytes_per_second = (sent / STEP_SECONDS) as u64;
-                job.seconds_admitted += STEP_SECONDS;
-            }
-            job.bytes_remaining = (guest.allocated_bytes - guest.copied_bytes) as u64;
-        }
-        disks.retain(|disk| disk.bytes_remaining() > 0);
-        seconds += STEP_SECONDS;
+fn whole(bytes: f64) -> u64 {
+    bytes as u64
+}
+
+fn index(disk: &Disk) -> usize {
+    disk.id.as_u128().try_into().unwrap()
+}
+
+impl Fleet {
+    /// Each source has 20 full disks, of `sizes` in turn. Rates are in bytes per second.
+    pub(crate) fn new(
+        sources: u128,
+        destinations: usize,
+        sizes: &[u64],
+        link: u64,
+        guest: u64,
+    ) -> Self {
+        let names = (0..sources).map(|n| format!("s{n}"));
+        let mut all: Vec<_> = names
+            .clone()
+            .zip(0..)
+            .flat_map(|(name, n)| disks(&name, n * 20..n * 20 + 20))
+            .collect();
+        let guests = all.iter_mut().zip(sizes.iter().cycle()).map(|(disk, &bytes)| {
+            (disk.allocated_bytes, disk.write_bytes_per_second) = (bytes, guest);
+            let (size_bytes, bytes_per_second) = (bytes as f64, guest as f64);
+            Guest { bytes_per_second, size_bytes, allocated_bytes: size_bytes, copied_bytes: 0.0 }
+        });
+        let guests = guests.collect();
+        let mut sites = sites(names.chain((0..destinations).map(|n| format!("d{n}"))));
+        sites.hosts.values_mut().for_each(|site| site.uplink = Some(link));
+        Self { sites, disks: all, guests, link: link as f64 }
     }
-    seconds
-}
 
-/// Each source has 20 full disks of 200 GB to 2 TB, whose guests write 300 MB/s.
-fn fleet(sources: u128, destinations: usize) -> (Sites, Vec<Disk>, Vec<Guest>) {
-    let names =
-        (0..sources).map(|n| format!("s{n}")).chain((0..destinations).map(|n| format!("d{n}")));
-    let mut all: Vec<_> =
-        (0..sources).flat_map(|n| disks(&format!("s{n}"), n * 20..n * 20 + 20)).collect();
-    let guests = all.iter_mut().zip((1..=10).cycle()).map(|(disk, fifths)| {
-        (disk.allocated_bytes, disk.write_bytes_per_second) = (fifths * TERABYTE / 5, GUEST);
-        let bytes = disk.allocated_bytes as f64;
-        Guest {
-            bytes_per_second: GUEST as f64,
-            size_bytes: bytes,
-            allocated_bytes: bytes,
-            copied_bytes: 0.0,
+    pub(crate) fn behind_uplink(mut self, links: u64) -> Self {
+        self.sites.rack_uplinks.insert("s".to_owned(), links * whole(self.link));
+        self
+    }
+
+    pub(crate) fn evacuate(mut self, case: &str, policy: Policy) -> Outcome {
+        let sources = self.sites.hosts.values().filter(|site| site.evacuating).count();
+        let links = sources.min(self.sites.hosts.len() - sources) as f64 * self.link;
+        let bytes: f64 = self.guests.iter().map(|guest| guest.allocated_bytes).sum();
+        let wire_limit = bytes / links.min(self.rack_uplink());
+        // All at once takes several times as long, and leaves the planner nothing to time.
+        let step_seconds =
+            wire_limit / STEPS * if policy == Policy::AllAtOnce { 20.0 } else { 1.0 };
+        let (mut seconds, mut guest_share) = (0.0, 1.0);
+        for order in self.disks.iter_mut().flat_map(|disk| &mut disk.order) {
+            order.all_at_once = policy == Policy::AllAtOnce;
         }
-    });
-    let guests = guests.collect();
-    (sites(names), all, guests)
-}
-
-fn over_wire_limit(
-    case: &str,
-    (sites, disks, guests): (Sites, Vec<Disk>, Vec<Guest>),
-    narrowest: u64,
-) -> f64 {
-    let bytes: f64 = guests.iter().map(|guest| guest.allocated_bytes).sum();
-    let ratio = evacuate(&sites, disks, guests) / (bytes / narrowest as f64);
-    println!("{case}: {ratio:.3} times the wire limit");
-    ratio
-}
-
-#[test]
-fn one_host_leaves_at_the_fluid_bound_and_when_it_was_expected_to() {
-    let (sites, disks, guests) = fleet(1, 4);
-    let expected = seconds_left(&sites, &disks).unwrap();
-    assert!((evacuate(&sites, disks, guests) / expected - 1.0).abs() < 0.01);
-    assert!(over_wire_limit("1 source", fleet(1, 4), LINK) < 1.06);
-}
-
-#[test]
-fn sources_keep_out_of_each_others_way() {
-    assert!(over_wire_limit("8 sources, 16 destinations", fleet(8, 16), 8 * LINK) < 1.07);
-    assert!(over_wire_limit("8 sources, 8 destinations", fleet(8, 8), 8 * LINK) < 1.15);
-    assert!(over_wire_limit("8 sources, 2 destinations", fleet(8, 2), 2 * LINK) < 1.25);
-}
-
-#[test]
-fn a_racks_uplink_stays_full_to_the_end() {
-    let (mut sites, disks, guests) = fleet(10, 20);
-    sites.rack_uplinks.insert("s".to_owned(), 4 * LINK);
-    assert!(over_wire_limit("10 sources behind 4 links", (sites, disks, guests), 4 * LINK) < 1.1);
-}
-
-#[test]
-fn the_busiest_guests_leave_first_since_thin_disks_grow_while_they_wait() {
-    let run = |case, allocated_share: f64, shown_rate: fn(u64) -> u64| {
-        let (sites, mut disks, mut guests) = fleet(1, 4);
-        for (index, (disk, guest)) in disks.iter_mut().zip(&mut guests).enumerate() {
-            let rate = if index % 4 == 3 { GUEST } else { GUEST / 100 };
-            (guest.bytes_per_second, disk.write_bytes_per_second) = (rate as f64, shown_rate(rate));
-            guest.size_bytes /= allocated_share;
+        while !self.disks.is_empty() {
+            self.disks = plan(self.sites.clone(), self.disks).disks;
+            guest_share = self.advance(step_seconds, policy).min(guest_share);
+            self.disks.retain(|disk| disk.bytes_remaining() > 0);
+            seconds += step_seconds;
         }
-        over_wire_limit(case, (sites, disks, guests), LINK)
-    };
-    // The other orders come from showing the planner false rates.
-    let full = [
-        run("full, busiest first", 1.0, |rate| rate),
-        run("full, busiest last", 1.0, |rate| GUEST - rate),
-    ];
-    assert!((full[0] - full[1]).abs() < 0.005);
-    let first = run("a quarter full, busiest first", 0.25, |rate| rate);
-    let unordered = run("a quarter full, in no order", 0.25, |_| 0);
-    let last = run("a quarter full, busiest last", 0.25, |rate| GUEST - rate);
-    assert!(first < unordered && unordered < last);
+        let outcome = Outcome { seconds, over_wire_limit: seconds / wire_limit, guest_share };
+        println!("{case}, {policy:?}: {outcome:.3?}");
+        outcome
+    }
+
+    fn rack_uplink(&self) -> f64 {
+        self.sites.rack_uplinks.get("s").map_or(f64::MAX, |cap| *cap as f64)
+    }
+
+    /// Lets `seconds` pass, and returns the worst guest's share in them.
+    fn advance(&mut self, seconds: f64, policy: Policy) -> f64 {
+        let rack_uplink = self.rack_uplink();
+        self.disks.sort_by_key(|disk| disk.job.as_ref().map(|job| job.rank));
+        let mut by_source = BTreeMap::<HostName, Vec<&mut Disk>>::new();
+        for disk in &mut self.disks {
+            by_source.entry(disk.owner.clone()).or_default().push(disk);
+        }
+        let senders = by_source.values().filter(|all| all.iter().any(|it| is_admitted(it))).count();
+        let link_bytes = self.link.min(rack_uplink / senders as f64) * seconds;
+        let (mut inbound, mut worst_share) = (BTreeMap::new(), 1.0);
+        for disks in by_source.into_values() {
+            let urgent = disks.iter().map(|disk| self.guests[index(disk)].urgent_rate(disk));
+            let urgent = urgent.sum::<f64>() * seconds;
+            let share = (link_bytes * (1.0 - BULK_SHARE_MIN) / urgent).min(1.0);
+            worst_share = share.min(worst_share);
+            let mut bulk = link_bytes - urgent * share;
+            let mut sharers = disks.len();
+            for (place, disk) in disks.into_iter().enumerate() {
+                let guest = &mut self.guests[index(disk)];
+                let written = guest.bytes_per_second * share * seconds;
+                let mirrored = written * guest.copied_bytes / guest.size_bytes;
+                guest.allocated_bytes += written * (1.0 - guest.allocated_bytes / guest.size_bytes);
+                let offered = match policy {
+                    _ if !is_admitted(disk) => 0.0,
+                    Policy::AllAtOnce => bulk / sharers as f64,
+                    Policy::OneAtATime if place > 0 => 0.0,
+                    Policy::OneAtATime | Policy::Planner => bulk,
+                };
+                let job = disk.job.as_mut().unwrap();
+                let room = inbound.entry(job.to.clone()).or_insert(self.link * seconds);
+                *room = (*room - mirrored).max(0.0);
+                let sent = (guest.allocated_bytes - guest.copied_bytes).min(offered).min(*room);
+                (bulk, *room, sharers) = (bulk - sent, *room - sent, sharers - 1);
+                guest.copied_bytes += sent;
+                job.bytes_per_second = whole((sent + mirrored) / seconds);
+                job.seconds_admitted += if job.stage == Stage::Queued { 0.0 } else { seconds };
+                job.bytes_remaining = whole(guest.allocated_bytes - guest.copied_bytes);
+            }
+        }
+        worst_share
+    }
+}
+
+fn is_admitted(disk: &Disk) -> bool {
+    disk.job.as_ref().is_some_and(|job| job.stage != Stage::Queued)
+}
+
+impl Guest {
+    /// What its writes take of the link, ahead of bulk copy.
+    fn urgent_rate(&self, disk: &Disk) -> f64 {
+        let copies = self.copied_bytes / self.size_bytes + f64::from(disk.standby.is_some());
+        self.bytes_per_second * copies
+    }
 }

@@ -1,5 +1,6 @@
 //! The planner alone: single rounds, and whole evacuations in a fluid model.
 
+mod evacuations;
 mod fluid;
 mod rounds;
 

@@ -232,6 +232,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
     let cedar = cluster.node("cedar");
     Report {
         protocol_version: PROTOCOL_VERSION,
+        changed_since: None,
         registration: Registration {
             rack: "south".into(),
             peer_address: cedar.listen_address().to_string(),
