@@ -34,6 +34,8 @@ pub(crate) struct Context {
     pub seen: Mutex<RegistryMark>,
     /// A turn to open or claim a copy. Without turns, a start takes a thread for every disk.
     pub start_turns: Semaphore,
+    /// Swaps that are not urgent go one at a time, or a fleet that starts would swamp the registry.
+    swap_turn: tokio::sync::Mutex<()>,
     addresses: Mutex<HashMap<HostName, String>>,
     uplink: Arc<Link>,
     rack_link: Arc<Link>,
@@ -79,6 +81,7 @@ impl Context {
             reported_at: None.into(),
             seen: seen.into(),
             start_turns: Semaphore::new(STARTS_AT_ONCE),
+            swap_turn: tokio::sync::Mutex::new(()),
             addresses: Mutex::default(),
             uplink,
             rack_link: Arc::default(),
@@ -127,13 +130,17 @@ impl Context {
         disk: DiskId,
         change: Change,
         rivals: Vec<HostName>,
+        is_urgent: bool,
     ) -> Option<(bool, Briefing)> {
         let mut request = SwapRequest { disk, change, seen: RegistryMark::default(), rivals };
         let mut backoff = Backoff::up_to(Duration::from_millis(400));
         let mut last_error = None;
         loop {
+            let turn = if is_urgent { None } else { Some(self.swap_turn.lock().await) };
             request.seen = *self.seen.lock();
-            match self.client.swap(self.name(), &request).await {
+            let answer = self.client.swap(self.name(), &request).await;
+            drop(turn);
+            match answer {
                 Ok(answer) => return Some((answer.won, self.brief(answer.located))),
                 Err(error) if error.is_not_found() => return None,
                 Err(error) if last_error.is_none() => {

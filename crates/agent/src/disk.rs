@@ -205,9 +205,9 @@ impl Disk {
             return false;
         }
         let (context, disk) = (Arc::clone(&self.context), record.id);
-        tokio::spawn(
-            async move { context.swap(disk, Change::Release { copy: id }, Vec::new()).await },
-        );
+        tokio::spawn(async move {
+            context.swap(disk, Change::Release { copy: id }, Vec::new(), false).await
+        });
         true
     }
 

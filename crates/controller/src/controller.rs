@@ -13,7 +13,7 @@ use tidewater_api::Disk;
 use tidewater_ownership::{DiskName, HostName};
 use tidewater_registry::Revision;
 use tidewater_transport::Security;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::Config;
@@ -52,6 +52,8 @@ pub(crate) struct Controller {
     /// Held for a round of planning, so that two rounds don't spend the same budget.
     pub planning: tokio::sync::Mutex<()>,
     pub inbox: Inbox,
+    /// Every disk is claimed when its agent starts. These leave the registry room for the rest.
+    pub claim_turns: Semaphore,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -94,6 +96,7 @@ impl Controller {
             replan: Notify::new(),
             planning: tokio::sync::Mutex::new(()),
             inbox: Inbox::default(),
+            claim_turns: Semaphore::new(COMMITS_AT_ONCE),
         }
     }
 

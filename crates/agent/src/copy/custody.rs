@@ -148,7 +148,9 @@ impl Copy {
                 rivals.extend(unblock(move || volume.rival()).await);
             }
             let disk = self.volume.identity().disk;
-            let Some((won, briefing)) = self.context.swap(disk, change.clone(), rivals).await
+            let is_urgent = self.has_opened() || !matches!(change, Change::Claim { .. });
+            let Some((won, briefing)) =
+                self.context.swap(disk, change.clone(), rivals, is_urgent).await
             else {
                 return;
             };

@@ -1,11 +1,14 @@
 //! The calls that a guest may be waiting on. They go straight to the registry, so they need
 //! neither a leader nor a mirror that is up to date.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::{Path, State};
 use tidewater_api::agent::{Located, RegistryMark, SwapAnswer, SwapRequest};
-use tidewater_ownership::{DiskName, HostName, Record};
+use tidewater_ownership::{Change, DiskName, HostName, Record};
 use tidewater_registry::Revision;
+use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
@@ -13,6 +16,9 @@ use crate::controller::{CONFLICTS_MAX, Controller};
 use crate::failure::{Answer, Failure};
 use crate::store::{Edit, Generation, NameEntry, Versioned};
 use crate::view::no_such_disk;
+
+/// Less than an agent waits before it asks another controller too, which would double the work.
+const TURN_PATIENCE: Duration = Duration::from_millis(600);
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(swap)).routes(routes!(locate))
@@ -28,6 +34,13 @@ async fn swap(
 ) -> Reply<SwapAnswer> {
     let not_its_own = || Failure::forbidden(format!("{host} may ask only for its own copies"));
     let asker = request.change.asker().ok_or_else(not_its_own)?;
+    let busy = |_| Failure::unavailable("it is busy with other hosts' claims");
+    let _turn = match request.change {
+        Change::Claim { .. } => {
+            Some(timeout(TURN_PATIENCE, controller.claim_turns.acquire()).await.map_err(busy)?)
+        }
+        _ => None,
+    };
     let store = &controller.store;
     for _ in 0..CONFLICTS_MAX {
         let ((generation, head), record) =

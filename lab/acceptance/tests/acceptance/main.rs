@@ -33,3 +33,4 @@ mod resizing;
 mod security;
 mod stage;
 mod standbys;
+mod versions;
