@@ -73,6 +73,9 @@ function evacuation(it) {
 
 export async function refreshStandbys() {
   const { current, behind, seeding, worst } = await get("standbys");
+  // Ranked by whole seconds, so that healthy standbys don't trade places at every update.
+  const rank = ({ standby }) => (standby.state === "seeding" ? -1 : Math.floor(standby.lag_seconds));
+  worst.sort((one, other) => rank(other) - rank(one) || one.disk.localeCompare(other.disk));
   const limit = { x: `${(100 * LAG_ALERT_SECONDS) / LAG_SCALE_SECONDS}%`, width: 1.5, y: "-50%", height: "200%" };
   const row = ({ disk, standby }) => {
     const tone = standby.lag_seconds > LAG_ALERT_SECONDS ? "bad" : standby.state === "behind" ? "warn" : "good";

@@ -2,7 +2,7 @@
 
 use jiff::Timestamp;
 use tidewater_api::MoveState;
-use tidewater_ownership::{Applied, Change, Outcome, Record, Refusal, Tally};
+use tidewater_ownership::{Applied, Change, MoveId, Outcome, Record, Refusal, Tally};
 use tidewater_registry::Transaction;
 
 use super::catalog::Catalog;
@@ -15,7 +15,14 @@ use crate::clock;
 pub(crate) struct Edit {
     transaction: Transaction,
     /// For the log, once it is committed.
-    notes: Vec<String>,
+    notes: Vec<Note>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Note {
+    pub text: String,
+    pub disk: Option<String>,
+    pub move_id: Option<String>,
 }
 
 impl Edit {
@@ -55,8 +62,14 @@ impl Edit {
         self
     }
 
-    pub(crate) fn note(mut self, note: String) -> Self {
-        self.notes.push(note);
+    pub(crate) fn note(mut self, text: String) -> Self {
+        self.notes.push(Note { text, disk: None, move_id: None });
+        self
+    }
+
+    fn note_about(mut self, record: &Record, job: Option<MoveId>, text: String) -> Self {
+        let (disk, move_id) = (Some(record.name.to_string()), job.map(|id| id.to_string()));
+        self.notes.push(Note { text, disk, move_id });
         self
     }
 
@@ -64,7 +77,7 @@ impl Edit {
     pub(crate) fn create(self, record: &Record) -> Self {
         self.replace(&record.id, None, record)
             .replace(&record.name, None, &NameEntry(record.id))
-            .note(format!("disk {} created on {}", record.name, record.owner.host))
+            .note_about(record, None, format!("created on {}", record.owner.host))
     }
 
     /// Applies `changes` in order, and returns the record that they make. A move that they abort
@@ -90,7 +103,8 @@ impl Edit {
             if let Change::StartMove(job) = change {
                 self = self.replace(&job.id, None, &MoveEntry::new(&record, job.clone(), None));
             }
-            self = self.note(format!("disk {}: {change:?}", record.name));
+            let job = record.moving.as_ref().or(next.moving.as_ref()).map(|job| job.id);
+            self = self.note_about(&record, job, format!("{change:?}"));
             record = next;
         }
         if record.deleted && !read.deleted {
@@ -104,7 +118,7 @@ impl Edit {
         Ok((edit, record))
     }
 
-    pub(crate) fn finish(self) -> (Transaction, Vec<String>) {
+    pub(crate) fn finish(self) -> (Transaction, Vec<Note>) {
         (self.transaction, self.notes)
     }
 }

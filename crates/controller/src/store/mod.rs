@@ -11,6 +11,7 @@ pub(crate) use backup::Backup;
 pub use backup::{RestoreError, restore};
 pub(crate) use catalog::{Catalog, News};
 pub(crate) use edit::Edit;
+use edit::Note;
 pub(crate) use entries::*;
 use tidewater_ownership::HostName;
 use tidewater_registry::{Outcome, Registry, Revision};
@@ -47,13 +48,17 @@ impl Store {
         let (transaction, notes) = edit.finish();
         match self.registry.commit(transaction).await {
             Ok(Outcome::Committed(revision)) => {
-                notes.iter().for_each(|note| tracing::info!(by, %revision, "{note}"));
+                for Note { text, disk, move_id } in notes {
+                    tracing::info!(disk, "move" = move_id, by, %revision, "{text}");
+                }
                 Ok(Some(revision))
             }
             Ok(Outcome::Conflict) => Ok(None),
             Err(error) => {
                 if error.may_have_applied() {
-                    notes.iter().for_each(|note| tracing::warn!(by, "perhaps: {note}"));
+                    for Note { text, disk, move_id } in notes {
+                        tracing::warn!(disk, "move" = move_id, by, "perhaps: {text}");
+                    }
                 }
                 Err(error.into())
             }

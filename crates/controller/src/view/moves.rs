@@ -137,6 +137,14 @@ impl Cluster {
         report.map_or_else(|| self.allocated_bytes(&record.owner), |report| report.bytes_remaining)
     }
 
+    /// An agent gives its link to one move after another, so that each is over sooner.
+    fn is_crowded_out(&self, record: &Record, job: &ownership::Move) -> bool {
+        let own = self.move_report(record, job).filter(|_| job.limit_bytes_per_second.is_none());
+        own.zip(self.presence(&record.owner.host)).is_some_and(|(own, source)| {
+            source.moves.values().any(|it| it.copy_bytes_per_second / 100 > own.copy_bytes_per_second)
+        })
+    }
+
     fn why_waiting(
         &self,
         record: &Record,
@@ -148,6 +156,8 @@ impl Cluster {
             Some(format!("{} is down", record.owner.host))
         } else if self.leading && silent_seconds >= 1.0 {
             Some(format!("no contact with {} for {silent_seconds:.0} s", job.to.host))
+        } else if state == MoveState::Copying && self.is_crowded_out(record, job) {
+            Some(format!("other moves have the link of {} first", record.owner.host))
         } else {
             let held = (job.held && state == MoveState::Ready)
                 .then(|| format!("held until `tidewater move complete {}`", job.id));
