@@ -98,7 +98,7 @@ export async function refreshMove() {
     ),
   );
   drawRates(histories.get(id) ?? []);
-  show("move-map", move.dirty_map && [el("h3", "Left to send, from the disk's start to its end"), dirtyMap(move.dirty_map)]);
+  show("move-map", move.dirty_map && [el("h3", "Dirty or not yet visited, from the disk's start to its end"), dirtyMap(move.dirty_map)]);
 }
 
 /** The square root keeps a little dirt visible beside a lot. */

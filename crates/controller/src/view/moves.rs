@@ -141,7 +141,10 @@ impl Cluster {
     fn is_crowded_out(&self, record: &Record, job: &ownership::Move) -> bool {
         let own = self.move_report(record, job).filter(|_| job.limit_bytes_per_second.is_none());
         own.zip(self.presence(&record.owner.host)).is_some_and(|(own, source)| {
-            source.moves.values().any(|it| it.copy_bytes_per_second / 100 > own.copy_bytes_per_second)
+            source
+                .moves
+                .values()
+                .any(|it| it.copy_bytes_per_second / 10 > own.copy_bytes_per_second)
         })
     }
 
