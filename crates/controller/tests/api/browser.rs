@@ -26,20 +26,24 @@ pub(crate) struct Browser {
 
 impl Browser {
     pub(crate) async fn start() -> Self {
-        let home = TempDir::new().unwrap();
+        until(Self::try_a_port).await
+    }
+
+    /// Left to itself, the driver picks a port that is free for IPv6, and fails if IPv4 has it.
+    async fn try_a_port() -> Option<Self> {
+        let (home, port) = (TempDir::new().unwrap(), fastrand::u16(20_000..27_000));
         let mut command = Command::new("chromedriver");
-        command.arg("--port=0").env("HOME", home.path()).stdout(Stdio::piped()).process_group(0);
-        let mut driver = command.spawn().expect("Debian's chromium-driver");
+        command
+            .arg(format!("--port={port}"))
+            .envs(["HOME", "TMPDIR"].map(|name| (name, home.path())))
+            .process_group(0);
+        let mut driver = command.stdout(Stdio::piped()).spawn().expect("Debian's chromium-driver");
         let output = tokio::process::ChildStdout::from_std(driver.stdout.take().unwrap()).unwrap();
-        let mut lines = BufReader::new(output).lines();
-        let port = loop {
-            let line = lines.next_line().await.unwrap().expect("the driver names its port");
-            if let Some((_, port)) = line.split_once("successfully on port ") {
-                break port.trim_end_matches('.').to_owned();
-            }
-        };
         let url = format!("http://127.0.0.1:{port}/session");
-        Self { driver, url, http: http_client(&Security::insecure()), home }
+        let browser = Self { driver, url, http: http_client(&Security::insecure()), home };
+        let mut lines = BufReader::new(output).lines();
+        while !lines.next_line().await.unwrap()?.contains("started successfully") {}
+        Some(browser)
     }
 
     /// Where Chromium keeps its certificates. Fill it before [`Browser::open`].
@@ -54,7 +58,7 @@ impl Browser {
         let any_certificate = json!({ "*,*": { "setting": { "filters": [{}] } } });
         let options = json!({
             "args": ["--headless", "--no-sandbox", "--no-proxy-server", "--disable-dev-shm-usage",
-                     "--window-size=1400,1400", profile, names],
+                     "--remote-debugging-pipe", "--window-size=1400,1400", profile, names],
             "prefs": { "profile.content_settings.exceptions.auto_select_certificate": any_certificate },
         });
         let wishes =
