@@ -35,6 +35,12 @@ start_writing() {
   done
 }
 
+# Keeps the disk changing a page of memory that the processors never write.
+start_reading() {
+  head -c 8388608 /dev/urandom >/mnt/noise || return
+  while [ ! -e /tmp/stop ]; do dd status=none if=/mnt/noise of=/dev/null iflag=direct bs=512; done &
+}
+
 stop_writing() { touch /tmp/stop; wait; }
 
 # Reads every file from the disk, not from the cache.

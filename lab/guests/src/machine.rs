@@ -27,6 +27,10 @@ find . | bin/busybox cpio -o -H newc >../initrd
 cp "$1"/boot/vmlinuz-* ../kernel
 "#;
 
+/// Not a multiple of 64 pages. With one, QEMU 7.2 now and then leaves an emulated processor's last
+/// writes out of a migration, whatever the disk is. `journal/guests.md` has the counts.
+const MEMORY: &str = "262152K";
+
 pub fn repository() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
@@ -65,11 +69,11 @@ impl<'a> Machine<'a> {
             "env LD_LIBRARY_PATH={tools}/usr/{libraries}:{tools}/{libraries} \
              QEMU_MODULE_DIR={tools}/usr/{libraries}/qemu {tools}/usr/bin/qemu-system-x86_64 \
              -L {tools}/usr/share/qemu -L {tools}/usr/share/seabios -nodefaults -display none \
-             -accel tcg -smp 2 -m 256M -object memory-backend-memfd,id=ram,size=256M,share=on \
+             -accel tcg -smp 2 -m {MEMORY} -object memory-backend-memfd,id=ram,size={MEMORY},share=on \
              -machine memory-backend=ram -kernel {home}/kernel -initrd {home}/initrd \
              -append 'console=ttyS0 loglevel=1 no_timer_check' \
              -chardev file,id=console,append=on,path={} -serial chardev:console \
-             -serial unix:{home}/{host},server=on,wait=off",
+             -serial unix:{home}/{host},server=on,wait=off -pidfile {home}/{host}.pid",
             transcript.display()
         )
     }

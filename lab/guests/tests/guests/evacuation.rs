@@ -12,6 +12,15 @@ use tidewater_rig::{Cluster, PATIENCE, Process, Role, Run, built_binary, have_ro
 use crate::power::{FLUSH, hosts_with_plugs, lose_a_write};
 use crate::stage::{DISK, expect_no_harm, is_safe_to_power_off, play, three_hosts};
 
+/// Just before the example lets a VM run on its new host, both QEMUs are paused, and their memory
+/// must be equal. A page that the agent wrote and did not log would rarely show otherwise.
+const COMPARE_MEMORY: &str = r#"case $2 in *\"cont\"*)
+  set -- "$@" $(for pid in $(cat "$VM_DIR"/*.pid); do
+    find /proc/$pid/fd -lname "*memory-backend*" -print -quit
+  done)
+  cmp "$3" "$4" >&2 || exit
+esac"#;
+
 /// Stands in for ssh: it runs a command in the network namespace of the host's agent.
 fn ssh(cluster: &Cluster) -> String {
     let ways = cluster.with_role(Role::Agent).map(|host| {
@@ -20,7 +29,7 @@ fn ssh(cluster: &Cluster) -> String {
         let words: Vec<_> = words.map(|word| word.to_string_lossy()).collect();
         format!("{}) {} -c \"$2\";; ", host.name(), words.join(" "))
     });
-    format!("sh -c 'case $1 in {}esac' ssh", ways.collect::<String>())
+    format!("sh -c '{COMPARE_MEMORY}; case $1 in {}esac' ssh", ways.collect::<String>())
 }
 
 fn example() -> PathBuf {
@@ -62,7 +71,7 @@ fn start<'a>(cluster: &'a Cluster, host: &str, disks: &str) -> Result<Machine<'a
     fs::write(cluster.sandbox().path("web/web.cmd"), guest.command_line("{host}"))?;
     ensure!(succeeds(spawn(cluster, &format!("qemu-vm start web {host} {disks}"))?)?);
     guest.await_boot()?;
-    guest.run("open_disk && start_writing")?;
+    guest.run("open_disk && start_reading && start_writing")?;
     guest.wait_for_more()?;
     Ok(guest)
 }
