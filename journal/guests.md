@@ -52,7 +52,7 @@ Flaws put in on purpose, one run each, against the real guests:
 | replay from the used index, without notes | **passed**: answers seldom overtake. The crate's own test holds one back, and catches it |
 | writes to guest memory are not logged | **passed**, even once both QEMUs' memory was compared. It is caught now that the guest also keeps reading into one page |
 
-One evacuation ended in a crash of the guest's kernel, just after its migration. The comparison then showed 29 stale pages in 1 of 12
+One evacuation ended in a crash of the guest's kernel, just after its migration. The comparison then showed 29 stale pages in 1 of 11
 migrations. The suspect was the log, but the same guest on a plain file, with no Tidewater, had stale pages in 6 of 80. It is QEMU 7.2
 with emulated processors. With 8 KiB more memory, so that it is no multiple of 64 pages, 0 of 80 did, and the test guests have that.
 A first control, with a guest that did no I/O, showed nothing in 20 migrations, and nearly put the blame back on us.

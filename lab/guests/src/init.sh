@@ -37,8 +37,8 @@ start_writing() {
 
 # Keeps the disk changing a page of memory that the processors never write.
 start_reading() {
-  head -c 8388608 /dev/urandom >/mnt/noise || return
-  while [ ! -e /tmp/stop ]; do dd status=none if=/mnt/noise of=/dev/null iflag=direct bs=512; done &
+  head -c 33554432 /dev/urandom >/mnt/noise || return
+  while [ ! -e /tmp/stop ]; do dd status=none if=/mnt/noise of=/dev/null iflag=direct bs=4K; done &
 }
 
 stop_writing() { touch /tmp/stop; wait; }

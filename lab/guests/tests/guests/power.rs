@@ -6,8 +6,9 @@ use tidewater_rig::{Builder, Cluster, FileSystem, PATIENCE, PowerLoss, have_root
 
 use crate::stage::{DISK, Protocol, attach, boot, expect_no_harm, play, three_hosts};
 
-/// Acknowledged, and not flushed. ext4 leaves this sector alone.
-pub(crate) const WRITE: &str = "dd if=/dev/urandom of=/dev/vda bs=512 count=1 oflag=direct";
+/// Acknowledged, and not flushed. The files never reach this block.
+pub(crate) const WRITE: &str =
+    "dd if=/dev/urandom of=/dev/vda bs=4K seek=200000 count=1 oflag=direct";
 pub(crate) const FLUSH: &str = "dd if=/dev/null of=/dev/vda conv=notrunc,fsync";
 
 pub(crate) fn hosts_with_plugs() -> Result<Builder> {
