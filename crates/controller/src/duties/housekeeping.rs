@@ -29,8 +29,13 @@ pub(super) async fn run(controller: &Controller) {
         let edits = controller.read(|cluster| {
             let mut edits = final_tallies(cluster);
             // A few hosts in each tick, so that the registry sees no bursts.
-            let due = cluster.catalog.hosts.keys().skip(tick % TICKS_PER_WITNESS);
-            edits.extend(due.step_by(TICKS_PER_WITNESS).filter_map(|host| witness(cluster, host)));
+            // One that has fallen silent can't wait, since it won't tell the next leader itself.
+            let is_due = |&(index, host): &(usize, &HostName)| {
+                index % TICKS_PER_WITNESS == tick % TICKS_PER_WITNESS
+                    || cluster.presence(host).is_some_and(|it| !it.is_fresh(cluster.fleet.now()))
+            };
+            let due = cluster.catalog.hosts.keys().enumerate().filter(is_due);
+            edits.extend(due.filter_map(|(_, host)| witness(cluster, host)));
             if tick.is_multiple_of(TICKS_PER_RETENTION) {
                 edits.extend(expired_copies(cluster, &controller.config));
             }
