@@ -11,7 +11,7 @@ use crate::controller::Controller;
 use crate::failure::Answer;
 use crate::fleet::{Doubt, Presence};
 use crate::store::{Edit, Heard, NameEntry, Versioned};
-use crate::view::Cluster;
+use crate::view::{Cluster, Credit};
 
 const RESTORED: &str = "the registry was restored from a backup";
 
@@ -28,18 +28,21 @@ pub(crate) async fn settle_doubts(controller: &Controller, doubts: &[Doubt]) -> 
 }
 
 pub(super) fn adopt(cluster: &Cluster) -> Vec<Edit> {
+    // These wait too: if the claim is true, they must not win an epoch.
+    let disputed: Vec<_> =
+        cluster.disputes().map(|(record, _)| record.owner.host.clone()).collect();
     let mut edits = Vec::new();
     for host in cluster.awaited_hosts() {
-        let Some(presence) = testimony(cluster, host) else { continue };
-        let (mut mends, mut is_pending) = (Vec::new(), false);
+        let Some(presence) = cluster.testimony(host) else { continue };
+        let (mut mends, mut is_pending) = (Vec::new(), disputed.contains(host));
         for copy in presence.copies.values() {
             let Some(mend) = adopt_copy(cluster, host, copy) else { continue };
-            match is_credible(cluster, host, copy) {
-                Some(true) => mends.push(mend),
-                Some(false) => {
-                    tracing::warn!(%host, disk = %copy.name, "its owner belies a report")
+            match cluster.credit(host, copy) {
+                Credit::Believed => mends.push(mend),
+                Credit::Unfounded => {
+                    tracing::warn!(%host, disk = %copy.name, "its owner does not bear a report out")
                 }
-                None => is_pending = true,
+                Credit::Pending | Credit::Disputed => is_pending = true,
             }
         }
         if mends.is_empty() && !is_pending {
@@ -48,31 +51,6 @@ pub(super) fn adopt(cluster: &Cluster) -> Vec<Edit> {
         edits.extend(mends);
     }
     edits
-}
-
-/// An older report may predate an epoch that the lost registry gave out.
-fn testimony<'a>(cluster: &'a Cluster, host: &HostName) -> Option<&'a Presence> {
-    cluster.presence(host).filter(|it| it.measured_since(cluster.fleet.generation_since))
-}
-
-/// Whether `copy` may change the record of its disk, or take the name of another. `None` until that
-/// disk's owner has reported.
-///
-/// A host could make up both a restore and a copy, to be given any disk. So on hearsay, an owner
-/// that still serves is believed instead. Only its standby can have won without its knowing.
-fn is_credible(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<bool> {
-    let catalog = &cluster.catalog;
-    let on_hearsay = catalog.generation.as_ref().is_some_and(|it| it.on_hearsay);
-    let record = catalog.disks.get(&copy.disk).or_else(|| catalog.named(&copy.name));
-    let Some(record) = record.filter(|it| on_hearsay && it.owner.host != *host) else {
-        return Some(true);
-    };
-    let Some(owner) = testimony(cluster, &record.owner.host) else {
-        return (!catalog.awaits(&record.owner.host)).then_some(true);
-    };
-    let is_standby = owner.standbys.contains_key(&copy.copy)
-        && record.copies().all(|(it, _)| it.copy != copy.copy || it.host == *host);
-    Some(!cluster.is_serving(record) || (is_standby && record.id == copy.disk))
 }
 
 /// Takes back what the backup says about the disks that `host` owns, and may be untrue by now.

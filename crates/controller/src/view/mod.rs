@@ -10,8 +10,10 @@ mod orders;
 mod revise;
 mod snapshot;
 mod standbys;
+mod testimony;
 
 pub(crate) use revise::{GIVE_UP_SECONDS, new_holder, new_move};
+pub(crate) use testimony::Credit;
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_ownership::{DiskName, Holder, HostName, Position, Record};
 

@@ -1,5 +1,5 @@
 use tidewater_api::*;
-use tidewater_ownership::Epoch;
+use tidewater_ownership::{CopyId, Epoch, Position};
 use tidewater_registry::Transaction;
 
 use crate::agent::claim;
@@ -10,6 +10,8 @@ on_both_registries! {
     a_restored_listing_in_sync_allows_no_promotion,
     a_registry_that_is_lost_for_good_is_rebuilt_from_the_hosts,
     a_rollback_that_keeps_the_stores_identity_is_noticed,
+    a_stranger_gets_the_disk_of_a_closed_owner_only_on_an_operators_word,
+    the_next_leader_knows_where_a_silent_hosts_copy_was_seen,
 }
 
 async fn thawed(cluster: &Cluster, former_generation: u64) {
@@ -93,4 +95,43 @@ async fn a_rollback_that_keeps_the_stores_identity_is_noticed(cluster: Cluster) 
     let _ = cluster.registry.commit(rollback).await.unwrap();
     thawed(&cluster, generation).await;
     assert_eq!(cluster.record("db").await.owner.host.as_str(), "birch");
+}
+
+async fn a_stranger_gets_the_disk_of_a_closed_owner_only_on_an_operators_word(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let (record, status) = (cluster.record("db").await, cluster.client.status().await.unwrap());
+    cluster.agents["ash"].script(|report| report.copies[0].state = agent::CopyState::Closed);
+    let mut claimed = cluster.agents["ash"].state.lock().copies[&record.owner.copy].clone();
+    (claimed.copy, claimed.memory.won) = (CopyId(1), Epoch(9));
+    let seen = agent::RegistryMark { generation: status.generation, revision: u64::MAX };
+    cluster.agents["birch"].script(move |report| {
+        (report.seen, report.copies) = (seen, vec![claimed.clone()]);
+    });
+
+    let is_dispute = |alert: &Alert| alert.message.contains("birch claims db");
+    until(async || cluster.alert(AlertKind::RegistryFrozen).await.filter(is_dispute)).await;
+    let waiting = [name("ash"), name("birch")];
+    until(async || cluster.client.status().await.ok().filter(|it| it.awaited_hosts == waiting))
+        .await;
+    assert_eq!(cluster.record("db").await, record);
+
+    cluster.client.new_generation().await.unwrap();
+    cluster.disk_until("db", |disk| disk.owner.as_str() == "birch").await;
+}
+
+async fn the_next_leader_knows_where_a_silent_hosts_copy_was_seen(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let copy = cluster.record("db").await.owner.copy;
+    let seen = Position { epoch: Epoch(1), sequence: 7_654_321 };
+    cluster.agents["ash"].script(move |report| report.copies[0].durable = seen);
+    let client = cluster.agents["ash"].client.clone();
+    let witnessed = async || client.orders(&name("ash"), None).await.ok()?.witnessed.remove(&copy);
+    until(async || witnessed().await.filter(|at| *at == seen)).await;
+
+    cluster.agent("ash").stop().await;
+    let is_stored = |backup: &serde_json::Value| backup.to_string().contains("7654321");
+    until(async || cluster.client.backup_registry().await.ok().filter(is_stored)).await;
+    cluster.kill_controllers().await;
+    cluster.start_controllers().await;
+    assert_eq!(until(witnessed).await, seen);
 }

@@ -1,0 +1,69 @@
+//! Whom to believe after a restore that only a host has told of.
+//!
+//! A host could make up both a restore and a copy, to be given any disk. So on hearsay it needs the
+//! record, the disk's owner or an operator to bear it out.
+
+use tidewater_api::agent::{CopyReport, CopyState};
+use tidewater_ownership::{HostName, Record};
+
+use super::Cluster;
+use crate::fleet::Presence;
+use crate::store::Heard;
+
+/// Whether a reported copy may change the record of its disk, or take the name of another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Credit {
+    Believed,
+    Unfounded,
+    /// The disk's owner has yet to report.
+    Pending,
+    /// A stranger says that it has the disk, and the owner can't tell. Only an operator can.
+    Disputed,
+}
+
+impl Cluster {
+    /// An older report may predate an epoch that the lost registry gave out.
+    pub(crate) fn testimony(&self, host: &HostName) -> Option<&Presence> {
+        self.presence(host).filter(|it| it.measured_since(self.fleet.generation_since))
+    }
+
+    pub(crate) fn credit(&self, host: &HostName, copy: &CopyReport) -> Credit {
+        let Some(record) = self.contested(host, copy) else { return Credit::Believed };
+        let Some(owner) = self.testimony(&record.owner.host) else {
+            let heard = self.catalog.heard.get(&record.owner.host);
+            let is_removed = heard.is_some_and(|heard| heard.value == Heard::Removed);
+            return if is_removed { Credit::Believed } else { Credit::Pending };
+        };
+        let is_same_disk = record.id == copy.disk;
+        let named = record.copies().find(|(it, _)| it.copy == copy.copy).map(|(it, _)| &it.host);
+        let is_named = is_same_disk && named == Some(host);
+        // Only its standby can have won without a serving owner's knowing.
+        let is_standby = owner.standbys.contains_key(&copy.copy)
+            && (is_named || (is_same_disk && named.is_none()));
+        let is_a_claim = copy.memory.won > record.epoch || !is_same_disk;
+        match owner.copies.get(&record.owner.copy).map(|it| it.state) {
+            None | Some(CopyState::Stale | CopyState::Missing) => Credit::Believed,
+            _ if is_standby => Credit::Believed,
+            _ if self.is_serving(record) => Credit::Unfounded,
+            _ if is_named => Credit::Believed,
+            _ if is_a_claim => Credit::Disputed,
+            _ => Credit::Unfounded,
+        }
+    }
+
+    /// Each disk that is disputed, and the host that claims it.
+    pub(crate) fn disputes(&self) -> impl Iterator<Item = (&Record, &HostName)> {
+        self.awaited_hosts().flat_map(move |host| {
+            let copies = self.testimony(host).into_iter().flat_map(|it| it.copies.values());
+            let disputed = copies.filter(move |copy| self.credit(host, copy) == Credit::Disputed);
+            disputed.filter_map(move |copy| Some((self.contested(host, copy)?, host)))
+        })
+    }
+
+    /// The record of another host's disk that `copy` bears on, if the restore is hearsay.
+    fn contested(&self, host: &HostName, copy: &CopyReport) -> Option<&Record> {
+        self.catalog.generation.as_ref().filter(|it| it.on_hearsay)?;
+        let record = self.catalog.disks.get(&copy.disk).or_else(|| self.catalog.named(&copy.name));
+        record.map(|it| &it.value).filter(|it| it.owner.host != *host && !it.deleted)
+    }
+}
