@@ -8,6 +8,7 @@ use socket2::SockRef;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
 use tidewater_ownership::{CopyId, DiskId, Epoch, Holder, HostName, Position};
 use tidewater_transport::{Connection, Voucher};
+use tidewater_volume::Point;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::context::Context;
@@ -34,6 +35,8 @@ pub enum Wish {
     Forward { session: Session, attempt: u64, voucher: Option<Voucher> },
     /// An owner that is starting asks where its replica has got to.
     Probe { from: CopyId },
+    /// A copy that is being rebuilt has the standby fence `epoch`, and reads its point, as NBD.
+    Fetch { from: CopyId, epoch: Epoch },
 }
 
 /// One guest's connection to the host that forwards for it.
@@ -58,6 +61,10 @@ pub enum Answer {
     Refused(String),
     /// The registry gives the caller no such right, so asking again is unlikely to help.
     Forbidden(String),
+    Fetch {
+        point: Point,
+        size_bytes: u64,
+    },
 }
 
 pub(crate) async fn dial(

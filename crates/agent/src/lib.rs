@@ -8,6 +8,7 @@ mod config;
 mod context;
 mod copy;
 mod disk;
+mod frozen;
 pub mod greeting;
 mod guests;
 mod host;

@@ -45,6 +45,7 @@ struct Attempt {
 enum Grant {
     Stream { copy: Arc<Copy>, record: Arc<Record>, epoch: Epoch },
     Forward { copy: Arc<Copy>, session: Session, attempt: u64 },
+    Fetch { copy: Arc<Copy>, epoch: Epoch },
 }
 
 pub(crate) async fn serve(listener: Listener, host: Arc<Host>) {
@@ -62,6 +63,9 @@ pub(crate) async fn serve(listener: Listener, host: Arc<Host>) {
                     }
                     Some((connection, Grant::Forward { copy, session, attempt })) => {
                         peers.forward(connection, copy, session, attempt).await
+                    }
+                    Some((connection, Grant::Fetch { copy, epoch })) => {
+                        copy::lend_point(copy, epoch, connection).await
                     }
                     None => Ok(()),
                 }
@@ -112,6 +116,17 @@ impl Peers {
                 self.check_forwarder(&disk, peer, voucher.as_ref()).await?;
                 return Ok(Grant::Forward { copy, session: session.clone(), attempt });
             }
+            Wish::Fetch { from, epoch } => {
+                let is_due = |record: &Record| {
+                    is_owner(peer, record.owner.copy, record)
+                        && record.is_rebuilding(from)
+                        && record.epoch == epoch
+                        && record.in_sync().is_some_and(|standby| standby.copy == copy.id())
+                };
+                let record = self.record(&disk, is_due).await?;
+                let refusal = Answer::Forbidden("the record asks for no such rebuilding".into());
+                return is_due(&record).then_some(Grant::Fetch { copy, epoch }).ok_or(refusal);
+            }
             Wish::Mirror { from, epoch } => (from, epoch),
             Wish::Probe { from } => (from, Epoch::UNBORN),
         };
@@ -141,10 +156,10 @@ impl Peers {
         let copy = copy.ok_or_else(why)?;
         match greeting.wish {
             Wish::Forward { .. } => drop(copy.ownership().await),
-            Wish::Mirror { .. } if !copy.volume.gate().is_refusing() => {
+            Wish::Mirror { .. } | Wish::Fetch { .. } if !copy.volume.gate().is_refusing() => {
                 drop(copy.tenure.subscribe().wait_for(|tenure| *tenure != Tenure::Unknown).await);
             }
-            Wish::Mirror { .. } | Wish::Probe { .. } => {}
+            Wish::Mirror { .. } | Wish::Probe { .. } | Wish::Fetch { .. } => {}
         }
         Ok((disk, copy))
     }

@@ -37,6 +37,11 @@ pub enum Change {
         id: MoveId,
         lost_writes: bool,
     },
+    /// A rebuilt copy takes the next epoch, with the point of a standby that has fenced `from`.
+    Supplant {
+        copy: CopyId,
+        from: Epoch,
+    },
     /// The owner lists its sync standby as in sync.
     Enrol {
         copy: CopyId,
@@ -75,6 +80,10 @@ pub enum Change {
     RehomeStandby(Option<Holder>),
     ReplaceStandby {
         with: CopyId,
+    },
+    /// Has the owner's host make this copy from the standby.
+    Rebuild {
+        copy: CopyId,
     },
     Discard {
         copy: CopyId,
@@ -137,6 +146,7 @@ impl Change {
             Self::Claim { copy, .. }
             | Self::Commit { copy, .. }
             | Self::Seize { copy, .. }
+            | Self::Supplant { copy, .. }
             | Self::Enrol { copy, .. }
             | Self::Release { copy } => Some(*copy),
             _ => None,
@@ -146,9 +156,10 @@ impl Change {
     /// The epoch that this would win.
     pub fn prize(&self) -> Option<Epoch> {
         match self {
-            Self::Claim { from, .. } | Self::Commit { from, .. } | Self::Seize { from, .. } => {
-                Some(from.next())
-            }
+            Self::Claim { from, .. }
+            | Self::Commit { from, .. }
+            | Self::Seize { from, .. }
+            | Self::Supplant { from, .. } => Some(from.next()),
             _ => None,
         }
     }
@@ -164,6 +175,11 @@ impl Record {
         let mut record = self.clone();
         record.version += 1;
         let ended = record.change(change, now)?;
+        if record.in_sync().is_none()
+            && let Some(unfinished) = record.rebuilding.take()
+        {
+            record.retire(unfinished, None, now).discard = true;
+        }
         Ok(Applied { record, ended })
     }
 
@@ -191,6 +207,14 @@ impl Record {
                 require(self.job(*id)?.may_seize, Refusal::Held(*id))?;
                 self.advance(*from, *lost_writes)?;
                 return self.hand_over(*id, *copy, *from, Tally::default(), now).map(Some);
+            }
+            Change::Supplant { copy, from } => {
+                require(self.in_sync().is_some(), Refusal::OutOfSync)?;
+                let new = self.rebuilding.take_if(|holder| holder.copy == *copy);
+                let old = std::mem::replace(&mut self.owner, new.ok_or(Refusal::Copy(*copy))?);
+                // The standby may have lost power too.
+                self.advance(*from, true)?;
+                self.retire(old, Some(*from), now);
             }
             Change::Enrol { copy, standby, from } => {
                 require(self.owner.copy == *copy, Refusal::Copy(*copy))?;
@@ -256,6 +280,13 @@ impl Record {
                 let old = std::mem::replace(&mut standby.holder, new.ok_or(Refusal::Copy(*with))?);
                 standby.in_sync_from = None;
                 self.retire(old, None, now).discard = true;
+            }
+            Change::Rebuild { copy } => {
+                require(self.in_sync().is_some(), Refusal::OutOfSync)?;
+                let host = self.owner.host.clone();
+                let is_new = self.rebuilding.is_none() && self.role(*copy).is_none();
+                require(is_new, Refusal::Occupied(host.clone()))?;
+                self.rebuilding = Some(Holder { host, copy: *copy });
             }
             Change::Discard { copy } => self.retired_mut(*copy)?.discard = true,
             Change::Grow { size_bytes } => {
@@ -341,6 +372,7 @@ impl Record {
                 self.discard_standbys(now);
             }
             self.retired.retain(|retired| retired.holder != *owner);
+            self.rebuilding.take_if(|holder| holder == owner);
             let old = std::mem::replace(&mut self.owner, owner.clone());
             self.retire(old, Some(self.epoch), now);
         }

@@ -65,6 +65,8 @@ pub enum Event {
     StandbyLost,
     /// Standby: the record asks for a promotion, this copy is current, and the owner is silent.
     OwnerSilent { from: Epoch, id: MoveId },
+    /// Rebuilt copy: it durably equals the point that the standby had once it had fenced this epoch.
+    Rebuilt(Epoch),
 }
 
 /// Actions are carried out in order, each finished before the next.
@@ -197,6 +199,10 @@ impl Custody {
                 [vec![Action::Remember(self.memory)], self.ask(seize)].concat()
             }
 
+            (Gate::Closed, Event::Rebuilt(from)) if self.accepts_stream(from) => {
+                self.ask(Change::Supplant { copy, from })
+            }
+
             // Late or repeated. No wildcard: a new event must be handled to compile.
             (
                 _,
@@ -208,7 +214,8 @@ impl Custody {
                 | Event::Go { .. }
                 | Event::StandbyCaughtUp { .. }
                 | Event::StandbyLost
-                | Event::OwnerSilent { .. },
+                | Event::OwnerSilent { .. }
+                | Event::Rebuilt(_),
             ) => Vec::new(),
         }
     }

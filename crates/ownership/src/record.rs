@@ -28,6 +28,10 @@ pub struct Record {
     /// The one move under way.
     pub moving: Option<Move>,
     pub standby: Option<Standby>,
+    /// A new copy on the owner's host, to be filled from the standby and take the place of one that
+    /// is lost. It lasts only as long as the standby is listed as in sync.
+    #[serde(default)]
+    pub rebuilding: Option<Holder>,
     pub retired: Vec<Retired>,
     /// The hosts that keep a socket for the disk's guest, whoever owns it.
     #[serde(default)]
@@ -126,6 +130,7 @@ pub struct Retired {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Role {
     Owner,
+    /// A move's destination, or a copy that is being rebuilt.
     Incoming,
     /// Also a replacement, and a standby that is being promoted.
     Standby,
@@ -147,6 +152,7 @@ impl Record {
             owner,
             moving: None,
             standby: None,
+            rebuilding: None,
             retired: Vec::new(),
             attached: Vec::new(),
             deleted: false,
@@ -161,7 +167,8 @@ impl Record {
         let retired = self.retired.iter().map(|retired| {
             (&retired.holder, if retired.discard { Role::Discarded } else { Role::Retired })
         });
-        let incoming = incoming.map(|job| (&job.to, Role::Incoming));
+        let incoming = incoming.map(|job| &job.to).chain(&self.rebuilding);
+        let incoming = incoming.map(|holder| (holder, Role::Incoming));
         owner.into_iter().chain(standbys).chain(incoming).chain(retired)
     }
 
@@ -176,6 +183,15 @@ impl Record {
 
     pub fn standby_holders(&self) -> impl Iterator<Item = &Holder> {
         self.standby.iter().flat_map(|it| std::iter::once(&it.holder).chain(&it.replacement))
+    }
+
+    /// The standby, if it is listed as holding every acknowledged write.
+    pub fn in_sync(&self) -> Option<&Holder> {
+        self.standby.as_ref().filter(|it| it.in_sync_from.is_some()).map(|it| &it.holder)
+    }
+
+    pub fn is_rebuilding(&self, copy: CopyId) -> bool {
+        self.rebuilding.as_ref().is_some_and(|holder| holder.copy == copy)
     }
 
     /// Whether `job` goes to the standby, so that the two copies will swap roles.

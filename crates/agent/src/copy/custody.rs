@@ -127,6 +127,7 @@ impl Copy {
         match change {
             Change::Commit { .. } => crash::point("destination-before-swap"),
             Change::Seize { .. } => crash::point("standby-before-seize"),
+            Change::Supplant { .. } => crash::point("rebuilt-before-swap"),
             _ => {}
         }
         self.spawn(Box::pin(Arc::clone(self).swap(change, verdict)));

@@ -2,7 +2,7 @@
 //!
 //! [`custody`] carries out what the ownership state machine decides. The other modules are what
 //! raises its events: [`follower`] for the record, [`handoff`] and [`outgoing`] on an owner,
-//! [`intake`] on a replica, and [`standby`] on both ends of a sync standby.
+//! [`intake`] on a replica, and [`standby`] and [`rebuild`] on both ends of a sync standby.
 
 mod custody;
 mod follower;
@@ -10,11 +10,13 @@ mod growth;
 mod handoff;
 mod intake;
 mod outgoing;
+mod rebuild;
 mod standby;
 mod state;
 mod status;
 
 pub(crate) use follower::{start, stop};
 pub(crate) use intake::take_stream;
+pub(crate) use rebuild::lend_point;
 pub(crate) use state::{Copy, Tenure};
 pub(crate) use status::{Meters, verify};

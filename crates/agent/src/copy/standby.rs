@@ -95,7 +95,7 @@ fn promotion(copy: &Copy, briefing: &Briefing) -> Option<(Epoch, MoveId)> {
 }
 
 /// Whether this is the copy that the record lists, and not an empty or an older one in its place.
-fn is_current(copy: &Copy) -> bool {
+pub(super) fn is_current(copy: &Copy) -> bool {
     let Some(Briefing { record, witnessed: Some(witnessed), .. }) = copy.news.briefing() else {
         return false;
     };

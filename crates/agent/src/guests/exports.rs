@@ -11,10 +11,11 @@ use tidewater_volume::unblock;
 use tokio::time::timeout;
 
 use super::follow::Follower;
-use super::own::{FrozenPoint, OwnCopy};
+use super::own::OwnCopy;
 use crate::access::{has_part, may_open, no_part};
 use crate::context::Briefing;
 use crate::disk::Disk;
+use crate::frozen::FrozenPoint;
 use crate::host::{Attachment, Host};
 
 const FOLLOW: &str = "follow/";

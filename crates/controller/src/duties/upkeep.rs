@@ -6,7 +6,7 @@ use tidewater_api::EvacuationState;
 use tidewater_ownership::{Change, DiskId, Move, Record};
 
 use crate::store::{Edit, EvacuationEntry, HostEntry, Versioned};
-use crate::view::Cluster;
+use crate::view::{Cluster, new_holder};
 
 const PROMOTION_STALL_SECONDS: f64 = 30.0;
 
@@ -45,6 +45,10 @@ pub(super) fn edits(cluster: &Cluster, stillborn: &[(DiskId, String)]) -> Vec<Ed
             edits.extend(cluster.revise(record, &[Change::ReplaceStandby { with: ready.copy }]));
         }
     }
+    for record in to_rebuild(cluster) {
+        let copy = new_holder(&record.owner.host).copy;
+        edits.extend(cluster.revise(record, &[Change::Rebuild { copy }]));
+    }
     for evacuation in catalog.active_evacuations() {
         let cordons = cordons(cluster, evacuation);
         if cordons.is_empty() {
@@ -53,6 +57,21 @@ pub(super) fn edits(cluster: &Cluster, stillborn: &[(DiskId, String)]) -> Vec<Ed
         edits.extend(cordons);
     }
     edits
+}
+
+/// The disks whose owner is up and has lost its copy, while a standby has every write.
+fn to_rebuild(cluster: &Cluster) -> impl Iterator<Item = &Versioned<Record>> {
+    let hosts = cluster.fleet.hosts.values();
+    let troubled = hosts.flat_map(|host| host.troubled.iter().filter_map(|it| host.copies.get(it)));
+    troubled.filter_map(|copy| {
+        cluster.catalog.disks.get(&copy.disk).filter(|record| {
+            record.owner.copy == copy.copy
+                && record.in_sync().is_some()
+                && record.rebuilding.is_none()
+                && cluster.is_up(&record.owner.host)
+                && cluster.is_owner_lost(record)
+        })
+    })
 }
 
 fn why_abort(cluster: &Cluster, record: &Record, job: &Move) -> Option<String> {
@@ -69,9 +88,8 @@ fn why_abort(cluster: &Cluster, record: &Record, job: &Move) -> Option<String> {
 }
 
 fn why_promotion_fails(cluster: &Cluster, record: &Record, job: &Move) -> Option<String> {
-    let is_in_sync = record.standby.as_ref().is_some_and(|it| it.in_sync_from.is_some());
     let advanced = cluster.fleet.progress.get(&job.id)?.advanced.max(cluster.fleet.listening_since);
-    if cluster.is_owner_lost(record) && !is_in_sync {
+    if cluster.is_owner_lost(record) && record.in_sync().is_none() {
         let owner = &record.owner.host;
         Some(format!("{owner} does not serve it, and the standby may lack flushed writes"))
     } else if cluster.is_known_down(&job.to.host) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use tidewater_api::agent::Errand;
+use tidewater_api::agent::{CopyState, Errand};
 use tidewater_api::{
     CopyRole, CreateDisk, Disk, DiskFilter, ImportDisk, Page, Paging, RecoverDisk, RecoveredFrom,
     Verification,
@@ -157,7 +157,7 @@ async fn birth(controller: &Controller, id: DiskId, name: &DiskName) -> Answer<D
     outcome.await
 }
 
-/// Makes a new disk from the standby's point, or from a stale copy.
+/// Makes a new disk from the standby's point, or from a stale or quarantined copy.
 #[utoipa::path(post, path = "/v1/disks/{disk}/recover", tag = "disks", params(("disk" = String, Path)),
     responses((status = OK, body = Disk)))]
 async fn recover_disk(
@@ -194,11 +194,16 @@ fn recovery_source<'a>(
 ) -> Answer<(&'a Holder, RecoveredFrom)> {
     let disk = &record.name;
     let standby = record.standby.as_ref().map(|it| &it.holder);
+    let is_quarantined =
+        cluster.copy_report(&record.owner).is_some_and(|it| it.state == CopyState::Quarantined);
     let (source, role, point_taken_at) = match standby
         .filter(|it| from.is_none_or(|from| it.host == *from))
     {
         Some(standby) if cluster.is_seeded(record, standby) => {
             (standby, CopyRole::Standby, cluster.point_taken_at(standby))
+        }
+        _ if is_quarantined && from == Some(&record.owner.host) => {
+            (&record.owner, CopyRole::Owner, None)
         }
         unseeded => {
             let stale = record.retired.iter().filter(|it| it.owned.is_some() && !it.discard);

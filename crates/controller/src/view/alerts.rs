@@ -37,6 +37,27 @@ impl Firing {
     }
 }
 
+fn advice_for_lost_owner(record: &Record, state: CopyState) -> String {
+    let (disk, host) = (&record.name, &record.owner.host);
+    if let Some(standby) = record.in_sync() {
+        return format!(
+            "It is being rebuilt from the standby on {}. To serve from there at once instead, run \
+             `tidewater standby promote {disk}`",
+            standby.host
+        );
+    }
+    let recover = format!("`tidewater disk recover {disk} --as NEW");
+    let mut ways = Vec::new();
+    if record.standby.is_some() {
+        ways.push(format!("from the standby's point with {recover}`"));
+    }
+    ways.push(match state {
+        CopyState::Quarantined => format!("from this copy with {recover} --from {host}`"),
+        _ => format!("from any stale copy with {recover} --from HOST`"),
+    });
+    format!("Unless its data can be put back, make a new, older disk {}", ways.join(", or "))
+}
+
 impl Cluster {
     /// The alerts whose conditions hold now, each with its message.
     pub(crate) fn firing(&self, own_expiry: Option<Timestamp>) -> BTreeMap<AlertKey, String> {
@@ -70,6 +91,15 @@ impl Cluster {
                  until these report. Run `tidewater host remove` for any that is gone for good",
                 awaited.len()
             );
+            let message = match self.disputes().next() {
+                Some((record, claimant)) => format!(
+                    "{claimant} claims {}, and neither the registry nor its owner {} bears that \
+                     out. If you restored the registry, run `tidewater registry new-generation` to \
+                     have every host believed. If not, revoke and remove {claimant}",
+                    record.name, record.owner.host
+                ),
+                None => message,
+            };
             firing.about_host(AlertKind::RegistryFrozen, None, message);
         }
         firing.0
@@ -99,10 +129,7 @@ impl Cluster {
         let Some(record) = self.catalog.disks.get(&copy.disk) else { return };
         let disk = &record.name;
         let advice = match record.role(copy.copy) {
-            Some(Role::Owner) => format!(
-                "Put its data back, or run `tidewater standby promote {disk}`, or failing that \
-                 `tidewater disk recover {disk} --as NEW`"
-            ),
+            Some(Role::Owner) => advice_for_lost_owner(record, copy.state),
             Some(Role::Standby) => {
                 "If it does not catch up, remove the standby and add it again".to_owned()
             }

@@ -61,7 +61,9 @@ impl Cluster {
         let after = changes.iter().try_fold(record.value.clone(), apply).map_err(refuse)?;
 
         let is_new = |(holder, role): &(&Holder, Role)| {
-            matches!(role, Role::Incoming | Role::Standby) && record.role(holder.copy).is_none()
+            matches!(role, Role::Incoming | Role::Standby)
+                && record.role(holder.copy).is_none()
+                && !after.is_rebuilding(holder.copy)
         };
         for (new, _) in after.copies().filter(is_new) {
             // A cordon that lands first makes this conflict, so no evacuation overlooks the copy.

@@ -11,6 +11,8 @@ pub(crate) struct Directory {
     /// The data, reduced to what the promises ask of it: has it every acknowledged write? A write
     /// clears this wherever it does not land, so the number of writes needs no bound.
     pub(crate) is_current: bool,
+    /// The epoch that the standby had fenced when this copy was rebuilt from it.
+    pub(crate) rebuilt_at: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

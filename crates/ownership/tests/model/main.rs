@@ -32,6 +32,11 @@ fn sync_promotion() -> Scenario {
     story(&[add_standby(BIRCH, Mode::Sync), promote(FIRST, BIRCH)], 1, 3)
 }
 
+/// The owner's copy is said to be lost at any moment, whether or not it is.
+fn rebuilding() -> Scenario {
+    story(&[add_standby(BIRCH, Mode::Sync), Change::Rebuild { copy: ASH_AGAIN }], 1, 3)
+}
+
 fn move_then_promotion(mode: Mode) -> Scenario {
     story(&[add_standby(CEDAR, mode), start_move(FIRST, BIRCH), promote(SECOND, CEDAR)], 1, 4)
 }
@@ -81,6 +86,21 @@ fn a_promotion_survives_an_abort_and_the_standbys_removal() {
         ..sync_promotion()
     }
     .keeps_every_promise();
+}
+
+#[test]
+fn a_copy_is_rebuilt_from_a_sync_standby_through_a_crash_and_a_promotion() {
+    Scenario {
+        interruptions: vec![promote(FIRST, BIRCH), Change::RemoveStandby],
+        interruptions_max: 1,
+        ..rebuilding()
+    }
+    .keeps_every_promise();
+}
+
+#[test]
+fn without_a_fence_at_the_standby_a_rebuilt_copy_loses_writes() {
+    flawed(rebuilding(), Flaw::NoFenceAtFetch).breaks(NOTHING_LOST);
 }
 
 #[test]

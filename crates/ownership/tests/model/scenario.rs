@@ -35,6 +35,8 @@ pub(crate) enum Flaw {
     DropStandbyAtOnce,
     /// A replica is not told of connections, so only a seizure raises its fence.
     NoFenceAtConnection,
+    /// A standby gives its point to a rebuilt copy without fencing the owner first.
+    NoFenceAtFetch,
     /// Witnesses are asked at start-up, and never again.
     WitnessOnlyAtStart,
 }

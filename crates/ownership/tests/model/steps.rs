@@ -32,6 +32,12 @@ pub(crate) enum Step {
         owner: CopyId,
         standby: CopyId,
     },
+    /// The standby fences `from`, and the copy takes its data.
+    Fetch {
+        standby: CopyId,
+        copy: CopyId,
+        from: Epoch,
+    },
     Crash(CopyId),
     Snapshot(CopyId),
     RollBack,
@@ -51,6 +57,7 @@ pub(crate) enum News {
     StandbyCaughtUp(CopyId, Epoch),
     StandbyLost,
     OwnerSilent(Epoch, MoveId),
+    Rebuilt(Epoch),
 }
 
 impl World {
@@ -74,6 +81,7 @@ impl World {
             }
             News::StandbyLost => Event::StandbyLost,
             News::OwnerSilent(from, id) => Event::OwnerSilent { from, id },
+            News::Rebuilt(from) => Event::Rebuilt(from),
         }
     }
 
@@ -107,6 +115,7 @@ impl World {
         let agent = &self[copy];
         let mut news: Vec<_> = agent.go.map(|(from, id)| News::Go(from, id)).into_iter().collect();
         news.extend(agent.caught_up.map(|(standby, at)| News::StandbyCaughtUp(standby, at)));
+        news.extend(agent.directory.rebuilt_at.map(News::Rebuilt));
         if agent.handoff.is_some() {
             news.extend([News::Drained, News::GaveUp]);
         }
@@ -124,6 +133,13 @@ impl World {
                 && record.apply(change, 0).is_err()
             {
                 news.push(News::Refused { version });
+            }
+            if let Some(standby) = record.in_sync()
+                && record.is_rebuilding(copy)
+                && agent.directory.rebuilt_at.is_none()
+                && !self.is_behind_witness(scenario, standby.copy)
+            {
+                steps.push(Step::Fetch { standby: standby.copy, copy, from: record.epoch });
             }
             if let Some(job) = &record.moving
                 && job.may_seize
@@ -149,7 +165,8 @@ impl World {
         for record in self.registry.versions().filter(|record| record.owner.copy == source) {
             for (holder, role) in record.copies() {
                 let replica = holder.copy;
-                if !matches!(role, Role::Incoming | Role::Standby) {
+                if !matches!(role, Role::Incoming | Role::Standby) || record.is_rebuilding(replica)
+                {
                     continue;
                 }
                 offer(Step::Connect { source, replica });

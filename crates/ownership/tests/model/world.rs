@@ -100,6 +100,15 @@ impl World {
                 self.mirror(owner, standby);
                 self[owner].caught_up = self[owner].opened.map(|epoch| (standby, epoch));
             }
+            Step::Fetch { standby, copy, from } => {
+                if scenario.flaw != Some(Flaw::NoFenceAtFetch) {
+                    self.raise(standby, Event::Connected(from.next()));
+                }
+                if self[standby].custody.accepts_stream(from.next()) {
+                    self.mirror(standby, copy);
+                    self[copy].directory.rebuilt_at = Some(from);
+                }
+            }
             Step::Crash(copy) => {
                 self.crashes += 1;
                 self.restart(copy, self[copy].directory);

@@ -1,0 +1,156 @@
+//! Both ends of making an owner's lost copy anew, from a standby that is listed as in sync.
+//!
+//! It is a seizure with the data brought over first. The standby fences the epoch, so that its point
+//! is the last of that epoch, and the new copy asks for the next. A promotion asks for the same
+//! epoch, so at most one of them wins.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tidewater_device::{Reply, Request};
+use tidewater_nbd::Client;
+use tidewater_ownership::{Epoch, Event, Holder};
+use tidewater_transport::{Connection, on_own_thread};
+use tidewater_volume::{Edit, Volume, crash, pieces, unblock};
+use tokio::time::timeout;
+
+use super::standby::is_current;
+use super::state::{Copy, Intake};
+use crate::context::Backoff;
+use crate::frozen::FrozenPoint;
+use crate::greeting::{Answer, Wish, answer, dial};
+
+const PIECE_BYTES: u64 = 1 << 20;
+const PIECES_IN_FLIGHT: usize = 16;
+const REPLY_PATIENCE: Duration = Duration::from_secs(15);
+
+/// On a standby: fences `epoch`, and serves the point that has every write acknowledged in it.
+/// The reader takes the place of a stream, so there is one at most, and the next owner ends it.
+pub(crate) async fn lend_point(
+    copy: Arc<Copy>,
+    epoch: Epoch,
+    mut connection: Connection,
+) -> io::Result<()> {
+    let mut custody = copy.custody.lock().await;
+    copy.step(&mut custody, Event::Connected(epoch.next()), None).await;
+    let mut frozen = None;
+    if custody.accepts_stream(epoch.next()) && !copy.stopped.is_cancelled() && is_current(&copy) {
+        copy.stop_intake().await;
+        let volume = Arc::clone(&copy.volume);
+        frozen = unblock(move || volume.replica().freeze(0)).await?;
+    }
+    let Some(frozen) = frozen else {
+        drop(custody);
+        let refusal = Answer::Refused("the standby can't vouch for its point".into());
+        return answer(&mut connection, &refusal).await;
+    };
+    let offer = Answer::Fetch { point: frozen.point(), size_bytes: frozen.size_bytes() };
+    let stop = copy.stopped.child_token();
+    let (stopped, revoked) = (stop.clone(), copy.context.security.revoked(connection.peer()));
+    let running = on_own_thread("lend", connection, async move |mut connection| {
+        answer(&mut connection, &offer).await?;
+        let device = FrozenPoint(frozen);
+        let served = tidewater_nbd::transmit(connection, &device, revoked);
+        stopped.run_until_cancelled(served).await.unwrap_or(Ok(()))
+    });
+    // The reader sees any error, and tries again.
+    let task = tokio::spawn(async move { drop(running.await) });
+    *copy.intake.lock() = Some(Intake { epoch: epoch.next(), stop, task });
+    Ok(())
+}
+
+/// On the owner's host: fills a copy that the record wants rebuilt, and asks for the disk.
+pub(super) async fn rebuild_if_asked(copy: Arc<Copy>) {
+    let mut news = copy.news.subscribe();
+    let mut backoff = Backoff::up_to(Duration::from_secs(1));
+    loop {
+        news.mark_unchanged();
+        let record = copy.news.record().filter(|it| it.is_rebuilding(copy.id()) && !copy.may_own());
+        let Some((standby, epoch)) = record.and_then(|it| Some((it.in_sync()?.clone(), it.epoch)))
+        else {
+            let _ = news.changed().await;
+            continue;
+        };
+        // The point is stored last. Once it is, a swap may be under way, and nothing may change.
+        let is_whole = copy.volume.replica().point().is_some();
+        match if is_whole { Ok(()) } else { fetch(&copy, &standby, epoch).await } {
+            Ok(()) => {
+                *copy.error.lock() = None;
+                copy.handle(Event::Rebuilt(epoch)).await;
+            }
+            Err(error) => {
+                let text = format!("cannot rebuild it from the standby: {error}");
+                if copy.error.lock().replace(text.clone()).as_ref() != Some(&text) {
+                    tracing::warn!("{text}; will try again");
+                }
+            }
+        }
+        backoff.pause().await;
+    }
+}
+
+async fn fetch(copy: &Copy, standby: &Holder, epoch: Epoch) -> io::Result<()> {
+    let greeting = copy.greeting(standby, Wish::Fetch { from: copy.id(), epoch });
+    let (connection, answer) = dial(&copy.context, standby, &greeting).await?;
+    let Answer::Fetch { point, size_bytes } = answer else { return Err(senseless()) };
+    if size_bytes != copy.volume.size_bytes() || point.position.epoch != epoch {
+        return Err(io::Error::other("its point is of another size or epoch"));
+    }
+    tracing::info!(from = %standby.host, "rebuilding the owner's copy");
+    let (client, volume) = (Client::over(connection), &copy.volume);
+    // Drops what an earlier try brought.
+    on(volume, move |it| {
+        it.replica().settle()?;
+        it.replica().apply(Edit::Zero { offset: 0, length: size_bytes })
+    })
+    .await?;
+    let mut offset = 0;
+    while offset < size_bytes {
+        let request = Request::Extents { offset, length: (size_bytes - offset).min(1 << 30) };
+        let Reply::Extents(extents) = ask(&client, request).await? else { return Err(senseless()) };
+        let (start, mut data) = (offset, Vec::new());
+        for extent in extents {
+            let end = offset.saturating_add(extent.length).min(size_bytes);
+            data.extend((!extent.hole).then_some(offset..end));
+            offset = end;
+        }
+        if offset == start {
+            return Err(senseless());
+        }
+        let pieces = data.into_iter().flat_map(|bytes| pieces(bytes, PIECE_BYTES));
+        let mut reads = stream::iter(pieces).map(|it| read(&client, it)).buffered(PIECES_IN_FLIGHT);
+        // One write at a time, so that none is still under way when an error ends this try.
+        while let Some(edits) = reads.try_next().await? {
+            on(volume, |it| edits.into_iter().try_for_each(|edit| it.replica().apply(edit)))
+                .await?;
+        }
+    }
+    crash::point("rebuilt-before-point");
+    on(volume, move |it| it.replica().commit(point, true)).await
+}
+
+async fn read(client: &Client, bytes: Range<u64>) -> io::Result<Vec<Edit>> {
+    let (offset, length) = (bytes.start, bytes.end - bytes.start);
+    let request = Request::Read { offset, length: length.try_into().map_err(io::Error::other)? };
+    let Reply::Data(data) = ask(client, request).await? else { return Err(senseless()) };
+    Ok(Edit::sparse(offset, &data).collect())
+}
+
+async fn ask(client: &Client, request: Request) -> io::Result<Reply> {
+    timeout(REPLY_PATIENCE, client.execute(request)).await?.map_err(io::Error::other)
+}
+
+async fn on(
+    volume: &Arc<Volume>,
+    work: impl FnOnce(&Volume) -> io::Result<()> + Send + 'static,
+) -> io::Result<()> {
+    let volume = Arc::clone(volume);
+    unblock(move || work(&volume)).await
+}
+
+fn senseless() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "the standby's answer makes no sense")
+}

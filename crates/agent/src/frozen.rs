@@ -1,0 +1,34 @@
+//! One point of a standby, as a read-only device.
+
+use std::sync::Arc;
+
+use tidewater_device::{BlockDevice, Error, Reply, Request};
+use tidewater_volume::{Frozen, unblock};
+
+#[derive(Debug)]
+pub(crate) struct FrozenPoint(pub Arc<Frozen>);
+
+impl BlockDevice for FrozenPoint {
+    fn size_bytes(&self) -> u64 {
+        self.0.size_bytes()
+    }
+
+    fn is_read_only(&self) -> bool {
+        true
+    }
+
+    async fn execute(&self, request: Request) -> Result<Reply, Error> {
+        let frozen = Arc::clone(&self.0);
+        unblock(move || match request {
+            Request::Read { offset, length } => {
+                Ok(Reply::Data(frozen.read(offset..offset + u64::from(length))?.into()))
+            }
+            Request::Extents { offset, length } => {
+                frozen.extents(offset..offset + length).map(Reply::Extents)
+            }
+            Request::Flush => Ok(Reply::Done),
+            Request::Write { .. } | Request::Zero { .. } => Err(Error::ReadOnly),
+        })
+        .await
+    }
+}

@@ -1,0 +1,107 @@
+//! Owners that come back with an old or an empty directory.
+
+use anyhow::{Context, Result, ensure};
+use tidewater_acceptance::{Connection, Guest, Pattern};
+use tidewater_rig::{Cluster, PATIENCE, StandbyState, wait_for, wait_until};
+
+use crate::stage::{Stage, finish, story};
+
+fn write(cluster: &Cluster, guest: &Guest) -> Result<()> {
+    let uri = cluster.node("ash").copy_uri("db");
+    wait_for("the owner to serve", PATIENCE, || Connection::open(&uri)?.read(0, 512))?;
+    guest.start(&uri, Pattern::FlushHeavy)?.stop()
+}
+
+fn synchronized(cluster: &Cluster) -> Result<Guest> {
+    let guest = cluster.small_disk("db", "ash")?;
+    cluster.operate("standby add db --to birch --sync")?;
+    write_in_sync(cluster, &guest).map(|()| guest)
+}
+
+fn write_in_sync(cluster: &Cluster, guest: &Guest) -> Result<()> {
+    write(cluster, guest)?;
+    cluster.cli().wait_for_standby("db", StandbyState::Current).map(drop)
+}
+
+fn alert(cluster: &Cluster, kind: &str) -> Result<String> {
+    wait_for(kind, PATIENCE, || {
+        let mut alerts = cluster.cli().alerts()?.into_iter();
+        Ok(alerts.find(|alert| alert.kind == kind).context("it does not fire")?.message)
+    })
+}
+
+#[test]
+fn an_emptied_or_rolled_back_owner_catches_up_from_its_sync_standby() -> Result<()> {
+    story(|cluster| {
+        let (guest, ash) = (synchronized(cluster)?, cluster.node("ash"));
+        ash.kill();
+        let old = ash.snapshot()?;
+        ash.start()?;
+        write_in_sync(cluster, &guest)?;
+        let losses: [&dyn Fn() -> Result<()>; 2] = [&|| ash.roll_back(&old), &|| ash.wipe()];
+        for lose in losses {
+            lose()?;
+            ash.start()?;
+            cluster.ensure_owner("db", "ash", &guest)?;
+            write_in_sync(cluster, &guest)?;
+        }
+        cluster.cli().disk_verify("db")?;
+        wait_until("the alerts to clear", PATIENCE, || Ok(cluster.cli().alerts()?.is_empty()))
+    })
+}
+
+#[test]
+fn rebuilding_waits_for_the_standby_and_survives_crashes() -> Result<()> {
+    story(|cluster| {
+        let (guest, ash) = (synchronized(cluster)?, cluster.node("ash"));
+        ash.wipe()?;
+        cluster.node("birch").kill();
+        ash.start()?;
+        ensure!(alert(cluster, "copy_missing")?.contains("rebuilt from the standby on birch"));
+        ensure!(Connection::open(&ash.copy_uri("db")).is_err(), "an empty owner answered");
+        ash.kill();
+        cluster.node("birch").start()?;
+        for point in ["rebuilt-before-point", "rebuilt-before-swap", "owner-before-open"] {
+            ash.start_with(|command| _ = command.env("TIDEWATER_CRASH_AT", point))?;
+            wait_until(point, PATIENCE, || Ok(ash.exit_status().is_some()))?;
+        }
+        ash.start()?;
+        cluster.ensure_owner("db", "ash", &guest)
+    })
+}
+
+#[test]
+fn a_promotion_that_races_with_rebuilding_succeeds_and_loses_nothing() -> Result<()> {
+    story(|cluster| {
+        let (guest, birch) = (synchronized(cluster)?, cluster.node("birch"));
+        cluster.node("ash").wipe()?;
+        birch.pause()?;
+        cluster.node("ash").start()?;
+        let promotion = cluster.begin("standby promote db")?;
+        wait_until("both to be under way", PATIENCE, || {
+            Ok(cluster.cli().disk("db")?.copies.len() == 3 && !cluster.cli().moves()?.is_empty())
+        })?;
+        birch.resume()?;
+        assert_eq!(finish(promotion)?.0, Some(0));
+        cluster.ensure_owner("db", "birch", &guest)
+    })
+}
+
+#[test]
+fn with_no_better_copy_a_quarantined_one_serves_nothing_but_can_be_recovered() -> Result<()> {
+    story(|cluster| {
+        let (guest, ash) = (cluster.small_disk("db", "ash")?, cluster.node("ash"));
+        ash.kill();
+        let old = ash.snapshot()?;
+        ash.start()?;
+        let uri = ash.copy_uri("db");
+        wait_for("the owner to serve", PATIENCE, || Connection::open(&uri)?.write(0, &[7; 512]))?;
+        ash.roll_back(&old)?;
+        ash.start()?;
+
+        ensure!(alert(cluster, "copy_quarantined")?.contains("recover db --as NEW --from ash"));
+        cluster.operate("disk recover db --as rescued --from ash")?;
+        ensure!(Connection::open(&uri).and_then(|it| it.read(0, 512)).is_err(), "it served");
+        cluster.ensure_owner("rescued", "ash", &guest)
+    })
+}
