@@ -1,0 +1,93 @@
+//! A leader that stands still, and a registry that goes back in time, under real agents.
+
+use std::fs;
+
+use anyhow::{Context, Result, ensure};
+use tidewater_acceptance::{Connection, Pattern};
+use tidewater_rig::{Cluster, Node, PATIENCE, Role, Store, wait_for, wait_until};
+
+use crate::stage::{Stage, play, story, three_hosts};
+
+#[test]
+fn a_paused_leader_is_replaced_and_says_nothing_stale_when_it_wakes() -> Result<()> {
+    play(three_hosts()?.store(Store::Etcd { members: 1 }).controllers(2), |cluster| {
+        let guest = cluster.small_disk("db", "ash")?;
+        let mut writing = guest.start(&cluster.node("cedar").follow_uri("db"), Pattern::Random)?;
+        let leads = |node: &&Node| node.log().is_ok_and(|it| it.contains("this controller leads"));
+        let leader = cluster.with_role(Role::Controller).find(leads).context("nobody leads")?;
+
+        leader.pause()?;
+        writing.wait_for_more()?;
+        wait_until("the other to lead", PATIENCE, || {
+            Ok(cluster.with_role(Role::Controller).filter(leads).count() == 2)
+        })?;
+        cluster.move_to("db", "birch")?;
+        leader.resume()?;
+        let woken = cluster.cli().through(leader.listen_address());
+        assert_eq!(woken.disk("db")?.owner, "birch");
+        woken.move_start("db", &["--to", "cedar", "--wait"])?;
+        writing.wait_for_more()?;
+        writing.stop()?;
+        cluster.ensure_owner("db", "cedar", &guest)
+    })
+}
+
+/// After `back_up`, one disk moves, and another is made. Then what it returned puts the past back.
+fn forget_a_move<Restore: FnOnce() -> Result<()>>(
+    cluster: &Cluster,
+    back_up: impl FnOnce() -> Result<Restore>,
+) -> Result<()> {
+    let guest = cluster.small_disk("db", "ash")?;
+    let restore = back_up()?;
+    let mut writing = guest.start(&cluster.node("cedar").follow_uri("db"), Pattern::FlushHeavy)?;
+    cluster.move_to("db", "birch")?;
+    let (epoch, later) = (cluster.cli().disk("db")?.epoch, cluster.small_disk("later", "cedar")?);
+
+    restore()?;
+    cluster.node("controller-0").start()?;
+    cluster.node("ash").restart()?;
+    wait_for("the registry to catch up", PATIENCE, || {
+        let revived = Connection::open(&cluster.node("ash").copy_uri("db"));
+        assert!(revived.and_then(|it| it.read(0, 512)).is_err(), "the former owner served");
+        ensure!(cluster.cli().disk("db")?.epoch >= epoch && cluster.cli().disk("later").is_ok());
+        ensure!(cluster.cli().alerts()?.is_empty());
+        Ok(())
+    })?;
+    assert_eq!(cluster.cli().disk("db")?.owner, "birch");
+    writing.wait_for_more()?;
+    cluster.move_to("db", "ash")?;
+    writing.stop()?;
+    cluster.ensure_owner("db", "ash", &guest)?;
+    cluster.ensure_owner("later", "cedar", &later)
+}
+
+#[test]
+fn a_registry_restored_from_its_backup_catches_up_with_the_hosts() -> Result<()> {
+    story(|cluster| {
+        let (file, controller) = (cluster.sandbox().path("backup"), cluster.node("controller-0"));
+        forget_a_move(cluster, || {
+            cluster.operate(&format!("registry backup {}", file.display()))?;
+            Ok(|| {
+                controller.kill();
+                let store = controller.data_dir();
+                fs::remove_dir_all(&store)?;
+                let (file, store) = (file.display(), store.display());
+                cluster.operate(&format!("registry restore {file} --store {store}")).map(drop)
+            })
+        })
+    })
+}
+
+#[test]
+fn so_does_an_old_store_directory_that_is_put_back_without_a_word() -> Result<()> {
+    story(|cluster| {
+        let controller = cluster.node("controller-0");
+        forget_a_move(cluster, || {
+            controller.kill();
+            let old = controller.snapshot()?;
+            controller.start()?;
+            cluster.wait_until_up()?;
+            Ok(move || controller.roll_back(&old))
+        })
+    })
+}
