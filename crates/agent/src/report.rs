@@ -221,6 +221,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
         write_bytes_per_second: 0,
         writes_per_second: 0,
         point_taken_at: None,
+        unbroken_since: None,
         error: Some(error.clone()),
     };
     disk.missing.lock().iter().map(report).collect()

@@ -109,6 +109,8 @@ pub struct CopyReport {
     pub writes_per_second: u64,
     /// A standby's newest point, as milliseconds of Unix time on the owner's clock.
     pub point_taken_at: Option<u64>,
+    /// As the record had it when this copy last opened. Only a restored registry needs telling.
+    pub unbroken_since: Option<Epoch>,
     /// Why the copy can't do its part. For an unborn disk this is final: creation has failed.
     pub error: Option<String>,
 }

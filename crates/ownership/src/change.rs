@@ -98,6 +98,7 @@ pub enum Change {
     Adopt {
         owner: Holder,
         epoch: Epoch,
+        unbroken_since: Epoch,
         size_bytes: u64,
     },
 }
@@ -311,8 +312,10 @@ impl Record {
                 self.deleted = true;
                 return Ok(ended);
             }
-            Change::Adopt { owner, epoch, size_bytes } => {
-                return self.adopt(owner, *epoch, *size_bytes, now);
+            Change::Adopt { owner, epoch, unbroken_since, size_bytes } => {
+                let ended = self.adopt(owner, *epoch, *size_bytes, now)?;
+                self.unbroken_since = *unbroken_since;
+                return Ok(ended);
             }
         }
         Ok(None)
@@ -378,7 +381,7 @@ impl Record {
         }
         self.size_bytes = self.size_bytes.max(size_bytes);
         self.epoch = Epoch(epoch.0 - 1);
-        self.advance(self.epoch, true)?;
+        self.advance(self.epoch, false)?;
         Ok(ended)
     }
 

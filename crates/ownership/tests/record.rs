@@ -213,7 +213,12 @@ fn a_disk_grows_only_at_rest_and_never_shrinks() {
 
 #[test]
 fn a_restored_record_catches_up_and_never_goes_back() {
-    let adopt = |copy, epoch| Change::Adopt { owner: holder(copy), epoch, size_bytes: SIZE_BYTES };
+    let adopt = |copy, epoch| Change::Adopt {
+        owner: holder(copy),
+        epoch,
+        unbroken_since: epoch,
+        size_bytes: SIZE_BYTES,
+    };
     let record = after(&[start_move(FIRST, BIRCH), adopt(BIRCH, Epoch(5))]);
     assert_eq!((record.epoch, &record.owner, &record.moving), (Epoch(5), &holder(BIRCH), &None));
     assert_eq!(record.role(ASH), Some(Role::Retired));

@@ -10,7 +10,7 @@ use tidewater_api::agent::{
 use tidewater_mirror::{Gauges, Status};
 use tidewater_ownership::{CopyId, Epoch, Standing, Tally};
 
-use super::state::{Copy, Departure, replicas};
+use super::state::{Copy, Departure, Tenure, replicas};
 use crate::meter::Meter;
 
 /// How long a completed move's final tally is repeated for.
@@ -54,6 +54,10 @@ impl Copy {
             write_bytes_per_second,
             writes_per_second: meters.writes.rate(writes, now),
             point_taken_at: point.map(|point| point.taken_at),
+            unbroken_since: match *self.tenure.borrow() {
+                Tenure::Owner { unbroken_since } => Some(unbroken_since),
+                _ => None,
+            },
             error: volume
                 .image()
                 .failure()

@@ -96,7 +96,12 @@ fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<E
     };
     // Even a copy that no longer serves: its epoch proves that the recorded owner must not.
     if won > record.epoch && !record.deleted {
-        let adopt = Change::Adopt { owner: holder, epoch: won, size_bytes: copy.size_bytes };
+        let adopt = Change::Adopt {
+            owner: holder,
+            epoch: won,
+            unbroken_since: unbroken_since(copy),
+            size_bytes: copy.size_bytes,
+        };
         return change(cluster, record, adopt);
     }
     if copy.size_bytes > record.size_bytes && record.role(copy.copy).is_some() {
@@ -113,6 +118,11 @@ fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<E
     Some(amend(cluster.edit(), record, &note, |record| record.retired.push(retired)))
 }
 
+/// A later epoch than the true one would drop guests that have lost nothing.
+fn unbroken_since(copy: &CopyReport) -> Epoch {
+    copy.unbroken_since.unwrap_or(copy.memory.won).min(copy.memory.won)
+}
+
 /// For a disk that was made after the backup.
 fn recreate(cluster: &Cluster, owner: Holder, copy: &CopyReport) -> Edit {
     let origin = match copy.imported_path.clone() {
@@ -120,7 +130,7 @@ fn recreate(cluster: &Cluster, owner: Holder, copy: &CopyReport) -> Edit {
         None => Origin::Zeroes,
     };
     let mut record = Record::new(copy.disk, copy.name.clone(), copy.size_bytes, origin, owner);
-    (record.epoch, record.unbroken_since) = (copy.memory.won, copy.memory.won);
+    (record.epoch, record.unbroken_since) = (copy.memory.won, unbroken_since(copy));
     let Some(namesake) = cluster.catalog.named(&copy.name) else {
         return cluster.edit().create(&record);
     };

@@ -91,3 +91,27 @@ fn so_does_an_old_store_directory_that_is_put_back_without_a_word() -> Result<()
         })
     })
 }
+
+/// The files stay the same files, so only the hosts can tell.
+#[test]
+fn and_a_store_that_is_rolled_back_in_place() -> Result<()> {
+    story(|cluster| {
+        let controller = cluster.node("controller-0");
+        forget_a_move(cluster, || {
+            controller.kill();
+            let mut old = Vec::new();
+            for entry in fs::read_dir(controller.data_dir())? {
+                let path = entry?.path();
+                old.push((fs::read(&path)?, path));
+            }
+            controller.start()?;
+            cluster.wait_until_up()?;
+            Ok(move || {
+                controller.kill();
+                Ok(old.iter().try_for_each(|(bytes, path)| fs::write(path, bytes))?)
+            })
+        })?;
+        ensure!(controller.log()?.contains("knows more than it"));
+        Ok(())
+    })
+}
