@@ -90,13 +90,15 @@ fn a_promotion_survives_an_abort_and_the_standbys_removal() {
 }
 
 #[test]
-fn a_copy_is_rebuilt_from_a_sync_standby_through_a_crash_and_a_promotion() {
-    Scenario {
-        interruptions: vec![promote(FIRST, BIRCH), Change::RemoveStandby],
-        interruptions_max: 1,
-        ..rebuilding()
-    }
-    .keeps_every_promise();
+fn a_copy_is_rebuilt_from_a_sync_standby_through_a_crash() {
+    rebuilding().keeps_every_promise();
+}
+
+#[test]
+fn a_copy_is_rebuilt_or_the_standby_is_promoted_but_not_both() {
+    let mut scenario = Scenario { crashes_max: 0, ..rebuilding() };
+    scenario.orders.push(promote(FIRST, BIRCH));
+    scenario.keeps_every_promise();
 }
 
 #[test]
