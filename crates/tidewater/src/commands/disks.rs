@@ -78,7 +78,7 @@ pub(crate) enum DiskCommand {
         /// The new disk's name
         #[arg(long = "as", value_name = "NEW")]
         new_name: DiskName,
-        /// Use this host's stale copy
+        /// Use this host's stale or quarantined copy
         #[arg(long, value_name = "HOST")]
         from: Option<HostName>,
     },
