@@ -208,7 +208,14 @@ async fn take_and_lie(rogue: &Rogue<'_>, listener: &TcpListener) -> Result<()> {
     replies.write(&Reply::Welcome(welcome), &[]).await?;
     let record = rogue.record("db").await?;
     let job = record.moving.as_ref().context("no move")?;
-    while !matches!(frames.read().await?.0, Message::Go(_)) {
+    loop {
+        match frames.read().await?.0 {
+            Message::Go(_) => break,
+            Message::Checkpoint(cut) => {
+                replies.write(&Reply::Saved { checkpoint: cut.number, durable }, &[]).await?;
+            }
+            _ => {}
+        }
         replies.write(&Reply::Applied { differing: Vec::new(), durable }, &[]).await?;
     }
     let commit = Change::Commit {
