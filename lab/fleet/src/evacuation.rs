@@ -89,7 +89,7 @@ impl Trial {
             written_to.insert(name.clone());
             population.tenants.insert(name, tenant);
         }
-        self.check(&watcher.seen(), load.disks_per_host, &downed)?;
+        let verdict = self.check(&watcher.seen(), load.disks_per_host, &downed);
         self.describe(&watcher.seen(), (load.data_mib << 20) as f64, figures)?;
         drop(watcher);
         figures.note("registry writes", writes as f64);
@@ -97,7 +97,7 @@ impl Trial {
         figures.note("a guest's longest write: worst guest, ms", percentile(stalls, 100));
         population.verify(|name, _| written_to.contains(name)).await?;
         figures.note("disks read back and right, with their standbys", written_to.len() as f64);
-        Ok(())
+        verdict
     }
 
     async fn start_guests(
