@@ -89,7 +89,7 @@ impl Trial {
             written_to.insert(name.clone());
             population.tenants.insert(name, tenant);
         }
-        let verdict = self.check(&watcher.seen(), load.disks_per_host, &downed);
+        self.check(&watcher.seen(), load.disks_per_host, &downed, figures)?;
         self.describe(&watcher.seen(), (load.data_mib << 20) as f64, figures)?;
         drop(watcher);
         figures.note("registry writes", writes as f64);
@@ -97,7 +97,7 @@ impl Trial {
         figures.note("a guest's longest write: worst guest, ms", percentile(stalls, 100));
         population.verify(|name, _| written_to.contains(name)).await?;
         figures.note("disks read back and right, with their standbys", written_to.len() as f64);
-        verdict
+        Ok(())
     }
 
     async fn start_guests(
@@ -130,14 +130,20 @@ impl Trial {
         Ok(guests)
     }
 
-    fn check(&self, seen: &Seen, disks_per_host: usize, downed: &[HostName]) -> Result<()> {
+    fn check(
+        &self,
+        seen: &Seen,
+        disks_per_host: usize,
+        downed: &[HostName],
+        figures: &Figures,
+    ) -> Result<()> {
         let evacuation = &seen.latest;
         ensure!(evacuation.state == EvacuationState::Completed, "{:?}", evacuation.error);
         let completed = evacuation.moves.iter().filter(|job| job.state == MoveState::Completed);
         let (completed, wanted) = (completed.count(), self.sources.len() * disks_per_host);
         ensure!(completed == wanted, "{completed} moves completed, of {wanted}");
-        for job in &seen.restarted {
-            ensure!(downed.contains(&job.to), "a move started over for no reason: {job:?}");
+        for job in seen.restarted.iter().filter(|job| !downed.contains(&job.to)) {
+            figures.breach(&format!("a move started over for no reason: {job:?}"));
         }
         Ok(())
     }

@@ -6,6 +6,7 @@ use std::fs;
 #[derive(Debug, Default)]
 pub(crate) struct Figures {
     misses: Cell<usize>,
+    breaches: Cell<usize>,
 }
 
 impl Figures {
@@ -24,6 +25,16 @@ impl Figures {
         let verdict = if value <= target { "within" } else { "MISSED" };
         self.misses.set(self.misses.get() + usize::from(value > target));
         println!("  {name:<58}{}  {verdict} {target}", digits(value));
+    }
+
+    /// A broken promise that leaves the fleet fit for the next trial. The run fails at its end.
+    pub(crate) fn breach(&self, what: &str) {
+        self.breaches.set(self.breaches.get() + 1);
+        println!("  BROKEN: {what}");
+    }
+
+    pub(crate) fn breaches(&self) -> usize {
+        self.breaches.get()
     }
 
     pub(crate) fn misses(&self) -> usize {

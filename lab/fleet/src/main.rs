@@ -1,6 +1,6 @@
 //! Runs a whole fleet, and holds it against its targets. `docs/scale.md` has the figures.
 //!
-//! A broken promise ends the run with an error. A figure that misses its target is marked, and
+//! A broken promise fails the run. A figure that misses its target is marked, and
 //! fails the run only under `--strict`, since it depends on the machine.
 
 mod cost;
@@ -48,6 +48,7 @@ async fn main() -> Result<()> {
         Place::Run(options) => local::run(&options, load, &figures).await?,
         Place::Outside(options) => outside::run(&options, load, &figures).await?,
     }
+    ensure!(figures.breaches() == 0, "{} promises were broken", figures.breaches());
     let misses = figures.misses();
     println!("\nEvery promise held, and {misses} figures missed their targets.");
     ensure!(!strict || misses == 0, "{misses} figures missed their targets");

@@ -75,7 +75,8 @@ impl Cluster {
             None => (0.0, progress.contact),
         };
         if now - last_word.max(self.fleet.listening_since) < FRESH_SECONDS {
-            reported
+            // While there was no leader, the destination may have had no orders.
+            reported.min(self.seconds_listening())
         } else {
             now - progress.contact.max(self.fleet.listening_since)
         }
