@@ -35,6 +35,7 @@ pub struct Wishes {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Status {
     pub is_connected: bool,
+    /// The first pass is over, and writes are being mirrored.
     pub is_mirroring: bool,
     /// The peer lacks nothing but the guest's latest writes.
     pub is_level: bool,

@@ -16,7 +16,7 @@ use tidewater_volume::{
 };
 
 use crate::checkpoints::{Checkpoints, RunUp};
-use crate::convergence::Convergence;
+use crate::convergence::{Convergence, Mode, Observation};
 use crate::flight::{Flight, Meaning, bytes_in};
 use crate::message::{Blocks, Frame, Go, Key, Message, Welcome};
 use crate::packing::Packer;
@@ -258,7 +258,8 @@ impl Outbound {
             Preparation::Syncing(run_up) => run_up.ceiling(now),
             _ => None,
         };
-        let holds = !self.is_stalled && self.view.backlog().is_mirroring();
+        let must_keep_up = self.standby.is_some() || self.convergence.mode() == Mode::Converging;
+        let holds = must_keep_up && !self.is_stalled && self.view.backlog().is_mirroring();
         holds.then(|| run_up.unwrap_or(u64::MAX).min(self.arrived_weight + self.window(pace)))
     }
 
@@ -301,7 +302,9 @@ impl Outbound {
         let mut backlog = self.view.backlog();
         differing.iter().for_each(|run| backlog.mark(run.clone()));
         match (meaning, &mut self.standby, &mut self.verification) {
-            (Meaning::Writes { weight }, ..) => self.arrived_weight = weight,
+            (Meaning::Writes { weight }, ..) => {
+                self.arrived_weight = weight.max(self.arrived_weight)
+            }
             (Meaning::Claim, ..) => backlog.close_claim(),
             (Meaning::Comparison, _, Some(verification)) => verification.answered(differing),
             (Meaning::Point { progress, as_of }, Some(points), _) => {
@@ -396,21 +399,23 @@ impl Outbound {
     }
 
     fn choose_mode(&mut self, now: Instant, pace: &Pace) {
-        let is_held = self.trailing_bytes() >= self.window(pace);
         self.is_stalled = self.flight.silence(now) >= STALL;
-        let remaining = self.bytes_remaining();
+        let is_ahead = self.trailing_bytes() >= self.window(pace);
+        let bytes_remaining = self.bytes_remaining();
         let mut backlog = self.view.backlog();
-        self.convergence.consider(backlog.marked(), backlog.dirty_bytes());
         if self.standby.is_some() {
-            backlog.start_mirroring();
-        } else if self.is_stalled {
-            // Otherwise the guest would pay for the silence afterwards, until the peer caught up.
-            if is_held {
-                backlog.stop_mirroring();
-            }
-        } else if self.convergence.should_mirror(backlog.ledger().passes, remaining)
-            && !backlog.is_mirroring()
-        {
+            return backlog.start_mirroring();
+        }
+        let (pass, rewrites) = (backlog.ledger().passes, backlog.rewrites());
+        // Writes ahead of the first pass cost the link nothing.
+        let is_outrun = self.planned_weight - self.arrived_weight >= self.window(pace)
+            || backlog.fed_bytes() >= self.window(pace);
+        let mode =
+            self.convergence.observe(Observation { pass, bytes_remaining, rewrites, is_outrun });
+        // After a stall, a guest that is far ahead would be held until the peer had caught up.
+        if mode == Mode::Passes || (self.is_stalled && is_ahead) {
+            backlog.stop_mirroring();
+        } else if !backlog.is_mirroring() && !self.is_stalled {
             backlog.start_mirroring();
             self.planned_weight = backlog.applied_weight();
             self.arrived_weight = self.planned_weight;

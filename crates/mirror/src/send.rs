@@ -274,7 +274,7 @@ impl Stream<'_> {
     fn publish(&self, outbound: &Outbound, now: Instant) {
         let (ledger, is_mirroring) = {
             let backlog = outbound.view().backlog();
-            (backlog.ledger(), backlog.is_mirroring())
+            (backlog.ledger(), backlog.is_mirroring() && backlog.unswept().is_empty())
         };
         let bytes_remaining = outbound.bytes_remaining();
         {

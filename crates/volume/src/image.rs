@@ -6,12 +6,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
-use crate::edit::{Edit, in_memory};
+use crate::edit::{Edit, in_memory, pieces};
 use crate::exclusion::{Access, Exclusion};
 use crate::state::{Cache, StateFile};
 use crate::storage::{File, data_in};
+
+const SLICE_BYTES_MIN: u64 = 2 << 20;
+const SLICES_MAX: u64 = 1024;
 
 #[derive(Debug)]
 pub struct Image {
@@ -127,17 +130,31 @@ impl Image {
         self.check()?;
         if *synced < wanted {
             let covered = self.edits();
-            if let Err(error) = self.file.sync() {
-                let _ = self.failure.set(format!("syncing the image failed: {error}"));
-                if let Some(state) = &self.state {
-                    // The kernel has told of it once, and will not tell the next process.
-                    let _ = state.update(|state| state.cache = Cache::Lost);
-                }
-                return Err(error);
-            }
+            self.file.sync().inspect_err(|error| self.fail(error))?;
             *synced = covered;
         }
         Ok(())
+    }
+
+    /// Does most of a sync's writing, a slice at a time. A sync queues all of it at once, and every
+    /// other guest's flush on the device then waits behind that.
+    pub(crate) fn write_back_gently(&self) -> io::Result<()> {
+        let slice_bytes = (self.size_bytes() / SLICES_MAX).max(SLICE_BYTES_MIN);
+        pieces(0..self.size_bytes(), slice_bytes).try_for_each(|slice| {
+            let synced = self.synced.lock();
+            self.check()?;
+            let written = self.file.write_back(slice).inspect_err(|error| self.fail(error));
+            MutexGuard::unlock_fair(synced);
+            written
+        })
+    }
+
+    fn fail(&self, error: &io::Error) {
+        let _ = self.failure.set(format!("syncing the image failed: {error}"));
+        if let Some(state) = &self.state {
+            // The kernel has told of it once, and will not tell the next process.
+            let _ = state.update(|state| state.cache = Cache::Lost);
+        }
     }
 
     pub(crate) fn check(&self) -> io::Result<()> {

@@ -238,6 +238,17 @@ impl File for LocalFile {
         rustix::io::preadv2(&self.file, slices, offset, ReadWriteFlags::NOWAIT) == Ok(wanted)
     }
 
+    fn write_back(&self, bytes: Range<u64>) -> io::Result<()> {
+        let signed = |value: u64| i64::try_from(value).map_err(io::Error::other);
+        let (offset, length) = (signed(bytes.start)?, signed(bytes.end - bytes.start)?);
+        let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        // SAFETY: the call takes no pointers, and the descriptor is open for as long as `self` is.
+        match unsafe { libc::sync_file_range(self.file.as_raw_fd(), offset, length, flags) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+
     fn prefetch(&self, bytes: Range<u64>) {
         self.advise(bytes, Advice::WillNeed);
     }

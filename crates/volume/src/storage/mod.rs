@@ -62,6 +62,12 @@ pub trait File: Debug + Send + Sync {
         self.write_at(parts, offset)
     }
 
+    /// Writes `bytes` out of the cache and waits for that, without making them durable.
+    /// It can report a failure in place of the next sync.
+    fn write_back(&self, _bytes: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Hints that `bytes` will soon be read.
     fn prefetch(&self, _bytes: Range<u64>) {}
 

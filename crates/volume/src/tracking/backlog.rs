@@ -15,6 +15,7 @@ use tidewater_bitmap::{Bitmap, RangeSet};
 use tidewater_ownership::{CopyId, Position};
 
 use super::feed::Feed;
+use super::rewrites::Rewrites;
 use crate::edit::{BLOCK_BYTES, Edit, Runs, overlap};
 use crate::storage::Limits;
 
@@ -44,13 +45,6 @@ impl Ledger {
         let (settled, horizon, passes, bytes_sent) = (0, 0, 1, 0);
         Self { peer, lineage, settled, horizon, compare, passes, bytes_sent, restarted_at: None }
     }
-}
-
-/// The guest's writes that were left for a later pass, rewrites included.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Marked {
-    pub writes: u64,
-    pub blocks: u64,
 }
 
 /// What was sent between two checkpoints.
@@ -94,7 +88,7 @@ pub struct Backlog {
     read: u64,
     /// How many claims have been opened since the guest's last write.
     quiet_claims: u32,
-    marked: Marked,
+    rewrites: Rewrites,
 }
 
 impl Backlog {
@@ -116,7 +110,7 @@ impl Backlog {
             begun: applied.0,
             read: 0,
             quiet_claims: 0,
-            marked: Marked::default(),
+            rewrites: Rewrites::default(),
         }
     }
 
@@ -142,8 +136,9 @@ impl Backlog {
         self.frontier < self.blocks || !self.dirty.is_empty()
     }
 
-    pub fn marked(&self) -> Marked {
-        self.marked
+    /// The share of the guest's latest writes behind the first pass that were rewrites.
+    pub fn rewrites(&self) -> f64 {
+        self.rewrites.share()
     }
 
     pub(crate) fn is_quiet(&self) -> bool {
@@ -298,9 +293,10 @@ impl Backlog {
         (self.applied, self.quiet_claims) = (applied, 0);
         for edit in edits {
             let Some(blocks) = overlap(&edit.blocks(), &(0..self.frontier)) else { continue };
+            if self.frontier < self.blocks {
+                self.rewrites.note(blocks.start, blocks.end - blocks.start);
+            }
             let Some(feed) = &mut self.feed else {
-                self.marked.writes += 1;
-                self.marked.blocks += blocks.end - blocks.start;
                 self.dirty.set(blocks);
                 continue;
             };

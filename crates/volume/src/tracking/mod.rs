@@ -17,11 +17,12 @@ mod brake;
 mod feed;
 mod intents;
 mod recovery;
+mod rewrites;
 mod stage;
 mod tracker;
 mod view;
 
-pub use backlog::{Backlog, Ledger, Marked};
+pub use backlog::{Backlog, Ledger};
 pub use brake::Brake;
 pub(crate) use stage::{PIECE_BYTES_MAX, Staged};
 pub use tracker::Tracker;

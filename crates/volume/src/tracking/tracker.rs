@@ -25,7 +25,7 @@ use crate::storage::{Directory, is_corrupt};
 /// How long a write that nobody waits for stays in the stage, gathering company for its sync.
 const LINGER: Duration = Duration::from_millis(5);
 /// How long the image may hold unsynced writes. After a crash, those are sent again.
-const SYNC_INTERVAL: Duration = Duration::from_millis(2500);
+const SYNC_INTERVAL: Duration = Duration::from_millis(2200);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// With its log damaged, a copy can't know its sequence. It goes on from well past any it reached.
 const SEQUENCE_LEAP: u64 = 1 << 32;
@@ -457,7 +457,13 @@ impl Tracker {
                 return;
             }
             due = Instant::now() + SYNC_INTERVAL;
-            if let Err(error) = self.sync_image().and_then(|()| self.record_sync()) {
+            let gently = match crate::experiment::is("rough") {
+                true => Ok(()),
+                false => self.image.write_back_gently(),
+            };
+            if let Err(error) =
+                gently.and_then(|()| self.sync_image()).and_then(|()| self.record_sync())
+            {
                 tracing::warn!(%error, "cannot sync the image");
             }
             let mut front = self.front.lock();
