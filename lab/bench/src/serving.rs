@@ -1,6 +1,6 @@
 //! How fast guests are served: beside QEMU, and while their disk is mirrored.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tidewater_rig::{Cluster, MoveState, Network, Sandbox, StandbyState};
 
 use crate::{
@@ -20,6 +20,9 @@ pub(crate) struct Options {
     /// Only the patterns whose names contain this, such as `write_d32`
     #[arg(long, default_value = "")]
     pattern: String,
+    /// For `mirroring`: only the states whose names contain this, such as `held`
+    #[arg(long, default_value = "")]
+    state: String,
 }
 
 struct Pattern {
@@ -90,11 +93,13 @@ pub(crate) fn while_mirrored(setup: &Setup, options: &Options, report: &mut Repo
     ];
     for product in setup.products()? {
         let mut columns = Vec::new();
-        for (name, state) in states {
+        for (name, state) in states.into_iter().filter(|(name, _)| name.contains(&options.state)) {
             let totals = patterns.iter().map(|p| serve(&product, &content, state, p, options));
             columns.push((format!("{} {name}", product.label), totals.collect::<Result<_>>()?));
         }
-        compare(&patterns, &columns, (1, "alone"), report);
+        let baseline =
+            states.iter().map(|(name, _)| *name).find(|name| name.contains(&options.state));
+        compare(&patterns, &columns, (1, baseline.context("no state has that name")?), report);
     }
     Ok(())
 }
