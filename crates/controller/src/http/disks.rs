@@ -24,6 +24,7 @@ use crate::view::{Cluster, new_holder};
 const SECTOR_BYTES: u64 = 512;
 /// How long an owner gets to show in a report that it has done what the record says.
 pub(super) const REPORT_PATIENCE: Duration = Duration::from_secs(5);
+const SERVING_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -147,14 +148,23 @@ fn insertion(cluster: &Cluster, record: &Record) -> Answer<Edit> {
 /// Waits until the owner has claimed the disk, or the leader has given it up.
 async fn birth(controller: &Controller, id: DiskId, name: &DiskName) -> Answer<Disk> {
     let outcome = controller.until(|cluster| match cluster.catalog.disks.get(&id) {
-        Some(record) if record.epoch > Epoch::UNBORN => Some(Ok(cluster.disk(record))),
+        Some(record) if record.epoch > Epoch::UNBORN => Some(Ok(())),
         Some(record) if !record.deleted => None,
         _ => {
             let why = cluster.fleet.stillbirth(id).unwrap_or("it was deleted. See its host's log");
             Some(Err(Failure::conflict(format!("cannot make disk {name}: {why}"))))
         }
     });
-    outcome.await
+    outcome.await?;
+    once_serving(controller, name).await
+}
+
+/// A disk that has just got an owner, which is given a moment to report that it serves.
+pub(super) async fn once_serving(controller: &Controller, name: &DiskName) -> Answer<Disk> {
+    let is_serving =
+        |it: &Cluster| it.catalog.named(name).is_none_or(|record| it.is_serving(record));
+    controller.briefly(SERVING_PATIENCE, is_serving).await;
+    controller.settled_disk(name).await
 }
 
 /// Makes a new disk from the standby's point, or from a stale or quarantined copy.

@@ -9,6 +9,7 @@ use tidewater_ownership::{Change, DiskName, Mode, Move, MoveId, Record, Refusal}
 use utoipa_axum::routes;
 
 use super::destination;
+use super::disks::once_serving;
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::Caller;
 use crate::failure::{Answer, Failure};
@@ -103,7 +104,7 @@ async fn promote_standby(
     if ending.state != MoveState::Completed {
         return Err(refusal(&disk, ending.error.as_deref().unwrap_or("it was aborted")));
     }
-    controller.settled_disk(&disk).await.map(Json)
+    once_serving(&controller, &disk).await.map(Json)
 }
 
 fn promotion(
