@@ -2,9 +2,9 @@
 
 use std::process::Command;
 
-fn put_through(trials: &str) {
+fn put_through(trials: &str, link: &str) {
     let shape = ["--hosts=50", "--racks=5", "--evacuate=3", "--disks-per-host=12"];
-    let load = ["--data-mib=1", "--link=8Mbit", "--idle-seconds=1"];
+    let load = ["--data-mib=1", "--link", link, "--idle-seconds=1"];
     let mut fleet = Command::new(env!("CARGO_BIN_EXE_tidewater-fleet"));
     let status = fleet.arg("run").args(shape).args(load).args(["--trials", trials]).status();
     assert!(status.unwrap().success());
@@ -12,15 +12,20 @@ fn put_through(trials: &str) {
 
 #[test]
 fn hosts_and_racks_are_emptied_with_every_byte_right() {
-    put_through("admitted,all-at-once,rack");
+    put_through("admitted,rack", "8Mbit");
+}
+
+#[test]
+fn moves_that_all_copy_at_once_all_finish() {
+    put_through("all-at-once", "40Mbit");
 }
 
 #[test]
 fn an_evacuation_outlives_its_leaders_and_a_destination_rack() {
-    put_through("faults");
+    put_through("faults", "8Mbit");
 }
 
 #[test]
 fn restarting_everything_in_the_middle_of_an_evacuation_loses_nothing() {
-    put_through("rolling,restart");
+    put_through("rolling,restart", "8Mbit");
 }

@@ -75,8 +75,7 @@ impl Cluster {
             None => (0.0, progress.contact),
         };
         if now - last_word.max(self.fleet.listening_since) < FRESH_SECONDS {
-            // While there was no leader, the destination may have had no orders.
-            reported.min(self.seconds_listening())
+            reported
         } else {
             now - progress.contact.max(self.fleet.listening_since)
         }

@@ -87,7 +87,8 @@ impl Cluster {
                 .progress
                 .get(&job.id)
                 .map_or(0.0, |it| self.fleet.now() - it.since),
-            silent_seconds: self.silent_seconds(record, job),
+            // While there was no leader, the destination may have had no orders.
+            silent_seconds: self.silent_seconds(record, job).min(self.seconds_listening()),
         });
         Disk {
             id: record.id,
