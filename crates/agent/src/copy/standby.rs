@@ -38,13 +38,22 @@ pub(super) async fn keep_in_step(copy: Arc<Copy>) {
             (Some(standby), Some(mirror)) if awaited.is_none_or(|it| it == mirror.peer()) => {
                 enrol(&copy, &standby, &mirror).await;
             }
-            _ if awaited.is_some() => drop(copy.handle(Event::StandbyLost).await),
+            _ if awaited.is_some() => carry_on_alone(&copy).await,
             _ => {}
         }
         match &mut status {
             Some(status) => drop(timeout(TICK, status.changed()).await),
             None => sleep(TICK).await,
         }
+    }
+}
+
+/// An owner that can send but not hear would unlist the standby and never learn that it had. Then
+/// neither could serve. So it first shows that it can get an answer.
+async fn carry_on_alone(copy: &Arc<Copy>) {
+    if let Ok(briefing) = copy.context.locate(&copy.volume.identity().name).await {
+        copy.news.learn(briefing);
+        copy.handle(Event::StandbyLost).await;
     }
 }
 
