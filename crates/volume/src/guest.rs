@@ -116,9 +116,6 @@ impl Volume {
     fn try_edit(&self, edit: &Edit) -> io::Result<Staged> {
         // The lock is held over the write, so that tracking can't start in the middle of one.
         let staged = match &*self.tracker.read() {
-            Some(tracker) if crate::experiment::is("coarse") => {
-                tracker.write_coarsely(edit).map(|()| Staged::Yes)?
-            }
             Some(tracker) => tracker.stage(edit)?,
             None => self.image().apply(edit).map(|()| Staged::Yes)?,
         };
@@ -130,9 +127,6 @@ impl Volume {
 
     async fn write(self: &Arc<Self>, edit: Edit) -> io::Result<()> {
         match self.try_edit(&edit)? {
-            Staged::Yes if crate::experiment::is("exact") && self.tracker().is_some() => {
-                self.elsewhere(Volume::commit).await
-            }
             Staged::Yes => Ok(()),
             Staged::Full => self.elsewhere(move |volume| volume.edit(&edit)).await,
         }

@@ -11,7 +11,6 @@ mod buffer;
 pub mod crash;
 mod edit;
 mod exclusion;
-pub mod experiment;
 mod gate;
 mod guest;
 mod image;

@@ -125,7 +125,7 @@ impl LocalFile {
             let flags = OFlags::RDWR | OFlags::CLOEXEC | OFlags::DIRECT;
             rustix::fs::open(path, flags, Mode::empty()).ok().map(fs::File::from)
         };
-        self.direct.get_or_init(open).as_ref().filter(|_| !crate::experiment::is("buffered"))
+        self.direct.get_or_init(open).as_ref()
     }
 
     fn advise(&self, bytes: Range<u64>, advice: Advice) {
@@ -171,10 +171,8 @@ impl File for LocalFile {
     /// A direct read first writes back the dirty pages in its way, and on ext4 it locks writers
     /// out until it ends. So it is only for a quiet file.
     fn read_once(&self, buffer: &mut [u8], offset: u64, is_quiet: bool) -> io::Result<()> {
-        let is_quiet = is_quiet || crate::experiment::is("always-direct");
         let (file, flags) = match self.direct(&[buffer], offset).filter(|_| is_quiet) {
             Some(direct) => (direct, ReadWriteFlags::empty()),
-            None if crate::experiment::is("buffered") => (&self.file, ReadWriteFlags::empty()),
             None => (&self.file, UNCACHED),
         };
         // Whatever stops this, the plain way reads the rest, or finds the real error.

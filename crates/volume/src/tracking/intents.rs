@@ -43,10 +43,7 @@ pub(crate) enum Entry {
         runs: Runs,
     },
     Settled(Settlement),
-    /// A coarse region is about to be written.
-    Suspect {
-        first_block: u64,
-    },
+
     Dropped {
         peer: CopyId,
     },

@@ -32,7 +32,6 @@ struct Replay {
     /// Batches that the image may have lost to a power cut, though a peer has them.
     unsynced: VecDeque<(u64, Runs)>,
     ever_synced: bool,
-    first_suspect: u64,
 }
 
 /// `sequence_min` is a sequence that the log is known to have reached.
@@ -90,23 +89,13 @@ pub(crate) fn recover(
 impl Replay {
     fn new(blocks: u64, sequence: u64) -> Self {
         let (views, unsynced) = Default::default();
-        Self {
-            blocks,
-            sequence,
-            last_batch: None,
-            views,
-            unsynced,
-            ever_synced: false,
-            first_suspect: u64::MAX,
-        }
+        Self { blocks, sequence, last_batch: None, views, unsynced, ever_synced: false }
     }
 
     fn step(&mut self, entry: Entry) {
         match entry {
             Entry::Begin { .. } => {}
-            Entry::Suspect { first_block } => {
-                self.first_suspect = self.first_suspect.min(first_block)
-            }
+
             Entry::Batch { sequence, runs } => {
                 self.views.values().for_each(|view| owe(view, &runs));
                 self.sequence = sequence;
@@ -140,9 +129,7 @@ impl Replay {
     fn finish(mut self) -> Recovered {
         for view in self.views.values_mut() {
             self.unsynced.iter().for_each(|(_, runs)| owe(view, runs));
-            if self.first_suspect < view.0.horizon {
-                view.0 = Ledger { horizon: self.first_suspect, compare: true, ..view.0 };
-            }
+
             if !self.ever_synced {
                 // Writes from before tracking began may have been sent and then lost, unrecorded.
                 view.0 = Ledger { settled: 0, horizon: 0, ..view.0 };

@@ -69,7 +69,6 @@ struct Log {
     synced: Option<u64>,
     /// [`Brake::written`], up to the last batch applied.
     weight: u64,
-    regions: std::collections::HashSet<u64>,
 }
 
 impl Tracker {
@@ -149,13 +148,7 @@ impl Tracker {
             image: Arc::clone(image),
             brake: Arc::clone(brake),
             front: front.into(),
-            log: Mutex::new(Log {
-                intents,
-                logged: sequence,
-                synced,
-                weight,
-                regions: Default::default(),
-            }),
+            log: Mutex::new(Log { intents, logged: sequence, synced, weight }),
             commit_due: Condvar::new(),
             this: OnceLock::new(),
         }))
@@ -457,10 +450,7 @@ impl Tracker {
                 return;
             }
             due = Instant::now() + SYNC_INTERVAL;
-            let gently = match crate::experiment::is("rough") {
-                true => Ok(()),
-                false => self.image.write_back_gently(),
-            };
+            let gently = self.image.write_back_gently();
             if let Err(error) =
                 gently.and_then(|()| self.sync_image()).and_then(|()| self.record_sync())
             {
@@ -472,24 +462,5 @@ impl Tracker {
                 return;
             }
         }
-    }
-
-    /// Coarse intent: the region's record is durable before the write goes straight to the image.
-    pub(crate) fn write_coarsely(&self, edit: &Edit) -> io::Result<()> {
-        let mut log = self.log.lock();
-        let (blocks, sequence) = (edit.blocks(), log.logged);
-        let regions = blocks.start >> 10..blocks.end.div_ceil(1 << 10);
-        if !regions.clone().all(|region| log.regions.contains(&region)) {
-            self.record(&mut log, Entry::Suspect { first_block: regions.start << 10 })?;
-            log.regions.extend(regions);
-        }
-        self.image.apply(edit)?;
-        self.brake.count(edit.weight());
-        log.weight += edit.weight();
-        for view in self.views() {
-            view.backlog().record(std::slice::from_ref(edit), (sequence, log.weight));
-            view.notify();
-        }
-        Ok(())
     }
 }
