@@ -534,7 +534,11 @@ impl Outbound {
     }
 
     fn plan_checkpoint(&mut self, backlog: &mut Backlog, now: Instant, is_forced: bool) {
-        if backlog.needs_cut() && (is_forced || self.checkpoints.is_due(now)) {
+        // A round of the run-up ends when all is saved. With syncs slower than the usual interval,
+        // further cuts would keep that from ever happening.
+        let is_due =
+            !matches!(self.preparation, Preparation::Syncing(_)) && self.checkpoints.is_due(now);
+        if backlog.needs_cut() && (is_forced || is_due) {
             let number = self.checkpoints.cut(now);
             backlog.cut(number);
             self.plan(
