@@ -3,7 +3,7 @@
 **Problem.** A guest dirties what has been copied of its disk, so each move under way adds to the
 bytes that must cross. The planner has to keep every link full with as few moves as will do.
 
-All figures are from a fluid model that drives the real planner in steps of 2 s: 25 Gb/s links, 20
+All figures are from a fluid model that drives the real planner in 1,500 steps or so: 25 Gb/s links, 20
 disks a host of 200 GB to 2 TB, uniform writes, and no limit from the disks themselves.
 
     cargo test -p tidewater-controller --test planner -- --nocapture
@@ -28,7 +28,7 @@ still fill the uplink together.
 | 8 sources, 16 destinations | 1.051 |
 | 8 sources, 8 destinations | 1.051 |
 | 8 sources, 2 destinations | 1.051 |
-| 10 sources behind an uplink of 4 links | 1.067 |
+| 10 sources behind an uplink of 4 links | 1.077 |
 
 One disk at a time gives `-ln(1 - w/b) / (w/b)`, which is 1.051 here. The same formula is behind
 the time that a dry run expects. The model lets the first sender fill a shared destination, where
@@ -39,6 +39,7 @@ TCP would split it, so the row with 2 destinations is too kind.
 For full disks the order changes nothing: a queued disk costs no bytes, and each takes the same
 time whenever it starts. But a thin disk grows while it waits, by all that its guest writes into
 holes. That is a cost for each second of waiting, so the best order is by write rate over size.
+A standby takes as much again, so a disk with one counts twice.
 
 | one guest in four writes 300 MB/s, the others 3 | busiest first | no order | busiest last |
 | --- | --- | --- | --- |
