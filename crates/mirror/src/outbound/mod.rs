@@ -4,21 +4,23 @@
 //! copy, then perhaps marks a point or a checkpoint, all under one lock of the backlog. Frames must
 //! be sent in the order in which they were planned.
 
+mod handoff;
+mod turn;
+
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_ownership::{CopyId, Epoch, MoveId, Position, Tally};
+use tidewater_ownership::{CopyId, Position};
 use tidewater_volume::{
-    Backlog, COUNT_MAX, Checkpoint, Claim, Edit, Ledger, Point, Progress, Runs, Tracker, View,
-    Volume,
+    Backlog, COUNT_MAX, Checkpoint, Claim, Ledger, Progress, Runs, Tracker, View, Volume,
 };
 
 use crate::checkpoints::{Checkpoints, RunUp};
-use crate::convergence::{Convergence, Mode, Observation};
+use crate::convergence::{Convergence, Mode};
 use crate::flight::{Flight, Meaning, bytes_in};
-use crate::message::{Blocks, Frame, Go, Key, Message, Welcome};
+use crate::message::{Frame, Key, Message, Welcome};
 use crate::packing::Packer;
 use crate::reader::Reader;
 use crate::verify::{Comparison, Verification};
@@ -269,28 +271,6 @@ impl Outbound {
         by_limit.clamp(64 << 10, WINDOW_BYTES_MAX)
     }
 
-    /// Plans whatever is due. `unix_millis` only labels points. Returns the bytes claimed for
-    /// copying.
-    pub fn turn(&mut self, now: Instant, unix_millis: u64, pace: &Pace) -> io::Result<u64> {
-        self.choose_mode(now, pace);
-        if self.is_time_to_sync(now) {
-            return self.take_turn(now, unix_millis, pace, None, true);
-        }
-        let claim_bytes = (pace.may_copy && self.wants_to_copy()).then_some(pace.frame_bytes);
-        let is_due = claim_bytes.is_some() || now >= self.heartbeat_at || self.has_news();
-        if !is_due || !self.flight.has_room() {
-            return Ok(0);
-        }
-        let claimed = self.take_turn(now, unix_millis, pace, claim_bytes, false)?;
-        if self.flight.is_empty() && now >= self.heartbeat_at {
-            self.plan(Message::Ping.into(), Meaning::Nothing);
-        }
-        if self.standby.as_ref().is_none_or(|points| points.is_catching_up) {
-            self.heartbeat_at = now + HEARTBEAT;
-        }
-        Ok(claimed)
-    }
-
     /// The peer has applied its next frame.
     pub fn applied(&mut self, differing: &Runs, now: Instant) -> Result<(), Error> {
         let confused = |what: &str| Err(Error::Peer(format!("the peer answered with {what}")));
@@ -323,38 +303,6 @@ impl Outbound {
         self.checkpoints.saved(number);
     }
 
-    /// Starts on a handoff: the peer gets ready to ask for the next epoch, and syncs what it has.
-    pub fn prepare(&mut self, epoch: Epoch) {
-        self.preparation = Preparation::Asked;
-        self.plan(Message::Prepare(epoch).into(), Meaning::Prepared);
-    }
-
-    pub fn is_prepared(&self) -> bool {
-        matches!(self.preparation, Preparation::Done)
-    }
-
-    /// Plans the last writes and "go", unless something is dirty. The gate must be drained, and
-    /// the stage committed. Says whether it did.
-    pub fn go(
-        &mut self,
-        now: Instant,
-        unix_millis: u64,
-        pace: &Pace,
-        (id, tally): (MoveId, Tally),
-        standbys: Vec<(Ledger, Runs)>,
-    ) -> io::Result<bool> {
-        self.take_turn(now, unix_millis, pace, None, true)?;
-        let backlog = self.view.backlog();
-        if !backlog.is_whole() || backlog.fed_bytes() > 0 {
-            return Ok(false);
-        }
-        let checkpoint = self.checkpoint(&backlog, self.checkpoints.number());
-        drop(backlog);
-        let go = Go { id, frames: self.flight.planned(), checkpoint, tally, standbys };
-        self.plan(Message::Go(Box::new(go)).into(), Meaning::Nothing);
-        Ok(true)
-    }
-
     /// Plans the next step of a comparison with the peer, starting one if need be. Copying waits
     /// until the result has been returned.
     pub fn verify(
@@ -379,173 +327,6 @@ impl Outbound {
             }
             Ok(None)
         })
-    }
-
-    /// Advances the run-up to a handoff, and says whether its next round starts now.
-    fn is_time_to_sync(&mut self, now: Instant) -> bool {
-        let written = self.volume.brake().written();
-        match &mut self.preparation {
-            Preparation::Answered => {
-                self.preparation = Preparation::Syncing(RunUp::new(written, now))
-            }
-            Preparation::Syncing(run_up) if self.checkpoints.are_saved() => {
-                if !run_up.goes_on(written, now) {
-                    self.preparation = Preparation::Done;
-                }
-            }
-            _ => return false,
-        }
-        !self.is_prepared()
-    }
-
-    fn choose_mode(&mut self, now: Instant, pace: &Pace) {
-        self.is_stalled = self.flight.silence(now) >= STALL;
-        let is_ahead = self.trailing_bytes() >= self.window(pace);
-        let bytes_remaining = self.bytes_remaining();
-        let mut backlog = self.view.backlog();
-        if self.standby.is_some() {
-            return backlog.start_mirroring();
-        }
-        let (pass, rewrites) = (backlog.ledger().passes, backlog.rewrites());
-        // Writes ahead of the first pass cost the link nothing.
-        let is_outrun = self.planned_weight - self.arrived_weight >= self.window(pace)
-            || backlog.fed_bytes() >= self.window(pace);
-        let mode =
-            self.convergence.observe(Observation { pass, bytes_remaining, rewrites, is_outrun });
-        // After a stall, a guest that is far ahead would be held until the peer had caught up.
-        if mode == Mode::Passes || (self.is_stalled && is_ahead) {
-            backlog.stop_mirroring();
-        } else if !backlog.is_mirroring() && !self.is_stalled {
-            backlog.start_mirroring();
-            self.planned_weight = backlog.applied_weight();
-            self.arrived_weight = self.planned_weight;
-        }
-    }
-
-    /// Whether something is waiting that should not wait for the next heartbeat.
-    fn has_news(&self) -> bool {
-        let backlog = self.view.backlog();
-        let Some(points) = &self.standby else {
-            return backlog.is_mirroring() && backlog.applied_weight() > self.planned_weight;
-        };
-        let is_awaited = self.volume.lockstep().wanted(self.view.peer()).is_some_and(|wanted| {
-            let can_satisfy = backlog.sequence() >= wanted.received && !points.sent.covers(wanted);
-            can_satisfy || backlog.sequence() > points.sent.received
-        });
-        let can_end_catch_up = points.is_catching_up && backlog.is_whole();
-        is_awaited || can_end_catch_up || backlog.fed_bytes() >= POINT_BYTES
-    }
-
-    fn take_turn(
-        &mut self,
-        now: Instant,
-        unix_millis: u64,
-        pace: &Pace,
-        claim_bytes: Option<u64>,
-        is_forced: bool,
-    ) -> io::Result<u64> {
-        let as_of = self.tracker.applied_until();
-        let view = Arc::clone(&self.view);
-        let backlog = &mut *view.backlog();
-        let is_whole = backlog.is_whole();
-        if let Some(points) = self.standby.as_mut().filter(|it| !is_whole && !it.is_catching_up) {
-            points.is_catching_up = true;
-            self.plan(Message::CatchUp.into(), Meaning::Nothing);
-        }
-        let fed_bytes = self.plan_feed(backlog, pace.frame_bytes);
-
-        // However much the guest writes, copying gets a share of the stream.
-        let mut wanted = claim_bytes.map_or(0, |bytes| bytes.max(fed_bytes / 7));
-        let mut claimed = 0;
-        while wanted > 0 && backlog.has_bulk() {
-            let claim = view.claim(backlog, pace.frame_bytes)?;
-            let bytes = claim.data_bytes();
-            wanted = wanted.saturating_sub(pace.frame_bytes);
-            self.unswept_bytes = self.unswept_bytes.saturating_sub(bytes);
-            if !claim.compare {
-                claimed += bytes;
-            }
-            self.checkpoints.count_copied(bytes);
-            self.flight.plan(bytes, Meaning::Claim);
-            self.items.push_back(Item::Unread(claim));
-        }
-        if is_whole {
-            self.plan_point(backlog, now, unix_millis, as_of, is_forced);
-        }
-        self.plan_checkpoint(
-            backlog,
-            now,
-            is_forced && self.verification.is_none() && !self.is_prepared(),
-        );
-        Ok(claimed)
-    }
-
-    fn plan_feed(&mut self, backlog: &mut Backlog, frame_bytes: u64) -> u64 {
-        let edits = backlog.take_feed();
-        let total: u64 = edits.iter().map(Edit::weight).sum();
-        let applied = backlog.applied_weight();
-        if edits.is_empty() && self.arrived_weight == self.planned_weight {
-            self.arrived_weight = applied;
-        } else if edits.is_empty() && applied > self.planned_weight {
-            self.plan(Message::Ping.into(), Meaning::Writes { weight: applied });
-        }
-        self.planned_weight = applied;
-
-        let (mut blocks, mut bytes, mut left) = (Blocks::default(), 0, total);
-        for edit in edits {
-            (bytes, left) = (bytes + edit.weight(), left - edit.weight());
-            blocks.push(edit);
-            if bytes >= frame_bytes || left == 0 {
-                let frame = std::mem::take(&mut blocks).into();
-                self.plan(frame, Meaning::Writes { weight: applied - left });
-                bytes = 0;
-            }
-        }
-        total
-    }
-
-    fn plan_point(
-        &mut self,
-        backlog: &Backlog,
-        now: Instant,
-        unix_millis: u64,
-        as_of: Instant,
-        is_forced: bool,
-    ) {
-        let Some(points) = &mut self.standby else { return };
-        let wanted = self.volume.lockstep().wanted(self.view.peer());
-        let is_flushed = wanted.is_none_or(|wanted| wanted.durable > points.sent.durable);
-        let durably = is_forced || is_flushed || now >= self.heartbeat_at;
-        let sequence = backlog.sequence();
-        let durable = if durably { sequence } else { points.sent.durable };
-        let progress =
-            Progress { received: sequence, durable, ticket: wanted.map_or(0, |it| it.ticket) };
-        (points.sent, points.is_catching_up) = (progress, false);
-        if durably {
-            self.heartbeat_at = now + HEARTBEAT;
-        }
-        let age = u64::try_from(now.saturating_duration_since(as_of).as_millis()).unwrap_or(0);
-        let point = Point {
-            position: self.tracker.position(sequence),
-            taken_at: unix_millis.saturating_sub(age),
-        };
-        let meaning = Meaning::Point { progress, as_of: durably.then_some(as_of) };
-        self.plan(Message::Point { point, durably }.into(), meaning);
-    }
-
-    fn plan_checkpoint(&mut self, backlog: &mut Backlog, now: Instant, is_forced: bool) {
-        // A round of the run-up ends when all is saved. With syncs slower than the usual interval,
-        // further cuts would keep that from ever happening.
-        let is_due =
-            !matches!(self.preparation, Preparation::Syncing(_)) && self.checkpoints.is_due(now);
-        if backlog.needs_cut() && (is_forced || is_due) {
-            let number = self.checkpoints.cut(now);
-            backlog.cut(number);
-            self.plan(
-                Message::Checkpoint(self.checkpoint(backlog, number)).into(),
-                Meaning::Nothing,
-            );
-        }
     }
 
     fn checkpoint(&self, backlog: &Backlog, number: u64) -> Checkpoint {

@@ -1,0 +1,64 @@
+//! The stream's part in a handoff: the run-up, and "go".
+
+use std::io;
+use std::time::Instant;
+
+use tidewater_ownership::{Epoch, MoveId, Tally};
+use tidewater_volume::{Ledger, Runs};
+
+use crate::checkpoints::RunUp;
+use crate::flight::Meaning;
+use crate::message::{Go, Message};
+
+use super::{Outbound, Pace, Preparation};
+
+impl Outbound {
+    /// Starts on a handoff: the peer gets ready to ask for the next epoch, and syncs what it has.
+    pub fn prepare(&mut self, epoch: Epoch) {
+        self.preparation = Preparation::Asked;
+        self.plan(Message::Prepare(epoch).into(), Meaning::Prepared);
+    }
+
+    pub fn is_prepared(&self) -> bool {
+        matches!(self.preparation, Preparation::Done)
+    }
+
+    /// Advances the run-up to a handoff, and says whether its next round starts now.
+    pub(super) fn is_time_to_sync(&mut self, now: Instant) -> bool {
+        let written = self.volume.brake().written();
+        match &mut self.preparation {
+            Preparation::Answered => {
+                self.preparation = Preparation::Syncing(RunUp::new(written, now))
+            }
+            Preparation::Syncing(run_up) if self.checkpoints.are_saved() => {
+                if !run_up.goes_on(written, now) {
+                    self.preparation = Preparation::Done;
+                }
+            }
+            _ => return false,
+        }
+        !self.is_prepared()
+    }
+
+    /// Plans the last writes and "go", unless something is dirty. The gate must be drained, and
+    /// the stage committed. Says whether it did.
+    pub fn go(
+        &mut self,
+        now: Instant,
+        unix_millis: u64,
+        pace: &Pace,
+        (id, tally): (MoveId, Tally),
+        standbys: Vec<(Ledger, Runs)>,
+    ) -> io::Result<bool> {
+        self.take_turn(now, unix_millis, pace, None, true)?;
+        let backlog = self.view.backlog();
+        if !backlog.is_whole() || backlog.fed_bytes() > 0 {
+            return Ok(false);
+        }
+        let checkpoint = self.checkpoint(&backlog, self.checkpoints.number());
+        drop(backlog);
+        let go = Go { id, frames: self.flight.planned(), checkpoint, tally, standbys };
+        self.plan(Message::Go(Box::new(go)).into(), Meaning::Nothing);
+        Ok(true)
+    }
+}
