@@ -1,0 +1,47 @@
+# Passes, mirroring, and when the guest waits
+
+**The problem.** A move must end whatever the guest writes, at the least cost in bytes and to the guest.
+
+## Does a mirrored write wait for the destination?
+
+QEMU's does, and its guests starve behind bulk data. No promise needs the wait: "go" comes after the last write on the same ordered
+stream. So a write waits only when the guest is a whole window ahead (150 ms of the link, at most 32 MiB), and copying keeps an eighth
+of the stream. This departs from the first design, in which an active mirror acknowledged only what both sides had. A sync standby does
+wait for each write.
+
+## Passes first, or mirror from the start?
+
+`random`, one run each on one machine. The first three are 49febcb, with `TIDEWATER_EXPERIMENT=eager` for the third.
+
+| policy | time / wire limit | bytes / data | worst 2 s | longest stall |
+| --- | --- | --- | --- | --- |
+| baseline: passes, through the page cache | 1.39 | 1.29 | 0.87 | 262 ms |
+| passes, with the [new data path](data-path.md) | 1.32 | 1.27 | 0.97 | 54 ms |
+| always mirror | 1.25 | 1.23 | 0.96 | 75 ms |
+| mirror until rewrites show (196cb69; kept) | 1.26 | 1.23 | 0.99 | 21 ms |
+
+We had expected a tie, as the fluid model gives about 1.21 for both. Passes lose because each takes time in which more is dirtied, and
+they would lose by more on a disk too large to cache, where each dirty block is a cold read. But a hot region that is mirrored is sent
+again at every rewrite. So a move starts by mirroring, samples how often blocks are rewritten, and turns to passes above 40%, or if the
+guest outruns the link. `skewed` then took 1.07 times its wire limit. Always mirroring was not run on `skewed`.
+
+Leaving hot regions for last was not built. It could save at most one copy of the hot region, and `skewed` sends only 7% extra in all.
+
+## The sync before the pause
+
+The destination must sync at "go", so it syncs beforehand. That was wrong twice, and both times only on a slow disk:
+
+1. The sync ran inside the stream. Past 600 ms it looked like a stall, mirroring stopped, the guest dirtied the disk again, and the
+   move went round for ever. It became a run-up of checkpoints beside the stream, which slows the guest only if the rounds stay long.
+2. A round ended when no checkpoint was outstanding, but a routine one was cut every second. With syncs slower than that, no round
+   ended: one 307 MiB disk had sent 1.5 GB. We first blamed the saturated disk alone, since the same run on tmpfs took 1.055 times the
+   wire limit. Routine cuts now pause during the run-up.
+
+## Sharing the link
+
+One token bucket for each link, whose level is also its priority queue: guests, then standbys, then moves by rank, each waiting for a
+higher level. A move that can't use its turn leaves it to the next within 4 ms, so two admitted moves keep a link full. Bulk is paced
+when it is claimed, before it joins the stream, so a guest's writes never queue behind bulk that is waiting for tokens.
+
+Finding the rate without `--uplink` is not built. The delay of frames can't tell a full link from a slow disk at the other end, and
+pacing on it would slow the other moves; it needs the kernel's view of each socket.

@@ -1,0 +1,41 @@
+# Cutting and staging a standby's points
+
+**The problem.** A standby must equal one instant of the disk at all times, also during a long catch-up and a power cut, without
+holding the guest back.
+
+## Cutting
+
+| option | cost |
+| --- | --- |
+| bitmap snapshots, with copy-before-write | each block is read back; a write to a frozen block first reads the old data; a sync standby needs a second mechanism |
+| an ordered write stream | memory for one point's writes; a rewrite would be sent twice unless it is merged |
+
+Only the stream was built. Tracking ([tracking.md](tracking.md)) had already put writes in a total order and in memory, so the choice was
+not unclear: points are batch boundaries, the queue drops a write that a later one replaces, and a sync standby is the same stream
+with a point for each batch. When the queue passes 64 MiB it turns into dirty blocks, and a catch-up follows.
+
+The trap is that a block which is read late can hold part of a batch that the stream has not got yet. So a point is marked only when no
+claim is open, and the stream has reached the last batch that any read may have seen.
+
+## Staging
+
+A journal alone grows with every rewrite during a catch-up. A sparse overlay alone costs allocations and an index sync for each small
+point. So there are both, and the sender says which applies.
+
+## Measured
+
+`tidewater-bench standby --seconds 6`, one run at 196cb69, both copies on one disk:
+
+| guest | MB/s | share kept | true lag, p99 | on the wire / written | standby's write amplification |
+| --- | --- | --- | --- | --- | --- |
+| sequential | 300 | 1.00 | 0.27 s | 1.00 | 2.0 |
+| random 4 KiB, a fifth of the disk's rate | 76 | 1.00 | 0.27 s | 1.01 | 2.0 |
+| rewriting one MiB | 30 | 1.00 | 0.21 s | 0.17 | 0.18 |
+
+## What went wrong
+
+- Damage to the journal's last record passed for a tail torn by a power cut, and left the image between two points. The simulation
+  found it. The journal is now marked as synced before anything is folded.
+- An owner that could send but not hear won the swap that unlists its sync standby, and never learnt of it. Then neither could serve. The
+  outside check found it. The owner now shows that an answer gets through before it asks.
+- A long fold looked like a dead peer, and the owner reconnected every 10 s. The receiver now says that it is busy.
