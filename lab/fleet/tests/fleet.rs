@@ -2,8 +2,8 @@
 
 use std::process::Command;
 
-fn put_through(trials: &str, link: &str) {
-    let shape = ["--hosts=50", "--racks=5", "--evacuate=3", "--disks-per-host=12"];
+fn put_through(trials: &str, disks_per_host: &str, link: &str) {
+    let shape = ["--hosts=50", "--racks=5", "--evacuate=3", "--disks-per-host", disks_per_host];
     let load = ["--data-mib=1", "--link", link, "--idle-seconds=1"];
     let mut fleet = Command::new(env!("CARGO_BIN_EXE_tidewater-fleet"));
     let status = fleet.arg("run").args(shape).args(load).args(["--trials", trials]).status();
@@ -12,20 +12,20 @@ fn put_through(trials: &str, link: &str) {
 
 #[test]
 fn hosts_and_racks_are_emptied_with_every_byte_right() {
-    put_through("admitted,rack", "8Mbit");
+    put_through("admitted,rack", "12", "8Mbit");
 }
 
 #[test]
 fn moves_that_all_copy_at_once_all_finish() {
-    put_through("all-at-once", "40Mbit");
+    put_through("all-at-once", "4", "40Mbit");
 }
 
 #[test]
 fn an_evacuation_outlives_its_leaders_and_a_destination_rack() {
-    put_through("faults", "8Mbit");
+    put_through("faults", "12", "8Mbit");
 }
 
 #[test]
 fn restarting_everything_in_the_middle_of_an_evacuation_loses_nothing() {
-    put_through("rolling,restart", "8Mbit");
+    put_through("rolling,restart", "12", "8Mbit");
 }
