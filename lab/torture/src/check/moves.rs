@@ -101,7 +101,7 @@ fn find_lie<'a>(
             let destroyed = faults.iter().filter(|fault| fault.kind.destroys_storage());
             let destroyed = destroyed.map(|fault| fault.span.extended(30 * SECOND));
             let has_cause = orders(Order::Abort(id.clone())).next().is_some()
-                || is_of_a_refused_promotion(story, disk, owners)
+                || is_of_a_refused_promotion(story, &end.value, disk, owners)
                 || destroyed.chain(disk.promotions()).any(|cause| cause.overlaps(life));
             (!has_cause).then_some("it should have tried again")?
         }
@@ -109,16 +109,25 @@ fn find_lie<'a>(
     Some((end, lie))
 }
 
-/// A promotion is listed as a move to the standby's host, which ends when it is refused.
-fn is_of_a_refused_promotion(story: &[&Seen<Move>], disk: &DiskHistory, owners: &Owners) -> bool {
+/// A promotion is listed as a move to the standby's host. A refusal aborts it, and quotes its error.
+fn is_of_a_refused_promotion(
+    story: &[&Seen<Move>],
+    end: &Move,
+    disk: &DiskHistory,
+    owners: &Owners,
+) -> bool {
+    let (MoveState::Aborted, Some(error)) = (end.state, &end.error) else { return false };
     let is_its_start = |command: &Command| story.iter().any(|seen| seen.span == command.span);
     let is_its_promotion = |command: &Command| {
         let standby = owners.before(command.span).and_then(|view| view.value.standby.as_ref());
-        matches!((&command.order, &command.outcome), (Order::Promote, Outcome::Refused(_)))
-            && standby.map(|standby| &standby.host) == story[0].value.to.as_ref()
+        command.order == Order::Promote
+            && matches!(&command.outcome, Outcome::Refused(why) if why.contains(error))
+            && standby.map(|standby| &standby.host) == end.to.as_ref()
             && command.span.extended(60 * SECOND).overlaps(story[0].span)
     };
-    !disk.commands.iter().any(is_its_start) && disk.commands.iter().any(is_its_promotion)
+    !error.is_empty()
+        && !disk.commands.iter().any(is_its_start)
+        && disk.commands.iter().any(is_its_promotion)
 }
 
 /// Whether the standby had just been shown as in sync, with only its owner in any trouble.

@@ -235,15 +235,21 @@ fn a_move_ends_as_it_is_said_to() {
 
 #[test]
 fn a_refused_promotion_ends_its_own_move_and_no_other() {
-    let abort_move_to = |host: &str| {
+    let end_move = |host: &str, state, error: Option<&str>| {
         breaches(|story| {
-            story.order(Order::Promote, Outcome::Refused("cedar went down".into()));
-            story.show_move("aborted");
-            story.disk().moves[0].value.to = Some(host.into());
+            story.order(Order::Promote, Outcome::Refused("cannot promote: cedar went down".into()));
+            story.show_move(state);
+            let job = &mut story.disk().moves[0].value;
+            (job.to, job.error) = (Some(host.into()), error.map(Into::into));
         })
     };
-    assert_eq!(abort_move_to("cedar"), []);
-    assert_eq!(abort_move_to("birch"), [MoveFaked]);
+    let quoted = Some("cedar went down");
+    assert_eq!(end_move("cedar", "aborted", quoted), []);
+    assert_eq!(end_move("birch", "aborted", quoted), [MoveFaked]);
+    assert_eq!(end_move("cedar", "failed", quoted), [MoveFaked]);
+    for error in [None, Some(""), Some("the link broke")] {
+        assert_eq!(end_move("cedar", "aborted", error), [MoveFaked]);
+    }
 }
 
 #[test]
