@@ -3,14 +3,14 @@
 use std::{
     fs::{self, File},
     io,
-    os::fd::AsRawFd,
+    os::{fd::AsRawFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
     process::Command,
     time::Duration,
 };
 
 use anyhow::{Context, Result};
-use rustix::ioctl::{Setter, ioctl};
+use rustix::ioctl::{Getter, Setter, ioctl};
 
 use crate::{image, process::Run, wait::wait_for};
 
@@ -33,6 +33,12 @@ pub enum PowerLoss {
 const SHUTDOWN: rustix::ioctl::Opcode = 0x8004_587D;
 const FLUSH_ONLY_THE_LOG: u32 = 1;
 const FLUSH_NOTHING: u32 = 2;
+
+/// `struct loop_info64`, the opcodes that get and set it, and the index of its offset.
+type LoopStatus = [u64; 29];
+const GET_LOOP_STATUS: rustix::ioctl::Opcode = 0x4C05;
+const SET_LOOP_STATUS: rustix::ioctl::Opcode = 0x4C04;
+const OFFSET: usize = 3;
 
 #[derive(Debug)]
 pub(crate) struct LoopMount {
@@ -81,11 +87,26 @@ impl LoopMount {
             }
         };
         let root = File::open(&self.mount_point)?;
+        let device = root.metadata()?.dev();
         // SAFETY: on ext4 and XFS this opcode reads one u32, and writes nothing.
-        unsafe { ioctl(&root, Setter::<SHUTDOWN, u32>::new(how)) }.context("cannot shut down")
+        unsafe { ioctl(&root, Setter::<SHUTDOWN, u32>::new(how)) }.context("cannot shut down")?;
+        self.sever(device).context("cannot sever the loop device")
     }
 
-    /// Lazily, since a checker may have an image open, and a dead file system writes nothing.
+    /// Moves the device past the end of its file. A dead ext4 still writes its cached metadata
+    /// when its last user lets go, which may be long after its successor was mounted.
+    fn sever(&self, device: u64) -> Result<()> {
+        let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+        let entry = fs::canonicalize(format!("/sys/dev/block/{major}:{minor}"))?;
+        let device = File::open(Path::new("/dev").join(entry.file_name().context("no name")?))?;
+        // SAFETY: this opcode fills in one `loop_info64`, which has the size of a `LoopStatus`.
+        let mut status = unsafe { ioctl(&device, Getter::<GET_LOOP_STATUS, LoopStatus>::new()) }?;
+        status[OFFSET] = self.backing.metadata()?.len();
+        // SAFETY: this one reads the same, and writes nothing.
+        Ok(unsafe { ioctl(&device, Setter::<SET_LOOP_STATUS, LoopStatus>::new(status)) }?)
+    }
+
+    /// Lazily, since a checker may have an image open, and a severed device writes nothing.
     pub(crate) fn unmount(&self) -> Result<()> {
         Command::new("umount").arg("--lazy").arg(&self.mount_point).run().map(drop)
     }

@@ -43,6 +43,30 @@ fn a_power_cut_loses_what_was_not_synced_and_nothing_else() {
 }
 
 #[test]
+fn a_dead_file_system_that_lingers_never_writes_over_its_successor() {
+    if !have_root() {
+        return;
+    }
+    let cluster = two_hosts().file_systems(FileSystem::Ext4, 64 << 20).build().unwrap();
+    let ash = cluster.node("ash");
+    let create = |name: &str| {
+        let file = File::create(ash.data_dir().join(name)).unwrap();
+        file.sync_all().map(|()| file).unwrap()
+    };
+    let pin = create("first");
+    ash.cut_power(PowerLoss::Total).unwrap();
+    ash.restore_power().unwrap();
+    drop(create("second"));
+    // Mounting replays the journal, so that it cannot mend what comes next.
+    ash.cut_power(PowerLoss::Total).unwrap();
+    ash.restore_power().unwrap();
+    ash.cut_power(PowerLoss::Total).unwrap();
+    drop(pin);
+    ash.restore_power().unwrap();
+    fs::read(ash.data_dir().join("second")).unwrap();
+}
+
+#[test]
 fn a_block_drops_one_direction_until_it_is_healed() {
     if !have_root() {
         return;
