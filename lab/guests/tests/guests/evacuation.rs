@@ -9,7 +9,7 @@ use serde_json::Value;
 use tidewater_guests::{Machine, repository};
 use tidewater_rig::{Cluster, PATIENCE, Process, Role, Run, built_binary, have_root, wait_until};
 
-use crate::power::{FLUSH, hosts_with_plugs, lose_a_write};
+use crate::power::{FLUSH, WRITE, hosts_with_plugs, lose_a_write};
 use crate::stage::{DISK, expect_no_harm, is_safe_to_power_off, play, three_hosts};
 
 /// Just before the example lets a VM run on its new host, both QEMUs are paused, and their memory
@@ -160,6 +160,10 @@ fn the_news_of_a_lost_write_follows_an_idle_guest_that_migrates() -> Result<()> 
         ensure!(migrate(cluster, "birch", "cedar")?);
         guest.host = "cedar".into();
         ensure!(!guest.attempt(FLUSH)?.0, "a flush covered up a lost write");
-        Ok(())
+        ensure!(!guest.attempt(WRITE)?.0, "a write was taken after one was lost");
+        // The loss was the only reason: for a guest that starts afresh, the same socket works.
+        guest.reboot()?;
+        guest.run(&format!("{WRITE} && {FLUSH} && open_disk"))?;
+        expect_no_harm(cluster, &guest)
     })
 }
