@@ -83,7 +83,8 @@ impl Cluster {
             Some((own, _)) => {
                 let caught_up_at =
                     self.fleet.lags.get(&standby.copy).and_then(|lag| lag.caught_up_at);
-                says_owner == Some(true) && caught_up_at >= Some(own.received)
+                // That news stands even if the owner has restarted since, and says nothing.
+                says_owner != Some(false) && caught_up_at >= Some(own.received)
             }
             None => says_owner.unwrap_or(self.had_point(standby) != Some(false)),
         }

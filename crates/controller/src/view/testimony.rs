@@ -51,10 +51,11 @@ impl Cluster {
         }
     }
 
-    /// Each disk that is disputed, and the host that claims it.
+    /// Each disk that is disputed, and the host that claims it. A claim from before this generation
+    /// counts, or the owner would thaw whenever it was the first of the two to report again.
     pub(crate) fn disputes(&self) -> impl Iterator<Item = (&Record, &HostName)> {
         self.awaited_hosts().flat_map(move |host| {
-            let copies = self.testimony(host).into_iter().flat_map(|it| it.copies.values());
+            let copies = self.presence(host).into_iter().flat_map(|it| it.copies.values());
             let disputed = copies.filter(move |copy| self.credit(host, copy) == Credit::Disputed);
             disputed.filter_map(move |copy| Some((self.contested(host, copy)?, host)))
         })

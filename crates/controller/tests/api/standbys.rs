@@ -10,6 +10,7 @@ on_both_registries! {
     lag_grows_in_silence_and_through_a_change_of_leader_and_its_alert_clears,
     a_lag_alert_outlasts_a_report_of_unknown_age,
     a_standby_that_lost_its_point_is_seeding_and_offers_nothing,
+    a_standby_that_fell_silent_while_seeding_stays_seeded_when_its_owner_forgets_it,
     without_its_owner_an_async_standby_is_recovered_from_and_never_promoted,
     a_sync_standby_is_promoted_over_a_dead_owner_and_its_move,
     a_promotion_that_loses_its_owner_is_withdrawn_even_if_nobody_waits,
@@ -86,6 +87,23 @@ async fn a_standby_that_lost_its_point_is_seeding_and_offers_nothing(cluster: Cl
     cluster.standby_until("db", |standby| standby.state == StandbyState::Seeding).await;
     let recover = RecoverDisk { new_name: name("new"), from: None };
     assert_refused(cluster.client.recover_disk(&name("db"), &recover).await, "seeding");
+}
+
+async fn a_standby_that_fell_silent_while_seeding_stays_seeded_when_its_owner_forgets_it(
+    mut cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), true).await;
+    cluster.agent("ash").script(|report| report.standbys[0].caught_up = false);
+    cluster.agent("birch").script(|report| report.copies[0].point_taken_at = None);
+    cluster.standby_until("db", |it| it.state == StandbyState::Seeding).await;
+    cluster.stop_until_down("birch").await;
+    cluster.agent("ash").script(|_| {});
+    cluster.standby_until("db", |it| it.state == StandbyState::Behind).await;
+
+    cluster.agent("ash").script(|report| report.standbys.clear());
+    let standby = cluster.standby_until("db", |it| it.lag_seconds > 2.0).await;
+    assert_eq!(standby.state, StandbyState::Behind);
 }
 
 async fn without_its_owner_an_async_standby_is_recovered_from_and_never_promoted(
