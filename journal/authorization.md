@@ -43,6 +43,10 @@ report. So any host could announce a restore, report a copy of any disk with a h
 operator's word would lose the detection of rollbacks that nobody announced. Instead such a generation is marked as hearsay,
 and in it an owner that still serves is believed over a challenger. What is left is in `docs/security.md`.
 
+That rule at first lost stale copies: if the whole registry was gone and the new owner reported first, the former one was a
+stranger to the rebuilt record. No host can make a record vanish, so a record that was rebuilt in this generation takes in any
+copy that claims no later epoch.
+
 ## What the fuzzers found
 
 A staged edit that ended before it began, and a peer's checkpoint number of 2^64 - 1, each overflowed. And redb trusts a file

@@ -33,6 +33,9 @@ pub struct Record {
     #[serde(default)]
     pub rebuilding: Option<Holder>,
     pub retired: Vec<Retired>,
+    /// The registry's generation in which this was made anew from a host's report, if it ever was.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rebuilt_in: Option<u64>,
     /// The hosts that keep a socket for the disk's guest, whoever owns it.
     #[serde(default)]
     pub attached: Vec<HostName>,
@@ -154,6 +157,7 @@ impl Record {
             standby: None,
             rebuilding: None,
             retired: Vec::new(),
+            rebuilt_in: None,
             attached: Vec::new(),
             deleted: false,
         }

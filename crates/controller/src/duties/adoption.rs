@@ -131,6 +131,7 @@ fn recreate(cluster: &Cluster, owner: Holder, copy: &CopyReport) -> Edit {
     };
     let mut record = Record::new(copy.disk, copy.name.clone(), copy.size_bytes, origin, owner);
     (record.epoch, record.unbroken_since) = (copy.memory.won, unbroken_since(copy));
+    record.rebuilt_in = Some(cluster.catalog.mark().generation);
     let Some(namesake) = cluster.catalog.named(&copy.name) else {
         return cluster.edit().create(&record);
     };

@@ -29,18 +29,23 @@ impl Cluster {
 
     pub(crate) fn credit(&self, host: &HostName, copy: &CopyReport) -> Credit {
         let Some(record) = self.contested(host, copy) else { return Credit::Believed };
+        let is_same_disk = record.id == copy.disk;
+        let is_a_claim = copy.memory.won > record.epoch || !is_same_disk;
+        // No host can make another's record vanish, so this loss was real. The record names only
+        // whoever reported first, and its owner can't vouch for the copies that it has left behind.
+        if !is_a_claim && record.rebuilt_in == Some(self.catalog.mark().generation) {
+            return Credit::Believed;
+        }
         let Some(owner) = self.testimony(&record.owner.host) else {
             let heard = self.catalog.heard.get(&record.owner.host);
             let is_removed = heard.is_some_and(|heard| heard.value == Heard::Removed);
             return if is_removed { Credit::Believed } else { Credit::Pending };
         };
-        let is_same_disk = record.id == copy.disk;
         let named = record.copies().find(|(it, _)| it.copy == copy.copy).map(|(it, _)| &it.host);
         let is_named = is_same_disk && named == Some(host);
         // Only its standby can have won without a serving owner's knowing.
         let is_standby = owner.standbys.contains_key(&copy.copy)
             && (is_named || (is_same_disk && named.is_none()));
-        let is_a_claim = copy.memory.won > record.epoch || !is_same_disk;
         match owner.copies.get(&record.owner.copy).map(|it| it.state) {
             None | Some(CopyState::Stale | CopyState::Missing) => Credit::Believed,
             _ if is_standby => Credit::Believed,

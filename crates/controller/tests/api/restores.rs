@@ -9,6 +9,7 @@ on_both_registries! {
     a_former_owner_wins_nothing_from_a_restored_registry,
     a_restored_listing_in_sync_allows_no_promotion,
     a_registry_that_is_lost_for_good_is_rebuilt_from_the_hosts,
+    a_stale_copy_rejoins_a_record_that_was_rebuilt_without_it,
     a_rollback_that_keeps_the_stores_identity_is_noticed,
     a_stranger_gets_the_disk_of_a_closed_owner_only_on_an_operators_word,
     the_next_leader_knows_where_a_silent_hosts_copy_was_seen,
@@ -74,6 +75,19 @@ async fn a_registry_that_is_lost_for_good_is_rebuilt_from_the_hosts(mut cluster:
     cluster.restore(None).await;
     let rebuilt = cluster.disk_until("db", |it| it.serving && it.copies.len() == 2).await;
     assert_eq!((rebuilt.id, rebuilt.owner.as_str(), rebuilt.epoch), (disk.id, "birch", Epoch(2)));
+}
+
+async fn a_stale_copy_rejoins_a_record_that_was_rebuilt_without_it(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.relocate("db", "birch").await;
+    let is_stale = |copy: &agent::CopyReport| copy.state == agent::CopyState::Stale;
+    until(async || cluster.agents["ash"].state.lock().copies.values().any(is_stale).then_some(()))
+        .await;
+    cluster.agent("ash").stop().await;
+    cluster.restore(None).await;
+    cluster.disk_until("db", |it| it.serving).await;
+    cluster.agent("ash").start();
+    assert_eq!(cluster.disk_until("db", |it| it.copies.len() == 2).await.owner.as_str(), "birch");
 }
 
 async fn a_rollback_that_keeps_the_stores_identity_is_noticed(cluster: Cluster) {
