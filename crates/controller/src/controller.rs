@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::Config;
 use crate::failure::{Answer, Failure};
-use crate::fleet::{FRESH_SECONDS, UP_SECONDS};
+use crate::fleet::UP_SECONDS;
 use crate::inbox::Inbox;
 use crate::store::{Edit, RequestEntry, Store};
 use crate::view::Cluster;
@@ -213,7 +213,7 @@ impl Controller {
 
     /// Gives the hosts time to report to a fresh leader, before their absence counts against them.
     pub(crate) async fn await_hosts(&self) {
-        self.await_reports(UP_SECONDS, |cluster| {
+        self.await_reports(|cluster| {
             let is_heard = |host| cluster.is_up(host) && !cluster.catalog.awaits(host);
             cluster.catalog.hosts.keys().all(is_heard)
         })
@@ -222,7 +222,7 @@ impl Controller {
 
     /// Likewise, before progress and lag are shown: these need reports whose age is known.
     pub(crate) async fn await_figures(&self) {
-        self.await_reports(FRESH_SECONDS, |cluster| {
+        self.await_reports(|cluster| {
             let busy = cluster.catalog.index.moving.iter().chain(&cluster.catalog.index.protected);
             cluster.catalog.records(busy).all(|record| {
                 let owner = cluster.presence(&record.owner.host);
@@ -241,9 +241,10 @@ impl Controller {
         .await
     }
 
-    async fn await_reports(&self, seconds: f64, are_in: impl Fn(&Cluster) -> bool) {
+    async fn await_reports(&self, are_in: impl Fn(&Cluster) -> bool) {
         self.cluster.write().fleet.notice_pause();
-        let is_over = |it: &Cluster| !it.leading || it.seconds_listening() >= seconds || are_in(it);
+        let is_over =
+            |it: &Cluster| !it.leading || it.seconds_listening() >= UP_SECONDS || are_in(it);
         self.until(|cluster| is_over(cluster).then_some(())).await;
     }
 

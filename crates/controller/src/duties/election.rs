@@ -6,7 +6,6 @@ use tidewater_api::wire::base_url;
 use tokio::time::{sleep, timeout};
 
 use crate::controller::{Controller, Leader};
-use crate::fleet::Fleet;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -36,7 +35,7 @@ pub(super) async fn run<Term: Future<Output = ()>>(
 fn set_leading(controller: &Controller, leading: bool) {
     tracing::info!("this controller {}", if leading { "leads" } else { "no longer leads" });
     let mut cluster = controller.cluster.write();
-    cluster.fleet = Fleet::new(&cluster.catalog);
+    cluster.fleet = cluster.fleet.renewed(&cluster.catalog);
     cluster.leading = leading;
     controller.leader.send_replace(if leading { Leader::This } else { Leader::Unknown });
 }

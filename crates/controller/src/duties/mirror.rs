@@ -10,7 +10,6 @@ use crate::clock;
 use crate::controller::Controller;
 use crate::failure::Answer;
 use crate::store::{Catalog, News};
-use crate::view::Cluster;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -55,7 +54,8 @@ async fn load(controller: &Controller) -> Answer<Watch> {
     revoke(controller, &catalog);
     {
         let mut cluster = controller.cluster.write();
-        *cluster = Cluster::new(catalog, cluster.leading);
+        cluster.fleet = cluster.fleet.renewed(&catalog);
+        cluster.catalog = catalog;
     }
     *controller.confirmed_at.lock() = Some(Instant::now());
     controller.mirrored.send_replace(Some(revision));

@@ -119,6 +119,15 @@ impl Fleet {
         }
     }
 
+    /// Forgets all but what the moves have sent, which stays true whoever leads.
+    pub(crate) fn renewed(&self, catalog: &Catalog) -> Self {
+        let mut fleet = Self::new(catalog);
+        for (id, progress) in &mut fleet.progress {
+            progress.tally = self.progress.get(id).map(|it| it.tally).unwrap_or_default();
+        }
+        fleet
+    }
+
     pub(crate) fn now(&self) -> Seconds {
         self.started.elapsed().as_secs_f64()
     }

@@ -71,9 +71,13 @@ pub(super) async fn admit(
             }
             Leader::Unknown => {}
         }
+        // No election can be held without the registry, so patience counts from when it answers.
+        if deadline.is_none() && venue == Venue::LeaderIfAny {
+            controller.catch_up().await?;
+        }
         let deadline = *deadline.get_or_insert_with(|| Instant::now() + LEADER_PATIENCE);
         let _ = timeout(FORWARD_RETRY_DELAY, leader.clone().changed()).await;
-        if Instant::now() > deadline {
+        if Instant::now() > deadline && *leader.borrow() != Leader::This {
             match venue {
                 Venue::LeaderIfAny => break,
                 _ => return Err(Failure::unavailable("it cannot reach a leader")),

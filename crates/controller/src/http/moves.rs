@@ -40,8 +40,9 @@ async fn list_moves(
         let (started_at, id) = cursor.split_once('_')?;
         Some((started_at.parse::<jiff::Timestamp>().ok()?, id.parse::<MoveId>().ok()?))
     })?;
+    controller.catch_up().await?;
     controller.await_figures().await;
-    let moves = controller.read_current(|cluster| {
+    controller.read(|cluster| {
         let catalog = &cluster.catalog;
         let entries =
             catalog.index.history.range(range).filter_map(|(_, id)| catalog.moves.get(id));
@@ -54,17 +55,16 @@ async fn list_moves(
         let moves = moves.filter(|it| {
             filter.host.as_ref().is_none_or(|host| [&it.from, &it.to].contains(&host))
         });
-        Ok(page(&paging, moves, |it| format!("{}_{}", it.started_at, it.id)))
-    });
-    moves.await.map(Json)
+        Ok(Json(page(&paging, moves, |it| format!("{}_{}", it.started_at, it.id))))
+    })
 }
 
 /// One move, with its map of what is left to send.
 #[utoipa::path(get, path = "/v1/moves/{id}", tag = "moves", params(("id" = String, Path)),
     responses((status = OK, body = Move)))]
 async fn show_move(State(controller): Shared, Path(id): Path<MoveId>) -> Reply<Move> {
-    controller.await_figures().await;
     controller.catch_up().await?;
+    controller.await_figures().await;
     let has_last_word = |cluster: &Cluster| {
         let ending = cluster.catalog.moves.get(&id).and_then(|entry| entry.ending.as_ref());
         ending.is_none_or(|it| {

@@ -1,6 +1,8 @@
 //! A leader that stands still, and a registry that goes back in time, under real agents.
 
 use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Connection, Pattern};
@@ -29,6 +31,39 @@ fn a_paused_leader_is_replaced_and_says_nothing_stale_when_it_wakes() -> Result<
         writing.wait_for_more()?;
         writing.stop()?;
         cluster.ensure_owner("db", "cedar", &guest)
+    })
+}
+
+#[test]
+fn what_a_move_has_sent_never_falls_while_the_leader_or_etcd_stands_still() -> Result<()> {
+    play(three_hosts()?.store(Store::Etcd { members: 1 }).controllers(2), |cluster| {
+        cluster.small_disk("db", "ash")?;
+        let job = cluster.hold("db", "birch")?;
+        let has_not_fallen = |node: &Node| -> Result<()> {
+            let cli = cluster.cli().through(node.listen_address());
+            let shown = wait_for("an answer", PATIENCE, || Ok(cli.moves()?))?;
+            ensure!(shown[0].bytes_sent >= job.bytes_sent, "{} said {shown:?}", node.name());
+            Ok(())
+        };
+        let controllers: Vec<_> = cluster.with_role(Role::Controller).collect();
+        for (paused, other) in [(0, 1), (1, 0)] {
+            controllers[paused].pause()?;
+            has_not_fallen(controllers[other])?;
+            controllers[paused].resume()?;
+            has_not_fallen(controllers[paused])?;
+        }
+
+        let etcd = cluster.with_role(Role::Etcd).next().context("there is no etcd")?;
+        etcd.pause()?;
+        std::thread::scope(|scope| {
+            // Part of the fault: the term runs out, and then a request's patience with elections.
+            sleep(Duration::from_secs(3));
+            let asking: Vec<_> =
+                controllers.iter().map(|node| scope.spawn(|| has_not_fallen(node))).collect();
+            sleep(Duration::from_secs(5));
+            etcd.resume()?;
+            asking.into_iter().try_for_each(|it| it.join().expect("no panic"))
+        })
     })
 }
 
