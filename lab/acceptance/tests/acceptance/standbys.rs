@@ -1,10 +1,13 @@
 //! Standbys, where they meet moves and failures.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Pattern};
-use tidewater_rig::{Cluster, PATIENCE, StandbyState, wait_for, wait_until};
+use tidewater_device::Request;
+use tidewater_rig::{Cluster, PATIENCE, StandbyState, have_root, wait_for, wait_until};
 
-use crate::stage::{Stage, story};
+use crate::stage::{GIB, Stage, play, story, three_hosts};
 
 /// The standby comes to hold all that an idle guest wrote.
 fn catches_up(cluster: &Cluster, host: &str, guest: &Guest) -> Result<()> {
@@ -81,6 +84,40 @@ fn a_paused_owner_wakes_to_find_its_standby_promoted_and_serves_nothing() -> Res
         ensure!(early.write(0, &[1; 512]).is_err(), "the old owner acknowledged a write");
         cluster.ensure_owner("db", "birch", &guest)
     })
+}
+
+/// The owner's pleas to unlist its standby would arrive, but it would never hear the answer.
+fn promote_past_a_deaf_owner(delay: Duration) -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    play(three_hosts()?.namespaces(), |cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        cluster.cli().standby_add("db", &["--to", "birch", "--sync"])?;
+        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        let early = Connection::open(&cluster.node("ash").copy_uri("db"))?;
+        early.execute(Request::Write { offset: 0, data: vec![7; 4096].into(), fua: true })?;
+
+        cluster.block(&["controller-0", "birch", "cedar"], &["ash"])?;
+        // Part of the fault: time for the owner to give up on its standby.
+        std::thread::sleep(delay);
+        assert_eq!(cluster.cli().standby_promote("db")?.owner, "birch");
+        assert_eq!(
+            Connection::open(&cluster.node("birch").copy_uri("db"))?.read(0, 4096)?,
+            [7; 4096][..]
+        );
+        Ok(())
+    })
+}
+
+#[test]
+fn a_sync_standby_is_promoted_as_its_owner_goes_deaf() -> Result<()> {
+    promote_past_a_deaf_owner(Duration::ZERO)
+}
+
+#[test]
+fn a_sync_standby_is_promoted_after_its_deaf_owner_has_given_up_on_it() -> Result<()> {
+    promote_past_a_deaf_owner(Duration::from_secs(5))
 }
 
 #[test]
