@@ -45,6 +45,13 @@ impl<'a> Owners<'a> {
     fn may_be_standby(&self, connection: &Connection) -> bool {
         let opening = Span { end: connection.first_success(), ..connection.span };
         let Some(after) = self.after(opening) else { return true };
+        // Between two views, it may have swapped roles with its standby and then been replaced.
+        if let Some(Seen { value: before, .. }) = self.before(opening)
+            && before.owner == connection.host
+            && before.standby.as_ref().is_some_and(|standby| self.may_be(&standby.host, opening))
+        {
+            return true;
+        }
         for view in self.by_start.iter().rev().filter(|view| view.span.start <= after.span.end) {
             let role = view.value.copy_on(&connection.host).map(|copy| copy.role);
             let is_named = view.value.standby.as_ref().is_some_and(|it| it.host == connection.host);

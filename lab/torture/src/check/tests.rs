@@ -207,6 +207,20 @@ fn only_the_owner_serves_its_copy() {
 }
 
 #[test]
+fn a_former_owner_serves_a_point_only_if_its_standby_took_over() {
+    let read_the_former_owner = |epoch, successor| {
+        breaches(|story| {
+            story.order(Order::Promote, Outcome::Done);
+            story.read_afresh("ash", Frozen, &[Zero]);
+            story.show(epoch, successor, 0.0);
+        })
+    };
+    assert_eq!(read_the_former_owner(2, "cedar"), []);
+    assert_eq!(read_the_former_owner(2, "birch"), [StaleCopyRead]);
+    assert_eq!(read_the_former_owner(1, "ash"), [StaleCopyRead]);
+}
+
+#[test]
 fn epochs_only_rise_and_have_one_owner() {
     assert_eq!(breaches(|story| story.show(2, "ash", 0.0)), []);
     assert_eq!(breaches(|story| story.show(0, "ash", 0.0)), [Epoch]);
