@@ -90,8 +90,9 @@ fn a_promotion_survives_an_abort_and_the_standbys_removal() {
 }
 
 #[test]
-fn a_copy_is_rebuilt_from_a_sync_standby_through_a_crash() {
-    rebuilding().keeps_every_promise();
+fn a_copy_is_rebuilt_through_a_crash_and_the_standbys_removal() {
+    Scenario { interruptions: vec![Change::RemoveStandby], interruptions_max: 1, ..rebuilding() }
+        .keeps_every_promise();
 }
 
 #[test]
