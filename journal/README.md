@@ -1,0 +1,24 @@
+# Journal
+
+One file for each key decision: the problem, the options with their numbers, and what went wrong.
+
+| file | decision |
+| --- | --- |
+| [hypervisors](hypervisors.md) | what to take from production systems |
+| [baseline](baseline.md) | the commit that later ones are measured against |
+| [handoff](handoff.md) | one swap on one record |
+| [bitmap](bitmap.md) | locked, freeable leaves; the lock-free rival is c697fd6 |
+| [tracking](tracking.md) | staged writes and exact intents; the rivals are in f142a75 |
+| [convergence](convergence.md) | mirror while it is free, then passes; how a link is shared |
+| [data-path](data-path.md) | direct or cached I/O, and compression; the rivals are in f142a75 |
+| [standby](standby.md) | cutting and staging points |
+| [rebuilding](rebuilding.md) | an owner's lost copy, from its sync standby |
+| [resize](resize.md) | growing a disk under its guests |
+| [nbd](nbd.md) | serving NBD |
+| [guests](guests.md) | guests that outlive their agent |
+| [registry](registry.md) | the embedded store, and etcd |
+| [controller](controller.md) | what a controller keeps, and how it stays exact |
+| [admission](admission.md) | which moves copy, and in what order |
+| [scale](scale.md) | what gave way on the road to 2,000 hosts |
+| [tls](tls.md) | identity |
+| [authorization](authorization.md) | what one host may make another do |
