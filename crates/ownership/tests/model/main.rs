@@ -95,11 +95,16 @@ fn a_copy_is_rebuilt_through_a_crash_and_the_standbys_removal() {
         .keeps_every_promise();
 }
 
+/// `TIDEWATER_MODEL_DEPTH=1` adds a crash, which takes too long for every run.
 #[test]
 fn a_copy_is_rebuilt_or_the_standby_is_promoted_but_not_both() {
-    let mut scenario = Scenario { crashes_max: 0, ..rebuilding() };
-    scenario.orders.push(promote(FIRST, BIRCH));
-    scenario.keeps_every_promise();
+    Scenario {
+        interruptions: vec![promote(FIRST, BIRCH)],
+        interruptions_max: 1,
+        crashes_max: 0,
+        ..rebuilding()
+    }
+    .keeps_every_promise();
 }
 
 #[test]
