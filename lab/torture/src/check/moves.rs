@@ -100,7 +100,9 @@ fn find_lie<'a>(
         _ => {
             let destroyed = faults.iter().filter(|fault| fault.kind.destroys_storage());
             let destroyed = destroyed.map(|fault| fault.span.extended(30 * SECOND));
+            let mut deletions = orders(Order::Other(format!("disk delete {}", end.value.disk)));
             let has_cause = orders(Order::Abort(id.clone())).next().is_some()
+                || deletions.any(|deletion| is_done(deletion) && deletion.span.overlaps(life))
                 || is_of_a_refused_promotion(story, &end.value, disk, owners)
                 || destroyed.chain(disk.promotions()).any(|cause| cause.overlaps(life));
             (!has_cause).then_some("it should have tried again")?

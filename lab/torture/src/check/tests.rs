@@ -248,6 +248,20 @@ fn a_move_ends_as_it_is_said_to() {
 }
 
 #[test]
+fn deleting_a_disk_ends_its_move() {
+    let fail_after = |order: &str, outcome| {
+        breaches(|story| {
+            story.show_move("copying");
+            story.order(Order::Other(order.into()), outcome);
+            story.show_move("failed");
+        })
+    };
+    assert_eq!(fail_after("disk delete db", Outcome::Done), []);
+    assert_eq!(fail_after("disk delete db", Outcome::Refused(String::new())), [MoveFaked]);
+    assert_eq!(fail_after("disk delete db-as-1", Outcome::Done), [MoveFaked]);
+}
+
+#[test]
 fn a_refused_promotion_ends_its_own_move_and_no_other() {
     let end_move = |host: &str, state, error: Option<&str>| {
         breaches(|story| {
