@@ -186,5 +186,6 @@ async fn steer(
         }
     });
     decision.await?;
+    controller.await_figures().await;
     shown(controller, id)
 }
