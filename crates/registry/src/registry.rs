@@ -108,10 +108,6 @@ impl fmt::Debug for Watch {
 pub struct Campaign(pub(crate) watch::Receiver<bool>);
 
 impl Campaign {
-    pub fn is_leader(&self) -> bool {
-        *self.0.borrow()
-    }
-
     /// Waits until this candidate leads.
     pub async fn won(&self) {
         self.until(true).await;

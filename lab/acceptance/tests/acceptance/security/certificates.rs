@@ -49,7 +49,7 @@ fn issue(authority: &Path, subject: &str, address: &str, out: &Path) -> Result<(
 }
 
 #[test]
-fn a_cluster_runs_on_an_authority_that_openssl_made() -> Result<()> {
+fn an_authority_that_openssl_made_serves_a_whole_cluster() -> Result<()> {
     let cluster = three_hosts()?.tls(true).build()?;
     let authority = cluster.sandbox().path("company");
     make_authority(&authority)?;
