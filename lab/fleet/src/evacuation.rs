@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::figures::{Figures, percentile};
 use crate::guest::{Crowd, Experience};
 use crate::population::{PATIENCE, Population, Tenant, for_each, until};
-use crate::watcher::{Seen, Watcher};
+use crate::watcher::{Outset, Seen, Watcher};
 
 const WARM_UP: Duration = Duration::from_secs(3);
 /// One in this many of the protected disks that stay has a guest,
@@ -65,10 +65,11 @@ impl Trial {
         figures.note("guests write before the order, MB/s", rate / 1e6);
 
         let revision = client.status().await?.revision;
+        let outset = Outset::take(&client).await?;
         let ordered_at = Instant::now();
         let evacuation = client.evacuate(&self.order).await?;
         figures.at_most("`evacuate` accepted, s", ordered_at.elapsed().as_secs_f64(), 1.0);
-        let watcher = Watcher::start(&client, evacuation, all_disks);
+        let watcher = Watcher::start(&client, outset, evacuation, all_disks);
         let ended = until("the evacuation", async || {
             let seen = watcher.seen();
             let (disks, standbys) = (seen.latest.disks_left, seen.latest.standbys_left);

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Result;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_api::{AlertKind, Client, Evacuation, EventKind, Move, MoveState};
 use tidewater_ownership::DiskName;
@@ -34,25 +35,47 @@ pub(crate) struct Seen {
     pub restarted: Vec<Move>,
 }
 
+/// Where the alerts stood just before an evacuation was ordered.
+#[derive(Debug)]
+pub(crate) struct Outset {
+    cursor: String,
+    lagging: BTreeSet<DiskName>,
+}
+
+impl Outset {
+    /// The cursor comes first, so that every alert is either in the list or in a later event.
+    pub(crate) async fn take(client: &Client) -> Result<Self> {
+        let cursor = client.events(None).await?.cursor;
+        let alerts = client.alerts().await?.into_iter();
+        let lagging = alerts.filter(|alert| alert.kind == AlertKind::StandbyLag);
+        Ok(Self { cursor, lagging: lagging.filter_map(|alert| alert.disk).collect() })
+    }
+}
+
 pub(crate) fn is_under_way(job: &Move) -> bool {
     job.state != MoveState::Queued && !job.state.is_final()
 }
 
 impl Watcher {
     /// `disks` are those to time `disk show` on.
-    pub(crate) fn start(client: &Client, evacuation: Evacuation, disks: Vec<DiskName>) -> Self {
+    pub(crate) fn start(
+        client: &Client,
+        outset: Outset,
+        evacuation: Evacuation,
+        disks: Vec<DiskName>,
+    ) -> Self {
         let seen = Arc::new(Mutex::new(Seen {
             latest: evacuation,
             asked_at: Instant::now(),
             show_seconds: Vec::new(),
-            lagging: BTreeSet::new(),
+            lagging: outset.lagging,
             most_under_way: 0,
             throttled: BTreeSet::new(),
             restarted: Vec::new(),
         }));
         let mut tasks = JoinSet::new();
         tasks.spawn(follow_evacuation(client.clone(), Arc::clone(&seen)));
-        tasks.spawn(follow_alerts(client.clone(), Arc::clone(&seen)));
+        tasks.spawn(follow_alerts(client.clone(), Arc::clone(&seen), outset.cursor));
         tasks.spawn(show_disks(client.clone(), Arc::clone(&seen), disks));
         Self { seen, _tasks: tasks }
     }
@@ -74,15 +97,15 @@ async fn follow_evacuation(client: Client, seen: Arc<Mutex<Seen>>) {
 }
 
 /// From the events, so that no brief alert slips through.
-async fn follow_alerts(client: Client, seen: Arc<Mutex<Seen>>) {
-    let (mut cursor, lag) = (None, AlertKind::StandbyLag.to_string());
+async fn follow_alerts(client: Client, seen: Arc<Mutex<Seen>>, mut cursor: String) {
+    let lag = AlertKind::StandbyLag.to_string();
     loop {
-        if let Ok(news) = client.events(cursor.as_deref()).await {
+        if let Ok(news) = client.events(Some(&cursor)).await {
             let alerts = news.events.into_iter().filter(|event| event.kind == EventKind::Alert);
             let alerts =
                 alerts.filter(|event| event.state == "firing" && event.message.starts_with(&lag));
             seen.lock().lagging.extend(alerts.filter_map(|event| event.disk));
-            cursor = Some(news.cursor);
+            cursor = news.cursor;
         }
         sleep(LOOK_INTERVAL).await;
     }
