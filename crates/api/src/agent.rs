@@ -107,6 +107,9 @@ pub struct CopyReport {
     /// What the guest writes.
     pub write_bytes_per_second: u64,
     pub writes_per_second: u64,
+    /// For an incoming copy: how much its move's source had sent, up to the last frame that came.
+    #[serde(default)]
+    pub bytes_received: u64,
     /// A standby's newest point, as milliseconds of Unix time on the owner's clock.
     pub point_taken_at: Option<u64>,
     /// As the record had it when this copy last opened. Only a restored registry needs telling.

@@ -227,6 +227,7 @@ impl Controller {
             cluster.catalog.records(busy).all(|record| {
                 let owner = cluster.presence(&record.owner.host);
                 owner.is_some_and(|owner| owner.measured_since(cluster.fleet.listening_since))
+                    && cluster.has_heard_of_move(record)
             })
         })
         .await;

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tidewater_api::agent::{
@@ -53,6 +54,7 @@ impl Copy {
             allocated_bytes: volume.image().allocated_bytes(),
             write_bytes_per_second,
             writes_per_second: meters.writes.rate(writes, now),
+            bytes_received: point.map_or(self.bytes_received.load(Ordering::Relaxed), |_| 0),
             point_taken_at: point.map(|point| point.taken_at),
             unbroken_since: match *self.tenure.borrow() {
                 Tenure::Owner { unbroken_since } => Some(unbroken_since),

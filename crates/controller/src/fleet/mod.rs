@@ -191,9 +191,22 @@ impl Fleet {
                         self.seeding.insert(report.copy, report.disk);
                     }
                 }
-                Some(Role::Owner | Role::Incoming) => self.witness(report.copy, report.durable),
+                Some(Role::Owner) => self.witness(report.copy, report.durable),
+                Some(Role::Incoming) => {
+                    self.witness(report.copy, report.durable);
+                    self.hear_destination(record, report.bytes_received);
+                }
                 Some(Role::Retired | Role::Discarded) | None => {}
             }
+        }
+    }
+
+    /// The destination's count stands in for that of a source which this leader has not heard.
+    fn hear_destination(&mut self, record: &Record, bytes_sent: u64) {
+        if let Some(progress) = record.moving.as_ref().and_then(|it| self.progress.get_mut(&it.id))
+        {
+            let seen = Tally { passes: u64::from(bytes_sent > 0), bytes_sent, pause_micros: 0 };
+            progress.tally = higher_tally(progress.tally, seen);
         }
     }
 

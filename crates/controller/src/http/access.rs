@@ -7,8 +7,9 @@ use tidewater_transport::Role;
 pub(super) enum Venue {
     /// It needs only the registry, or is about this process.
     Here,
-    /// The leader knows more, but what was decided can be told, and changed, without one.
+    /// The leader knows more, but what was decided can be told without one.
     LeaderIfAny,
+    /// Moves belong here: whether one is ready, and what it has sent, only the leader hears.
     Leader,
 }
 
@@ -21,8 +22,7 @@ pub(super) fn venue(method: &Method, path: &str) -> Venue {
         ["v1", "agents", _, "swap"]
         | ["v1", "disks", _, "location"]
         | ["v1", "registry", "backup"] => Venue::Here,
-        ["v1", "disks" | "moves", ..] if method == Method::GET => Venue::LeaderIfAny,
-        ["v1", "moves", _, _] => Venue::LeaderIfAny,
+        ["v1", "disks", ..] if method == Method::GET => Venue::LeaderIfAny,
         ["v1", ..] => Venue::Leader,
         _ => Venue::Here,
     }

@@ -86,18 +86,18 @@ pub(super) async fn admit(
     }
 
     parts.extensions.insert(caller);
-    let answer = next.run(Request::from_parts(parts, Body::from(body)));
-    let deposed = async {
-        // Soft state is dropped with the office, so whatever waits on it has to start over.
-        let led = venue != Venue::Here && *leader.borrow() == Leader::This;
-        if !led || leader.changed().await.is_err() {
-            std::future::pending().await
-        }
-    };
+    // Soft state is dropped with the office, so an answer counts only if the term outlasts it.
+    let leads = venue != Venue::Here && *leader.borrow_and_update() == Leader::This;
+    let deposed = || Err(Failure::unavailable("it no longer leads"));
+    if venue == Venue::Leader && !leads {
+        return deposed();
+    }
+    let mut term = leader.clone();
     tokio::select! {
-        biased;
-        () = deposed => Err(Failure::unavailable("it no longer leads")),
-        answer = answer => as_problem(answer).await,
+        Ok(()) = term.changed(), if leads => deposed(),
+        answer = next.run(Request::from_parts(parts, Body::from(body))) => {
+            if leads && leader.has_changed().unwrap_or(true) { deposed() } else { as_problem(answer).await }
+        }
     }
 }
 

@@ -46,6 +46,16 @@ impl Cluster {
             .then_some(report)
     }
 
+    /// Whether either end has told this leader what the record's move has sent. A source that has
+    /// just restarted says nothing of it.
+    pub(crate) fn has_heard_of_move(&self, record: &Record) -> bool {
+        record.moving.as_ref().filter(|job| job.admitted).is_none_or(|job| {
+            let is_new = self.fleet.progress.get(&job.id).is_some_and(|it| it.since > 0.0);
+            let told = self.move_report(record, job).is_some_and(|it| it.tally.bytes_sent > 0);
+            is_new || told || self.presence(&job.to.host).is_some()
+        })
+    }
+
     pub(crate) fn move_state(&self, record: &Record, job: &ownership::Move) -> MoveState {
         if !job.admitted {
             return MoveState::Queued;
@@ -100,6 +110,7 @@ impl Cluster {
             passes: tally.passes,
             bytes_sent: tally.bytes_sent,
             bytes_remaining: 0,
+            is_unheard: under_way.is_some_and(|(record, _)| !self.has_heard_of_move(record)),
             pause_ms: tally.pause_micros as f64 / 1000.0,
             error: ending.and_then(|ending| ending.error.clone()),
             held: job.held,

@@ -9,6 +9,7 @@ on_both_registries! {
     a_held_move_waits_in_ready_and_its_tally_outlives_the_leader,
     an_abort_and_a_handoff_never_both_win,
     ready_is_never_shown_from_an_old_report_and_bytes_sent_never_falls,
+    a_new_leader_learns_what_was_sent_from_the_destination_or_says_that_it_cannot,
     a_move_needs_a_destination_with_room,
     a_move_without_its_peer_fails_after_its_time,
     a_stale_copy_seeds_the_trip_back_or_a_recovery_and_expires,
@@ -90,6 +91,27 @@ async fn ready_is_never_shown_from_an_old_report_and_bytes_sent_never_falls(mut 
     cluster.agent("ash").stop().await;
     cluster.move_until(id, MoveState::Copying).await;
     assert_eq!(cluster.client.abort_move(id).await.unwrap().bytes_sent, 1000);
+}
+
+async fn a_new_leader_learns_what_was_sent_from_the_destination_or_says_that_it_cannot(
+    mut cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    cluster.create("log", "ash").await;
+    cluster.agent("birch").script(|report| {
+        report.copies.iter_mut().for_each(|copy| copy.bytes_received = 1000);
+    });
+    let witnessed = cluster.client.start_move(&held("db", "birch")).await.unwrap().id;
+    let unheard = cluster.client.start_move(&held("log", "beech")).await.unwrap().id;
+    cluster.move_until(witnessed, MoveState::Ready).await;
+    cluster.move_until(unheard, MoveState::Ready).await;
+
+    cluster.agent("ash").stop().await;
+    cluster.agent("beech").stop().await;
+    cluster.replace_leader().await;
+    let shown = until(async || cluster.client.show_move(witnessed).await.ok()).await;
+    assert_eq!((shown.bytes_sent, shown.passes, shown.is_unheard), (1000, 1, false));
+    assert!(cluster.client.show_move(unheard).await.unwrap().is_unheard);
 }
 
 async fn a_move_needs_a_destination_with_room(cluster: Cluster) {
