@@ -23,7 +23,7 @@ pub use inbound::{Inbound, Step};
 pub use link::{Class, Link};
 pub use message::{Content, Frame, Go, Message, Reply, Span, Welcome};
 pub use mirror::{Debts, Gauges, Heir, Mirror, Purpose, Status, Wishes, bequest};
-pub use outbound::{Error, Item, Outbound, Pace};
+pub use outbound::{Error, Item, Outbound, Pace, Rest};
 pub use reader::Reader;
 pub use receive::{Custodian, receive};
 pub use verify::Comparison;

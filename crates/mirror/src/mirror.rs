@@ -9,6 +9,7 @@ use tidewater_volume::{BLOCK_BYTES, Checkpoint, Ledger, Point, Runs, Volume};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::link::Link;
+use crate::outbound::Rest;
 use crate::verify::Comparison;
 
 /// A standby that is owed more runs than "go" can carry is compared by hash after the move.
@@ -90,6 +91,8 @@ pub struct Mirror {
     pub(crate) wishes: watch::Sender<Wishes>,
     pub(crate) status: watch::Sender<Status>,
     pub(crate) gauges: Mutex<Gauges>,
+    /// The running stream's latest.
+    pub(crate) rest: Mutex<Option<Rest>>,
     /// To the stream that is running. A command never reaches a later one.
     pub(crate) commands: Mutex<Option<mpsc::Sender<Command>>>,
 }
@@ -147,6 +150,7 @@ impl Mirror {
             wishes: watch::Sender::default(),
             status: watch::Sender::new(Status { is_lost: true, ..Status::default() }),
             gauges: gauges.into(),
+            rest: None.into(),
             commands: None.into(),
         }
     }
@@ -164,7 +168,8 @@ impl Mirror {
     }
 
     pub fn gauges(&self) -> Gauges {
-        self.gauges.lock().clone()
+        let (gauges, rest) = (self.gauges.lock().clone(), self.rest.lock().clone());
+        Gauges { as_of: gauges.as_of.max(rest.and_then(|rest| rest.as_of())), ..gauges }
     }
 
     /// Has the peer get ready for "go". Like the other commands, `None` if the stream ends first.

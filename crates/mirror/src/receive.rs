@@ -15,7 +15,7 @@ use crate::inbound::{Inbound, Step};
 use crate::message::{Content, Message, Reply, Span};
 use crate::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 
-/// A sender shows signs of life several times a second. Its limit may delay a frame, though.
+/// A sender shows signs of life at least once a second. Its limit may delay a frame, though.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 
 const BUSY_INTERVAL: Duration = Duration::from_secs(2);

@@ -289,6 +289,9 @@ impl Stream<'_> {
                 (gauges.as_of, gauges.has_point) = (Some(as_of), Some(true));
             }
         }
+        if let Some(rest) = outbound.rest() {
+            *self.mirror.rest.lock() = Some(rest);
+        }
         let is_lost = outbound.silence(now) >= LOST_AFTER;
         let status =
             Status { is_connected: true, is_mirroring, is_level: outbound.is_level(), is_lost };
@@ -462,6 +465,7 @@ impl Drop for Leftovers<'_> {
             self.mirror.volume.brake().release();
         }
         Buffer::free_spare();
+        *self.mirror.rest.lock() = None;
         *self.mirror.commands.lock() = None;
         self.mirror.status.send_replace(Status { is_lost: true, ..Status::default() });
     }

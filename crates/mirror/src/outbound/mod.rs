@@ -5,6 +5,7 @@
 //! be sent in the order in which they were planned.
 
 mod handoff;
+mod rest;
 mod turn;
 
 use std::collections::VecDeque;
@@ -17,6 +18,7 @@ use tidewater_volume::{
     Backlog, COUNT_MAX, Checkpoint, Claim, Ledger, Progress, Runs, Tracker, View, Volume,
 };
 
+pub use self::rest::Rest;
 use crate::checkpoints::{Checkpoints, RunUp};
 use crate::convergence::{Convergence, Mode};
 use crate::flight::{Flight, Meaning, bytes_in};
@@ -208,7 +210,7 @@ impl Outbound {
         match self.preparation {
             Preparation::Syncing(_) if self.checkpoints.are_saved() => now,
             Preparation::Syncing(_) => now + Duration::from_millis(10),
-            _ if self.flight.is_empty() => self.heartbeat_at,
+            _ if self.flight.is_empty() => self.next_heartbeat(),
             _ => now + STALL / 6,
         }
     }

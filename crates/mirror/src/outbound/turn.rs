@@ -21,7 +21,7 @@ impl Outbound {
             return self.take_turn(now, unix_millis, pace, None, true);
         }
         let claim_bytes = (pace.may_copy && self.wants_to_copy()).then_some(pace.frame_bytes);
-        let is_due = claim_bytes.is_some() || now >= self.heartbeat_at || self.has_news();
+        let is_due = claim_bytes.is_some() || now >= self.next_heartbeat() || self.has_news();
         if !is_due || !self.flight.has_room() {
             return Ok(0);
         }

@@ -1,0 +1,57 @@
+//! A standby that lacks nothing, and that no guest waits for, is seldom spoken to.
+//!
+//! Most disks idle, so this is most of what standbys cost. Their lag does not suffer: until the
+//! next heartbeat is due, the owner can tell by itself that nothing has been written.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_volume::{Backlog, Tracker, View};
+
+use super::{Outbound, Preparation};
+
+/// How much later a resting stream's heartbeat comes, which makes it one a second.
+const RESPITE: Duration = Duration::from_millis(800);
+
+/// The standby durably has the disk at `sequence`, and need not be heard from before `until`.
+#[derive(Clone, Debug)]
+pub struct Rest {
+    tracker: Arc<Tracker>,
+    view: Arc<View>,
+    sequence: u64,
+    until: Instant,
+}
+
+impl Rest {
+    /// The standby durably has all that was acknowledged before this. `None` after any write.
+    pub fn as_of(&self) -> Option<Instant> {
+        // First, since a write that is acknowledged after this may not be in the backlog yet.
+        let applied_until = self.tracker.applied_until();
+        is_still_at(&self.view.backlog(), self.sequence).then(|| applied_until.min(self.until))
+    }
+}
+
+fn is_still_at(backlog: &Backlog, sequence: u64) -> bool {
+    backlog.is_whole() && backlog.fed_bytes() == 0 && backlog.sequence() == sequence
+}
+
+impl Outbound {
+    pub fn rest(&self) -> Option<Rest> {
+        let points = self.standby.as_ref().filter(|it| it.has_committed && !it.is_catching_up)?;
+        let is_awaited = self.volume.lockstep().wanted(self.view.peer()).is_some();
+        let is_settled = self.flight.is_empty() && matches!(self.preparation, Preparation::Done);
+        let (backlog, sequence) = (self.view.backlog(), points.sent.durable);
+        (is_settled && !is_awaited && !backlog.needs_cut() && is_still_at(&backlog, sequence)).then(
+            || Rest {
+                tracker: Arc::clone(&self.tracker),
+                view: Arc::clone(&self.view),
+                sequence,
+                until: self.heartbeat_at + RESPITE,
+            },
+        )
+    }
+
+    pub(super) fn next_heartbeat(&self) -> Instant {
+        self.rest().map_or(self.heartbeat_at, |rest| rest.until)
+    }
+}
