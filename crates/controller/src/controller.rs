@@ -243,6 +243,10 @@ impl Controller {
     }
 
     async fn await_reports(&self, are_in: impl Fn(&Cluster) -> bool) {
+        // Nearly always, so that a request to read need not wait for every other reader.
+        if self.read(|cluster| cluster.fleet.has_long_listened()) {
+            return;
+        }
         self.cluster.write().fleet.notice_pause();
         let is_over =
             |it: &Cluster| !it.leading || it.seconds_listening() >= UP_SECONDS || are_in(it);

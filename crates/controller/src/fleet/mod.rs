@@ -140,6 +140,12 @@ impl Fleet {
         }
     }
 
+    /// Whether this process has run since `UP_SECONDS` ago with no pause, noticed or not.
+    pub(crate) fn has_long_listened(&self) -> bool {
+        let now = self.now();
+        now - self.last_awake <= FRESH_SECONDS && now - self.listening_since >= UP_SECONDS
+    }
+
     pub(crate) fn stamp(&self) -> Stamp {
         let micros = self.started.elapsed().as_micros().try_into().unwrap_or(u64::MAX);
         Stamp { clock: self.clock, micros }
