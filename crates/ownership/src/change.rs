@@ -238,7 +238,7 @@ impl Record {
             }
             Change::Admit(id) => self.job(*id)?.admitted = true,
             Change::Redirect { id, to } => {
-                let (job, _) = self.end_move(*id, Outcome::Aborted, now)?;
+                let (job, _) = self.end_move(*id, Outcome::Aborted(None), now)?;
                 self.expect_room_for(to)?;
                 self.moving = Some(Move { to: to.clone(), admitted: false, ..job });
             }
@@ -246,7 +246,7 @@ impl Record {
             Change::SetLimit { id, bytes_per_second } => {
                 self.job(*id)?.limit_bytes_per_second = *bytes_per_second;
             }
-            Change::Abort(id) => return self.end_move(*id, Outcome::Aborted, now).map(Some),
+            Change::Abort(id) => return self.end_move(*id, Outcome::Aborted(None), now).map(Some),
             Change::Fail { id, reason } => {
                 return self.end_move(*id, Outcome::Failed(reason.clone()), now).map(Some);
             }
@@ -305,7 +305,8 @@ impl Record {
             Change::Detach(host) => self.attached.retain(|attached| attached != host),
             Change::Delete => {
                 self.attached.clear();
-                let ended = self.fail_any_move("the disk was deleted", now);
+                let cause = "the disk was deleted".to_owned();
+                let ended = self.end_any_move(Outcome::Aborted(Some(cause)), now);
                 self.discard_standbys(now);
                 self.retire(self.owner.clone(), Some(self.epoch), now);
                 self.retired.iter_mut().for_each(|retired| retired.discard = true);
@@ -369,7 +370,10 @@ impl Record {
         if self.owner != *owner {
             ended = match self.moving.take_if(|job| job.to == *owner) {
                 Some(job) => Some((job, Outcome::Completed(Tally::default()))),
-                None => self.fail_any_move("the registry was restored from a backup", now),
+                None => {
+                    let reason = "the registry was restored from a backup".to_owned();
+                    self.end_any_move(Outcome::Failed(reason), now)
+                }
             };
             if self.standby_holders().any(|holder| holder.host == owner.host) {
                 self.discard_standbys(now);
@@ -398,9 +402,9 @@ impl Record {
         Ok((job, outcome))
     }
 
-    fn fail_any_move(&mut self, reason: &str, now: UnixSeconds) -> Option<(Move, Outcome)> {
+    fn end_any_move(&mut self, outcome: Outcome, now: UnixSeconds) -> Option<(Move, Outcome)> {
         let id = self.moving.as_ref()?.id;
-        self.end_move(id, Outcome::Failed(reason.to_owned()), now).ok()
+        self.end_move(id, outcome, now).ok()
     }
 
     fn discard_standbys(&mut self, now: UnixSeconds) {

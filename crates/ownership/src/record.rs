@@ -87,7 +87,8 @@ pub struct Move {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
     Completed(Tally),
-    Aborted,
+    /// With a cause, unless the move's end was asked for.
+    Aborted(Option<String>),
     Failed(String),
 }
 

@@ -87,7 +87,7 @@ fn of_a_commit_and_an_abort_exactly_one_wins() {
     let abort = Change::Abort(FIRST);
     for (winner, outcome, loser) in [
         (&commit(BIRCH, 1), Outcome::Completed(Tally::default()), &abort),
-        (&abort, Outcome::Aborted, &commit(BIRCH, 1)),
+        (&abort, Outcome::Aborted(None), &commit(BIRCH, 1)),
     ] {
         let applied = moving.apply(winner, 0).unwrap();
         assert_eq!(applied.ended, Some((job(FIRST, BIRCH), outcome)));

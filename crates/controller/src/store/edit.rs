@@ -126,7 +126,9 @@ impl Edit {
 fn ending(outcome: Outcome, reason: Option<&str>) -> Ending {
     let (state, error, tally) = match outcome {
         Outcome::Completed(tally) => (MoveState::Completed, None, tally),
-        Outcome::Aborted => (MoveState::Aborted, reason.map(str::to_owned), Tally::default()),
+        Outcome::Aborted(cause) => {
+            (MoveState::Aborted, cause.or(reason.map(str::to_owned)), Tally::default())
+        }
         Outcome::Failed(reason) => (MoveState::Failed, Some(reason), Tally::default()),
     };
     Ending { state, error, tally, at: Timestamp::now() }

@@ -84,7 +84,8 @@ fn deleting_a_disk_in_the_middle_of_its_move_leaves_nothing_in_the_way() -> Resu
         let incoming = cluster.image("doomed", "birch")?;
 
         cluster.cli().disk_delete("doomed")?;
-        cluster.cli().wait_for_move(&job.id, MoveState::Failed)?;
+        let ended = cluster.cli().wait_for_move(&job.id, MoveState::Aborted)?;
+        assert_eq!(ended.error.as_deref(), Some("the disk was deleted"));
         wait_until("the incoming image to go", PATIENCE, || Ok(!incoming.exists()))?;
         cluster.move_to("next", "birch")?;
         cluster.ensure_owner("next", "birch", &guest)
