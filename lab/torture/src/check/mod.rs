@@ -1,6 +1,7 @@
 //! Holds a history against the promises. Pure: the same history always gets the same verdict.
 
 mod counts;
+mod handoffs;
 mod ledger;
 mod moves;
 mod ownership;
@@ -14,6 +15,7 @@ pub use counts::Counts;
 pub use verdict::{Breach, Violation};
 
 use crate::history::{Answer, DiskHistory, Export, History, RECOVERY};
+use handoffs::Handoffs;
 use ledger::Ledger;
 use ownership::Owners;
 use verdict::Findings;
@@ -34,10 +36,10 @@ pub fn check(history: &History) -> Vec<Violation> {
     }
     for (name, disk) in &history.disks {
         findings.disk = Some(name.clone());
-        let owners = Owners::new(disk);
+        let (owners, handoffs) = (Owners::new(disk), Handoffs::new(disk));
         let ledger = Ledger::new(disk, &history.faults, &owners);
-        ownership::check(disk, &owners, &mut findings);
-        moves::check(disk, &history.faults, &owners, &mut findings);
+        ownership::check(disk, &owners, &handoffs, &mut findings);
+        moves::check(disk, &history.faults, &owners, &handoffs, &mut findings);
         let points = standby::check(disk, &history.faults, &ledger, &mut findings);
         reads::check(disk, &ledger, points, &mut findings);
         check_calms(history, disk, &mut findings);

@@ -1,10 +1,9 @@
 //! Promises 3 and 4, as the operator sees them: what commands say is what happened.
 
-use std::collections::BTreeMap;
-
 use tidewater_rig::{CopyRole, Move, MoveState, StandbyMode, StandbyState};
 
 use super::{
+    handoffs::{Handoffs, decision},
     ownership::Owners,
     verdict::{Breach, Findings},
 };
@@ -16,13 +15,10 @@ pub(super) fn check(
     disk: &DiskHistory,
     faults: &[Fault],
     owners: &Owners,
+    handoffs: &Handoffs,
     findings: &mut Findings,
 ) {
-    let mut stories: BTreeMap<&str, Vec<&Seen<Move>>> = BTreeMap::new();
-    for seen in &disk.moves {
-        stories.entry(&seen.value.id).or_default().push(seen);
-    }
-    for story in stories.values() {
+    for story in &handoffs.stories {
         if let Some((seen, lie)) = find_lie(story, disk, faults, owners) {
             let evidence = || format!("{lie}: {:?}; {}", seen.value, owners.describe(seen.span));
             findings.add(Breach::MoveFaked, seen.span.end, evidence);
@@ -31,17 +27,10 @@ pub(super) fn check(
     for view in &owners.by_start {
         let Some(last) = owners.before(view.span) else { continue };
         let between = Span { start: last.span.start, end: view.span.end };
-        let could_have_moved_it = |story: &Vec<&Seen<Move>>| {
-            story.iter().any(|seen| seen.value.to.as_ref() == Some(&view.value.owner))
-                && story.iter().all(|seen| match seen.value.state {
-                    MoveState::Aborted | MoveState::Failed => false,
-                    MoveState::Completed => seen.span.end >= between.start,
-                    _ => true,
-                })
-        };
+        let goes_there = |job: &Move| job.to.as_ref() == Some(&view.value.owner);
         if last.value.owner != view.value.owner
-            && !disk.promotions().any(|promotion| promotion.overlaps(between))
-            && !stories.values().any(could_have_moved_it)
+            && !handoffs.may_have_promoted(between)
+            && !handoffs.may_have_moved(between, goes_there)
         {
             let evidence = || format!("from {:?} to {:?}", last.value, view.value);
             findings.add(Breach::OwnerChanged, view.span.end, evidence);
@@ -80,10 +69,7 @@ fn find_lie<'a>(
     }
     let orders = |order: Order| disk.commands.iter().filter(move |it| it.order == order);
     let is_done = |command: &Command| command.outcome == Outcome::Done;
-    let undecided = story
-        .iter()
-        .rfind(|seen| !seen.value.state.is_final() && seen.value.state != MoveState::Switching);
-    let life = Span { start: undecided.map_or(0, |seen| seen.span.start), end: end.span.end };
+    let life = decision(story);
     let lie = match state {
         MoveState::Completed if orders(Order::Abort(id.clone())).any(is_done) => "it was aborted",
         MoveState::Completed if !to.as_ref().is_some_and(|to| owners.may_be(to, life)) => {
@@ -96,13 +82,14 @@ fn find_lie<'a>(
             let was_promoted = disk.promotions().any(|promotion| promotion.overlaps(life));
             (is_held && !was_promoted).then_some("it was held")?
         }
-        // No fault lasts as long as `--give-up`, so nothing else may end a move.
+        MoveState::Failed => "no fault lasts as long as `--give-up`",
         _ => {
             let destroyed = faults.iter().filter(|fault| fault.kind.destroys_storage());
             let destroyed = destroyed.map(|fault| fault.span.extended(30 * SECOND));
             let mut deletions = orders(Order::Other(format!("disk delete {}", end.value.disk)));
+            let blames_deletion = end.value.error.as_ref().is_some_and(|it| it.contains("deleted"));
             let has_cause = orders(Order::Abort(id.clone())).next().is_some()
-                || deletions.any(|deletion| is_done(deletion) && deletion.span.overlaps(life))
+                || blames_deletion && deletions.any(|it| is_done(it) && it.span.overlaps(life))
                 || is_of_a_refused_promotion(story, &end.value, disk, owners)
                 || destroyed.chain(disk.promotions()).any(|cause| cause.overlaps(life));
             (!has_cause).then_some("it should have tried again")?

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_rig::{CopyRole, Disk};
+use tidewater_rig::{CopyRole, Disk, Move};
 
-use super::verdict::{Breach, Findings};
+use super::{
+    handoffs::Handoffs,
+    verdict::{Breach, Findings},
+};
 use crate::history::{Action, Answer, Connection, DiskHistory, Export, Seen, Span};
 
 /// What `disk show` said, which is never stale.
@@ -42,15 +45,21 @@ impl<'a> Owners<'a> {
     }
 
     /// False if the host had been seen as no standby since it was last seen as the owner.
-    fn may_be_standby(&self, connection: &Connection) -> bool {
+    fn may_be_standby(&self, connection: &Connection, handoffs: &Handoffs) -> bool {
         let opening = Span { end: connection.first_success(), ..connection.span };
         let Some(after) = self.after(opening) else { return true };
         // Between two views, it may have swapped roles with its standby and then been replaced.
-        if let Some(Seen { value: before, .. }) = self.before(opening)
+        if let Some(Seen { span: shown, value: before }) = self.before(opening)
             && before.owner == connection.host
-            && before.standby.as_ref().is_some_and(|standby| self.may_be(&standby.host, opening))
+            && let Some(standby) = &before.standby
+            && self.may_be(&standby.host, opening)
         {
-            return true;
+            let between = Span { start: shown.start, end: opening.end };
+            let is_swap =
+                |job: &Move| job.from == before.owner && job.to.as_ref() == Some(&standby.host);
+            if handoffs.may_have_promoted(between) || handoffs.may_have_moved(between, is_swap) {
+                return true;
+            }
         }
         for view in self.by_start.iter().rev().filter(|view| view.span.start <= after.span.end) {
             let role = view.value.copy_on(&connection.host).map(|copy| copy.role);
@@ -71,7 +80,12 @@ impl<'a> Owners<'a> {
     }
 }
 
-pub(super) fn check(disk: &DiskHistory, owners: &Owners, findings: &mut Findings) {
+pub(super) fn check(
+    disk: &DiskHistory,
+    owners: &Owners,
+    handoffs: &Handoffs,
+    findings: &mut Findings,
+) {
     for Seen { span, value: view } in &disk.views {
         let has_fallen = owners.before(*span).is_some_and(|last| last.value.epoch > view.epoch);
         let owning = view.copies.iter().filter(|copy| copy.role == CopyRole::Owner);
@@ -81,7 +95,6 @@ pub(super) fn check(disk: &DiskHistory, owners: &Owners, findings: &mut Findings
                 .add(Breach::Epoch, span.end, || format!("{view:?}: {}", owners.describe(*span)));
         }
     }
-    let promotions: Vec<_> = disk.promotions().collect();
     for connection in &disk.connections {
         let (host, export) = (&connection.host, connection.export);
         let mut is_first_read = true;
@@ -94,11 +107,11 @@ pub(super) fn check(disk: &DiskHistory, owners: &Owners, findings: &mut Findings
                 }
                 // An old owner has until `promote` returns to stop serving reads.
                 (Export::Copy, Action::Read { .. }) => {
-                    let is_in_grace = || promotions.iter().any(|it| it.overlaps(span));
+                    let is_in_grace = || handoffs.may_have_promoted(span);
                     (Breach::StaleCopyRead, owners.may_be(host, span) || is_in_grace())
                 }
                 (Export::Frozen, Action::Read { .. }) if std::mem::take(&mut is_first_read) => {
-                    (Breach::StaleCopyRead, owners.may_be_standby(connection))
+                    (Breach::StaleCopyRead, owners.may_be_standby(connection, handoffs))
                 }
                 _ => continue,
             };

@@ -83,7 +83,11 @@ impl Story {
     }
 
     fn show_move(&mut self, state: &str) {
-        let job = json!({"id": "m", "disk": "db", "from": "ash", "to": "birch", "state": state,
+        self.show_move_to("birch", state, None);
+    }
+
+    fn show_move_to(&mut self, to: &str, state: &str, error: Option<&str>) {
+        let job = json!({"id": "m", "disk": "db", "from": "ash", "to": to, "state": state, "error": error,
                          "passes": 0, "bytes_sent": 0, "bytes_remaining": 0});
         let seen = Seen { span: self.tick(), value: serde_json::from_value(job).unwrap() };
         self.disk().moves.push(seen);
@@ -221,6 +225,42 @@ fn a_former_owner_serves_a_point_only_if_its_standby_took_over() {
 }
 
 #[test]
+fn an_unseen_epoch_makes_a_standby_of_the_owner_only_after_a_promotion_or_a_move_to_the_standby() {
+    let read_ash = |before: fn(&mut Story), after: fn(&mut Story)| {
+        breaches(|story| {
+            before(story);
+            story.read_afresh("ash", Frozen, &[Zero]);
+            story.show(4, "ash", 0.0);
+            after(story);
+        })
+    };
+    let nothing = |_: &mut Story| {};
+    let promote = |story: &mut Story| story.order(Order::Promote, Outcome::Done);
+    let refuse = |story: &mut Story| story.order(Order::Promote, Outcome::Refused("no".into()));
+    let to_the_standby = |story: &mut Story| {
+        story.show_move_to("cedar", "ready", None);
+        story.show_move_to("cedar", "switching", None);
+    };
+    let elsewhere = |story: &mut Story| story.show_move("switching");
+    assert_eq!(read_ash(promote, nothing), []);
+    assert_eq!(read_ash(to_the_standby, nothing), []);
+    assert_eq!(read_ash(nothing, nothing), [StaleCopyRead]);
+    assert_eq!(read_ash(refuse, nothing), [StaleCopyRead]);
+    assert_eq!(read_ash(elsewhere, nothing), [StaleCopyRead]);
+    assert_eq!(read_ash(nothing, promote), [StaleCopyRead]);
+    assert_eq!(read_ash(nothing, to_the_standby), [StaleCopyRead]);
+}
+
+#[test]
+fn a_move_that_was_undecided_afterwards_does_not_explain_a_new_owner() {
+    let found = breaches(|story| {
+        story.show(2, "birch", 0.0);
+        story.show_move("copying");
+    });
+    assert_eq!(found, [OwnerChanged]);
+}
+
+#[test]
 fn epochs_only_rise_and_have_one_owner() {
     assert_eq!(breaches(|story| story.show(2, "ash", 0.0)), []);
     assert_eq!(breaches(|story| story.show(0, "ash", 0.0)), [Epoch]);
@@ -242,23 +282,27 @@ fn a_move_ends_as_it_is_said_to() {
     assert_eq!(end(Order::Abort, "aborted", "ash"), []);
     assert_eq!(end(Order::Complete, "completed", "ash"), [MoveFaked]);
     assert_eq!(end(Order::Complete, "failed", "ash"), [MoveFaked]);
+    assert_eq!(end(Order::Abort, "failed", "ash"), [MoveFaked]);
     assert_eq!(end(Order::Abort, "completed", "birch"), [MoveFaked]);
     assert_eq!(end(Order::Other, "completed", "birch"), [MoveFaked]);
     assert_eq!(end(Order::Abort, "aborted", "birch"), [OwnerChanged]);
 }
 
 #[test]
-fn deleting_a_disk_ends_its_move() {
-    let fail_after = |order: &str, outcome| {
+fn deleting_a_disk_aborts_its_move_and_says_so() {
+    let end_after = |order: &str, outcome, state, error| {
         breaches(|story| {
             story.show_move("copying");
             story.order(Order::Other(order.into()), outcome);
-            story.show_move("failed");
+            story.show_move_to("birch", state, error);
         })
     };
-    assert_eq!(fail_after("disk delete db", Outcome::Done), []);
-    assert_eq!(fail_after("disk delete db", Outcome::Refused(String::new())), [MoveFaked]);
-    assert_eq!(fail_after("disk delete db-as-1", Outcome::Done), [MoveFaked]);
+    let (delete, why) = ("disk delete db", Some("the disk was deleted"));
+    assert_eq!(end_after(delete, Outcome::Done, "aborted", why), []);
+    assert_eq!(end_after(delete, Outcome::Done, "failed", why), [MoveFaked]);
+    assert_eq!(end_after(delete, Outcome::Done, "aborted", None), [MoveFaked]);
+    assert_eq!(end_after(delete, Outcome::Refused(String::new()), "aborted", why), [MoveFaked]);
+    assert_eq!(end_after("disk delete db-as-1", Outcome::Done, "aborted", why), [MoveFaked]);
 }
 
 #[test]
@@ -266,9 +310,7 @@ fn a_refused_promotion_ends_its_own_move_and_no_other() {
     let end_move = |host: &str, state, error: Option<&str>| {
         breaches(|story| {
             story.order(Order::Promote, Outcome::Refused("cannot promote: cedar went down".into()));
-            story.show_move(state);
-            let job = &mut story.disk().moves[0].value;
-            (job.to, job.error) = (Some(host.into()), error.map(Into::into));
+            story.show_move_to(host, state, error);
         })
     };
     let quoted = Some("cedar went down");

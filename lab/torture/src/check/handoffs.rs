@@ -1,0 +1,50 @@
+//! When a disk can have changed hands, going by its moves and promotions.
+
+use std::collections::BTreeMap;
+
+use tidewater_rig::{Move, MoveState};
+
+use crate::history::{DiskHistory, NEVER, Seen, Span};
+
+pub(super) struct Handoffs<'a> {
+    /// For each move, all the sightings of it.
+    pub(super) stories: Vec<Vec<&'a Seen<Move>>>,
+    promotions: Vec<Span>,
+}
+
+impl<'a> Handoffs<'a> {
+    pub(super) fn new(disk: &'a DiskHistory) -> Self {
+        let mut stories: BTreeMap<&str, Vec<_>> = BTreeMap::new();
+        for seen in &disk.moves {
+            stories.entry(&seen.value.id).or_default().push(seen);
+        }
+        Self { stories: stories.into_values().collect(), promotions: disk.promotions().collect() }
+    }
+
+    pub(super) fn may_have_promoted(&self, within: Span) -> bool {
+        self.promotions.iter().any(|promotion| promotion.overlaps(within))
+    }
+
+    /// Whether a move that `fits` may have handed the disk over `within` this time.
+    pub(super) fn may_have_moved(&self, within: Span, fits: impl Fn(&Move) -> bool) -> bool {
+        let is_called_off =
+            |seen: &&Seen<Move>| matches!(seen.value.state, MoveState::Aborted | MoveState::Failed);
+        self.stories.iter().any(|story| {
+            story.iter().any(|seen| fits(&seen.value))
+                && !story.iter().any(is_called_off)
+                && decision(story).overlaps(within)
+        })
+    }
+}
+
+/// When a move's end was decided: after it was last seen short of switching, and before it was
+/// first seen to have ended.
+pub(super) fn decision(story: &[&Seen<Move>]) -> Span {
+    let is_undecided = |state: MoveState| !state.is_final() && state != MoveState::Switching;
+    let undecided = story.iter().rfind(|seen| is_undecided(seen.value.state));
+    let ended = story.iter().find(|seen| seen.value.state.is_final());
+    Span {
+        start: undecided.map_or(0, |seen| seen.span.start),
+        end: ended.map_or(NEVER, |seen| seen.span.end),
+    }
+}
