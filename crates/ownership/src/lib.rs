@@ -9,11 +9,15 @@ mod continuity;
 mod custody;
 mod ids;
 mod record;
+mod refusal;
+mod rules;
 
-pub use change::{Applied, Change, Refusal};
+pub use change::Change;
 pub use continuity::{BadContinuity, Continuity};
 pub use custody::{Action, Custody, Event, Memory, Standing};
 pub use ids::{BadName, CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
 pub use record::{
     Holder, Mode, Move, Origin, Outcome, Record, Retired, Role, Standby, Tally, UnixSeconds,
 };
+pub use refusal::Refusal;
+pub use rules::Applied;

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
 
+/// The hosts that a disk may be attached to. A guest needs one, and two while it migrates.
+pub(crate) const ATTACHED_MAX: usize = 16;
+
 /// For people and for retention. No promise rests on it.
 pub type UnixSeconds = u64;
 

@@ -1,0 +1,39 @@
+//! The disk as a whole: its size, where it is attached, and its end.
+
+use crate::ids::{Epoch, HostName};
+use crate::record::{ATTACHED_MAX, Move, Outcome, Record, UnixSeconds};
+use crate::refusal::{Refusal, require};
+
+impl Record {
+    pub(super) fn grow(&mut self, size_bytes: u64) -> Result<(), Refusal> {
+        self.expect_at_rest()?;
+        require(size_bytes >= self.size_bytes, Refusal::Shrink(self.size_bytes))?;
+        self.size_bytes = size_bytes;
+        Ok(())
+    }
+
+    pub(super) fn attach(&mut self, host: &HostName) -> Result<(), Refusal> {
+        self.expect_born()?;
+        if !self.attached.contains(host) {
+            require(self.attached.len() < ATTACHED_MAX, Refusal::Attachments)?;
+            self.attached.push(host.clone());
+        }
+        Ok(())
+    }
+
+    pub(super) fn delete(&mut self, now: UnixSeconds) -> Option<(Move, Outcome)> {
+        self.attached.clear();
+        let cause = "the disk was deleted".to_owned();
+        let ended = self.end_any_move(Outcome::Aborted(Some(cause)), now);
+        self.discard_standbys(now);
+        self.retire(self.owner.clone(), Some(self.epoch), now);
+        self.retired.iter_mut().for_each(|retired| retired.discard = true);
+        self.deleted = true;
+        ended
+    }
+
+    /// A disk is born when its first copy has been made, and has claimed an epoch.
+    pub(super) fn expect_born(&self) -> Result<(), Refusal> {
+        require(self.epoch > Epoch::UNBORN, Refusal::Unborn)
+    }
+}

@@ -1,0 +1,137 @@
+//! Winning the next epoch. Of all who ask from one epoch, the first wins and the rest are refused.
+
+use crate::ids::{CopyId, Epoch, MoveId};
+use crate::record::{Holder, Move, Outcome, Record, Tally, UnixSeconds};
+use crate::refusal::{Refusal, require};
+
+impl Record {
+    pub(super) fn claim(
+        &mut self,
+        copy: CopyId,
+        from: Epoch,
+        lost_writes: bool,
+        size_bytes: u64,
+    ) -> Result<(), Refusal> {
+        require(self.owner.copy == copy, Refusal::Copy(copy))?;
+        if self.epoch == Epoch::UNBORN {
+            self.size_bytes = size_bytes;
+        }
+        self.advance(from, lost_writes)
+    }
+
+    pub(super) fn commit(
+        &mut self,
+        copy: CopyId,
+        from: Epoch,
+        id: MoveId,
+        tally: Tally,
+        now: UnixSeconds,
+    ) -> Result<(Move, Outcome), Refusal> {
+        self.advance(from, false)?;
+        self.hand_over(id, copy, from, tally, now)
+    }
+
+    pub(super) fn seize(
+        &mut self,
+        copy: CopyId,
+        from: Epoch,
+        id: MoveId,
+        lost_writes: bool,
+        now: UnixSeconds,
+    ) -> Result<(Move, Outcome), Refusal> {
+        let standby = self.standby_mut()?;
+        require(standby.holder.copy == copy, Refusal::Copy(copy))?;
+        require(standby.in_sync_from.is_some(), Refusal::OutOfSync)?;
+        require(self.job(id)?.may_seize, Refusal::Held(id))?;
+        self.advance(from, lost_writes)?;
+        self.hand_over(id, copy, from, Tally::default(), now)
+    }
+
+    pub(super) fn supplant(
+        &mut self,
+        copy: CopyId,
+        from: Epoch,
+        now: UnixSeconds,
+    ) -> Result<(), Refusal> {
+        require(self.in_sync().is_some(), Refusal::OutOfSync)?;
+        let new = self.rebuilding.take_if(|holder| holder.copy == copy);
+        let old = std::mem::replace(&mut self.owner, new.ok_or(Refusal::Copy(copy))?);
+        // The standby may have lost power too.
+        self.advance(from, true)?;
+        self.retire(old, Some(from), now);
+        Ok(())
+    }
+
+    pub(super) fn adopt(
+        &mut self,
+        owner: &Holder,
+        epoch: Epoch,
+        unbroken_since: Epoch,
+        size_bytes: u64,
+        now: UnixSeconds,
+    ) -> Result<Option<(Move, Outcome)>, Refusal> {
+        require(epoch > self.epoch, Refusal::Epoch { expected: epoch, now: self.epoch })?;
+        let mut ended = None;
+        if self.owner != *owner {
+            ended = match self.moving.take_if(|job| job.to == *owner) {
+                Some(job) => Some((job, Outcome::Completed(Tally::default()))),
+                None => {
+                    let reason = "the registry was restored from a backup".to_owned();
+                    self.end_any_move(Outcome::Failed(reason), now)
+                }
+            };
+            if self.standby_holders().any(|holder| holder.host == owner.host) {
+                self.discard_standbys(now);
+            }
+            self.retired.retain(|retired| retired.holder != *owner);
+            self.rebuilding.take_if(|holder| holder == owner);
+            let old = std::mem::replace(&mut self.owner, owner.clone());
+            self.retire(old, Some(self.epoch), now);
+        }
+        self.size_bytes = self.size_bytes.max(size_bytes);
+        self.epoch = Epoch(epoch.0 - 1);
+        self.advance(self.epoch, false)?;
+        self.unbroken_since = unbroken_since;
+        Ok(ended)
+    }
+
+    pub(super) fn expect_epoch(&self, expected: Epoch) -> Result<(), Refusal> {
+        require(self.epoch == expected, Refusal::Epoch { expected, now: self.epoch })
+    }
+
+    /// The only way up for the epoch, restored backups aside.
+    fn advance(&mut self, from: Epoch, lost_writes: bool) -> Result<(), Refusal> {
+        self.expect_epoch(from)?;
+        self.epoch = from.next();
+        if lost_writes {
+            self.unbroken_since = self.epoch;
+        }
+        if let Some(standby) = &mut self.standby {
+            standby.in_sync_from = None;
+        }
+        Ok(())
+    }
+
+    fn hand_over(
+        &mut self,
+        id: MoveId,
+        copy: CopyId,
+        from: Epoch,
+        tally: Tally,
+        now: UnixSeconds,
+    ) -> Result<(Move, Outcome), Refusal> {
+        let job = self.job(id)?.clone();
+        require(job.to.copy == copy, Refusal::Copy(copy))?;
+        require(job.admitted && !job.held, Refusal::Held(id))?;
+        let old = std::mem::replace(&mut self.owner, job.to.clone());
+        if self.is_promotion(&job) {
+            self.standby_mut()?.holder = Holder { host: old.host.clone(), copy: job.successor };
+            // The successor takes over the bytes, unless they are in a file of the operator's.
+            self.retire(old, Some(from), now).discard = true;
+        } else {
+            self.retire(old, Some(from), now);
+        }
+        self.moving = None;
+        Ok((job, Outcome::Completed(tally)))
+    }
+}

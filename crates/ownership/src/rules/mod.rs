@@ -1,0 +1,87 @@
+//! What each [`Change`] requires of a record, and does to it.
+//!
+//! The rules work on a clone, so one that refuses halfway has changed nothing.
+
+mod copies;
+mod disk;
+mod epochs;
+mod moves;
+mod standbys;
+
+use crate::change::Change;
+use crate::record::{Move, Outcome, Record, UnixSeconds};
+use crate::refusal::{Refusal, require};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Applied {
+    pub record: Record,
+    /// To be stored in the same transaction as the record.
+    pub ended: Option<(Move, Outcome)>,
+}
+
+impl Record {
+    pub fn apply(&self, change: &Change, now: UnixSeconds) -> Result<Applied, Refusal> {
+        require(!self.deleted || matches!(change, Change::Release { .. }), Refusal::Deleted)?;
+        let mut record = self.clone();
+        record.version += 1;
+        let ended = record.change(change, now)?;
+        if record.in_sync().is_none()
+            && let Some(unfinished) = record.rebuilding.take()
+        {
+            record.retire(unfinished, None, now).discard = true;
+        }
+        Ok(Applied { record, ended })
+    }
+
+    /// Returns the move that the change ended, if any.
+    fn change(
+        &mut self,
+        change: &Change,
+        now: UnixSeconds,
+    ) -> Result<Option<(Move, Outcome)>, Refusal> {
+        let mut ended = None;
+        match change {
+            Change::Claim { copy, from, lost_writes, size_bytes } => {
+                self.claim(*copy, *from, *lost_writes, *size_bytes)?
+            }
+            Change::Commit { copy, from, id, tally } => {
+                ended = Some(self.commit(*copy, *from, *id, *tally, now)?)
+            }
+            Change::Seize { copy, from, id, lost_writes } => {
+                ended = Some(self.seize(*copy, *from, *id, *lost_writes, now)?)
+            }
+            Change::Supplant { copy, from } => self.supplant(*copy, *from, now)?,
+            Change::Adopt { owner, epoch, unbroken_since, size_bytes } => {
+                ended = self.adopt(owner, *epoch, *unbroken_since, *size_bytes, now)?
+            }
+
+            Change::StartMove(job) => self.start_move(job)?,
+            Change::Admit(id) => self.job(*id)?.admitted = true,
+            Change::Redirect { id, to } => self.redirect(*id, to, now)?,
+            Change::LetGo(id) => self.job(*id)?.held = false,
+            Change::SetLimit { id, bytes_per_second } => {
+                self.job(*id)?.limit_bytes_per_second = *bytes_per_second
+            }
+            Change::Abort(id) => ended = Some(self.end_move(*id, Outcome::Aborted(None), now)?),
+            Change::Fail { id, reason } => {
+                ended = Some(self.end_move(*id, Outcome::Failed(reason.clone()), now)?)
+            }
+
+            Change::AddStandby { holder, mode } => self.add_standby(holder, *mode)?,
+            Change::Enrol { copy, standby, from } => self.enrol(*copy, *standby, *from)?,
+            Change::RemoveStandby => self.remove_standby(now)?,
+            Change::RehomeStandby(to) => self.rehome_standby(to.as_ref(), now)?,
+            Change::ReplaceStandby { with } => self.replace_standby(*with, now)?,
+            Change::Rebuild { copy } => self.rebuild(*copy)?,
+
+            Change::Discard { copy } => self.retired_mut(*copy)?.discard = true,
+            Change::Release { copy } => self.release(*copy)?,
+
+            Change::Grow { size_bytes } => self.grow(*size_bytes)?,
+            Change::Attach(host) => self.attach(host)?,
+            Change::Detach(host) => self.attached.retain(|attached| attached != host),
+            Change::Delete => ended = self.delete(now),
+        }
+        Ok(ended)
+    }
+}

@@ -1,0 +1,64 @@
+//! A move's start, and its ends other than a handoff.
+
+use crate::ids::MoveId;
+use crate::record::{Holder, Move, Outcome, Record, UnixSeconds};
+use crate::refusal::Refusal;
+
+impl Record {
+    pub(super) fn start_move(&mut self, job: &Move) -> Result<(), Refusal> {
+        self.expect_at_rest()?;
+        if !self.is_promotion(job) {
+            self.expect_room_for(&job.to)?;
+        }
+        self.moving = Some(job.clone());
+        Ok(())
+    }
+
+    pub(super) fn redirect(
+        &mut self,
+        id: MoveId,
+        to: &Holder,
+        now: UnixSeconds,
+    ) -> Result<(), Refusal> {
+        let (job, _) = self.end_move(id, Outcome::Aborted(None), now)?;
+        self.expect_room_for(to)?;
+        self.moving = Some(Move { to: to.clone(), admitted: false, ..job });
+        Ok(())
+    }
+
+    pub(super) fn end_move(
+        &mut self,
+        id: MoveId,
+        outcome: Outcome,
+        now: UnixSeconds,
+    ) -> Result<(Move, Outcome), Refusal> {
+        let job = self.moving.take_if(|job| job.id == id).ok_or(Refusal::MoveEnded(id))?;
+        if job.admitted && !self.is_promotion(&job) {
+            self.retire(job.to.clone(), None, now);
+        }
+        Ok((job, outcome))
+    }
+
+    pub(super) fn end_any_move(
+        &mut self,
+        outcome: Outcome,
+        now: UnixSeconds,
+    ) -> Option<(Move, Outcome)> {
+        let id = self.moving.as_ref()?.id;
+        self.end_move(id, outcome, now).ok()
+    }
+
+    pub(super) fn job(&mut self, id: MoveId) -> Result<&mut Move, Refusal> {
+        self.moving.as_mut().filter(|job| job.id == id).ok_or(Refusal::MoveEnded(id))
+    }
+
+    pub(super) fn expect_at_rest(&self) -> Result<(), Refusal> {
+        self.expect_born()?;
+        self.moving.as_ref().map_or(Ok(()), |job| Err(Refusal::Moving(job.id)))
+    }
+
+    pub(super) fn expect_no_promotion(&self) -> Result<(), Refusal> {
+        let promotion = self.moving.as_ref().filter(|job| self.is_promotion(job));
+        promotion.map_or(Ok(()), |job| Err(Refusal::Moving(job.id)))
+    }
+}

@@ -1,0 +1,89 @@
+//! A disk's standby: listing it, moving it, and rebuilding an owner from it.
+
+use crate::ids::{CopyId, Position};
+use crate::record::{Holder, Mode, Record, Standby, UnixSeconds};
+use crate::refusal::{Refusal, require};
+
+impl Record {
+    pub(super) fn add_standby(&mut self, holder: &Holder, mode: Mode) -> Result<(), Refusal> {
+        self.expect_born()?;
+        if let Some(standby) = &self.standby {
+            return Err(Refusal::HasStandby(standby.holder.host.clone()));
+        }
+        self.expect_room_for(holder)?;
+        let holder = holder.clone();
+        self.standby = Some(Standby { holder, mode, in_sync_from: None, replacement: None });
+        Ok(())
+    }
+
+    pub(super) fn enrol(
+        &mut self,
+        owner: CopyId,
+        standby: CopyId,
+        from: Position,
+    ) -> Result<(), Refusal> {
+        require(self.owner.copy == owner, Refusal::Copy(owner))?;
+        self.expect_epoch(from.epoch)?;
+        let listed = self.standby_mut()?;
+        let is_sync = listed.holder.copy == standby && listed.mode == Mode::Sync;
+        require(is_sync, Refusal::Copy(standby))?;
+        listed.in_sync_from = listed.in_sync_from.max(Some(from));
+        Ok(())
+    }
+
+    pub(super) fn remove_standby(&mut self, now: UnixSeconds) -> Result<(), Refusal> {
+        require(self.standby.is_some(), Refusal::NoStandby)?;
+        self.expect_no_promotion()?;
+        self.discard_standbys(now);
+        Ok(())
+    }
+
+    pub(super) fn rehome_standby(
+        &mut self,
+        to: Option<&Holder>,
+        now: UnixSeconds,
+    ) -> Result<(), Refusal> {
+        if let Some(old) = self.standby_mut()?.replacement.take() {
+            self.retire(old, None, now).discard = true;
+        }
+        if let Some(to) = to {
+            self.expect_room_for(to)?;
+        }
+        self.standby_mut()?.replacement = to.cloned();
+        Ok(())
+    }
+
+    pub(super) fn replace_standby(
+        &mut self,
+        with: CopyId,
+        now: UnixSeconds,
+    ) -> Result<(), Refusal> {
+        self.expect_no_promotion()?;
+        let standby = self.standby_mut()?;
+        let new = standby.replacement.take_if(|holder| holder.copy == with);
+        let old = std::mem::replace(&mut standby.holder, new.ok_or(Refusal::Copy(with))?);
+        standby.in_sync_from = None;
+        self.retire(old, None, now).discard = true;
+        Ok(())
+    }
+
+    pub(super) fn rebuild(&mut self, copy: CopyId) -> Result<(), Refusal> {
+        require(self.in_sync().is_some(), Refusal::OutOfSync)?;
+        let host = self.owner.host.clone();
+        let is_new = self.rebuilding.is_none() && self.role(copy).is_none();
+        require(is_new, Refusal::Occupied(host.clone()))?;
+        self.rebuilding = Some(Holder { host, copy });
+        Ok(())
+    }
+
+    pub(super) fn discard_standbys(&mut self, now: UnixSeconds) {
+        for holder in self.standby_holders().cloned().collect::<Vec<_>>() {
+            self.retire(holder, None, now).discard = true;
+        }
+        self.standby = None;
+    }
+
+    pub(super) fn standby_mut(&mut self) -> Result<&mut Standby, Refusal> {
+        self.standby.as_mut().ok_or(Refusal::NoStandby)
+    }
+}
