@@ -7,8 +7,7 @@ mod daemon;
 mod demo;
 mod exit;
 mod output;
-mod recipes;
-mod tables;
+mod present;
 mod wait;
 
 use std::process::ExitCode;

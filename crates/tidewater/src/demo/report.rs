@@ -6,7 +6,7 @@ use tidewater_ownership::{DiskName, HostName};
 
 use super::guest::Pattern;
 use crate::output::ForPeople;
-use crate::tables::table;
+use crate::present::table;
 
 #[derive(Debug, Serialize)]
 pub(super) struct Report {

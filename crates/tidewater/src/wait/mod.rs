@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::progress::{Line, Progress};
-use crate::tables::evacuation_left;
+use crate::present::evacuation_left;
 
 const REFRESH: Duration = Duration::from_millis(250);
 /// However many events there are, looks are no closer together than this.

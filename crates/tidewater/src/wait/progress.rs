@@ -8,7 +8,7 @@ use tidewater_api::units::show_size;
 use tidewater_api::{Move, MoveState};
 
 use crate::output::remark;
-use crate::tables::move_note;
+use crate::present::move_note;
 
 /// How often a log hears of work that stays in one phase.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);

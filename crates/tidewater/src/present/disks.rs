@@ -1,0 +1,84 @@
+//! Disks, their copies and their standbys.
+
+use tidewater_api::units::{show_seconds, show_size};
+use tidewater_api::{Disk, Standby, Verification};
+use tidewater_ownership::Mode;
+
+use super::layout::{Row, cells, fields, or_dash, table};
+use crate::output::ForPeople;
+
+impl Row for Disk {
+    const HEADINGS: &[&str] = &["DISK", "SIZE", "USED", "OWNER", "EPOCH", "STATE", "VM", "STANDBY"];
+    const WHEN_NONE: &str = "No disks.";
+
+    fn cells(&self) -> Vec<String> {
+        cells![
+            self.name,
+            show_size(self.size_bytes),
+            show_size(self.allocated_bytes),
+            self.owner,
+            self.epoch,
+            disk_state(self),
+            or_dash(self.vm.as_ref()),
+            or_dash(self.standby.as_ref().map(standby)),
+        ]
+    }
+}
+
+impl ForPeople for Disk {
+    fn for_people(&self) -> String {
+        let (size, used) = (show_size(self.size_bytes), show_size(self.allocated_bytes));
+        let attached: Vec<_> = self.attached.iter().map(|host| host.as_str()).collect();
+        let origin = self.recovered_from.as_ref().map(|from| {
+            let age = from.age_seconds.map_or("of unknown age".to_owned(), |seconds| {
+                format!("as the disk was {} ago", show_seconds(seconds))
+            });
+            format!("the {} copy on {}, {age}", from.role, from.host)
+        });
+        let summary = fields([
+            ("Disk", Some(format!("{}, {}", self.name, disk_state(self)))),
+            ("Size", Some(format!("{size}, of which {used} is allocated"))),
+            ("Owner", Some(format!("{}, at epoch {}", self.owner, self.epoch))),
+            ("Attach", Some(self.attach_uri.clone())),
+            ("Sockets on", (!attached.is_empty()).then(|| attached.join(", "))),
+            ("VM", self.vm.clone()),
+            ("Move", self.moving.map(|id| id.to_string())),
+            ("Standby", self.standby.as_ref().map(standby)),
+            ("Made from", origin),
+        ]);
+        let copies = self.copies.iter().map(|copy| {
+            let problem = copy.problem.as_deref().unwrap_or_default();
+            cells![copy.host, copy.role, copy.epoch, copy.uri, copy.path.display(), problem]
+        });
+        format!("{summary}\n\n{}", table(&["HOST", "ROLE", "EPOCH", "URI", "PATH"], copies))
+    }
+}
+
+fn disk_state(disk: &Disk) -> &'static str {
+    match (disk.moving, disk.serving) {
+        (Some(_), _) => "moving",
+        (None, true) => "serving",
+        (None, false) => "not serving",
+    }
+}
+
+fn standby(standby: &Standby) -> String {
+    let mode = if standby.mode == Mode::Sync { "sync" } else { "async" };
+    let lag = show_seconds(standby.lag_seconds);
+    let mut text = format!("{} ({mode}, {}, lag {lag})", standby.host, standby.state);
+    text.extend(standby.moving_to.as_ref().map(|host| format!(", moving to {host}")));
+    text.extend(standby.error.as_ref().map(|error| format!(": {error}")));
+    text
+}
+
+impl ForPeople for Verification {
+    fn for_people(&self) -> String {
+        if self.compared.is_empty() {
+            return format!("{} has no second copy that should equal its owner's.", self.disk);
+        }
+        let rows = self.compared.iter().map(|copy| {
+            cells![copy.host, show_size(copy.bytes_compared), show_size(copy.bytes_different)]
+        });
+        table(&["HOST", "COMPARED", "DIFFERENT"], rows)
+    }
+}

@@ -1,0 +1,11 @@
+//! What people see of each of the API's types.
+
+mod attachment;
+mod disks;
+mod hosts;
+mod layout;
+mod monitoring;
+mod moves;
+
+pub(crate) use layout::table;
+pub(crate) use moves::{evacuation_left, move_note};

@@ -1,0 +1,46 @@
+//! Alerts, events, and the state of the cluster.
+
+use tidewater_api::{Alert, Event, Events, Status};
+
+use super::layout::{Row, cells, fields, joined, moment, or_dash};
+use crate::output::ForPeople;
+
+impl Row for Alert {
+    const HEADINGS: &[&str] = &["ALERT", "DISK", "HOST", "SINCE", "MESSAGE"];
+    const WHEN_NONE: &str = "No alerts are firing.";
+
+    fn cells(&self) -> Vec<String> {
+        let (disk, host) = (or_dash(self.disk.as_ref()), or_dash(self.host.as_ref()));
+        cells![self.kind, disk, host, moment(self.since), self.message]
+    }
+}
+
+impl ForPeople for Event {
+    fn for_people(&self) -> String {
+        format!("{}  {:10}  {:9}  {}", moment(self.at), self.kind, self.state, self.message)
+    }
+}
+
+impl ForPeople for Events {
+    fn for_people(&self) -> String {
+        let lines: String = self.events.iter().map(|event| event.for_people() + "\n").collect();
+        format!("{lines}For what follows: --after {}", self.cursor)
+    }
+}
+
+impl ForPeople for Status {
+    fn for_people(&self) -> String {
+        let registry = format!("generation {}, revision {}", self.generation, self.revision);
+        let awaited = format!("until these hosts report: {}", joined(&self.awaited_hosts));
+        fields([
+            ("Leader", Some(self.leader.clone())),
+            ("Registry", Some(registry)),
+            ("Frozen", (!self.awaited_hosts.is_empty()).then_some(awaited)),
+            ("Hosts", Some(format!("{} of {} are up", self.hosts_up, self.hosts))),
+            ("Disks", Some(self.disks.to_string())),
+            ("Standbys", Some(self.standbys.to_string())),
+            ("Moves", Some(self.moves.to_string())),
+            ("Alerts", Some(self.alerts.to_string())),
+        ])
+    }
+}

@@ -1,0 +1,108 @@
+//! Moves, and the evacuations that are made of them.
+
+use tidewater_api::units::{show_rate, show_seconds, show_size};
+use tidewater_api::{Evacuation, EvacuationState, Move, MoveState};
+
+use super::layout::{Row, cells, fields, joined, moment, or_dash, table, took};
+use crate::output::ForPeople;
+
+impl Row for Move {
+    const HEADINGS: &[&str] = &["MOVE", "DISK", "FROM", "TO", "STATE", "SENT", "LEFT", "NOTE"];
+    const WHEN_NONE: &str = "No moves.";
+
+    fn cells(&self) -> Vec<String> {
+        let (sent, left) = (show_size(self.bytes_sent), show_size(self.bytes_remaining));
+        cells![self.id, self.disk, self.from, self.to, self.state, sent, left, move_note(self)]
+    }
+}
+
+impl ForPeople for Move {
+    fn for_people(&self) -> String {
+        let running = !self.state.is_final();
+        fields([
+            ("Move", Some(self.id.to_string())),
+            ("Disk", Some(format!("{}, from {} to {}", self.disk, self.from, self.to))),
+            ("State", Some(self.state.to_string())),
+            ("Sent", Some(show_size(self.bytes_sent))),
+            ("Left", running.then(|| show_size(self.bytes_remaining))),
+            ("Passes", Some(self.passes.to_string())),
+            ("Limit", self.limit_bytes_per_second.map(show_rate)),
+            ("Took", took(self.started_at, self.ended_at)),
+            ("Evacuation", self.evacuation.clone()),
+            ("Note", Some(move_note(self)).filter(|note| !note.is_empty())),
+        ])
+    }
+}
+
+/// The one thing most worth knowing about a move, beyond its state.
+pub(crate) fn move_note(job: &Move) -> String {
+    if job.state == MoveState::Completed {
+        return format!("the guest paused for {:.1} ms", job.pause_ms);
+    }
+    if let Some(obstacle) = job.error.as_ref().or(job.waiting.as_ref()) {
+        return obstacle.clone();
+    }
+    match job.state {
+        MoveState::Ready if job.held => format!("held: `tidewater move complete {}`", job.id),
+        MoveState::Copying | MoveState::Mirroring => {
+            let (copying, dirtying) = (job.copy_bytes_per_second, job.dirty_bytes_per_second);
+            let mut note = format!("copy {}, dirty {}", show_rate(copying), show_rate(dirtying));
+            note.extend(job.seconds_left.map(|left| format!(", {} to go", show_seconds(left))));
+            if job.throttled >= 0.01 {
+                note += &format!(", guest slowed by {:.0}%", job.throttled * 100.0);
+            }
+            note
+        }
+        _ => String::new(),
+    }
+}
+
+impl Row for Evacuation {
+    const HEADINGS: &[&str] = &["EVACUATION", "STATE", "STARTED", "LEFT", "HOSTS"];
+    const WHEN_NONE: &str = "No evacuations.";
+
+    fn cells(&self) -> Vec<String> {
+        let left = or_dash(evacuation_left(self));
+        cells![self.id, self.state, moment(self.started_at), left, joined(&self.hosts)]
+    }
+}
+
+impl ForPeople for Evacuation {
+    fn for_people(&self) -> String {
+        let real = self.state != EvacuationState::Planned;
+        let mut parts = vec![fields([
+            ("Evacuation", Some(if real { &self.id } else { "a plan: nothing changed" }.into())),
+            ("Hosts", Some(joined(&self.hosts))),
+            ("State", real.then(|| self.state.to_string())),
+            ("Sent", real.then(|| show_size(self.bytes_sent))),
+            ("Left", evacuation_left(self)),
+            ("Took", took(self.started_at, self.ended_at).filter(|_| real)),
+            ("Error", self.error.clone()),
+        ])];
+        if real && !self.moves.is_empty() {
+            parts.push(self.moves.for_people());
+        } else if !self.moves.is_empty() {
+            let plan = self.moves.iter();
+            let plan =
+                plan.map(|job| cells![job.disk, job.from, job.to, show_size(job.bytes_remaining)]);
+            parts.push(table(&["DISK", "FROM", "TO", "TO SEND"], plan));
+        }
+        if !self.blocked.is_empty() {
+            let blocked = self.blocked.iter().map(|blocked| cells![blocked.disk, blocked.reason]);
+            parts.push(table(&["BLOCKED", "WHY"], blocked));
+        }
+        parts.join("\n\n")
+    }
+}
+
+/// What has yet to leave, unless all has.
+pub(crate) fn evacuation_left(evacuation: &Evacuation) -> Option<String> {
+    let counted = |count, noun| format!("{count} {noun}{}", if count == 1 { "" } else { "s" });
+    let mut text = counted(evacuation.disks_left, "disk");
+    if evacuation.standbys_left > 0 {
+        text += &format!(", {}", counted(evacuation.standbys_left, "standby"));
+    }
+    text += &format!(", {}", show_size(evacuation.bytes_remaining));
+    text.extend(evacuation.seconds_left.map(|left| format!(", about {}", show_seconds(left))));
+    (evacuation.state != EvacuationState::Completed).then_some(text)
+}
