@@ -1,0 +1,45 @@
+//! Answers other agents, for the parts that the registry gives them.
+
+mod admission;
+mod sessions;
+
+use std::sync::Arc;
+
+use tidewater_transport::{Listener, Lobby};
+
+use self::admission::{Doorman, Grant};
+use self::sessions::Sessions;
+use crate::copy;
+use crate::greeting::PATIENCE;
+use crate::host::Host;
+
+const GREETINGS_MAX: usize = 512;
+
+pub(crate) async fn serve(listener: Listener, host: Arc<Host>) {
+    let (doorman, sessions) = (Doorman { host }, Arc::new(Sessions::default()));
+    let lobby = Lobby::new(GREETINGS_MAX, PATIENCE);
+    loop {
+        let (connection, sessions) = (listener.accept().await, Arc::clone(&sessions));
+        // Whoever has no right to anything never leaves the lobby.
+        let admitted = lobby.admit(connection.origin(), doorman.clone().admit(connection));
+        tokio::spawn(async move {
+            let served = async {
+                match admitted.await? {
+                    Some((connection, Grant::Stream { copy, record, epoch })) => {
+                        copy::take_stream(copy, &record, epoch, connection).await
+                    }
+                    Some((connection, Grant::Forward { copy, session, attempt })) => {
+                        sessions.forward(connection, copy, session, attempt).await
+                    }
+                    Some((connection, Grant::Fetch { copy, epoch })) => {
+                        copy::lend_point(copy, epoch, connection).await
+                    }
+                    None => Ok(()),
+                }
+            };
+            if let Err(error) = served.await {
+                tracing::debug!(%error, "a peer's connection ended");
+            }
+        });
+    }
+}

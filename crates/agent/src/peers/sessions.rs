@@ -1,0 +1,119 @@
+//! The owner's end of the guests' requests that other hosts forward.
+//!
+//! A session is one guest's connection to the forwarding host, and an attempt is one connection
+//! from there to here. A request that a session sends again must not have its first try land later,
+//! over newer data. So an attempt is served only once every request of the one before has ended.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_ownership::CopyId;
+use tidewater_transport::{Connection, on_own_thread};
+use tokio_util::sync::CancellationToken;
+
+use crate::copy::{Copy, Tenure};
+use crate::greeting::{Answer, Session, answer};
+use crate::guests::OwnCopy;
+
+const SESSIONS_MAX: usize = 2048;
+/// For each host and copy, so that no peer takes the places of the others.
+const SESSIONS_PER_PEER_MAX: usize = 2 * tidewater_nbd::CONNECTIONS_PER_EXPORT_MAX;
+
+#[derive(Default)]
+pub(super) struct Sessions(Mutex<HashMap<Key, Attempt>>);
+
+type Key = (CopyId, Session);
+
+/// The newest connection of a session.
+#[derive(Clone)]
+struct Attempt {
+    number: u64,
+    stop: CancellationToken,
+    /// Held by the attempt whose requests are running.
+    turn: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// Whether two sessions come through one host, to one copy.
+fn is_alike(one: &Key, other: &Key) -> bool {
+    (one.0, &one.1.through) == (other.0, &other.1.through)
+}
+
+impl Sessions {
+    pub(super) async fn forward(
+        &self,
+        mut connection: Connection,
+        copy: Arc<Copy>,
+        session: Session,
+        number: u64,
+    ) -> io::Result<()> {
+        let key = (copy.id(), session);
+        self.end_other_incarnations(&key).await;
+        let tenure = *copy.tenure.borrow();
+        let (Tenure::Owner { unbroken_since }, false) = (tenure, copy.volume.gate().is_refusing())
+        else {
+            let refusal = Answer::Refused("the copy does not own the disk".into());
+            return answer(&mut connection, &refusal).await;
+        };
+        let Some(Attempt { stop, turn, .. }) = self.supersede(&key, number) else {
+            let refusal = Answer::Refused("too late, or too many sessions".into());
+            return answer(&mut connection, &refusal).await;
+        };
+        let Some(turn) = stop.run_until_cancelled(turn.lock()).await else { return Ok(()) };
+        let revoked = copy.context.security.revoked(connection.peer());
+        let (size_bytes, device) = (copy.volume.size_bytes(), OwnCopy::new(copy));
+        let served = on_own_thread("forwarded", connection, async move |mut connection| {
+            answer(&mut connection, &Answer::Forward { unbroken_since, size_bytes }).await?;
+            let stop = async { stop.run_until_cancelled(revoked).await.unwrap_or_default() };
+            tidewater_nbd::transmit(connection, &device, stop).await
+        })
+        .await;
+        drop(turn);
+        self.forget(&key, number);
+        served?
+    }
+
+    /// What a dead agent forwarded may still be waiting here, while its guest is back already.
+    async fn end_other_incarnations(&self, key: &Key) {
+        let is_other =
+            |other: &Key| is_alike(key, other) && other.1.incarnation != key.1.incarnation;
+        let others: Vec<_> = (self.0.lock().iter())
+            .filter(|(other, _)| is_other(other))
+            .map(|(other, attempt)| (other.clone(), attempt.clone()))
+            .collect();
+        others.iter().for_each(|(_, attempt)| attempt.stop.cancel());
+        for (other, attempt) in others {
+            drop(attempt.turn.lock().await);
+            self.forget(&other, attempt.number);
+        }
+    }
+
+    fn forget(&self, key: &Key, number: u64) {
+        let mut sessions = self.0.lock();
+        if sessions.get(key).is_some_and(|newest| newest.number == number) {
+            sessions.remove(key);
+        }
+    }
+
+    fn supersede(&self, key: &Key, number: u64) -> Option<Attempt> {
+        let mut sessions = self.0.lock();
+        let turn = match sessions.get(key) {
+            Some(newest) if newest.number >= number => return None,
+            Some(older) => {
+                older.stop.cancel();
+                Arc::clone(&older.turn)
+            }
+            None if sessions.len() >= SESSIONS_MAX => return None,
+            None if sessions.keys().filter(|other| is_alike(key, other)).count()
+                >= SESSIONS_PER_PEER_MAX =>
+            {
+                return None;
+            }
+            None => Arc::default(),
+        };
+        let attempt = Attempt { number, stop: CancellationToken::new(), turn };
+        sessions.insert(key.clone(), attempt.clone());
+        Some(attempt)
+    }
+}
