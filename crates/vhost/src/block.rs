@@ -4,9 +4,9 @@ use bytes::Bytes;
 use tidewater_device::{PAYLOAD_BYTES_MAX, Request, SECTOR_BYTES};
 use virtio_bindings::virtio_blk::*;
 
+use crate::fault::{Fault, require};
 use crate::memory::Memory;
 use crate::ring::{Buffer, Chain};
-use crate::{Fault, require};
 
 pub(crate) const FEATURES: u64 = 1 << VIRTIO_BLK_F_SIZE_MAX
     | 1 << VIRTIO_BLK_F_SEG_MAX

@@ -10,7 +10,7 @@ use vm_memory::{
     VolatileMemory,
 };
 
-use crate::Fault;
+use crate::fault::Fault;
 
 const LOG_PAGE_BYTES: u64 = 4096;
 

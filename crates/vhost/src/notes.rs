@@ -15,7 +15,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use vm_memory::{MmapRegion, VolatileMemory};
 
-use crate::{Stamp, memory};
+use crate::disk::Stamp;
+use crate::memory;
 
 pub(crate) const RING_SIZE_MAX: u16 = 1024;
 const HEADER_WORDS: usize = 3;

@@ -12,9 +12,9 @@ use virtio_bindings::virtio_ring::{
     VRING_AVAIL_F_NO_INTERRUPT, VRING_DESC_F_INDIRECT, VRING_DESC_F_NEXT, VRING_DESC_F_WRITE,
 };
 
+use crate::fault::{Fault, require};
 use crate::memory::Memory;
 use crate::notes::{RING_SIZE_MAX, RingNotes};
-use crate::{Fault, require};
 
 const DESCRIPTOR_BYTES: u32 = 16;
 /// Both halves of a ring start with flags, then an index, then their entries.

@@ -21,10 +21,11 @@ use vhost::vhost_user::message::FrontendReq;
 use vhost::vhost_user::{BackendReqHandler, Error as ProtocolError};
 
 use crate::block::{self, Command, Outcome};
+use crate::disk::{Disk, Stamp};
+use crate::fault::Fault;
 use crate::notes::Standing;
 use crate::ring::Buffer;
-use crate::setup::Setup;
-use crate::{Disk, Fault, Stamp, watch};
+use crate::setup::{Setup, watch};
 
 /// No request is taken while this many are running, or they hold this much.
 const RUNNING_MAX: usize = 1024;

@@ -2,17 +2,20 @@
 
 use std::fs::File;
 use std::io;
+use std::os::fd::OwnedFd;
 
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 use vhost::VhostUserMemoryRegionBase;
 use vhost::vhost_user::message::*;
 use vhost::vhost_user::{Error, GpuBackend, Result, VhostUserBackendReqHandlerMut};
 use virtio_bindings::virtio_config::VIRTIO_F_VERSION_1;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_INDIRECT_DESC;
 
+use crate::block;
 use crate::memory::{self, Memory};
 use crate::notes::{Notes, RING_SIZE_MAX, Standing};
 use crate::ring::{Layout, Ring};
-use crate::{block, watch};
 
 #[derive(Default)]
 pub(crate) struct Setup {
@@ -261,4 +264,9 @@ impl VhostUserBackendReqHandlerMut for Setup {
     fn get_shmem_config(&mut self) -> Result<VhostUserShMemConfig> {
         unsupported()
     }
+}
+
+pub(crate) fn watch(descriptor: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
+    // SAFETY: it owns the descriptor, which this crate never replaces.
+    Ok(unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?)
 }

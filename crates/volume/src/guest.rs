@@ -7,12 +7,10 @@ use std::sync::Arc;
 use tidewater_device::{Error, Extent, Reply, Request};
 
 use crate::edit::{Edit, in_memory, pieces, within};
+use crate::extents::extents;
 use crate::storage::File;
 use crate::tracking::{PIECE_BYTES_MAX, Staged};
 use crate::volume::Volume;
-
-/// The most extents in one answer.
-const EXTENTS_MAX: usize = 2048;
 
 /// Runs work that waits for a device on another thread.
 pub async fn unblock<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
@@ -187,21 +185,4 @@ impl Volume {
         let volume = Arc::clone(self);
         unblock(move || work(&volume)).await
     }
-}
-
-/// Describes `bytes`, or the start of it, given its parts that hold data.
-pub(crate) fn extents(
-    data: impl Iterator<Item = io::Result<Range<u64>>>,
-    bytes: Range<u64>,
-) -> io::Result<Vec<Extent>> {
-    let mut extents = Vec::new();
-    let mut offset = bytes.start;
-    for data in data.chain([Ok(bytes.end..bytes.end)]).take(EXTENTS_MAX / 2) {
-        let data = data?;
-        extents.push(Extent { length: data.start - offset, hole: true });
-        extents.push(Extent { length: data.end - data.start, hole: false });
-        offset = data.end;
-    }
-    extents.retain(|extent| extent.length > 0);
-    Ok(extents)
 }

@@ -11,6 +11,7 @@ mod buffer;
 pub mod crash;
 mod edit;
 mod exclusion;
+mod extents;
 mod gate;
 mod guest;
 mod image;

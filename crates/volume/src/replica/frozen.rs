@@ -10,7 +10,7 @@ use tidewater_bitmap::Bitmap;
 use tidewater_device::{Error, Extent};
 
 use crate::edit::{BLOCK_BYTES, Edit, blocks_of, bytes_of, overlap, pieces, within};
-use crate::guest::extents;
+use crate::extents::extents;
 use crate::image::Image;
 use crate::state::Point;
 use crate::storage::{Directory, File};

@@ -1,0 +1,26 @@
+//! Where a range has data, and where holes.
+
+use std::io;
+use std::ops::Range;
+
+use tidewater_device::Extent;
+
+/// The most extents in one answer.
+const EXTENTS_MAX: usize = 2048;
+
+/// Describes `bytes`, or the start of it, given its parts that hold data.
+pub(crate) fn extents(
+    data: impl Iterator<Item = io::Result<Range<u64>>>,
+    bytes: Range<u64>,
+) -> io::Result<Vec<Extent>> {
+    let mut extents = Vec::new();
+    let mut offset = bytes.start;
+    for data in data.chain([Ok(bytes.end..bytes.end)]).take(EXTENTS_MAX / 2) {
+        let data = data?;
+        extents.push(Extent { length: data.start - offset, hole: true });
+        extents.push(Extent { length: data.end - data.start, hole: false });
+        offset = data.end;
+    }
+    extents.retain(|extent| extent.length > 0);
+    Ok(extents)
+}
