@@ -45,11 +45,6 @@ impl Transaction {
         Self::default()
     }
 
-    /// Requires that `key` has this version.
-    pub fn if_version(self, key: impl Into<String>, version: Revision) -> Self {
-        self.if_unchanged(key, Some(version))
-    }
-
     /// Requires that `key` does not exist.
     pub fn if_absent(self, key: impl Into<String>) -> Self {
         self.if_unchanged(key, None)

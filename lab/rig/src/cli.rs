@@ -168,10 +168,6 @@ impl Cli {
         self.json(&[&["standby", "add", disk], flags].concat())
     }
 
-    pub fn standby_remove(&self, disk: &str) -> Result<Disk> {
-        self.json(&["standby", "remove", disk])
-    }
-
     pub fn standby_promote(&self, disk: &str) -> Result<Disk> {
         self.json(&["standby", "promote", disk])
     }

@@ -88,11 +88,6 @@ impl Cluster {
         self.block(right, left)
     }
 
-    /// Cuts a node off from all others. The client still reaches it.
-    pub fn isolate(&self, name: &str) -> Result<()> {
-        self.partition(&[name], &self.nodes.iter().map(Node::name).collect::<Vec<_>>())
-    }
-
     pub fn heal(&self) -> Result<()> {
         self.network.heal()
     }

@@ -102,15 +102,6 @@ impl Network {
         Ok(place)
     }
 
-    /// Changes a place's egress cap; 0 lifts it.
-    pub fn set_egress(&self, place: &Place, egress_mbit: u64) -> Result<()> {
-        self.switch()?;
-        let mut wiring = self.wiring.lock();
-        let port = wiring.port(place)?;
-        port.egress_mbit = egress_mbit;
-        port.shape()
-    }
-
     /// Silently drops all that `senders` send to `receivers`, on top of earlier blocks.
     pub fn block(&self, senders: &[&Place], receivers: &[&Place]) -> Result<()> {
         self.switch()?;

@@ -46,7 +46,7 @@ async fn a_transaction_applies_whole_or_not_at_all(store: &Store) {
     let expected = Entry { key: "a".into(), value: "1".into(), version };
     assert_eq!(store.get("a").await, Ok(Some(expected)));
 
-    let change = Transaction::new().if_version("a", version).put("a", "2").delete("b");
+    let change = Transaction::new().if_unchanged("a", Some(version)).put("a", "2").delete("b");
     assert_eq!(store.commit(change.clone().if_absent("b")).await, Ok(Outcome::Conflict));
     assert_eq!(store.status().await.map(|status| status.revision), Ok(version));
     assert_eq!(value(store, "b").await, Some(Vec::new()));
@@ -60,7 +60,7 @@ async fn a_transaction_applies_whole_or_not_at_all(store: &Store) {
 async fn a_version_never_comes_back(store: &Store) {
     let first = put(store, "a", "same").await;
     commit(store, Transaction::new().delete("a")).await;
-    let stale = Transaction::new().if_version("a", first).put("a", "stale");
+    let stale = Transaction::new().if_unchanged("a", Some(first)).put("a", "stale");
     assert_eq!(store.commit(stale.clone()).await, Ok(Outcome::Conflict));
     assert!(put(store, "a", "same").await > first);
     assert_eq!(store.commit(stale).await, Ok(Outcome::Conflict));

@@ -105,7 +105,7 @@ async fn one_call_gets_past_a_member_that_is_paused() {
     changes_until(&mut watch, version).await;
 
     etcd.pause(follower);
-    commit(&swapper, Transaction::new().if_version("a", version).put("a", "2")).await;
+    commit(&swapper, Transaction::new().if_unchanged("a", Some(version)).put("a", "2")).await;
     let created = commit(&creator, Transaction::new().if_absent("b").put("b", "3")).await;
     assert_eq!(changes_until(&mut watch, created).await.len(), 2);
 }
@@ -119,14 +119,15 @@ async fn one_call_gets_past_a_member_that_is_cut_off() {
     ruined.kill(2);
 
     let store = open(&format!("etcd://{},{}", ruined.address(0), healthy.address(0))).await;
-    commit(&store, Transaction::new().if_version("a", version).put("a", "2")).await;
+    commit(&store, Transaction::new().if_unchanged("a", Some(version)).put("a", "2")).await;
 }
 
 #[tokio::test]
 async fn only_a_swap_that_was_sent_is_in_doubt() {
     let mut etcd = Etcd::start(1);
     let store = open(&etcd.url()).await;
-    let swap = Transaction::new().if_version("a", put(&store, "a", "1").await).put("a", "2");
+    let swap =
+        Transaction::new().if_unchanged("a", Some(put(&store, "a", "1").await)).put("a", "2");
 
     etcd.pause(0);
     let answers = tokio::join!(store.commit(swap.clone()), store.get("a"));
