@@ -6,8 +6,8 @@ use std::{
 };
 
 use futures_util::future::try_join_all;
-use tidewater_lab_etcd::Etcd;
 use tidewater_registry::{Outcome, Registry, Revision, Transaction, open};
+use tidewater_rig::Etcd;
 
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use crate::{
     cli::Cli,
     cluster::Cluster,
+    etcd::Seat,
     file_system::FileSystem,
     network::Network,
     node::{Launch, Node, Role},
@@ -245,30 +246,19 @@ fn boot(cluster: &Cluster) -> Result<()> {
 }
 
 fn etcd_args(node: &Node, nodes: &[Node], authority: Option<&Authority>) -> Result<Vec<OsString>> {
-    let peer_url = |node: &Node| format!("http://{}:17403", node.place().address());
-    let members = list(nodes, Role::Etcd, |node| format!("{}={}", node.name(), peer_url(node)));
-    let scheme = if authority.is_some() { "https" } else { "http" };
-    let client_url = format!("{scheme}://{}", node.listen_address());
-    let mut args = options([
-        ("--name", node.name().into()),
-        ("--data-dir", node.data_dir().display().to_string()),
-        ("--listen-client-urls", client_url.clone()),
-        ("--advertise-client-urls", client_url),
-        ("--listen-peer-urls", peer_url(node)),
-        ("--initial-advertise-peer-urls", peer_url(node)),
-        ("--initial-cluster", members),
-    ]);
+    let seat = |node: &Node| Seat {
+        name: node.name().into(),
+        data: node.data_dir(),
+        client: node.listen_address(),
+        peer: (node.place().address(), 17403).into(),
+    };
+    let all: Vec<_> = nodes.iter().filter(|node| node.role() == Role::Etcd).map(seat).collect();
     // A controller with `--tls` speaks it to etcd too.
-    if let Some(authority) = authority {
-        let issued = authority.issue("controller", node.name(), Some(node.place().address()))?;
-        let file = |name| issued.join(name).display().to_string();
-        args.extend(options([
-            ("--cert-file", file("client-cert.pem")),
-            ("--key-file", file("client-key.pem")),
-            ("--trusted-ca-file", file("ca-cert.pem")),
-        ]));
-    }
-    Ok(args)
+    let issue = |it: &Authority| it.issue("controller", node.name(), Some(node.place().address()));
+    let tls = authority.map(issue).transpose()?.map(|issued| {
+        ["ca-cert.pem", "client-cert.pem", "client-key.pem"].map(|name| issued.join(name))
+    });
+    Ok(seat(node).args(&all, tls.as_ref()).into_iter().map(Into::into).collect())
 }
 
 fn options<const N: usize>(pairs: [(&str, String); N]) -> Vec<OsString> {

@@ -18,7 +18,7 @@ macro_rules! on_both_stores {
 
             #[tokio::test]
             async fn etcd() {
-                let etcd = tidewater_lab_etcd::Etcd::start(1);
+                let etcd = tidewater_rig::Etcd::start(1);
                 patiently(super::$name(&open(&etcd.url()).await)).await;
             }
         }

@@ -10,8 +10,8 @@ use std::{
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use rustls::{ClientConfig, RootCertStore, pki_types::PrivateKeyDer};
-use tidewater_lab_etcd::{Etcd, Tls};
 use tidewater_registry::{Error, Outcome, Relist, Transaction};
+use tidewater_rig::{Etcd, EtcdTls};
 use tokio::{sync::watch, task::JoinSet};
 
 use crate::support::{Store, changes_until, commit, increment, open, parse, patiently, put};
@@ -203,7 +203,11 @@ async fn mutual_tls_lets_in_only_a_client_with_a_certificate() {
     };
     let etcd = Etcd::start_with_tls(1, |address| {
         let (certificate, key) = issue(address.to_string());
-        Tls { authority: authority.pem(), certificate: certificate.pem(), key: key.serialize_pem() }
+        EtcdTls {
+            authority: authority.pem(),
+            certificate: certificate.pem(),
+            key: key.serialize_pem(),
+        }
     });
     let mut roots = RootCertStore::empty();
     roots.add(authority.der().clone()).unwrap();

@@ -1,0 +1,208 @@
+//! etcd, as part of a cluster or by itself. It needs `etcd` on the path (Debian: `etcd-server`).
+
+use std::{
+    env, fs,
+    io::{Read, Write},
+    net::{IpAddr, SocketAddr, TcpStream},
+    path::PathBuf,
+    process::Command,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::{
+    network::Network,
+    process::Process,
+    sandbox::Sandbox,
+    wait::{PATIENCE, wait_for, wait_until},
+};
+
+/// Each member of an [`Etcd`] has three ports from here on: for clients, peers and metrics.
+const FIRST_PORT: u16 = 17410;
+
+/// Where one member is found.
+#[derive(Debug)]
+pub(crate) struct Seat {
+    pub name: String,
+    pub data: PathBuf,
+    pub client: SocketAddr,
+    pub peer: SocketAddr,
+}
+
+impl Seat {
+    /// `tls` is the files of the authority, of the member's certificate, and of its key.
+    pub(crate) fn args(&self, all: &[Self], tls: Option<&[PathBuf; 3]>) -> Vec<String> {
+        let Self { name, data, client, peer } = self;
+        let scheme = if tls.is_some() { "https" } else { "http" };
+        let all: Vec<_> = all.iter().map(|it| format!("{}=http://{}", it.name, it.peer)).collect();
+        let mut args = vec![
+            format!("--name={name}"),
+            format!("--data-dir={}", data.display()),
+            format!("--listen-client-urls={scheme}://{client}"),
+            format!("--advertise-client-urls={scheme}://{client}"),
+            format!("--listen-peer-urls=http://{peer}"),
+            format!("--initial-advertise-peer-urls=http://{peer}"),
+            format!("--initial-cluster={}", all.join(",")),
+        ];
+        let files = ["trusted-ca", "cert", "key"].iter().zip(tls.into_iter().flatten());
+        args.extend(files.map(|(flag, path)| format!("--{flag}-file={}", path.display())));
+        args
+    }
+}
+
+/// A throwaway cluster on loopback, for tests that link the registry or the controller.
+///
+/// Every call blocks, and panics if it cannot do its job. Members skip `fsync`, so that a busy
+/// disk causes no elections: they survive being killed, but stand for no test of power loss.
+#[derive(Debug)]
+pub struct Etcd {
+    seats: Vec<Seat>,
+    states: Vec<State>,
+    tls: Option<[PathBuf; 3]>,
+    sandbox: Sandbox,
+    _network: Network,
+}
+
+/// What members need to demand mutual TLS of their clients, in PEM.
+#[derive(Debug)]
+pub struct EtcdTls {
+    pub authority: String,
+    pub certificate: String,
+    pub key: String,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    process: Option<Process>,
+    is_paused: bool,
+}
+
+impl Etcd {
+    /// Returns once every member serves.
+    pub fn start(members: u16) -> Self {
+        Self::launch(members, |_| None).expect("start etcd")
+    }
+
+    /// `issue` makes the members' certificate for the address that they all listen on.
+    pub fn start_with_tls(members: u16, issue: impl FnOnce(IpAddr) -> EtcdTls) -> Self {
+        Self::launch(members, |address| Some(issue(address))).expect("start etcd")
+    }
+
+    /// `etcd://IP:PORT,...`, with the members in order.
+    pub fn url(&self) -> String {
+        let addresses: Vec<_> = self.seats.iter().map(|seat| seat.client.to_string()).collect();
+        format!("etcd://{}", addresses.join(","))
+    }
+
+    pub fn address(&self, member: usize) -> SocketAddr {
+        self.seats[member].client
+    }
+
+    /// Waits until a running member leads, and names it.
+    pub fn leader(&self) -> usize {
+        let leads = |member: &usize| self.reports(*member, "/metrics", "server_is_leader 1");
+        wait_for("etcd to elect a leader", PATIENCE, || self.running().find(leads).context("none"))
+            .expect("find etcd's leader")
+    }
+
+    /// Waits until every running member serves.
+    pub fn wait_until_healthy(&self) {
+        for member in self.running() {
+            let is_healthy = || Ok(self.reports(member, "/health", r#""health":"true""#));
+            wait_until("etcd to serve", PATIENCE, is_healthy).expect("find etcd healthy");
+        }
+    }
+
+    pub fn kill(&mut self, member: usize) {
+        self.states[member] = State::default();
+    }
+
+    /// Starts a member again with its data, without waiting for it to serve.
+    pub fn restart(&mut self, member: usize) {
+        self.kill(member);
+        self.spawn(member).expect("start etcd again");
+    }
+
+    pub fn pause(&mut self, member: usize) {
+        self.process(member).pause().expect("pause etcd");
+        self.states[member].is_paused = true;
+    }
+
+    pub fn resume(&mut self, member: usize) {
+        self.process(member).resume().expect("resume etcd");
+        self.states[member].is_paused = false;
+    }
+
+    /// Discards the history before `revision`. Not for a cluster with TLS.
+    pub fn compact(&self, revision: u64) {
+        let body = format!(r#"{{"revision": {revision}, "physical": true}}"#);
+        http(self.address(self.leader()), "POST /v3/kv/compaction", &body, PATIENCE)
+            .expect("compact etcd's history");
+    }
+
+    fn launch(members: u16, issue: impl FnOnce(IpAddr) -> Option<EtcdTls>) -> Result<Self> {
+        let (sandbox, network) = (Sandbox::new(&env::temp_dir())?, Network::loopback()?);
+        let address = IpAddr::from(network.add(0)?.address());
+        let seat = |member| {
+            let (name, port) = (format!("etcd-{member}"), FIRST_PORT + 3 * member);
+            let (client, peer) = ((address, port).into(), (address, port + 1).into());
+            Seat { data: sandbox.path(&name), name, client, peer }
+        };
+        let seats: Vec<_> = (0..members).map(seat).collect();
+        let mut tls = None;
+        if let Some(EtcdTls { authority, certificate, key }) = issue(address) {
+            let paths = tls.insert(["ca", "cert", "key"].map(|name| sandbox.path(name)));
+            for (path, pem) in paths.iter().zip([authority, certificate, key]) {
+                fs::write(path, pem)?;
+            }
+        }
+        let states = seats.iter().map(|_| State::default()).collect();
+        let mut etcd = Self { seats, states, tls, sandbox, _network: network };
+        (0..members.into()).try_for_each(|member| etcd.spawn(member))?;
+        etcd.wait_until_healthy();
+        Ok(etcd)
+    }
+
+    fn spawn(&mut self, member: usize) -> Result<()> {
+        let mut command = Command::new("etcd");
+        command
+            .args(self.seats[member].args(&self.seats, self.tls.as_ref()))
+            .args(self.tls.is_some().then_some("--client-cert-auth"))
+            .arg(format!("--listen-metrics-urls=http://{}", self.metrics_address(member)))
+            .args(["--pre-vote", "--unsafe-no-fsync", "--logger=zap", "--log-level=warn"]);
+        let process = self.sandbox.spawn(&self.seats[member].name, &mut command)?;
+        self.states[member].process = Some(process);
+        Ok(())
+    }
+
+    fn process(&mut self, member: usize) -> &mut Process {
+        self.states[member].process.as_mut().expect("the member was killed")
+    }
+
+    fn running(&self) -> impl Iterator<Item = usize> {
+        let states = self.states.iter().enumerate();
+        states.filter(|(_, it)| it.process.is_some() && !it.is_paused).map(|(member, _)| member)
+    }
+
+    fn metrics_address(&self, member: usize) -> SocketAddr {
+        let peer = self.seats[member].peer;
+        (peer.ip(), peer.port() + 1).into()
+    }
+
+    fn reports(&self, member: usize, path: &str, text: &str) -> bool {
+        http(self.metrics_address(member), &format!("GET {path}"), "", Duration::from_secs(5))
+            .is_ok_and(|page| page.contains(text))
+    }
+}
+
+fn http(address: SocketAddr, request: &str, body: &str, timeout: Duration) -> Result<String> {
+    let mut stream = TcpStream::connect(address)?;
+    stream.set_read_timeout(Some(timeout))?;
+    let head = format!("{request} HTTP/1.0\r\nHost: {address}\r\nContent-Length: {}", body.len());
+    stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes())?;
+    let mut reply = String::new();
+    stream.read_to_string(&mut reply)?;
+    ensure!(reply.contains("200 OK"), "{request}: {reply}");
+    Ok(reply)
+}
