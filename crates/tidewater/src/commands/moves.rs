@@ -93,7 +93,7 @@ impl MoveCommand {
         waited?;
         ensure!(
             job.state == MoveState::Completed,
-            "the move {}, and {} is still on {}{}",
+            "the move {}, so {} did not leave {}{}",
             if job.state == MoveState::Aborted { "was aborted" } else { "failed" },
             job.disk,
             job.from,
