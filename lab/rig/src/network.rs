@@ -181,14 +181,10 @@ impl Wiring {
 
 impl Port {
     fn shape(&self) -> Result<()> {
-        let discipline = match self.egress_mbit {
-            0 => "pfifo".to_owned(),
-            mbit => {
-                // 2 ms of traffic, so a late timer costs no rate, and never under two GSO packets.
-                let burst_bytes = (mbit * 250).max(128 << 10);
-                format!("tbf rate {mbit}mbit burst {burst_bytes} latency 20ms")
-            }
-        };
+        let mbit = self.egress_mbit;
+        // 2 ms of traffic, so a late timer costs no rate, and never under two GSO packets.
+        let burst_bytes = (mbit * 250).max(128 << 10);
+        let discipline = format!("tbf rate {mbit}mbit burst {burst_bytes} latency 20ms");
         shell(&self.place, &format!("tc qdisc replace dev uplink root {discipline}"))
     }
 }
