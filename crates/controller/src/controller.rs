@@ -51,6 +51,8 @@ pub(crate) struct Controller {
     pub replan: Notify,
     /// Held for a round of planning, so that two rounds don't spend the same budget.
     pub planning: tokio::sync::Mutex<()>,
+    /// Held for a check of the alerts, so that an older one never overwrites a newer.
+    pub alerting: Mutex<()>,
     pub inbox: Inbox,
     /// Every disk is claimed when its agent starts. These leave the registry room for the rest.
     pub claim_turns: Semaphore,
@@ -95,6 +97,7 @@ impl Controller {
             suspect_restore: Notify::new(),
             replan: Notify::new(),
             planning: tokio::sync::Mutex::new(()),
+            alerting: Mutex::new(()),
             inbox: Inbox::default(),
             claim_turns: Semaphore::new(COMMITS_AT_ONCE),
         }

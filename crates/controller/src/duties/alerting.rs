@@ -14,6 +14,8 @@ use crate::controller::Controller;
 use crate::fleet::AlertKey;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// For one hold of the lock, about a millisecond. Reports wait for it, and every reader for them.
+const STANDBYS_AT_ONCE: usize = 256;
 const REPEAT_INTERVAL: Duration = Duration::from_secs(20);
 /// An Alertmanager ends an alert by itself, unless this or the next leader repeats it in time.
 const ALERT_LIFETIME: Duration = Duration::from_secs(90);
@@ -31,11 +33,16 @@ pub(super) async fn run(controller: &Controller) {
 }
 
 pub(crate) fn refresh_alerts(controller: &Controller) {
+    let _turn = controller.alerting.lock();
     controller.cluster.write().fleet.notice_pause();
     let own_expiry = controller.security.expires_at();
-    let mut cluster = controller.cluster.upgradable_read();
-    let firing = cluster.firing(own_expiry);
-    cluster.with_upgraded(|cluster| cluster.set_alerts(firing));
+    let (mut firing, protected) = controller.read(|cluster| {
+        (cluster.firing(own_expiry), Vec::from_iter(cluster.catalog.index.protected.clone()))
+    });
+    for disks in protected.chunks(STANDBYS_AT_ONCE) {
+        controller.read(|cluster| cluster.check_standbys(disks, &mut firing));
+    }
+    controller.cluster.write().set_alerts(firing);
 }
 
 async fn push(controller: &Controller, base: &Url) {

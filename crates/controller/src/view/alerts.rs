@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_api::{Alert, AlertKind, Event, EventKind, MoveState};
-use tidewater_ownership::{Holder, HostName, Record, Role};
+use tidewater_ownership::{DiskId, Holder, HostName, Record, Role};
 
 use super::Cluster;
 use crate::clock;
@@ -14,8 +14,9 @@ use crate::fleet::{AlertKey, LAG_SECONDS_MAX, UP_SECONDS, event};
 const CERTIFICATE_NOTICE: SignedDuration = SignedDuration::from_hours(30 * 24);
 const STUCK_SECONDS: f64 = 60.0;
 
-#[derive(Default)]
-struct Firing(BTreeMap<AlertKey, String>);
+/// The alerts whose conditions hold, each with its message.
+#[derive(Debug, Default)]
+pub(crate) struct Firing(BTreeMap<AlertKey, String>);
 
 impl Firing {
     fn about_disk(&mut self, kind: AlertKind, record: &Record, host: &HostName, message: String) {
@@ -59,17 +60,12 @@ fn advice_for_lost_owner(record: &Record, state: CopyState) -> String {
 }
 
 impl Cluster {
-    /// The alerts whose conditions hold now, each with its message.
-    pub(crate) fn firing(&self, own_expiry: Option<Timestamp>) -> BTreeMap<AlertKey, String> {
+    /// Checks all but the standbys.
+    pub(crate) fn firing(&self, own_expiry: Option<Timestamp>) -> Firing {
         let mut firing = Firing::default();
         firing.about_certificate(None, own_expiry);
         for host in self.catalog.hosts.keys() {
             self.check_host(host, &mut firing);
-        }
-        for record in self.catalog.records(&self.catalog.index.protected) {
-            if let Some(standby) = &record.standby {
-                self.check_standby(record, &standby.holder, &mut firing);
-            }
         }
         for (record, job) in self.moves_under_way() {
             if self.silent_seconds(record, job) >= STUCK_SECONDS
@@ -102,7 +98,15 @@ impl Cluster {
             };
             firing.about_host(AlertKind::RegistryFrozen, None, message);
         }
-        firing.0
+        firing
+    }
+
+    pub(crate) fn check_standbys(&self, disks: &[DiskId], firing: &mut Firing) {
+        for record in self.catalog.records(disks) {
+            if let Some(standby) = &record.standby {
+                self.check_standby(record, &standby.holder, firing);
+            }
+        }
     }
 
     fn check_host(&self, host: &HostName, firing: &mut Firing) {
@@ -195,9 +199,9 @@ impl Cluster {
     }
 
     /// Keeps the start of each alert that goes on, and announces those that start or end.
-    pub(crate) fn set_alerts(&mut self, firing: BTreeMap<AlertKey, String>) {
+    pub(crate) fn set_alerts(&mut self, firing: Firing) {
         let mut former = std::mem::take(&mut self.fleet.alerts);
-        for (key, message) in firing {
+        for (key, message) in firing.0 {
             let since = former.remove(&key).map(|alert| alert.since);
             let (kind, disk, host) = key.clone();
             let alert =

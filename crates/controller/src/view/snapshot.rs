@@ -1,6 +1,6 @@
 //! The cluster in the planner's terms.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use tidewater_api::{EvacuationState, MoveState};
 use tidewater_ownership::{Epoch, HostName, Record};
@@ -182,7 +182,12 @@ impl Cluster {
                 want(&record.owner.host, &job.to.host, 0, wanted);
             }
         }
-        for record in self.catalog.records(&self.catalog.index.protected) {
+        let capped = self.catalog.hosts.iter().filter_map(|(host, entry)| {
+            self.catalog.racks.contains_key(&entry.registration.rack).then_some(host)
+        });
+        let capped: HashSet<_> = capped.collect();
+        let protected = self.catalog.records(&self.catalog.index.protected);
+        for record in protected.filter(|record| capped.contains(&record.owner.host)) {
             for holder in record.standby_holders().filter(|_| self.is_up(&record.owner.host)) {
                 let rate = self.standby_report(record, holder).map_or(0, |it| it.bytes_per_second);
                 let (standbys, bulk) = match self.standby_report(record, holder) {
