@@ -1,3 +1,5 @@
+//! A few long ranges, for one owner.
+
 use std::{collections::BTreeMap, fmt, ops::Range};
 
 /// A set of numbers, kept as ranges.

@@ -1,3 +1,5 @@
+//! How a store fails, and whether the caller can know that nothing changed.
+
 use std::path::PathBuf;
 
 /// Why a request got no answer. Only [`Error::OutcomeUnknown`] can have changed anything.

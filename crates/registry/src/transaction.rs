@@ -1,3 +1,5 @@
+//! Writes that land together, and only if what they were decided from is unchanged.
+
 use std::{collections::BTreeMap, fmt};
 
 use bytes::Bytes;

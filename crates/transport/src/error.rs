@@ -1,3 +1,5 @@
+//! Why credentials could not be made or loaded.
+
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 

@@ -1,3 +1,5 @@
+//! What only the embedded store promises.
+
 use std::fs;
 
 use tidewater_registry::{OpenError, Relist};

@@ -1,3 +1,5 @@
+//! Shorthand for the tests of both stores.
+
 use std::{sync::Arc, time::Duration};
 
 use tidewater_registry::{Changes, Error, Outcome, Registry, Revision, Transaction, Watch};

@@ -5,6 +5,7 @@ mod floods;
 mod guests;
 mod hosts;
 mod operators;
+mod reports;
 mod rogue;
 
 use std::fmt::Debug;

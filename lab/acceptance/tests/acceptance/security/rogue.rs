@@ -5,7 +5,8 @@ use std::io;
 use anyhow::{Context, Result};
 use tidewater_agent::greeting::{Answer, Greeting, Session, Wish, greet};
 use tidewater_api::Client;
-use tidewater_ownership::{Holder, Record};
+use tidewater_api::agent::{RegistryMark, SwapRequest};
+use tidewater_ownership::{Change, Holder, Record};
 use tidewater_rig::{Cluster, PATIENCE};
 use tidewater_transport::{Connection, Security, Voucher};
 use tokio::net::UnixStream;
@@ -88,4 +89,8 @@ impl<'a> Rogue<'a> {
             tokio::try_join!(self.security.accept(near.into()), client.start_tls(far.into()))?;
         accepted.voucher().cloned().context("no voucher")
     }
+}
+
+pub(super) fn swap(record: &Record, change: Change) -> SwapRequest {
+    SwapRequest { disk: record.id, change, seen: RegistryMark::default(), rivals: Vec::new() }
 }

@@ -1,112 +1,12 @@
 //! Each promise is broken by one short history, and kept by its nearest honest neighbour.
 
-use serde_json::json;
+mod story;
 
+use self::story::{Story, breaches};
 use super::{Breach::*, *};
 use crate::history::{
-    Action, Command, Connection, Content, Content::*, Export::*, Fault, FaultKind, Order, Outcome,
-    Recovery, Request, SECOND, Seen, Span, Time,
+    Action, Content, Content::*, Export::*, FaultKind, Order, Outcome, Recovery, SECOND, Seen, Span,
 };
-
-/// A history of one disk in which each event ends before the next begins.
-#[derive(Default)]
-struct Story {
-    history: History,
-    now: Time,
-}
-
-impl Story {
-    fn tick(&mut self) -> Span {
-        self.now += 10;
-        Span { start: self.now, end: self.now + 5 }
-    }
-
-    fn disk(&mut self) -> &mut DiskHistory {
-        self.history.disks.entry("db".into()).or_default()
-    }
-
-    fn open(&mut self, host: &str, export: Export) -> usize {
-        let (host, span) = (host.into(), self.tick());
-        self.disk().connections.push(Connection { host, export, span, requests: Vec::new() });
-        self.disk().connections.len() - 1
-    }
-
-    fn ask(&mut self, on: usize, action: Action, answer: Answer) -> &mut Request {
-        let span = self.tick();
-        let connection = &mut self.disk().connections[on];
-        connection.span.end = span.end;
-        connection.requests.push_mut(Request { span, action, answer })
-    }
-
-    fn write(&mut self, on: usize, sector: u32, content: Content) -> &mut Request {
-        self.ask(
-            on,
-            Action::Write { sectors: sector..sector + 1, content, fua: false },
-            Answer::Done,
-        )
-    }
-
-    fn flush(&mut self, on: usize) {
-        self.ask(on, Action::Flush, Answer::Done);
-    }
-
-    /// Reads from sector 0 on.
-    fn read(&mut self, on: usize, found: &[Content]) {
-        let sectors = 0..found.len().try_into().unwrap();
-        let found = found.iter().map(|content| (1, *content)).collect();
-        self.ask(on, Action::Read { sectors, found }, Answer::Done);
-    }
-
-    fn read_afresh(&mut self, host: &str, export: Export, found: &[Content]) {
-        let reader = self.open(host, export);
-        self.read(reader, found);
-    }
-
-    fn fault(&mut self, kind: FaultKind) {
-        let (span, node) = (self.tick(), Some("ash".into()));
-        self.history.faults.push(Fault {
-            span,
-            kind,
-            off_since: span.end,
-            node,
-            detail: String::new(),
-        });
-    }
-
-    /// The standby is on cedar.
-    fn show(&mut self, epoch: u64, owner: &str, lag_seconds: f64) {
-        let standby = json!({"host": "cedar", "mode": "sync", "state": "current", "lag_seconds": lag_seconds});
-        let view = json!({"name": "db", "size_bytes": 0, "epoch": epoch, "owner": owner,
-                          "attach_uri": "", "copies": [], "standby": standby});
-        let seen = Seen { span: self.tick(), value: serde_json::from_value(view).unwrap() };
-        self.disk().views.push(seen);
-    }
-
-    fn show_move(&mut self, state: &str) {
-        self.show_move_to("birch", state, None);
-    }
-
-    fn show_move_to(&mut self, to: &str, state: &str, error: Option<&str>) {
-        let job = json!({"id": "m", "disk": "db", "from": "ash", "to": to, "state": state, "error": error,
-                         "passes": 0, "bytes_sent": 0, "bytes_remaining": 0});
-        let seen = Seen { span: self.tick(), value: serde_json::from_value(job).unwrap() };
-        self.disk().moves.push(seen);
-    }
-
-    fn order(&mut self, order: Order, outcome: Outcome) {
-        let span = self.tick();
-        self.disk().commands.push(Command { span, order, outcome });
-    }
-}
-
-/// Tells a story about a disk on ash, with a guest attached on connection 0.
-fn breaches(tell: impl FnOnce(&mut Story)) -> Vec<Breach> {
-    let mut story = Story::default();
-    story.show(1, "ash", 0.0);
-    story.open("birch", Follow);
-    tell(&mut story);
-    check(&story.history).iter().map(|violation| violation.breach).collect()
-}
 
 #[test]
 fn only_a_power_cut_may_lose_a_write_and_only_an_unflushed_one() {

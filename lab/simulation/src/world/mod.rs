@@ -1,17 +1,19 @@
 //! An owner, a move's destination and a standby, and what each step of theirs must uphold.
 
-use std::io;
+mod succession;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use tidewater_device::{Reply, Request, SECTOR_BYTES};
-use tidewater_mirror::{Error, Heir, Pace, bequest};
-use tidewater_ownership::{CopyId, Epoch, Memory, MoveId, Position, Tally};
+use tidewater_mirror::{Error, Pace};
+use tidewater_ownership::{CopyId, Epoch, Position};
 use tidewater_volume::storage::{Directory, Limits};
 use tidewater_volume::{BLOCK_BYTES, Edit, Runs, Volume};
 
+use self::succession::Handoff;
 use crate::disk::{Disk, Fault, IMAGE, index};
 use crate::guest::{Guest, Stamps, expect_equal, stamped, stamps_of};
 use crate::host::Host;
@@ -40,24 +42,8 @@ pub struct World {
     epoch: Epoch,
 }
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Handoff {
-    to: Peer,
-    /// What the owner's image will become.
-    successor: CopyId,
-    heir: Option<Heir>,
-}
-
 fn new_copy() -> CopyId {
     CopyId(fastrand::u64(..))
-}
-
-/// What a copy does on winning `epoch`.
-fn take_over(volume: &Volume, epoch: Epoch) -> io::Result<()> {
-    volume.replica().resign()?;
-    volume.remember(Memory { won: epoch, asked: epoch, ..volume.memory() })?;
-    volume.gate().open();
-    Ok(())
 }
 
 impl World {
@@ -208,34 +194,6 @@ impl World {
         standby.check_readers();
     }
 
-    /// Closes the gate and says "go", if nothing is dirty.
-    pub fn say_go(&mut self, to: Peer) {
-        if self.handoff.is_some()
-            || self.stream(to).is_none()
-            || self.owner.volume.commit().is_err()
-        {
-            return;
-        }
-        let (now, pace, successor) = (self.now, self.pace, new_copy());
-        let destination = self.peers[to as usize].copy();
-        let standby = (to == Peer::Standby).then_some(successor);
-        let (debts, heir) =
-            bequest(&self.owner.volume, destination, standby, 0).expect("a stream is tracked");
-        let job = (MoveId(1), Tally::default());
-        let said =
-            self.on_stream(to, |stream| Ok(stream.outbound.go(now, 0, &pace, job, debts)?));
-        self.handoff = (said == Some(true)).then_some(Handoff { to, successor, heir });
-    }
-
-    /// Hands the disk to `peer`. The old owner's image takes that peer's part.
-    pub fn hand_over(&mut self, peer: Peer) {
-        self.converge(peer);
-        let destination = self.peers[peer as usize].copy();
-        self.say_go(peer);
-        self.exchange(peer);
-        assert_eq!(self.owner.copy(), destination, "a level peer takes the disk");
-    }
-
     /// Crashes `peer`, or else the owner, unless it has crashed already, and starts it again.
     pub fn crash(&mut self, peer: Option<Peer>, fault: Fault) {
         self.disk(peer).crash(fault);
@@ -322,43 +280,6 @@ impl World {
 
     fn is_up(&self, peer: Peer) -> bool {
         !self.owner.disk.is_down() && !self.disk(Some(peer)).is_down()
-    }
-
-    fn swap_roles(&mut self) {
-        let Handoff { to, successor, heir } = self.handoff.take().expect("\"go\" was said");
-        trace!("  the {to:?} wins");
-        self.streams = [None, None];
-        std::mem::swap(&mut self.owner, &mut self.peers[to as usize]);
-        // The guest may have flushed none of it, but the old owner can no longer be asked.
-        self.guest.flushed();
-
-        let old = &mut self.peers[to as usize];
-        let heir = heir.filter(|_| old.volume.close().is_ok() && !old.disk.is_down());
-        *old = Host::install(old.disk.clone(), successor, old.volume.size_bytes(), false);
-        if let Some(Heir { checkpoint, point }) = heir {
-            old.volume.replica().assume(checkpoint, point).expect("the disk is sound");
-        }
-        self.claim();
-    }
-
-    fn claim(&mut self) {
-        self.epoch = self.epoch.next();
-        if take_over(&self.owner.volume, self.epoch).is_ok() {
-            self.note_position();
-        } else {
-            self.owner.disk.crash(Fault::Kill);
-        }
-    }
-
-    fn restart_owner(&mut self) {
-        (self.streams, self.handoff) = ([None, None], None);
-        let epoch = &mut self.epoch;
-        let losses = self.owner.restart(self.is_stormy, |volume| {
-            *epoch = epoch.next();
-            take_over(volume, *epoch)
-        });
-        self.guest.restarted(self.owners_disk(), losses.lost_cache, losses.admits_loss);
-        self.note_position();
     }
 
     fn owners_disk(&self) -> Stamps {

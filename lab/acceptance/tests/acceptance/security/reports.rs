@@ -1,0 +1,126 @@
+//! A host that has been taken over gains nothing by lying to a controller.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tidewater_acceptance::Pattern;
+use tidewater_api::agent::{
+    CopyReport, CopyState, PROTOCOL_VERSION, Registration, RegistryMark, Report,
+};
+use tidewater_ownership::{Change, CopyId, DiskId, Epoch, Memory, Position, Record};
+
+use super::rogue::{Rogue, speak, swap};
+use super::{refused, tenant, under_tls};
+use crate::stage::Stage;
+
+/// As cedar's agent would send, with every number at its largest.
+fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
+    let cedar = cluster.node("cedar");
+    Report {
+        protocol_version: PROTOCOL_VERSION,
+        changed_since: None,
+        registration: Registration {
+            rack: "south".into(),
+            peer_address: cedar.listen_address().to_string(),
+            nbd_address: cedar.nbd_address().to_string(),
+            data_directory: cedar.data_dir(),
+            uplink_bytes_per_second: Some(u64::MAX),
+        },
+        incarnation: 1,
+        number: 0,
+        echo: None,
+        seen: RegistryMark::default(),
+        certificate_expires_at: Some(u64::MAX),
+        capacity_bytes: u64::MAX,
+        free_bytes: u64::MAX,
+        guests: Default::default(),
+        sockets: Default::default(),
+        forwarded_bytes_per_second: u64::MAX,
+        copies,
+        moves: Vec::new(),
+        standbys: Vec::new(),
+        errands: Vec::new(),
+    }
+}
+
+fn pretended_copy(record: &Record, disk: DiskId, copy: CopyId) -> CopyReport {
+    CopyReport {
+        disk,
+        name: record.name.clone(),
+        copy,
+        size_bytes: record.size_bytes,
+        imported_path: None,
+        state: CopyState::Serving,
+        memory: Memory { won: Epoch(99), asked: Epoch(99), ..Memory::default() },
+        durable: Position { epoch: Epoch(u64::MAX), sequence: u64::MAX },
+        allocated_bytes: u64::MAX,
+        write_bytes_per_second: u64::MAX,
+        writes_per_second: u64::MAX,
+        bytes_received: u64::MAX,
+        point_taken_at: Some(u64::MAX),
+        unbroken_since: Some(Epoch(u64::MAX)),
+        error: None,
+    }
+}
+
+#[test]
+fn a_host_reports_and_swaps_only_for_itself() -> Result<()> {
+    under_tls(|cluster| {
+        tenant(cluster, "db", "ash")?;
+        let (cedar, ash) = (Rogue::new(cluster, "host", "cedar")?, "ash".parse()?);
+        speak(async {
+            let (record, own) = (cedar.record("db").await?, "cedar".parse()?);
+            let (copy, from) = (record.owner.copy, record.epoch);
+            let claim =
+                swap(&record, Change::Claim { copy, from, lost_writes: true, size_bytes: 0 });
+            refused(cedar.api.report(&ash, &report(cluster, Vec::new())).await, "may not")?;
+            refused(cedar.api.orders(&ash, None).await, "may not")?;
+            refused(cedar.api.swap(&ash, &claim).await, "may not")?;
+            refused(cedar.api.swap(&own, &claim).await, "only for its own")?;
+            refused(
+                cedar.api.swap(&own, &swap(&record, Change::Delete)).await,
+                "only for its own",
+            )?;
+            refused(cedar.api.delete_disk(&record.name).await, "may not")?;
+            assert_eq!(cedar.record("db").await?, record);
+            Ok(())
+        })
+    })
+}
+
+#[test]
+fn a_host_that_makes_up_a_restore_is_given_neither_a_disk_nor_its_name() -> Result<()> {
+    under_tls(|cluster| {
+        let (guest, uri) = tenant(cluster, "db", "ash")?;
+        let writing = guest.start(&uri, Pattern::Random)?;
+        cluster.node("cedar").kill();
+        let (cedar, operator) =
+            (Rogue::new(cluster, "host", "cedar")?, Rogue::new(cluster, "operator", "rig")?);
+        speak(async {
+            let (record, own) = (cedar.record("db").await?, "cedar".parse()?);
+            let copies = [(record.id, 1), (DiskId::max(), 2)];
+            let copies = copies.map(|(disk, copy)| pretended_copy(&record, disk, CopyId(copy)));
+            let mut report = report(cluster, copies.into());
+            report.seen.generation = u64::MAX;
+            refused(cedar.api.report(&own, &report).await, "no registry has had")?;
+
+            let generation = operator.api.status().await?.generation;
+            report.seen = RegistryMark { generation, revision: u64::MAX };
+            loop {
+                report.number += 1;
+                report.echo = cedar.api.report(&own, &report).await.ok().map(|it| (it.stamp, 0));
+                let status = operator.api.status().await?;
+                if status.generation > generation && status.awaited_hosts.is_empty() {
+                    break;
+                }
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            assert_eq!(cedar.record("db").await?, record);
+            refused(cedar.forward(&record, None).await, "no part")
+        })?;
+        for line in ["host list", "disk list", "alerts", "move start db --to birch --wait"] {
+            cluster.operate(line)?;
+        }
+        writing.stop()
+    })
+}
