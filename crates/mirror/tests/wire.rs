@@ -3,7 +3,9 @@
 use std::io::{self, ErrorKind};
 
 use bytes::Bytes;
+use tidewater_mirror::Reply;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, VERSION, exchange_versions};
+use tidewater_ownership::{CopyId, DiskId, Holder, Origin, Record};
 
 async fn frames(count: u8) -> Vec<u8> {
     let mut sent = Vec::new();
@@ -71,4 +73,15 @@ async fn another_version_or_protocol_is_refused() {
     greet(b"TIDE", VERSION).await.unwrap();
     assert!(greet(b"TIDE", VERSION + 1).await.unwrap_err().to_string().contains("upgrade"));
     assert!(greet(b"HTTP", VERSION).await.unwrap_err().to_string().contains("not a Tidewater"));
+}
+
+#[tokio::test]
+async fn a_verdict_arrives_whole_though_its_record_has_empty_fields() {
+    let owner = Holder { host: "birch".parse().unwrap(), copy: CopyId(1) };
+    let record = Record::new(DiskId::nil(), "db".parse().unwrap(), 512, Origin::Zeroes, owner);
+    let mut sent = Vec::new();
+    let verdict = Reply::Verdict(Box::new(record.clone()));
+    FrameWriter::new(&mut sent).write(&verdict, &[]).await.unwrap();
+    let (heard, _) = FrameReader::new(&sent[..], 1024).read().await.unwrap();
+    assert!(matches!(heard, Reply::Verdict(heard) if *heard == record));
 }

@@ -12,6 +12,7 @@ pub(crate) const ATTACHED_MAX: usize = 16;
 /// For people and for retention. No promise rests on it.
 pub type UnixSeconds = u64;
 
+/// Agents send it to each other in a format without field names, so no field may ever be skipped.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Record {
     pub id: DiskId,
@@ -37,7 +38,7 @@ pub struct Record {
     pub rebuilding: Option<Holder>,
     pub retired: Vec<Retired>,
     /// The registry's generation in which this was made anew from a host's report, if it ever was.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub rebuilt_in: Option<u64>,
     /// The hosts that keep a socket for the disk's guest, whoever owns it.
     #[serde(default)]
