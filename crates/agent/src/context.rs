@@ -69,8 +69,7 @@ impl Context {
         client: Client,
         seen: RegistryMark,
     ) -> Self {
-        let uplink = Arc::new(Link::default());
-        uplink.set_rate(config.uplink);
+        let uplink = Arc::new(Link::new(config.uplink));
         Self {
             config,
             security,

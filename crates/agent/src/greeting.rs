@@ -113,10 +113,3 @@ pub async fn hear(connection: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io:
 pub async fn answer(connection: &mut Connection, answer: &Answer) -> io::Result<()> {
     tokio::time::timeout(PATIENCE, FrameWriter::new(connection).write(answer, &[])).await?.map(drop)
 }
-
-/// The bytes that a link carries for each byte sent on `connection`: Ethernet, IP and TCP headers
-/// on each segment, and a little slack so that no queue builds up.
-pub(crate) fn overhead(connection: &Connection) -> f64 {
-    let segment = SockRef::from(connection).tcp_mss().unwrap_or(1448).max(536);
-    1.003 + 66.0 / f64::from(segment)
-}

@@ -18,6 +18,7 @@ mod orders;
 mod peers;
 mod provision;
 mod report;
+mod route;
 mod start;
 
 pub use config::Config;

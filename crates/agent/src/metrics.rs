@@ -114,9 +114,9 @@ fn guests(host: &Host, report: &Report, scrape: &mut Scrape) {
         scrape.counters(name, help, "disk", values);
     };
     of_owners("disk_writes", "Writes and trims that this owner has taken", |it| {
-        it.written().0 as f64
+        it.activity().writes as f64
     });
-    of_owners("disk_written_bytes", "Their data", |it| it.written().1 as f64);
+    of_owners("disk_written_bytes", "Their data", |it| it.activity().written_bytes as f64);
     of_owners("disk_throttled_seconds", "How long a mirror has held the guest back", |it| {
         it.brake().held().as_secs_f64()
     });

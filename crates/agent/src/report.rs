@@ -220,6 +220,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
         allocated_bytes: 0,
         write_bytes_per_second: 0,
         writes_per_second: 0,
+        flushes_per_second: 0,
         bytes_received: 0,
         point_taken_at: None,
         unbroken_since: None,

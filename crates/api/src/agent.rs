@@ -107,6 +107,8 @@ pub struct CopyReport {
     /// What the guest writes.
     pub write_bytes_per_second: u64,
     pub writes_per_second: u64,
+    #[serde(default)]
+    pub flushes_per_second: u64,
     /// For an incoming copy: how much its move's source had sent, up to the last frame that came.
     #[serde(default)]
     pub bytes_received: u64,

@@ -5,8 +5,6 @@
 //! mirrors for as long as that is free, then makes passes for as long as they shrink, and only
 //! then mirrors at the guest's expense.
 
-/// With this little left, another pass would gain nothing.
-const LITTLE_BYTES: u64 = 32 << 20;
 /// Mirroring is no longer free once this share of the writes are rewrites.
 const REWRITES_MAX: f64 = 0.4;
 
@@ -24,6 +22,8 @@ pub(crate) enum Mode {
 pub(crate) struct Observation {
     pub pass: u64,
     pub bytes_remaining: u64,
+    /// With this little left, another pass would gain nothing.
+    pub little_bytes: u64,
     pub rewrites: f64,
     /// Whether the guest is a whole window ahead of the peer.
     pub is_outrun: bool,
@@ -47,7 +47,7 @@ impl Convergence {
         let is_new_pass = self.pass.is_none_or(|(current, _)| current != pass);
         let found = is_new_pass.then(|| self.pass.replace((pass, bytes_remaining))).flatten();
         let has_stopped_shrinking = found.is_some_and(|(_, bytes)| bytes_remaining > bytes / 2);
-        if has_stopped_shrinking || bytes_remaining <= LITTLE_BYTES {
+        if has_stopped_shrinking || bytes_remaining <= seen.little_bytes {
             self.mode = Mode::Converging;
         } else if self.mode == Mode::Eager && (seen.is_outrun || seen.rewrites > REWRITES_MAX) {
             self.mode = Mode::Passes;
@@ -67,6 +67,7 @@ mod tests {
             convergence.observe(Observation {
                 pass,
                 bytes_remaining: gib << 30,
+                little_bytes: 32 << 20,
                 rewrites,
                 is_outrun,
             })

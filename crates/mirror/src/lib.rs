@@ -6,6 +6,7 @@
 
 mod checkpoints;
 mod convergence;
+mod discovery;
 mod flight;
 mod inbound;
 mod link;
@@ -19,6 +20,7 @@ mod send;
 mod verify;
 pub mod wire;
 
+pub use discovery::Flow;
 pub use inbound::{Inbound, Step};
 pub use link::{Class, Link};
 pub use message::{Content, Frame, Go, Message, Reply, Span, Welcome};
@@ -26,4 +28,5 @@ pub use mirror::{Debts, Gauges, Heir, Mirror, Purpose, Status, Wishes, bequest};
 pub use outbound::{Error, Item, Outbound, Pace, Rest};
 pub use reader::Reader;
 pub use receive::{Custodian, receive};
+pub use send::Route;
 pub use verify::Comparison;

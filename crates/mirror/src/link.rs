@@ -6,9 +6,12 @@
 //! next within a few milliseconds.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+
+use crate::discovery::{Discovery, Sighting};
 
 /// The distance between thresholds, in time on the link.
 const STEP: Duration = Duration::from_millis(4);
@@ -43,9 +46,30 @@ struct Bucket {
     /// What bulk copy may send ahead of its class.
     credit: f64,
     ranks: BTreeSet<Rank>,
+    /// How many streams are waiting to send their guests' writes.
+    waiting_guests: u64,
+    /// Present if the rate is found by trial. It may be too low, so it holds back only bulk copy.
+    discovery: Option<Discovery>,
+}
+
+/// Counts a stream among those that wait for the link on a guest's behalf.
+#[derive(Debug)]
+pub(crate) struct WaitingGuest(Arc<Link>);
+
+#[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it saturates")]
+pub(crate) fn whole(value: f64) -> u64 {
+    value as u64
 }
 
 impl Link {
+    /// A link of this rate, or else one that finds its own from what its streams deliver.
+    pub fn new(bytes_per_second: Option<u64>) -> Self {
+        let discovery = bytes_per_second.is_none().then(Discovery::default);
+        let link = Self(Mutex::new(Bucket { discovery, ..Bucket::default() }));
+        link.set_rate(bytes_per_second);
+        link
+    }
+
     /// `None` lifts the limit.
     pub fn set_rate(&self, bytes_per_second: Option<u64>) {
         self.0.lock().bytes_per_second = bytes_per_second.map(|rate| rate.max(1));
@@ -55,11 +79,32 @@ impl Link {
         self.0.lock().bytes_per_second
     }
 
+    /// The rate that one guest's writes can count on, while others wait for the link too.
+    pub(crate) fn guest_share(&self) -> Option<u64> {
+        let bucket = self.0.lock();
+        Some(bucket.bytes_per_second? / bucket.waiting_guests.max(1))
+    }
+
+    pub(crate) fn join_guests(self: &Arc<Self>) -> WaitingGuest {
+        self.0.lock().waiting_guests += 1;
+        WaitingGuest(Arc::clone(self))
+    }
+
+    pub(crate) fn observe(&self, seen: Sighting, overhead: f64, now: Instant) {
+        let mut bucket = self.0.lock();
+        bucket.fill(now);
+        if let Some(discovery) = &mut bucket.discovery {
+            discovery.observe(seen, overhead, now);
+            bucket.bytes_per_second = discovery.rate().map(|rate| whole(rate).max(1));
+        }
+    }
+
     /// How long `class` must wait from `now` before it sends. Ask again afterwards.
     pub fn delay(&self, class: Class, now: Instant) -> Duration {
         let mut bucket = self.0.lock();
         let Some((rate, step)) = bucket.fill(now) else { return Duration::ZERO };
         let steps = match class {
+            Class::Guest | Class::Standby if bucket.discovery.is_some() => return Duration::ZERO,
             Class::Guest => -2.0,
             Class::Standby => -1.0,
             Class::Bulk { rank } => {
@@ -77,9 +122,11 @@ impl Link {
         let mut bucket = self.0.lock();
         let Some((_, step)) = bucket.fill(now) else { return };
         let bytes = bytes as f64 * overhead;
-        bucket.level -= bytes;
-        let earned =
-            if matches!(class, Class::Bulk { .. }) { -bytes } else { bytes / BULK_GUARANTEE };
+        let is_bulk = matches!(class, Class::Bulk { .. });
+        // What is never held back must not run up a debt that bulk copy could not pay.
+        let floor = if bucket.discovery.is_some() && !is_bulk { -2.5 * step } else { f64::MIN };
+        bucket.level = (bucket.level - bytes).max(floor.min(bucket.level));
+        let earned = if is_bulk { -bytes } else { bytes / BULK_GUARANTEE };
         bucket.credit = (bucket.credit + earned).clamp(0.0, 4.0 * step);
     }
 
@@ -91,6 +138,12 @@ impl Link {
     pub(crate) fn set_queued(&self, rank: Rank, is_queued: bool) {
         let ranks = &mut self.0.lock().ranks;
         let _ = if is_queued { ranks.insert(rank) } else { ranks.remove(&rank) };
+    }
+}
+
+impl Drop for WaitingGuest {
+    fn drop(&mut self) {
+        self.0.0.lock().waiting_guests -= 1;
     }
 }
 

@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tidewater_device::{Error, Extent, Reply, Request};
 
@@ -68,6 +69,7 @@ impl Volume {
             Request::Flush => drop(pass),
         }
         if durably {
+            self.flushes.fetch_add(1, Ordering::Relaxed);
             let flushed = self.elsewhere(Volume::flush);
             let (flushed, confirmed) = tokio::join!(flushed, self.wait_for_standby(true));
             flushed?;

@@ -37,6 +37,16 @@ pub struct Volume {
     written_since_witnessed: AtomicBool,
     writes: AtomicU64,
     written_bytes: AtomicU64,
+    pub(crate) flushes: AtomicU64,
+}
+
+/// What guests have asked of a copy since it was opened.
+#[derive(Clone, Copy, Debug)]
+pub struct Activity {
+    pub writes: u64,
+    pub written_bytes: u64,
+    /// Writes with FUA count too.
+    pub flushes: u64,
 }
 
 impl Volume {
@@ -107,6 +117,7 @@ impl Volume {
             written_since_witnessed: false.into(),
             writes: 0.into(),
             written_bytes: 0.into(),
+            flushes: 0.into(),
         }))
     }
 
@@ -151,9 +162,10 @@ impl Volume {
         self.lost_writes
     }
 
-    /// The guest's writes and their bytes, since this copy was opened.
-    pub fn written(&self) -> (u64, u64) {
-        (self.writes.load(Ordering::Relaxed), self.written_bytes.load(Ordering::Relaxed))
+    pub fn activity(&self) -> Activity {
+        let [writes, written_bytes, flushes] = [&self.writes, &self.written_bytes, &self.flushes]
+            .map(|count| count.load(Ordering::Relaxed));
+        Activity { writes, written_bytes, flushes }
     }
 
     /// Where this copy will be after a power cut, at the least.

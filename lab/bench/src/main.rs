@@ -7,6 +7,7 @@ mod fio;
 mod handoff;
 mod ledger;
 mod limits;
+mod memory;
 mod qemu;
 mod recovery;
 mod report;
@@ -51,6 +52,8 @@ enum Benchmark {
     Handoff(handoff::Options),
     /// What a crash at 90% of a move costs
     Recovery(recovery::Options),
+    /// An agent's memory, with changes all over the huge disks that it moves
+    Memory(memory::Options),
     /// A standby's true lag, and its cost
     Standby(standby::Options),
 }
@@ -65,6 +68,7 @@ fn main() -> Result<()> {
         Benchmark::Mirroring(options) => serving::while_mirrored(&setup, options, &mut report),
         Benchmark::Handoff(options) => handoff::round(&setup, options, &mut report),
         Benchmark::Recovery(options) => recovery::round(&setup, options, &mut report),
+        Benchmark::Memory(options) => memory::round(&setup, options, &mut report),
         Benchmark::Standby(options) => standby::round(&setup, options, &mut report),
     });
     // The runs before a failure took long, and are still worth having.

@@ -16,6 +16,9 @@ pub(crate) struct Setup {
     #[arg(long, global = true, value_enum, default_value = "off")]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "on")]
     tls: Tls,
+    /// Leave the agents to find the link's rate
+    #[arg(long, global = true)]
+    no_uplink: bool,
     /// Where images and agents' data go
     #[arg(long, global = true, default_value_os_t = std::env::temp_dir())]
     pub(crate) dir: PathBuf,
@@ -36,6 +39,7 @@ enum Tls {
 pub(crate) struct Product {
     pub(crate) label: String,
     builder: Builder,
+    no_uplink: bool,
 }
 
 impl Setup {
@@ -59,6 +63,7 @@ impl Setup {
             products.extend(securities.iter().map(|&tls| Product {
                 label: if tls { format!("{label}+tls") } else { label.into() },
                 builder: Cluster::builder(&path).under(&self.dir).tls(tls),
+                no_uplink: self.no_uplink,
             }));
         }
         Ok(products)
@@ -73,10 +78,10 @@ impl Product {
     /// Hosts in namespaces, told of their cap (0: none) and tuned in no other way.
     pub(crate) fn cluster(&self, link_mbit: u64) -> Builder {
         let builder = self.builder.clone().egress_mbit(link_mbit);
-        match link_mbit {
-            0 => builder,
-            _ => builder.args(Role::Agent, &["--uplink", &format!("{link_mbit}Mbit")]),
+        if link_mbit == 0 || self.no_uplink {
+            return builder;
         }
+        builder.args(Role::Agent, &["--uplink", &format!("{link_mbit}Mbit")])
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use tidewater_mirror::{Custodian, receive};
 use tidewater_ownership::{Action, Epoch, Event, MoveId, Record, Standing, Tally};
-use tidewater_transport::{Connection, on_own_thread};
+use tidewater_transport::{Connection, Gathering, on_own_thread};
 use tidewater_volume::crash;
 use tokio::sync::oneshot;
 use tracing::Instrument;
@@ -47,7 +47,11 @@ pub(crate) async fn take_stream(
                 () = revoked => {}
             }
         };
-        let result = receive(connection, &receiver.0.volume, &receiver, stop).await;
+        let result = if tidewater_volume::experiment("no-gather") {
+            receive(connection, &receiver.0.volume, &receiver, stop).await
+        } else {
+            receive(Gathering::new(connection), &receiver.0.volume, &receiver, stop).await
+        };
         *receiver.0.heard_at.lock() = None;
         result
     });

@@ -13,7 +13,8 @@ use tracing::Instrument;
 
 use super::state::{Copy, Outgoing, replicas};
 use crate::context::Backoff;
-use crate::greeting::{Answer, Wish, dial, overhead};
+use crate::greeting::{Answer, Wish, dial};
+use crate::route::SocketRoute;
 
 const RETRY_MAX: Duration = Duration::from_millis(700);
 
@@ -118,15 +119,18 @@ impl Sender {
             return Ok(());
         };
         let (connection, Answer::Mirror) = dialled? else { return Err(Error::Fenced) };
-        let (mirror, stop, overhead) =
-            (Arc::clone(&self.mirror), self.stop.clone(), overhead(&connection));
+        let (mirror, stop) = (Arc::clone(&self.mirror), self.stop.clone());
+        let route = SocketRoute::new(
+            &connection,
+            copy.context.config.uplink.is_some() || tidewater_volume::experiment("no-discovery"),
+        );
         let revoked = copy.context.security.revoked(connection.peer());
         on_own_thread("send", connection, async move |connection| {
             tokio::select! {
                 biased;
                 () = stop.cancelled() => Ok(()),
                 () = revoked => Err(Error::Peer("the peer's certificate was revoked".into())),
-                result = mirror.send(connection, overhead) => result,
+                result = mirror.send(connection, &route) => result,
             }
         })
         .await?

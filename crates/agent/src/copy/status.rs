@@ -23,6 +23,7 @@ const MAP_SLICES: u64 = 128;
 pub(crate) struct Meters {
     writes: Meter,
     written: Meter,
+    flushes: Meter,
     held: Meter,
     sent: HashMap<CopyId, Meter>,
 }
@@ -38,8 +39,8 @@ impl Copy {
             Standing::Live if self.may_own() || memory.won > Epoch::UNBORN => CopyState::Closed,
             Standing::Live => CopyState::Replica,
         };
-        let (writes, written_bytes) = volume.written();
-        let write_bytes_per_second = meters.written.rate(written_bytes, now);
+        let activity = volume.activity();
+        let write_bytes_per_second = meters.written.rate(activity.written_bytes, now);
         let fault = volume.tracker().and_then(|tracker| tracker.fault());
         let point = volume.replica().point().filter(|_| memory.won == Epoch::UNBORN);
         report.copies.push(CopyReport {
@@ -53,7 +54,8 @@ impl Copy {
             durable: volume.durable_position(),
             allocated_bytes: volume.image().allocated_bytes(),
             write_bytes_per_second,
-            writes_per_second: meters.writes.rate(writes, now),
+            writes_per_second: meters.writes.rate(activity.writes, now),
+            flushes_per_second: meters.flushes.rate(activity.flushes, now),
             bytes_received: point.map_or(self.bytes_received.load(Ordering::Relaxed), |_| 0),
             point_taken_at: point.map(|point| point.taken_at),
             unbroken_since: match *self.tenure.borrow() {

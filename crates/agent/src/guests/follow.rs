@@ -22,8 +22,9 @@ use tokio_util::sync::CancellationToken;
 use super::own::OwnCopy;
 use crate::context::{Backoff, Briefing, News};
 use crate::copy::Copy;
-use crate::greeting::{Answer, Greeting, Session, Wish, dial, overhead};
+use crate::greeting::{Answer, Greeting, Session, Wish, dial};
 use crate::host::Host;
+use crate::route::overhead;
 
 /// After this long without an answer, the registry is asked whether the owner has changed.
 const DOUBT: Duration = Duration::from_millis(500);

@@ -23,6 +23,7 @@ const LOOKAHEAD_SECONDS: f64 = 0.5;
 const SETTLE_SECONDS: f64 = 1.5;
 /// A link is full from this share of its rate.
 const FULL_SHARE: f64 = 0.8;
+const GUESTS_SHARE_MAX: f64 = 0.5;
 /// A move without its peer for this long no longer counts as using the link.
 pub(super) const SILENT_SECONDS: f64 = 1.0;
 /// Only for the lookahead, when a host has not said what its link carries.
@@ -40,6 +41,8 @@ struct Load {
     bytes_remaining: u64,
     bytes_per_second: u64,
     unsettled: usize,
+    /// [`Disk::load`], of the hungry ones.
+    guests: f64,
 }
 
 #[derive(Debug, Default)]
@@ -52,13 +55,14 @@ pub(super) struct Links {
 }
 
 impl Load {
-    fn add(&mut self, job: &Job, link: Option<u64>) {
+    fn add(&mut self, disk: &Disk, job: &Job, link: Option<u64>) {
         self.bytes_per_second = self.bytes_per_second.saturating_add(job.bytes_per_second);
         let is_limited = job
             .limit_bytes_per_second
             .is_some_and(|limit| link.is_none_or(|link| (limit as f64) < link as f64 * FULL_SHARE));
         if job.stage == Stage::Copying && job.silent_seconds < SILENT_SECONDS && !is_limited {
             self.hungry += 1;
+            self.guests += disk.load();
             self.bytes_remaining = self.bytes_remaining.saturating_add(job.bytes_remaining);
             self.unsettled += usize::from(job.seconds_admitted < SETTLE_SECONDS);
         }
@@ -76,7 +80,10 @@ impl Load {
     fn wants_more(&self, link: Option<u64>, enough: usize, shares: usize) -> bool {
         let lookahead_bytes = link.unwrap_or(ASSUMED_UPLINK) as f64 * LOOKAHEAD_SECONDS;
         let runs_dry = (self.bytes_remaining as f64) < lookahead_bytes;
-        let has_slack = link.is_some_and(|link| self.is_starved(link));
+        // A move makes both devices follow its guest. If that is already much of what they get
+        // through, it may be why the link has room, and one more would only add to it.
+        let is_light = self.guests <= self.bytes_per_second as f64 * GUESTS_SHARE_MAX;
+        let has_slack = is_light && link.is_some_and(|link| self.is_starved(link));
         self.hungry < enough
             || (runs_dry && self.hungry < SMALL_MOVES_PER_SOURCE * shares)
             || (has_slack && self.hungry < MOVES_PER_SLACK_SOURCE * shares)
@@ -93,9 +100,9 @@ impl Links {
     pub(super) fn count(&mut self, sites: &Sites, disk: &Disk) {
         let Some(job) = disk.job.as_ref().filter(|job| job.stage != Stage::Queued) else { return };
         let link = link(sites, &disk.owner);
-        self.sources.entry(disk.owner.clone()).or_default().add(job, link);
+        self.sources.entry(disk.owner.clone()).or_default().add(disk, job, link);
         if let Some((rack, _)) = sites.cap_between(&disk.owner, &job.to) {
-            self.racks.entry(rack.to_owned()).or_default().add(job, link);
+            self.racks.entry(rack.to_owned()).or_default().add(disk, job, link);
         }
         if job.silent_seconds >= SILENT_SECONDS {
             // A source that is down says nothing about its destination.

@@ -67,17 +67,17 @@ impl Round {
         groups.values().flat_map(|group| group.chunks(GROUP_MAX).map(<[_]>::to_vec)).collect()
     }
 
-    /// Gives every disk a move. Those whose guests write most for their size go first: until
-    /// they leave, their disks grow and their standbys take a share of the link.
+    /// Gives every disk a move. Those whose guests are busiest for their size go first: until they
+    /// leave, they compete with every copy for the device, their disks grow, and their standbys
+    /// take a share of the link.
     fn queue(&mut self, groups: &mut [Group]) {
         let intensity = |group: &Group| {
-            let sum = |of: fn(&Disk) -> u64| -> f64 {
-                group.iter().map(|index| of(&self.disks[*index]) as f64).sum()
+            let sum = |of: fn(&Disk) -> f64| -> f64 {
+                group.iter().map(|index| of(&self.disks[*index])).sum()
             };
             let to_standbys =
-                sum(|disk| disk.standby.as_ref().map_or(0, |_| disk.write_bytes_per_second));
-            (sum(|disk| disk.write_bytes_per_second) + to_standbys)
-                / sum(|disk| disk.allocated_bytes).max(1.0)
+                sum(|disk| disk.standby.as_ref().map_or(0, |_| disk.write_bytes_per_second) as f64);
+            (sum(Disk::load) + to_standbys) / sum(|disk| disk.allocated_bytes as f64).max(1.0)
         };
         groups.sort_by(|one, other| intensity(other).total_cmp(&intensity(one)));
         let ranks = self.disks.iter().filter_map(|disk| disk.job.as_ref().map(|job| job.rank));

@@ -4,6 +4,10 @@ use std::collections::BTreeMap;
 
 use tidewater_ownership::{DiskId, HostName};
 
+/// About how much a flash device could have copied in the time that a request takes it.
+const WRITE_COST_BYTES: f64 = 16e3;
+const FLUSH_COST_BYTES: f64 = 1e6;
+
 #[derive(Clone, Debug, Default)]
 pub struct Sites {
     pub hosts: BTreeMap<HostName, Site>,
@@ -36,6 +40,8 @@ pub struct Disk {
     pub owner: HostName,
     pub allocated_bytes: u64,
     pub write_bytes_per_second: u64,
+    pub writes_per_second: u64,
+    pub flushes_per_second: u64,
     pub standby: Option<HostName>,
     pub replacement: Option<HostName>,
     /// Hosts with a stale copy, and its size: a move there sends only what has changed.
@@ -152,6 +158,13 @@ impl Sites {
 }
 
 impl Disk {
+    /// What its guest costs the host's device, as the rate of a plain copy that would cost the same.
+    pub fn load(&self) -> f64 {
+        self.write_bytes_per_second as f64
+            + self.writes_per_second as f64 * WRITE_COST_BYTES
+            + self.flushes_per_second as f64 * FLUSH_COST_BYTES
+    }
+
     /// What a copy on `host` would add to it.
     pub fn bytes_needed_on(&self, host: &HostName) -> u64 {
         if self.standby.as_ref() == Some(host) {

@@ -66,7 +66,7 @@ impl Cluster {
         let kept = || record.retired.iter().filter(|retired| !retired.discard);
         let seeds = kept().filter(|retired| retired.owned.is_some()).map(|it| &it.holder);
         let abandoned = kept().filter(|retired| retired.owned.is_none());
-        let standby = record.standby.as_ref();
+        let (owner, standby) = (self.copy_report(&record.owner), record.standby.as_ref());
         let job = record.moving.as_ref().map(|job| Job {
             to: job.to.host.clone(),
             planned: job.evacuation.is_some(),
@@ -95,9 +95,9 @@ impl Cluster {
             vm: record.vm.clone(),
             owner: record.owner.host.clone(),
             allocated_bytes: self.allocated_bytes(&record.owner),
-            write_bytes_per_second: self
-                .copy_report(&record.owner)
-                .map_or(0, |it| it.write_bytes_per_second),
+            write_bytes_per_second: owner.map_or(0, |it| it.write_bytes_per_second),
+            writes_per_second: owner.map_or(0, |it| it.writes_per_second),
+            flushes_per_second: owner.map_or(0, |it| it.flushes_per_second),
             standby: standby.map(|it| it.holder.host.clone()),
             replacement: standby.and_then(|it| Some(it.replacement.as_ref()?.host.clone())),
             seeds: seeds

@@ -277,6 +277,7 @@ fn new_copy(record: &Record, copy: CopyId, role: Role) -> CopyReport {
         allocated_bytes: ALLOCATED_BYTES,
         write_bytes_per_second: 0,
         writes_per_second: 0,
+        flushes_per_second: 0,
         bytes_received: 0,
         unbroken_since: None,
         point_taken_at: (role == Role::Standby)

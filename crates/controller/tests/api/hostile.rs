@@ -21,6 +21,7 @@ fn exaggerate(report: &mut Report, random: &mut fastrand::Rng) {
     let mut measures = Vec::new();
     for copy in &mut report.copies {
         counts.extend([&mut copy.allocated_bytes, &mut copy.write_bytes_per_second]);
+        counts.extend([&mut copy.flushes_per_second, &mut copy.bytes_received]);
         counts.extend([&mut copy.writes_per_second, copy.point_taken_at.insert(0)]);
     }
     for job in &mut report.moves {

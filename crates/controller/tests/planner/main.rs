@@ -38,6 +38,8 @@ fn disks(owner: &str, ids: std::ops::Range<u128>) -> Vec<Disk> {
         owner: host(owner),
         allocated_bytes: TERABYTE,
         write_bytes_per_second: 0,
+        writes_per_second: 0,
+        flushes_per_second: 0,
         standby: None,
         replacement: None,
         seeds: Vec::new(),

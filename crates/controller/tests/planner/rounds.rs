@@ -36,6 +36,25 @@ fn more_than_two_moves_are_admitted_only_if_the_link_has_room() {
 }
 
 #[test]
+fn room_on_the_link_admits_no_more_if_the_guests_keep_the_devices_busy() {
+    let mut busy = disks("s", 0..20);
+    busy.iter_mut().for_each(|disk| disk.writes_per_second = 50_000);
+    let planned = after(&sites(["s", "a", "b"]), busy, |job| job.bytes_per_second = LINK / 10);
+    assert_eq!(admitted(&planned).len(), 2);
+}
+
+#[test]
+fn at_one_rate_guests_that_flush_leave_first_and_those_with_small_writes_next() {
+    let mut all = disks("s", 0..3);
+    for (disk, requests) in all.iter_mut().zip([(30, 0), (7000, 0), (2000, 250)]) {
+        disk.write_bytes_per_second = 30_000_000;
+        (disk.writes_per_second, disk.flushes_per_second) = requests;
+    }
+    let planned = plan(sites(["s", "a"]), all).disks;
+    assert!(planned.iter().rev().map(|disk| disk.job.as_ref().unwrap().rank).is_sorted());
+}
+
+#[test]
 fn small_disks_are_admitted_ahead() {
     let mut small = disks("s", 0..40);
     small.iter_mut().for_each(|disk| disk.allocated_bytes = LINK / 20);

@@ -60,7 +60,7 @@ pub enum Item {
 pub struct Pace {
     pub frame_bytes: u64,
     pub may_copy: bool,
-    /// The tightest limit on this stream, if there is any.
+    /// The tightest limit on the guest's writes, if there is any.
     pub bytes_per_second: Option<u64>,
 }
 

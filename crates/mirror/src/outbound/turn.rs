@@ -37,7 +37,8 @@ impl Outbound {
 
     fn choose_mode(&mut self, now: Instant, pace: &Pace) {
         self.is_stalled = self.flight.silence(now) >= STALL;
-        let is_ahead = self.trailing_bytes() >= self.window(pace);
+        let window = self.window(pace);
+        let is_ahead = self.trailing_bytes() >= window;
         let bytes_remaining = self.bytes_remaining();
         let mut backlog = self.view.backlog();
         if self.standby.is_some() {
@@ -45,10 +46,10 @@ impl Outbound {
         }
         let (pass, rewrites) = (backlog.ledger().passes, backlog.rewrites());
         // Writes ahead of the first pass cost the link nothing.
-        let is_outrun = self.planned_weight - self.arrived_weight >= self.window(pace)
-            || backlog.fed_bytes() >= self.window(pace);
-        let mode =
-            self.convergence.observe(Observation { pass, bytes_remaining, rewrites, is_outrun });
+        let is_outrun =
+            self.planned_weight - self.arrived_weight >= window || backlog.fed_bytes() >= window;
+        let seen = Observation { pass, bytes_remaining, little_bytes: window, rewrites, is_outrun };
+        let mode = self.convergence.observe(seen);
         // After a stall, a guest that is far ahead would be held until the peer had caught up.
         if mode == Mode::Passes || (self.is_stalled && is_ahead) {
             backlog.stop_mirroring();

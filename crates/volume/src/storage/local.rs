@@ -15,7 +15,7 @@ use rustix::fs::{
 };
 use rustix::io::{Errno, ReadWriteFlags};
 
-use super::{Directory, File, data_in};
+use super::{Directory, File, data_in, ring};
 use crate::buffer::ALIGNMENT;
 use crate::edit::{pieces, within};
 
@@ -24,6 +24,8 @@ const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
 
 /// `RWF_DONTCACHE`: drop the pages that this read brings in, and no others. Linux 6.14 has it.
 const UNCACHED: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
+/// The number of `cachestat`, which is the same on every architecture.
+const CACHESTAT: libc::c_long = 451;
 /// Smaller writes are cheaper in the cache, which gathers them into one sweep of the device.
 const DIRECT_BYTES_MIN: usize = 64 << 10;
 
@@ -128,6 +130,15 @@ impl LocalFile {
         self.direct.get_or_init(open).as_ref()
     }
 
+    /// Whether the cache has half of `bytes`, which the device then need not read. Linux 6.5 tells.
+    fn is_largely_cached(&self, bytes: Range<u64>) -> bool {
+        let range = [bytes.start, bytes.end - bytes.start];
+        let mut pages = [0_u64; 5];
+        // SAFETY: the call reads two words and writes five, the first of which counts cached pages.
+        unsafe { libc::syscall(CACHESTAT, self.file.as_raw_fd(), &range, &mut pages, 0) };
+        2 * pages[0] * rustix::param::page_size() as u64 >= range[1]
+    }
+
     fn advise(&self, bytes: Range<u64>, advice: Advice) {
         if let Some(length) = NonZeroU64::new(bytes.end - bytes.start) {
             // Only a hint.
@@ -168,17 +179,44 @@ impl File for LocalFile {
         write_all(&self.file, parts, offset)
     }
 
-    /// A direct read first writes back the dirty pages in its way, and on ext4 it locks writers
-    /// out until it ends. So it is only for a quiet file.
+    /// A direct read first writes back the dirty pages in its way, and locks writers out until it
+    /// ends. So unless the ring avoids both, it is only for a quiet file.
     fn read_once(&self, buffer: &mut [u8], offset: u64, is_quiet: bool) -> io::Result<()> {
-        let (file, flags) = match self.direct(&[buffer], offset).filter(|_| is_quiet) {
-            Some(direct) => (direct, ReadWriteFlags::empty()),
-            None => (&self.file, UNCACHED),
+        let bytes = offset..offset + buffer.len() as u64;
+        let direct = self.direct(&[buffer], offset).filter(|_| !self.is_largely_cached(bytes));
+        let plainly = |file, buffer: &mut [u8], flags| {
+            rustix::io::preadv2(file, &mut [IoSliceMut::new(buffer)], offset, flags).ok()
         };
-        // Whatever stops this, the plain way reads the rest, or finds the real error.
-        let read =
-            rustix::io::preadv2(file, &mut [IoSliceMut::new(buffer)], offset, flags).unwrap_or(0);
+        let read = match direct {
+            Some(direct) if is_quiet => plainly(direct, buffer, ReadWriteFlags::empty()),
+            Some(direct) if !crate::experiment("no-ring") => ring::try_read(direct, buffer, offset),
+            _ => None,
+        };
+        let read = read.or_else(|| plainly(&self.file, buffer, UNCACHED)).unwrap_or(0);
+        // Whatever stopped those, this reads the rest, or finds the real error.
         self.read_at(&mut buffer[read..], offset + read as u64)
+    }
+
+    fn write_together(&self, stretches: &[(u64, Vec<&[u8]>)]) -> io::Result<()> {
+        let (large, small): (Vec<_>, Vec<_>) =
+            stretches.iter().partition(|(offset, parts)| self.direct(parts, *offset).is_some());
+        small.iter().try_for_each(|(offset, parts)| self.write_at(parts, *offset))?;
+        for group in large.chunks(16) {
+            let direct = self.direct(&group[0].1, group[0].0).expect("it was there");
+            let writes: Vec<_> = group
+                .iter()
+                .map(|(offset, parts)| {
+                    (*offset, parts.iter().map(|part| IoSlice::new(part)).collect())
+                })
+                .collect();
+            let written = ring::write(direct, &writes).unwrap_or_else(|| vec![0; group.len()]);
+            for ((offset, parts), written) in group.iter().zip(written) {
+                if usize::try_from(written) != Ok(parts.iter().map(|part| part.len()).sum()) {
+                    self.write_once(parts, *offset)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     fn write_once(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {

@@ -6,6 +6,7 @@
 mod limits;
 mod local;
 mod records;
+mod ring;
 mod slot;
 
 use std::fmt::Debug;
@@ -60,6 +61,11 @@ pub trait File: Debug + Send + Sync {
     /// Writes what will not be read soon. Nobody else may be using these bytes.
     fn write_once(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
         self.write_at(parts, offset)
+    }
+
+    /// Like [`File::write_once`], for stretches that don't overlap.
+    fn write_together(&self, stretches: &[(u64, Vec<&[u8]>)]) -> io::Result<()> {
+        stretches.iter().try_for_each(|(offset, parts)| self.write_once(parts, *offset))
     }
 
     /// Writes `bytes` out of the cache and waits for that, without making them durable.

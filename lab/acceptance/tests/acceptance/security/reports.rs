@@ -56,6 +56,7 @@ fn pretended_copy(record: &Record, disk: DiskId, copy: CopyId) -> CopyReport {
         allocated_bytes: u64::MAX,
         write_bytes_per_second: u64::MAX,
         writes_per_second: u64::MAX,
+        flushes_per_second: u64::MAX,
         bytes_received: u64::MAX,
         point_taken_at: Some(u64::MAX),
         unbroken_since: Some(Epoch(u64::MAX)),

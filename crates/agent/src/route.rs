@@ -1,0 +1,44 @@
+//! What the kernel can tell a stream about the network under it.
+
+use std::os::fd::{AsFd, OwnedFd};
+
+use socket2::SockRef;
+use tidewater_mirror::{Flow, Route};
+use tidewater_transport::{Connection, Outflow};
+
+/// Ethernet, IP and TCP, with timestamps.
+const HEADER_BYTES: f64 = 66.0;
+/// A link is kept this far short of full, so that no queue builds up.
+const SLACK: f64 = 0.003;
+
+#[derive(Debug)]
+pub(crate) struct SocketRoute {
+    overhead: f64,
+    /// Kept only while the link's rate has to be found.
+    socket: Option<OwnedFd>,
+}
+
+/// The bytes that a link carries for each byte sent on `connection`.
+pub(crate) fn overhead(connection: &Connection) -> f64 {
+    let segment = SockRef::from(connection).tcp_mss().unwrap_or(1448).max(536);
+    1.0 + SLACK + HEADER_BYTES / f64::from(segment)
+}
+
+impl SocketRoute {
+    pub(crate) fn new(connection: &Connection, is_rate_known: bool) -> Self {
+        let socket = (!is_rate_known).then(|| connection.as_fd().try_clone_to_owned().ok());
+        Self { overhead: overhead(connection), socket: socket.flatten() }
+    }
+}
+
+impl Route for SocketRoute {
+    fn overhead(&self) -> f64 {
+        self.overhead
+    }
+
+    fn flow(&self) -> Option<Flow> {
+        let Outflow { delivered_bytes, waiting_bytes, held_by_peer } =
+            Outflow::of(self.socket.as_ref()?.as_fd()).ok()?;
+        Some(Flow { delivered_bytes, waiting_bytes, held_by_peer })
+    }
+}

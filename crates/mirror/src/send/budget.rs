@@ -1,0 +1,168 @@
+//! One stream's dealings with the links that it crosses, and with its own limit.
+
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crate::discovery::{Flow, Lookout};
+use crate::flight::bytes_in;
+use crate::link::{Class, Link, Rank};
+use crate::mirror::{Mirror, Purpose};
+use crate::outbound::Pace;
+
+/// A frame takes about this long on the link, so that nothing urgent waits longer behind one.
+const FRAME_TIME: Duration = Duration::from_millis(3);
+/// The link counts as the limit for this long after it was waited for.
+const LINK_BOUND_TIME: Duration = Duration::from_millis(500);
+/// The longest sleep for a link's budget, so that a change of rate is soon noticed.
+pub(super) const NAP_MAX: Duration = Duration::from_millis(50);
+
+/// What a stream knows of the network under it.
+pub trait Route {
+    /// The bytes on the link for each byte that is sent.
+    fn overhead(&self) -> f64;
+
+    /// `None` if no link needs to be told, or the socket can't tell.
+    fn flow(&self) -> Option<Flow>;
+}
+
+pub(super) struct Budget<'a> {
+    mirror: &'a Mirror,
+    route: &'a dyn Route,
+    /// The stream's own `--limit`.
+    limit: Link,
+    lookout: RefCell<Lookout>,
+    /// Where it stands in the order of bulk copies, while it has any to do.
+    queued_on: RefCell<Option<(Vec<Arc<Link>>, Rank)>>,
+    /// When copying last had to wait for a shared link.
+    waited_at: Cell<Option<Instant>>,
+}
+
+impl<'a> Budget<'a> {
+    pub(super) fn new(mirror: &'a Mirror, route: &'a dyn Route) -> Self {
+        let (limit, lookout, queued_on, waited_at) = Default::default();
+        Self { mirror, route, limit, lookout, queued_on, waited_at }
+    }
+
+    /// Takes in what has changed, and says what the next turn may do.
+    pub(super) fn pace(&self, now: Instant) -> Pace {
+        let class = self.copy_class();
+        let wishes = self.mirror.wishes.borrow().clone();
+        self.limit.set_rate(wishes.limit_bytes_per_second);
+        if let Some(flow) = self.route.flow() {
+            let seen = self.lookout.borrow_mut().see(flow, now);
+            wishes.links.iter().for_each(|link| link.observe(seen, self.route.overhead(), now));
+        }
+        if wishes.links.iter().any(|link| !link.delay(class, now).is_zero()) {
+            self.waited_at.set(Some(now));
+        }
+        let links = || wishes.links.iter().map(|link| &**link).chain([&self.limit]);
+        let bytes_per_second = links().filter_map(Link::rate).min();
+        let frame_bytes = bytes_per_second.map_or(u64::MAX, |rate| bytes_in(FRAME_TIME, rate));
+        Pace {
+            frame_bytes: 1 << frame_bytes.clamp(16 << 10, 1 << 20).ilog2(),
+            may_copy: self.delay(class, now).is_zero(),
+            bytes_per_second: links().filter_map(Link::guest_share).min(),
+        }
+    }
+
+    pub(super) fn is_link_bound(&self, now: Instant) -> bool {
+        self.waited_at.get().is_some_and(|at| now < at + LINK_BOUND_TIME)
+    }
+
+    pub(super) fn copy_delay(&self, now: Instant) -> Duration {
+        self.delay(self.copy_class(), now)
+    }
+
+    /// Copied blocks are paid for when they are claimed, so that they never wait in the stream.
+    pub(super) fn charge_claim(&self, bytes: u64, now: Instant) {
+        self.charge(self.copy_class(), bytes, now);
+    }
+
+    /// A frame of `bytes` has been sent, of which `charged` were paid for when they were claimed.
+    pub(super) fn charge_frame(&self, bytes: u64, charged: u64) {
+        if bytes >= charged {
+            self.charge(self.feed_class(), bytes - charged, Instant::now());
+        } else {
+            // Blocks of zeroes were left out, or the data was compressed.
+            self.limit.refund(charged - bytes);
+            self.mirror.wishes.borrow().links.iter().for_each(|link| link.refund(charged - bytes));
+        }
+    }
+
+    /// Waits until the guest's writes may be sent.
+    pub(super) async fn wait_to_feed(&self) {
+        let mut places = None;
+        loop {
+            let class = self.feed_class();
+            let delay = self.delay(class, Instant::now());
+            if delay.is_zero() {
+                return;
+            }
+            if class == Class::Guest && places.is_none() {
+                let wishes = self.mirror.wishes.borrow();
+                places = Some(wishes.links.iter().map(Link::join_guests).collect::<Vec<_>>());
+            }
+            tokio::time::sleep(delay.min(NAP_MAX)).await;
+        }
+    }
+
+    /// Keeps the stream in its links' order of bulk copies for as long as it has any to do.
+    pub(super) fn queue(&self, has_bulk: bool) {
+        let rank = match self.copy_class() {
+            Class::Bulk { rank } if has_bulk => Some(rank),
+            _ => None,
+        };
+        let links = &self.mirror.wishes.borrow().links;
+        let queued_on = &mut *self.queued_on.borrow_mut();
+        if queued_on.as_ref().map(|(links, rank)| (links.len(), *rank))
+            == rank.map(|rank| (links.len(), rank))
+        {
+            return;
+        }
+        if let Some((links, rank)) = queued_on.take() {
+            links.iter().for_each(|link| link.set_queued(rank, false));
+        }
+        if let Some(rank) = rank {
+            links.iter().for_each(|link| link.set_queued(rank, true));
+            *queued_on = Some((links.clone(), rank));
+        }
+    }
+
+    fn feed_class(&self) -> Class {
+        let is_awaited = self.mirror.volume.lockstep().standby() == Some(self.mirror.peer);
+        if self.mirror.purpose == Purpose::Move || is_awaited {
+            Class::Guest
+        } else {
+            Class::Standby
+        }
+    }
+
+    /// A standby that has a point is catching up, which is more urgent than seeding one.
+    fn copy_class(&self) -> Class {
+        let is_catching_up = self.mirror.gauges.lock().has_point == Some(true);
+        if is_catching_up {
+            Class::Standby
+        } else {
+            Class::Bulk { rank: (self.mirror.wishes.borrow().rank, self.mirror.peer.0) }
+        }
+    }
+
+    fn delay(&self, class: Class, now: Instant) -> Duration {
+        let wishes = self.mirror.wishes.borrow();
+        let shared = wishes.links.iter().map(|link| link.delay(class, now));
+        shared.fold(self.limit.delay(class, now), Duration::max)
+    }
+
+    fn charge(&self, class: Class, bytes: u64, now: Instant) {
+        let (wishes, overhead) = (self.mirror.wishes.borrow(), self.route.overhead());
+        wishes.links.iter().for_each(|link| link.charge(class, bytes, overhead, now));
+        self.limit.charge(class, bytes, 1.0, now);
+    }
+}
+
+impl Drop for Budget<'_> {
+    fn drop(&mut self) {
+        self.queue(false);
+    }
+}

@@ -1,0 +1,192 @@
+//! Runs an [`Outbound`] on a connection, with a thread to itself.
+//!
+//! Four loops share it: one plans turns, one writes frames in order, one reads replies, and one
+//! settles checkpoints. The first to fail ends the stream.
+
+mod budget;
+mod plan;
+
+use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_ownership::{Position, Record};
+use tidewater_volume::{crash, unblock};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::task::JoinHandle;
+
+use self::budget::Budget;
+pub use self::budget::Route;
+use self::plan::Planner;
+use crate::message::{Frame, Reply, Welcome};
+use crate::mirror::{Mirror, Purpose, unix_millis};
+use crate::outbound::{Error, Outbound};
+use crate::wire::{Encoded, FRAME_BYTES_MAX, FrameReader, FrameWriter};
+
+/// A connection that is silent for this long is given up for a new one.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
+
+enum Queued {
+    Ready(Frame),
+    /// With what its link was charged for it.
+    Reading(JoinHandle<io::Result<Result<Encoded, Frame>>>, u64),
+}
+
+struct Stream<'a> {
+    mirror: &'a Mirror,
+    outbound: RefCell<Outbound>,
+    budget: Budget<'a>,
+    /// When the peer last said that it is there, and waiting for its disk.
+    busy_at: Cell<Instant>,
+    /// A reply has come.
+    replied: Notify,
+    verdict: RefCell<Option<oneshot::Sender<Record>>>,
+}
+
+impl Mirror {
+    /// Runs one stream until it fails, or has brought a verdict. No other may be running.
+    pub async fn send(
+        &self,
+        connection: impl AsyncRead + AsyncWrite,
+        route: &impl Route,
+    ) -> Result<(), Error> {
+        let (reader, writer) = tokio::io::split(connection);
+        let mut replies = FrameReader::new(BufReader::new(reader), FRAME_BYTES_MAX);
+        let first =
+            tokio::time::timeout(SILENCE_MAX, replies.read()).await.map_err(io::Error::from)?;
+        let welcome = match first?.0 {
+            Reply::Welcome(welcome) => welcome,
+            other => return Err(failure(other)),
+        };
+        let is_standby = self.purpose == Purpose::Standby;
+        let outbound =
+            Outbound::open(&self.volume, self.peer, is_standby, &welcome, Instant::now())?;
+        outbound.tracker().run_in_background()?;
+        self.welcomed(&welcome);
+
+        let stream = Stream {
+            mirror: self,
+            outbound: outbound.into(),
+            budget: Budget::new(self, route),
+            busy_at: Instant::now().into(),
+            replied: Notify::new(),
+            verdict: None.into(),
+        };
+        // Bounded by the flight.
+        let (queue, queued) = mpsc::unbounded_channel();
+        let (saved, to_settle) = watch::channel(0);
+        tokio::select! {
+            result = stream.read_replies(replies, &saved) => result,
+            Err(error) = Planner::new(&stream, &queue).run() => Err(error),
+            Err(error) = stream.write_frames(FrameWriter::new(writer), queued) => Err(error.into()),
+            Err(error) = stream.settle(to_settle) => Err(error.into()),
+        }
+    }
+
+    fn welcomed(&self, welcome: &Welcome) {
+        let mut gauges = self.gauges.lock();
+        if welcome.durable < gauges.durable {
+            // It has been rolled back, and is as old as its point.
+            let age = welcome.point.map(|point| unix_millis().saturating_sub(point.taken_at));
+            let then = age.and_then(|age| Instant::now().checked_sub(Duration::from_millis(age)));
+            gauges.as_of = gauges.as_of.min(then);
+        }
+        gauges.durable = welcome.durable;
+        gauges.has_point = Some(welcome.point.is_some());
+    }
+}
+
+fn failure(reply: Reply) -> Error {
+    match reply {
+        Reply::Fenced => Error::Fenced,
+        Reply::Failed(reason) => Error::Peer(reason.chars().take(500).collect()),
+        _ => Error::Peer("the peer spoke out of turn".into()),
+    }
+}
+
+impl Stream<'_> {
+    async fn write_frames(
+        &self,
+        mut writer: FrameWriter<impl AsyncWrite + Unpin>,
+        mut queue: mpsc::UnboundedReceiver<Queued>,
+    ) -> io::Result<Infallible> {
+        loop {
+            let (frame, charged) = match queue.recv().await.ok_or(io::ErrorKind::BrokenPipe)? {
+                Queued::Ready(frame) => {
+                    if frame.payload_bytes() > 0 {
+                        self.budget.wait_to_feed().await;
+                    }
+                    (Encoded::new(&frame.message, frame.payload)?, 0)
+                }
+                Queued::Reading(reading, charged) => (
+                    reading.await??.or_else(|frame| Encoded::new(&frame.message, frame.payload))?,
+                    charged,
+                ),
+            };
+            self.outbound.borrow_mut().sending(Instant::now());
+            let bytes = writer.send(frame).await?;
+            if self.verdict.borrow().is_some() && queue.is_empty() {
+                crash::point("source-after-go");
+            }
+            self.outbound.borrow().view().backlog().count_sent(bytes);
+            self.budget.charge_frame(bytes, charged);
+        }
+    }
+
+    async fn read_replies(
+        &self,
+        mut replies: FrameReader<impl AsyncRead + Unpin>,
+        saved: &watch::Sender<u64>,
+    ) -> Result<(), Error> {
+        loop {
+            match replies.read().await?.0 {
+                Reply::Applied { differing, durable } => {
+                    self.outbound.borrow_mut().applied(&differing, Instant::now())?;
+                    self.witness(durable);
+                }
+                Reply::Saved { checkpoint, durable } => {
+                    self.outbound.borrow_mut().saved(checkpoint);
+                    saved.send_replace(checkpoint);
+                    self.witness(durable);
+                    // A stream that fails at every sync gets nowhere, however much it applies.
+                    self.mirror.gauges.lock().heard_at = Instant::now();
+                }
+                Reply::Busy => self.busy_at.set(Instant::now()),
+                Reply::Verdict(record) => {
+                    let verdict = self
+                        .verdict
+                        .take()
+                        .ok_or_else(|| failure(Reply::Verdict(record.clone())))?;
+                    let _ = verdict.send(*record);
+                    return Ok(());
+                }
+                other => return Err(failure(other)),
+            }
+            self.replied.notify_one();
+        }
+    }
+
+    async fn settle(&self, mut saved: watch::Receiver<u64>) -> io::Result<Infallible> {
+        loop {
+            saved.changed().await.map_err(io::Error::other)?;
+            let number = *saved.borrow_and_update();
+            let (tracker, view) = {
+                let outbound = self.outbound.borrow();
+                (Arc::clone(outbound.tracker()), Arc::clone(outbound.view()))
+            };
+            unblock(move || tracker.settle(&view, number)).await?;
+        }
+    }
+
+    fn witness(&self, durable: Position) {
+        let is_level = self.mirror.status.borrow().is_level;
+        let mut gauges = self.mirror.gauges.lock();
+        gauges.durable = durable;
+        if is_level {
+            gauges.heard_at = Instant::now();
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! The loop that takes a stream's turns, obeys its commands, and tells others how it stands.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_volume::Buffer;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use super::budget::NAP_MAX;
+use super::{Queued, SILENCE_MAX, Stream};
+use crate::mirror::{Command, Purpose, Status, unix_millis};
+use crate::outbound::{Error, Item, Outbound, Pace};
+use crate::verify::Comparison;
+use crate::wire::Encoded;
+
+/// Guests stop waiting for a sync standby that is silent for this long.
+const LOST_AFTER: Duration = Duration::from_millis(1500);
+/// The gate is closed only once what trails the guest would take this long to send.
+const TRAILING_TIME: Duration = Duration::from_millis(4);
+
+/// Dropping it undoes what the stream did to what outlives it.
+pub(super) struct Planner<'a> {
+    stream: &'a Stream<'a>,
+    queue: &'a mpsc::UnboundedSender<Queued>,
+    started: Instant,
+    is_braking: bool,
+    // The commands that are under way.
+    prepared: Option<oneshot::Sender<()>>,
+    squeeze: Option<watch::Sender<bool>>,
+    verified: Vec<oneshot::Sender<Comparison>>,
+    has_said_go: bool,
+}
+
+impl<'a> Planner<'a> {
+    pub(super) fn new(stream: &'a Stream<'a>, queue: &'a mpsc::UnboundedSender<Queued>) -> Self {
+        Self {
+            stream,
+            queue,
+            started: Instant::now(),
+            is_braking: false,
+            prepared: None,
+            squeeze: None,
+            verified: Vec::new(),
+            has_said_go: false,
+        }
+    }
+
+    pub(super) async fn run(mut self) -> Result<Infallible, Error> {
+        let Stream { mirror, outbound, replied, .. } = self.stream;
+        let (sender, mut commands) = mpsc::channel(16);
+        *mirror.commands.lock() = Some(sender);
+        let mut wishes = mirror.wishes.subscribe();
+        let view = Arc::clone(outbound.borrow().view());
+        let mut command = None;
+        loop {
+            let more_wanted = mirror.volume.lockstep().more_wanted();
+            wishes.mark_unchanged();
+            let wake_at = self.step(command.take())?;
+            if wake_at <= Instant::now() {
+                tokio::task::yield_now().await;
+                command = commands.try_recv().ok();
+                continue;
+            }
+            let squeeze_ends = async {
+                match &self.squeeze {
+                    Some(squeeze) => squeeze.closed().await,
+                    None => std::future::pending().await,
+                }
+            };
+            tokio::select! {
+                next = commands.recv() => command = next,
+                () = view.changed() => {}
+                () = replied.notified() => {}
+                () = more_wanted, if mirror.purpose == Purpose::Standby => {}
+                () = squeeze_ends => {}
+                _ = wishes.changed() => {}
+                () = tokio::time::sleep_until(wake_at.into()) => {}
+            }
+        }
+    }
+
+    /// Does all that is due, and returns when more will be.
+    fn step(&mut self, command: Option<Command>) -> Result<Instant, Error> {
+        let (now, unix_millis) = (Instant::now(), unix_millis());
+        let Stream { outbound, budget, busy_at, verdict: awaited, .. } = self.stream;
+        let outbound = &mut *outbound.borrow_mut();
+        if outbound.silence(now).min(now.saturating_duration_since(busy_at.get())) > SILENCE_MAX {
+            return Err(Error::Peer(format!("the peer has been silent for {SILENCE_MAX:?}")));
+        }
+        let pace = budget.pace(now);
+        outbound.reader().packer.set_wanted(budget.is_link_bound(now));
+        match command {
+            None => {}
+            Some(Command::Prepare(epoch, done)) => {
+                outbound.prepare(epoch);
+                self.prepared = Some(done);
+            }
+            Some(Command::Squeeze(squeeze)) => self.squeeze = Some(squeeze),
+            Some(Command::Verify(done)) => self.verified.push(done),
+            Some(Command::Go { id, tally, standbys, verdict }) => {
+                self.has_said_go = outbound.go(now, unix_millis, &pace, (id, tally), standbys)?;
+                awaited.replace(self.has_said_go.then_some(verdict));
+            }
+        }
+        if !self.has_said_go {
+            if !self.verified.is_empty()
+                && let Some(comparison) = outbound.verify(now, unix_millis, &pace)?
+            {
+                for done in self.verified.drain(..) {
+                    let _ = done.send(comparison);
+                }
+            }
+            budget.charge_claim(outbound.turn(now, unix_millis, &pace)?, now);
+        }
+        self.hand_on(outbound)?;
+
+        if let Some(done) = self.prepared.take_if(|_| outbound.is_prepared()) {
+            let _ = done.send(());
+        }
+        self.squeeze.take_if(|squeeze| squeeze.is_closed());
+        self.brake(outbound, &pace);
+        budget.queue(outbound.view().backlog().has_bulk());
+        self.publish(outbound, now);
+
+        Ok(if self.has_said_go {
+            now + NAP_MAX
+        } else if outbound.wants_to_copy() {
+            now + budget.copy_delay(now).min(NAP_MAX)
+        } else {
+            outbound.deadline(now)
+        })
+    }
+
+    /// Queues what was planned for the writer, and starts reading what was claimed.
+    fn hand_on(&self, outbound: &mut Outbound) -> io::Result<()> {
+        while let Some(item) = outbound.next_item() {
+            let queued = match item {
+                Item::Ready(frame) => Queued::Ready(frame),
+                Item::Unread(claim) => {
+                    let reader = Arc::clone(outbound.reader());
+                    let charged = if claim.compare { 0 } else { claim.data_bytes() };
+                    let reading = tokio::task::spawn_blocking(move || {
+                        let frame = reader.read(&claim)?;
+                        if tidewater_volume::experiment("late-crc") {
+                            return Ok(Err(frame));
+                        }
+                        Encoded::new(&frame.message, frame.payload).map(Ok)
+                    });
+                    Queued::Reading(reading, charged)
+                }
+            };
+            self.queue.send(queued).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        }
+        Ok(())
+    }
+
+    fn brake(&mut self, outbound: &Outbound, pace: &Pace) {
+        let mirror = self.stream.mirror;
+        let must_converge = mirror.wishes.borrow().must_converge;
+        let mut ceiling = outbound.ceiling(Instant::now(), pace).filter(|_| must_converge);
+        if let Some(squeeze) = &self.squeeze {
+            let little = outbound.bytes_in(TRAILING_TIME, pace).max(64 << 10);
+            let is_little = outbound.trailing_bytes() <= little;
+            squeeze.send_if_modified(|said| is_little && !std::mem::replace(said, true));
+            ceiling = ceiling.map(|_| 0);
+        }
+        if ceiling.is_some() || self.is_braking {
+            mirror.volume.brake().limit(ceiling.unwrap_or(u64::MAX));
+        }
+        self.is_braking = ceiling.is_some();
+    }
+
+    fn publish(&self, outbound: &Outbound, now: Instant) {
+        let mirror = self.stream.mirror;
+        let (ledger, is_mirroring) = {
+            let backlog = outbound.view().backlog();
+            (backlog.ledger(), backlog.is_mirroring() && backlog.unswept().is_empty())
+        };
+        let bytes_remaining = outbound.bytes_remaining();
+        {
+            let mut gauges = mirror.gauges.lock();
+            (gauges.passes, gauges.bytes_sent) = (ledger.passes, ledger.bytes_sent);
+            gauges.bytes_remaining = bytes_remaining;
+            // A stream that waits its turn on the link has a peer all the same.
+            if outbound.is_at_rest() && self.started.elapsed() > LOST_AFTER {
+                gauges.heard_at = now;
+            }
+            if let Some(as_of) = outbound.standby_as_of() {
+                (gauges.as_of, gauges.has_point) = (Some(as_of), Some(true));
+            }
+        }
+        if let Some(rest) = outbound.rest() {
+            *mirror.rest.lock() = Some(rest);
+        }
+        let is_lost = outbound.silence(now) >= LOST_AFTER;
+        let status =
+            Status { is_connected: true, is_mirroring, is_level: outbound.is_level(), is_lost };
+        mirror.status.send_if_modified(|old| std::mem::replace(old, status) != status);
+    }
+}
+
+impl Drop for Planner<'_> {
+    fn drop(&mut self) {
+        let mirror = self.stream.mirror;
+        if self.is_braking {
+            mirror.volume.brake().release();
+        }
+        Buffer::free_spare();
+        *mirror.rest.lock() = None;
+        *mirror.commands.lock() = None;
+        mirror.status.send_replace(Status { is_lost: true, ..Status::default() });
+    }
+}
