@@ -48,8 +48,6 @@ pub struct Inbound {
 struct Stretch {
     bytes: Range<u64>,
     parts: Vec<Bytes>,
-    /// Earlier stretches, which go to the device together.
-    waiting: Vec<(u64, Vec<Bytes>)>,
 }
 
 impl Stretch {
@@ -66,31 +64,7 @@ impl Stretch {
         if self.parts.is_empty() {
             return Ok(());
         }
-        if !tidewater_volume::experiment("ring-writes") {
-            return replica.fill(self.bytes.start, std::mem::take(&mut self.parts));
-        }
-        let bytes = self.bytes.clone();
-        if self.waiting.len() >= 64 || self.overlaps(&bytes) {
-            replica.fill_together(std::mem::take(&mut self.waiting))?;
-        }
-        self.waiting.push((bytes.start, std::mem::take(&mut self.parts)));
-        Ok(())
-    }
-
-    fn overlaps(&self, bytes: &Range<u64>) -> bool {
-        self.waiting.iter().any(|(offset, parts)| {
-            *offset < bytes.end
-                && bytes.start < offset + parts.iter().map(|it| it.len() as u64).sum::<u64>()
-        })
-    }
-
-    fn finish(&mut self, replica: &Replica) -> io::Result<()> {
-        self.write(replica)?;
-        if self.waiting.is_empty() {
-            Ok(())
-        } else {
-            replica.fill_together(std::mem::take(&mut self.waiting))
-        }
+        replica.fill(self.bytes.start, std::mem::take(&mut self.parts))
     }
 }
 
@@ -146,7 +120,7 @@ impl Inbound {
             self.apply_spans(&spans, payload, &key, &mut stretch)
         };
         let differing = frames.into_iter().map(apply).collect::<io::Result<_>>()?;
-        stretch.finish(self.volume.replica()).map(|()| differing)
+        stretch.write(self.volume.replica()).map(|()| differing)
     }
 
     pub fn apply(&mut self, message: Message, payload: Bytes) -> io::Result<Step> {
@@ -256,11 +230,6 @@ impl Inbound {
             {
                 stretch.write(replica)?;
                 stretch.bytes = offset..offset;
-                if matches!(content, Content::Hashes | Content::ExpectZeroes)
-                    || (*content == Content::Zeroes && stretch.overlaps(bytes))
-                {
-                    stretch.finish(replica)?;
-                }
             }
             match content {
                 Content::Data => stretch.push(take(length)?),

@@ -57,28 +57,6 @@ fn body_crc<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> u64 {
     digest.finalize()
 }
 
-/// A frame that lacks only its header's checksum, which depends on its place in the stream.
-#[derive(Debug)]
-pub struct Encoded {
-    /// The header and the value.
-    head: Vec<u8>,
-    payload: Vec<Bytes>,
-}
-
-impl Encoded {
-    /// This reads all of the payload, so it is best done on the thread that has just made that.
-    pub fn new(value: &impl Serialize, payload: Vec<Bytes>) -> io::Result<Self> {
-        let mut head =
-            postcard::to_extend(value, vec![0; HEADER_BYTES]).map_err(io::Error::other)?;
-        let (mut header, value) = head.split_at_mut(HEADER_BYTES);
-        let parts = payload.iter().map(|part| &part[..]);
-        header.put_uint_le(value.len() as u64, 4);
-        header.put_uint_le(parts.clone().map(|part| part.len() as u64).sum(), 4);
-        header.put_uint_le(body_crc([&*value].into_iter().chain(parts)), 4);
-        Ok(Self { head, payload })
-    }
-}
-
 #[derive(Debug)]
 pub struct FrameWriter<W> {
     stream: W,
@@ -100,17 +78,23 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
 
     /// Sends one frame, and returns its size.
     pub async fn write(&mut self, value: &impl Serialize, payload: &[Bytes]) -> io::Result<u64> {
-        self.send(Encoded::new(value, payload.to_vec())?).await
-    }
-
-    pub async fn send(&mut self, Encoded { mut head, payload }: Encoded) -> io::Result<u64> {
-        let (fields, mut check) = head.split_at_mut(HEADER_BYTES - 4);
+        let mut head =
+            postcard::to_extend(value, vec![0; HEADER_BYTES]).map_err(io::Error::other)?;
+        let payload_bytes: usize = payload.iter().map(Bytes::len).sum();
+        let (header, value) = head.split_at_mut(HEADER_BYTES);
+        let (fields, mut check) = header.split_at_mut(HEADER_BYTES - 4);
+        let mut cursor = &mut *fields;
+        cursor.put_uint_le(value.len() as u64, 4);
+        cursor.put_uint_le(payload_bytes as u64, 4);
+        cursor.put_uint_le(
+            body_crc([&*value].into_iter().chain(payload.iter().map(|it| &it[..]))),
+            4,
+        );
         check.put_u32_le(header_crc(fields, self.number));
         self.number += 1;
 
         let parts = [&head[..]].into_iter().chain(payload.iter().map(|part| &part[..]));
         let mut slices: Vec<_> = parts.filter(|part| !part.is_empty()).map(IoSlice::new).collect();
-        let bytes = slices.iter().map(|slice| slice.len() as u64).sum();
         let mut left = &mut slices[..];
         while !left.is_empty() {
             match self.stream.write_vectored(left).await? {
@@ -119,7 +103,7 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
             }
         }
         self.stream.flush().await?;
-        Ok(bytes)
+        Ok((head.len() + payload_bytes) as u64)
     }
 }
 

@@ -1,52 +1,78 @@
-//! Large buffers for blocks in transit: aligned for direct I/O, and used again and again.
+//! Large buffers for blocks in transit: cut from huge pages, and used again and again.
 //!
 //! Fresh memory costs a page fault and a page of zeroing for every 4 KiB, which is as much as
-//! copying the data into it.
+//! copying the data into it. And a device takes a megabyte of one huge page as one piece, where
+//! small pages make it 256 pieces, each to be pinned, and often more than fit in one request.
 
 use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use memmap2::{Advice, MmapMut};
+use memmap2::{Advice, MmapMut, MmapRaw};
 use parking_lot::Mutex;
 
 /// What direct I/O asks of addresses, offsets and lengths.
 pub(crate) const ALIGNMENT: usize = 4096;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The allocator serves smaller buffers well enough.
 const POOLED_BYTES_MIN: usize = 64 << 10;
-const SPARE_BYTES_MAX: usize = 128 << 20;
+const SPARE_BYTES_MAX: usize = 64 << 20;
 
-static SPARE: Mutex<Vec<MmapMut>> = Mutex::new(Vec::new());
+static SPARE: Mutex<Vec<Piece>> = Mutex::new(Vec::new());
 
 /// It may start out with another disk's bytes, so whoever takes one must fill all of it.
 #[derive(Debug)]
 pub struct Buffer {
-    memory: Option<MmapMut>,
-    small: Vec<u8>,
+    memory: Memory,
     length: usize,
+}
+
+#[derive(Debug)]
+enum Memory {
+    Small(Vec<u8>),
+    Pooled(Piece),
+}
+
+/// Invariant: it lies within `slab`, and no other piece overlaps it.
+#[derive(Debug)]
+struct Piece {
+    slab: Arc<MmapRaw>,
+    start: usize,
+    size: usize,
+}
+
+impl Piece {
+    /// As many pieces of `size`, a power of two, as fill a huge page, and at least one.
+    fn cut(size: usize) -> impl Iterator<Item = Self> {
+        let bytes = size.max(HUGE_PAGE_BYTES);
+        // What aligning it leaves over is never touched, and so takes no memory.
+        let slab = MmapMut::map_anon(bytes + HUGE_PAGE_BYTES).expect("out of memory");
+        let first = slab.as_ptr().align_offset(HUGE_PAGE_BYTES);
+        // Only a hint.
+        let _ = slab.advise_range(Advice::HugePage, first, bytes);
+        let slab = Arc::new(MmapRaw::from(slab));
+        let piece = move |start| Self { slab: Arc::clone(&slab), start, size };
+        (first..first + bytes).step_by(size).map(piece)
+    }
+
+    fn bytes(&self) -> *mut [u8] {
+        let start = self.slab.as_mut_ptr().wrapping_add(self.start);
+        std::ptr::slice_from_raw_parts_mut(start, self.size)
+    }
 }
 
 impl Buffer {
     pub fn new(length: usize) -> Self {
         if length < POOLED_BYTES_MIN {
-            return Self { memory: None, small: vec![0; length], length };
+            return Self { memory: Memory::Small(vec![0; length]), length };
         }
-        let mut size = length.next_power_of_two();
-        let is_huge = size >= 512 << 10 && !crate::experiment("no-huge");
-        if is_huge {
-            size = size.max(2 << 20);
-        }
+        let size = length.next_power_of_two();
         let mut spare = SPARE.lock();
-        let found =
-            spare.iter().rposition(|memory| memory.len() == size).map(|at| spare.remove(at));
-        drop(spare);
-        let memory = found.unwrap_or_else(|| {
-            let map = MmapMut::map_anon(size).unwrap();
-            if is_huge {
-                let _ = map.advise(Advice::HugePage);
-            }
-            map
+        let found = spare.iter().rposition(|piece| piece.size == size).unwrap_or_else(|| {
+            spare.extend(Piece::cut(size));
+            spare.len() - 1
         });
-        Self { memory: Some(memory), small: Vec::new(), length }
+        Self { memory: Memory::Pooled(spare.remove(found)), length }
     }
 
     pub fn freeze(self) -> Bytes {
@@ -61,10 +87,11 @@ impl Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        if let Some(memory) = self.memory.take() {
+        let memory = std::mem::replace(&mut self.memory, Memory::Small(Vec::new()));
+        if let Memory::Pooled(piece) = memory {
             let mut spare = SPARE.lock();
-            spare.push(memory);
-            while spare.iter().map(|it| it.len()).sum::<usize>() > SPARE_BYTES_MAX {
+            spare.push(piece);
+            while spare.iter().map(|piece| piece.size).sum::<usize>() > SPARE_BYTES_MAX {
                 spare.remove(0);
             }
         }
@@ -75,18 +102,43 @@ impl Deref for Buffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.memory.as_deref().unwrap_or(&self.small)[..self.length]
+        match &self.memory {
+            Memory::Small(bytes) => bytes,
+            // SAFETY: the piece keeps its bytes mapped, and only this buffer reaches them.
+            Memory::Pooled(piece) => &(unsafe { &*piece.bytes() })[..self.length],
+        }
     }
 }
 
 impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.memory.as_deref_mut().unwrap_or(&mut self.small)[..self.length]
+        match &mut self.memory {
+            Memory::Small(bytes) => bytes,
+            // SAFETY: as in `deref`, and the buffer is borrowed exclusively.
+            Memory::Pooled(piece) => &mut (unsafe { &mut *piece.bytes() })[..self.length],
+        }
     }
 }
 
 impl AsRef<[u8]> for Buffer {
     fn as_ref(&self) -> &[u8] {
         self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn buffers_are_aligned_and_never_share_a_byte() {
+        let lengths = [64 << 10, 65 << 10, 1 << 20, 3 << 20].into_iter().cycle().take(24);
+        let mut buffers: Vec<_> = lengths.map(Buffer::new).collect();
+        buffers.iter_mut().zip(0..).for_each(|(buffer, mark)| buffer.fill(mark));
+        Buffer::free_spare();
+        for (buffer, mark) in buffers.iter().zip(0..) {
+            assert!(buffer.as_ptr().addr().is_multiple_of(ALIGNMENT));
+            assert!(buffer.iter().all(|byte| *byte == mark));
+        }
     }
 }

@@ -123,17 +123,6 @@ impl Image {
         result
     }
 
-    pub(crate) fn fill_together(&self, stretches: &[(u64, Vec<Bytes>)]) -> io::Result<()> {
-        self.check()?;
-        let stretches: Vec<_> = stretches
-            .iter()
-            .map(|(offset, parts)| (*offset, parts.iter().map(|part| &part[..]).collect()))
-            .collect();
-        let result = self.file.write_together(&stretches);
-        self.edits.fetch_add(1, Ordering::Release);
-        result
-    }
-
     /// Makes every finished edit durable. Callers that arrive together share one sync.
     pub fn sync(&self) -> io::Result<()> {
         let wanted = self.edits();

@@ -32,10 +32,3 @@ pub use replica::{Frozen, Replica};
 pub use state::{COUNT_MAX, Checkpoint, Identity, Point};
 pub use tracking::{Backlog, Brake, Claim, Ledger, Tracker, View};
 pub use volume::{Activity, Volume};
-
-/// Whether `TIDEWATER_EXPERIMENT` names this rival design.
-pub fn experiment(name: &str) -> bool {
-    static NAMES: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TIDEWATER_EXPERIMENT").unwrap_or_default());
-    NAMES.split(',').any(|it| it == name)
-}

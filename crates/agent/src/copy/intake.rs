@@ -47,11 +47,7 @@ pub(crate) async fn take_stream(
                 () = revoked => {}
             }
         };
-        let result = if tidewater_volume::experiment("no-gather") {
-            receive(connection, &receiver.0.volume, &receiver, stop).await
-        } else {
-            receive(Gathering::new(connection), &receiver.0.volume, &receiver, stop).await
-        };
+        let result = receive(Gathering::new(connection), &receiver.0.volume, &receiver, stop).await;
         *receiver.0.heard_at.lock() = None;
         result
     });

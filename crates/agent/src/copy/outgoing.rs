@@ -120,10 +120,7 @@ impl Sender {
         };
         let (connection, Answer::Mirror) = dialled? else { return Err(Error::Fenced) };
         let (mirror, stop) = (Arc::clone(&self.mirror), self.stop.clone());
-        let route = SocketRoute::new(
-            &connection,
-            copy.context.config.uplink.is_some() || tidewater_volume::experiment("no-discovery"),
-        );
+        let route = SocketRoute::new(&connection, copy.context.config.uplink.is_some());
         let revoked = copy.context.security.revoked(connection.peer());
         on_own_thread("send", connection, async move |connection| {
             tokio::select! {

@@ -24,7 +24,7 @@ use self::plan::Planner;
 use crate::message::{Frame, Reply, Welcome};
 use crate::mirror::{Mirror, Purpose, unix_millis};
 use crate::outbound::{Error, Outbound};
-use crate::wire::{Encoded, FRAME_BYTES_MAX, FrameReader, FrameWriter};
+use crate::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 
 /// A connection that is silent for this long is given up for a new one.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
@@ -32,7 +32,7 @@ const SILENCE_MAX: Duration = Duration::from_secs(10);
 enum Queued {
     Ready(Frame),
     /// With what its link was charged for it.
-    Reading(JoinHandle<io::Result<Result<Encoded, Frame>>>, u64),
+    Reading(JoinHandle<io::Result<Frame>>, u64),
 }
 
 struct Stream<'a> {
@@ -119,15 +119,12 @@ impl Stream<'_> {
                     if frame.payload_bytes() > 0 {
                         self.budget.wait_to_feed().await;
                     }
-                    (Encoded::new(&frame.message, frame.payload)?, 0)
+                    (frame, 0)
                 }
-                Queued::Reading(reading, charged) => (
-                    reading.await??.or_else(|frame| Encoded::new(&frame.message, frame.payload))?,
-                    charged,
-                ),
+                Queued::Reading(reading, charged) => (reading.await??, charged),
             };
             self.outbound.borrow_mut().sending(Instant::now());
-            let bytes = writer.send(frame).await?;
+            let bytes = writer.write(&frame.message, &frame.payload).await?;
             if self.verdict.borrow().is_some() && queue.is_empty() {
                 crash::point("source-after-go");
             }

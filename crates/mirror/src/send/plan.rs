@@ -13,7 +13,6 @@ use super::{Queued, SILENCE_MAX, Stream};
 use crate::mirror::{Command, Purpose, Status, unix_millis};
 use crate::outbound::{Error, Item, Outbound, Pace};
 use crate::verify::Comparison;
-use crate::wire::Encoded;
 
 /// Guests stop waiting for a sync standby that is silent for this long.
 const LOST_AFTER: Duration = Duration::from_millis(1500);
@@ -141,13 +140,7 @@ impl<'a> Planner<'a> {
                 Item::Unread(claim) => {
                     let reader = Arc::clone(outbound.reader());
                     let charged = if claim.compare { 0 } else { claim.data_bytes() };
-                    let reading = tokio::task::spawn_blocking(move || {
-                        let frame = reader.read(&claim)?;
-                        if tidewater_volume::experiment("late-crc") {
-                            return Ok(Err(frame));
-                        }
-                        Encoded::new(&frame.message, frame.payload).map(Ok)
-                    });
+                    let reading = tokio::task::spawn_blocking(move || reader.read(&claim));
                     Queued::Reading(reading, charged)
                 }
             };

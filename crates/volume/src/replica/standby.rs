@@ -165,13 +165,6 @@ impl Replica {
         })
     }
 
-    pub fn fill_together(&self, stretches: Vec<(u64, Vec<Bytes>)>) -> io::Result<()> {
-        if self.point().is_none() {
-            return self.with(|_| self.image.fill_together(&stretches));
-        }
-        stretches.into_iter().try_for_each(|(offset, parts)| self.fill(offset, parts))
-    }
-
     /// Reads what the stream has made of the disk so far. In the journal that must be a point.
     pub fn read(&self, bytes: Range<u64>) -> io::Result<Vec<u8>> {
         self.with(|inner| {

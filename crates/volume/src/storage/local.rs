@@ -189,34 +189,12 @@ impl File for LocalFile {
         };
         let read = match direct {
             Some(direct) if is_quiet => plainly(direct, buffer, ReadWriteFlags::empty()),
-            Some(direct) if !crate::experiment("no-ring") => ring::try_read(direct, buffer, offset),
-            _ => None,
+            Some(direct) => ring::try_read(direct, buffer, offset),
+            None => None,
         };
         let read = read.or_else(|| plainly(&self.file, buffer, UNCACHED)).unwrap_or(0);
         // Whatever stopped those, this reads the rest, or finds the real error.
         self.read_at(&mut buffer[read..], offset + read as u64)
-    }
-
-    fn write_together(&self, stretches: &[(u64, Vec<&[u8]>)]) -> io::Result<()> {
-        let (large, small): (Vec<_>, Vec<_>) =
-            stretches.iter().partition(|(offset, parts)| self.direct(parts, *offset).is_some());
-        small.iter().try_for_each(|(offset, parts)| self.write_at(parts, *offset))?;
-        for group in large.chunks(16) {
-            let direct = self.direct(&group[0].1, group[0].0).expect("it was there");
-            let writes: Vec<_> = group
-                .iter()
-                .map(|(offset, parts)| {
-                    (*offset, parts.iter().map(|part| IoSlice::new(part)).collect())
-                })
-                .collect();
-            let written = ring::write(direct, &writes).unwrap_or_else(|| vec![0; group.len()]);
-            for ((offset, parts), written) in group.iter().zip(written) {
-                if usize::try_from(written) != Ok(parts.iter().map(|part| part.len()).sum()) {
-                    self.write_once(parts, *offset)?;
-                }
-            }
-        }
-        Ok(())
     }
 
     fn write_once(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {

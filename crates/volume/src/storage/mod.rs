@@ -63,11 +63,6 @@ pub trait File: Debug + Send + Sync {
         self.write_at(parts, offset)
     }
 
-    /// Like [`File::write_once`], for stretches that don't overlap.
-    fn write_together(&self, stretches: &[(u64, Vec<&[u8]>)]) -> io::Result<()> {
-        stretches.iter().try_for_each(|(offset, parts)| self.write_once(parts, *offset))
-    }
-
     /// Writes `bytes` out of the cache and waits for that, without making them durable.
     /// It can report a failure in place of the next sync.
     fn write_back(&self, _bytes: Range<u64>) -> io::Result<()> {
