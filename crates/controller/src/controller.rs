@@ -137,6 +137,23 @@ impl Controller {
         self.read(look)
     }
 
+    /// Like [`Controller::read`], once the figures of the moves that have ended are in the registry.
+    /// Otherwise the next leader could show lower ones, for good.
+    pub(crate) async fn read_moves<T>(&self, look: impl Fn(&Cluster) -> Answer<T>) -> Answer<T> {
+        for _ in 0..CONFLICTS_MAX {
+            let seen = self.read(|cluster| {
+                let unstored = cluster.final_tallies();
+                if unstored.is_empty() { Ok(look(cluster)) } else { Err(unstored) }
+            });
+            match seen {
+                Ok(answer) => return answer,
+                Err(unstored) => self.commit_all(unstored, "controller").await?,
+            }
+            self.catch_up().await?;
+        }
+        Err(Failure::unavailable("too many moves ended meanwhile"))
+    }
+
     /// Commits what `decision` makes of the current state, deciding again after a conflict.
     ///
     /// The verdict is stored with the change, so a request that arrives again gets the same one.

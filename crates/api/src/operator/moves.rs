@@ -18,7 +18,7 @@ pub struct Move {
     /// All that the move has put on the wire, across restarts.
     pub bytes_sent: u64,
     pub bytes_remaining: u64,
-    /// The leader has changed, and has heard from neither end since: the figures may be too low.
+    /// The leader has changed, and has not heard from the source since: figures may be too low.
     #[serde(default)]
     pub is_unheard: bool,
     /// How long the guest waited for the handoff. 0 until then.

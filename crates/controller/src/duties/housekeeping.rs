@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use crate::clock;
 use crate::config::Config;
 use crate::controller::Controller;
-use crate::store::{Edit, Ending, Entry, EvacuationEntry, MoveEntry, RequestEntry, WitnessEntry};
+use crate::store::{Edit, Entry, EvacuationEntry, MoveEntry, RequestEntry, WitnessEntry};
 use crate::view::Cluster;
 
 const TICK: Duration = Duration::from_millis(500);
@@ -27,7 +27,7 @@ pub(super) async fn run(controller: &Controller) {
         sleep(TICK).await;
         forget_ended_moves(&mut controller.cluster.write());
         let edits = controller.read(|cluster| {
-            let mut edits = final_tallies(cluster);
+            let mut edits = cluster.final_tallies();
             // A few hosts in each tick, so that the registry sees no bursts.
             // One that has fallen silent can't wait, since it won't tell the next leader itself.
             let is_due = |&(index, host): &(usize, &HostName)| {
@@ -57,19 +57,6 @@ fn forget_ended_moves(Cluster { catalog, fleet, .. }: &mut Cluster) {
             it.ending.as_ref().is_none_or(|it| clock::age(it.at) < TALLY_PATIENCE)
         })
     });
-}
-
-/// Only the source knows the pause, and what an aborted move had sent.
-fn final_tallies(cluster: &Cluster) -> Vec<Edit> {
-    let completed = cluster.fleet.progress.keys().filter_map(|id| {
-        let entry = cluster.catalog.moves.get(id)?;
-        let (ending, tally) = (entry.ending.as_ref()?, cluster.tally(entry));
-        (tally != ending.tally).then(|| {
-            let ending = Some(Ending { tally, ..ending.clone() });
-            cluster.edit().replace(id, Some(entry), &MoveEntry { ending, ..entry.value.clone() })
-        })
-    });
-    completed.collect()
 }
 
 /// Never lower than what is stored, since that is part of what was witnessed.

@@ -60,6 +60,8 @@ pub(crate) type AlertKey = (AlertKind, Option<DiskName>, Option<HostName>);
 pub(crate) struct Progress {
     /// Never goes down.
     pub tally: Tally,
+    /// Until then, an earlier leader may have known of a higher tally.
+    pub is_heard: bool,
     pub handed_over: bool,
     /// When it was admitted, or this leader first saw it.
     pub since: Seconds,
@@ -246,6 +248,7 @@ impl Fleet {
                 progress.advanced = presence.received;
             }
             progress.tally = higher_tally(progress.tally, report.tally);
+            progress.is_heard = true;
             progress.handed_over |= report.phase == Phase::HandedOver;
             progress.contact = progress.since.max(presence.received - report.peer_silent_seconds);
         }
@@ -263,6 +266,7 @@ impl Fleet {
         if let Some(job) = after.and_then(|record| record.moving.as_ref()) {
             let progress = self.progress.entry(job.id).or_insert(Progress::new(now));
             if old_job.is_none_or(|old| (old.admitted, &old.to) != (job.admitted, &job.to)) {
+                progress.is_heard |= old_job.is_none_or(|old| !old.admitted);
                 *progress = Progress { since: now, contact: now, advanced: now, ..*progress };
             }
         }
@@ -300,6 +304,7 @@ impl Progress {
     fn new(now: Seconds) -> Self {
         Self {
             tally: Tally::default(),
+            is_heard: false,
             handed_over: false,
             since: now,
             contact: now,

@@ -42,7 +42,7 @@ async fn list_moves(
     })?;
     controller.catch_up().await?;
     controller.await_figures().await;
-    controller.read(|cluster| {
+    let listed = controller.read_moves(|cluster| {
         let catalog = &cluster.catalog;
         let entries =
             catalog.index.history.range(range).filter_map(|(_, id)| catalog.moves.get(id));
@@ -56,7 +56,8 @@ async fn list_moves(
             filter.host.as_ref().is_none_or(|host| [&it.from, &it.to].contains(&host))
         });
         Ok(Json(page(&paging, moves, |it| format!("{}_{}", it.started_at, it.id))))
-    })
+    });
+    listed.await
 }
 
 /// One move, with its map of what is left to send.
@@ -72,17 +73,18 @@ async fn show_move(State(controller): Shared, Path(id): Path<MoveId>) -> Reply<M
         }) || cluster.fleet.progress.get(&id).is_none_or(|progress| progress.handed_over)
     };
     controller.briefly(TALLY_PATIENCE, has_last_word).await;
-    shown(&controller, id)
+    shown(&controller, id).await
 }
 
-fn shown(controller: &Controller, id: MoveId) -> Reply<Move> {
-    controller.read(|cluster| {
+async fn shown(controller: &Controller, id: MoveId) -> Reply<Move> {
+    let shown = controller.read_moves(|cluster| {
         let entry = cluster.move_entry(id)?;
         let report =
             cluster.under_way(entry).and_then(|(record, job)| cluster.move_report(record, job));
         let dirty_map = report.map(|report| report.dirty_map.clone()).unwrap_or_default();
         Ok(Json(Move { dirty_map, ..cluster.show_move(entry) }))
-    })
+    });
+    shown.await
 }
 
 /// Starts a move at once, ahead of any evacuation's.
@@ -113,7 +115,7 @@ async fn start_move(
         let id = job.id;
         Ok((cluster.revise(record, &[Change::StartMove(job)])?, id))
     });
-    shown(&controller, decision.await?)
+    shown(&controller, decision.await?).await
 }
 
 fn check_limit(bytes_per_second: Option<u64>) -> Answer<()> {
@@ -187,5 +189,5 @@ async fn steer(
     });
     decision.await?;
     controller.await_figures().await;
-    shown(controller, id)
+    shown(controller, id).await
 }

@@ -81,7 +81,11 @@ async fn promote_standby(
 ) -> Reply<Disk> {
     controller.await_hosts().await;
     // An owner that has just died still counts as up. That matters only if its move is in the way.
-    let asked_at = controller.read_current(|cluster| Ok(cluster.fleet.now())).await?;
+    let as_asked = |cluster: &Cluster| {
+        let standby = cluster.catalog.named(&disk).and_then(|record| record.standby.as_ref());
+        Ok((cluster.fleet.now(), standby.map(|standby| standby.holder.copy)))
+    };
+    let (asked_at, heir) = controller.read_current(as_asked).await?;
     let is_alive = |cluster: &Cluster, record: &Record| {
         let has_reported =
             cluster.presence(&record.owner.host).is_some_and(|it| it.measured_since(asked_at));
@@ -96,9 +100,13 @@ async fn promote_standby(
 
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
-        promotion(cluster, record, is_alive(cluster, record))
+        // Another request has promoted it meanwhile. Going on would promote the old owner back.
+        if Some(record.owner.copy) == heir {
+            return Ok((cluster.edit(), None));
+        }
+        promotion(cluster, record, is_alive(cluster, record)).map(|(edit, id)| (edit, Some(id)))
     });
-    let id = decision.await?;
+    let Some(id) = decision.await? else { return once_serving(&controller, &disk).await.map(Json) };
     // The leader's upkeep aborts a promotion that cannot succeed, so this ends.
     let ending = controller.until(|it| it.catalog.moves.get(&id)?.ending.clone()).await;
     if ending.state != MoveState::Completed {

@@ -8,7 +8,7 @@ use tidewater_ownership::{self as ownership, MoveId, Record, Tally};
 use super::Cluster;
 use crate::failure::{Answer, Failure};
 use crate::fleet::{FRESH_SECONDS, Seconds, higher_tally};
-use crate::store::{MoveEntry, Versioned};
+use crate::store::{Edit, Ending, MoveEntry, Versioned};
 
 impl Cluster {
     pub(crate) fn move_entry(&self, id: MoveId) -> Answer<&Versioned<MoveEntry>> {
@@ -46,13 +46,11 @@ impl Cluster {
             .then_some(report)
     }
 
-    /// Whether either end has told this leader what the record's move has sent. A source that has
-    /// just restarted says nothing of it.
+    /// Whether this leader admitted the record's move, or has been told of it by its source. One that
+    /// has just restarted says nothing of it.
     pub(crate) fn has_heard_of_move(&self, record: &Record) -> bool {
         record.moving.as_ref().filter(|job| job.admitted).is_none_or(|job| {
-            let is_new = self.fleet.progress.get(&job.id).is_some_and(|it| it.since > 0.0);
-            let told = self.move_report(record, job).is_some_and(|it| it.tally.bytes_sent > 0);
-            is_new || told || self.presence(&job.to.host).is_some()
+            self.fleet.progress.get(&job.id).is_some_and(|progress| progress.is_heard)
         })
     }
 
@@ -94,6 +92,19 @@ impl Cluster {
     pub(crate) fn tally(&self, entry: &MoveEntry) -> Tally {
         let stored = entry.ending.as_ref().map(|ending| ending.tally).unwrap_or_default();
         self.fleet.progress.get(&entry.job.id).map_or(stored, |it| higher_tally(stored, it.tally))
+    }
+
+    /// Stores what has been heard of moves since they ended: only the source knows the pause.
+    pub(crate) fn final_tallies(&self) -> Vec<Edit> {
+        let ended = self.fleet.progress.keys().filter_map(|id| {
+            let entry = self.catalog.moves.get(id)?;
+            let (ending, tally) = (entry.ending.as_ref()?, self.tally(entry));
+            (tally != ending.tally).then(|| {
+                let ending = Some(Ending { tally, ..ending.clone() });
+                self.edit().replace(id, Some(entry), &MoveEntry { ending, ..entry.value.clone() })
+            })
+        });
+        ended.collect()
     }
 
     pub(crate) fn show_move(&self, entry: &MoveEntry) -> Move {

@@ -91,6 +91,8 @@ async fn ready_is_never_shown_from_an_old_report_and_bytes_sent_never_falls(mut 
     cluster.agent("ash").stop().await;
     cluster.move_until(id, MoveState::Copying).await;
     assert_eq!(cluster.client.abort_move(id).await.unwrap().bytes_sent, 1000);
+    cluster.replace_leader().await;
+    assert_eq!(until(async || cluster.client.show_move(id).await.ok()).await.bytes_sent, 1000);
 }
 
 async fn a_new_leader_learns_what_was_sent_from_the_destination_or_says_that_it_cannot(
@@ -110,7 +112,7 @@ async fn a_new_leader_learns_what_was_sent_from_the_destination_or_says_that_it_
     cluster.agent("beech").stop().await;
     cluster.replace_leader().await;
     let shown = until(async || cluster.client.show_move(witnessed).await.ok()).await;
-    assert_eq!((shown.bytes_sent, shown.passes, shown.is_unheard), (1000, 1, false));
+    assert_eq!((shown.bytes_sent, shown.passes, shown.is_unheard), (1000, 1, true));
     assert!(cluster.client.show_move(unheard).await.unwrap().is_unheard);
 }
 
