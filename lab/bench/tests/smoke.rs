@@ -1,6 +1,6 @@
 //! The benchmarks run to the end and check their data. Nothing here looks at a speed.
 
-use std::{fs, process::Command};
+use std::{env, fs, process::Command};
 
 use serde_json::Value;
 use tidewater_rig::{Run, built_binary, have_root};
@@ -25,9 +25,21 @@ fn bench(arguments: &str) -> Vec<Value> {
     columns.values().map(|column| column["median"].clone()).collect()
 }
 
+/// The rival changes a running job's mode, which QEMU learnt in 8.2. Without it only Tidewater runs.
+fn contenders() -> &'static str {
+    let banner = Command::new("qemu-storage-daemon").arg("--version").run().unwrap_or_default();
+    let version = banner.split([' ', '.']).filter_map(|word| word.parse::<u32>().ok());
+    if version.take(2).ge([8, 2]) {
+        return "tidewater,gentle";
+    }
+    assert!(env::var("CI").as_deref() != Ok("true"), "CI needs qemu-storage-daemon 8.2 or later");
+    eprintln!("*** SKIPPED, NOT PASSED: the rival needs qemu-storage-daemon 8.2 or later ***");
+    "tidewater"
+}
+
 #[test]
 fn tidewater_and_its_rival_evacuate_the_smoke_workload_with_every_byte_checked() {
-    for figures in bench(&format!("{EVACUATE} --only=tidewater,gentle --tls=both")) {
+    for figures in bench(&format!("{EVACUATE} --only={} --tls=both", contenders())) {
         assert_eq!(figures["disks_not_moved"], 0.0);
     }
 }
