@@ -1,11 +1,11 @@
 # What gave way on the road to 2,000 hosts
 
 **Problem.** Every part had been tested with a few hosts, and the controller with 2,000 scripted
-ones. `lab/fleet` (00e53cd) ran real ones. Each figure here is one run, on 32 cores that were shared
-with builds and other tests. `docs/scale.md` has where it ended.
+ones. `lab/fleet` (00e53cd) ran real ones. Each figure here is one run on 32 cores, which until
+the last section were shared with builds and other tests. `docs/scale.md` has where it ended.
 
-I expected an idle agent's cost to be the trouble. It never was: 0.04% of a core and 2.4 MiB from
-the first run. All that failed was a queue that got slower as it got longer.
+I expected an idle agent's cost to be the trouble. Without standbys it never was: 0.04% of a core
+and 2.4 MiB from the first run. All that failed was a queue that got slower as it got longer.
 
 ## Reports
 
@@ -68,3 +68,52 @@ etcd's leader was killed just as a move was admitted. Its destination got no ord
 a leading controller again, 10 s later, and the new leader soon gave it up as silent. The planner
 now counts silence only from the start of its term. My first fix did that for `--give-up` too,
 which a test rightly refused.
+
+## On a quiet machine
+
+**Problem.** Five targets were missed, and the overload hid why. The same code on a machine to itself
+(1907252) met those for time, alerts and `evacuate`. Two misses were real: `disk show` had a p99 of
+115 ms, and an agent with idle standbys took 0.41% of a core. At rest the machine was about half busy,
+and in a profile of the evacuation the streams' threads took 11 cores.
+
+### Idle streams
+
+Each stream committed a point five times a second, written or not, because lag was the age of the
+last one.
+
+| option | an idle disk's lag | |
+| --- | --- | --- |
+| a point a second, and no more | up to 1.5 s | too much to call "a little above zero" |
+| no heartbeats: nothing written means no lag | up to 0.5 s | a paused standby would never raise an alert |
+| a point a second, and until the next is due the owner checks for itself that nothing was written (kept) | up to 0.5 s | 0.41% of a core became 0.15% |
+
+The lags are by arithmetic, and only the last option was built (`outbound/rest.rs`). The check is made
+as the report is, so lag stays an upper bound. A write ends the rest at once. The price is that an
+idle disk's paused standby is missed up to 0.8 s later. A stream that guests would wait for never
+rests, so a sync standby's loss is noticed as soon as before.
+
+### The leader's lock
+
+I suspected `await_figures` of scanning every standby for each request. It does that only in a
+leader's first 5 s, but it did take the write lock each time. With that gone and the streams at
+rest, the p99 was 27 ms. That run also had a quieter host, so the gain is not theirs alone. It timed
+every hold of the lock that was longer than 2 ms:
+
+| holder | mean; worst, ms | how often |
+| --- | --- | --- |
+| checking 5,000 standbys for alerts | 20; 40 | twice a second |
+| a capped rack's grants, over all standbys | 12; 24 | each round of planning |
+| hearing the reports that had piled up behind those | 6 to 8; 33 | |
+| the planner's snapshot | 5; 10 | each round |
+
+These scans only read, but the next report waits for them, and every later reader waits for that
+report. So the p99 was the longest scan. Alerts are now checked 256 standbys at a hold, and grants
+skip owners outside capped racks: 11 ms. A heap of deadlines would avoid the scan altogether, but an
+alert depends on two hosts' reports and on the record, and one missed update would silence it. If
+every rack is capped, the grants still take their 12 ms.
+
+### All at once, in full
+
+With 2,000 hosts and 16 MiB a disk it took 6.4 times the wire limit, where the model says 6.6, and
+the worst handoff took 49 ms. The 16.5 above had 4 MiB a disk, an overloaded machine and an older
+data path. Which of them mattered was not separated.
