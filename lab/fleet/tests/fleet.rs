@@ -17,7 +17,7 @@ fn hosts_and_racks_are_emptied_with_every_byte_right() {
 
 #[test]
 fn moves_that_all_copy_at_once_all_finish() {
-    put_through("all-at-once", "4", "40Mbit");
+    put_through("all-at-once", "12", "40Mbit");
 }
 
 #[test]
