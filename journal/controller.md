@@ -40,6 +40,27 @@ that starts empty, where "all" is whoever came first. Likewise only live copies 
 but a stale copy's epoch is the only proof, while the true owner is down, that the recorded owner
 must not serve.
 
+### A verdict that is lost with the registry
+
+**Problem.** The outside check paused a destination as its commit went through, and then restored
+the registry. The source had heard, and was stale for good. The destination had won nothing that it
+knew of, so it was retired like any unlisted copy, and the disk had no copy that could serve.
+
+- *Believe the copy that asked.* Unsafe: it notes that before "go", so one whose move was then aborted
+  looks the same.
+- *Revive the source.* It has every write, but a stale copy never serves again, by promise.
+- *Have the source store its successor as it goes stale.* That outlasts a restart, but a promotion
+  deletes the source's copy at once, and it changes what custody stores.
+- **Have every agent report the latest owner that it has heard of.** That is a true version of the
+  lost record, so the rules and their model are unchanged. It is believed only of a copy that has never
+  opened, which can't have passed the disk on, and only while that copy's host is awaited, when its
+  source can't have taken the disk back. It does not outlast a restart: then there is an alert, and
+  `disk recover`.
+
+**Tombstones.** A record used to vanish with its last copy, so a copy that a rollback brought back
+looked like a disk made after the backup. The time in a disk's id could tell the two apart, but no
+data should be deleted on a clock's word. A small key now stays for 90 days.
+
 ## What it costs
 
 One controller (release build, no TLS), and 2,000 scripted agents in another process, each

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tidewater_api::agent::{Located, RackGrant, RegistryMark, SwapRequest};
 use tidewater_api::{Client, ClientError};
 use tidewater_mirror::Link;
-use tidewater_ownership::{Change, CopyId, DiskId, DiskName, HostName, Position, Record};
+use tidewater_ownership::{Change, CopyId, DiskId, DiskName, HostName, Position, Record, Reign};
 use tidewater_transport::Security;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, watch};
@@ -30,6 +30,8 @@ pub(crate) struct Context {
     pub report_due: Notify,
     /// When a controller last took a report.
     pub reported_at: Mutex<Option<Instant>>,
+    /// The generation of the registry that took it.
+    pub reports_to: Mutex<u64>,
     /// The newest state of the registry that this host has seen.
     pub seen: Mutex<RegistryMark>,
     /// A turn to open or claim a copy. Without turns, a start takes a thread for every disk.
@@ -53,7 +55,11 @@ pub(crate) struct Briefing {
 
 /// News of one disk comes by several ways, in any order. This keeps the newest.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct News(watch::Sender<Option<Briefing>>);
+pub(crate) struct News {
+    newest: watch::Sender<Option<Briefing>>,
+    /// That of the highest epoch. It outlasts a restored registry's older records, to correct them.
+    reign: Arc<Mutex<Option<Reign>>>,
+}
 
 /// Pauses between tries, longer each time.
 #[derive(Debug)]
@@ -78,6 +84,7 @@ impl Context {
             runtime: Handle::current(),
             report_due: Notify::new(),
             reported_at: None.into(),
+            reports_to: 0.into(),
             seen: seen.into(),
             start_turns: Semaphore::new(STARTS_AT_ONCE),
             swap_turn: tokio::sync::Mutex::new(()),
@@ -140,6 +147,8 @@ impl Context {
             let answer = self.client.swap(self.name(), &request).await;
             drop(turn);
             match answer {
+                // A restored registry may have been told that this was not won, and give it to another.
+                Ok(answer) if answer.located.mark.generation < *self.reports_to.lock() => {}
                 Ok(answer) => return Some((answer.won, self.brief(answer.located))),
                 Err(error) if error.is_not_found() => return None,
                 Err(error) if last_error.is_none() => {
@@ -179,7 +188,11 @@ impl Briefing {
 
 impl News {
     pub(crate) fn learn(&self, briefing: Briefing) {
-        self.0.send_if_modified(|known| {
+        let heard = briefing.record.reign();
+        let mut reign = self.reign.lock();
+        *reign = reign.filter(|known| known.epoch > heard.epoch).or(Some(heard));
+        drop(reign);
+        self.newest.send_if_modified(|known| {
             let is_news = known.as_ref().is_none_or(|known| briefing.age() >= known.age());
             if is_news {
                 *known = Some(briefing);
@@ -196,15 +209,19 @@ impl News {
     }
 
     pub(crate) fn briefing(&self) -> Option<Briefing> {
-        self.0.borrow().clone()
+        self.newest.borrow().clone()
     }
 
     pub(crate) fn record(&self) -> Option<Arc<Record>> {
-        self.0.borrow().as_ref().map(|briefing| Arc::clone(&briefing.record))
+        self.newest.borrow().as_ref().map(|briefing| Arc::clone(&briefing.record))
     }
 
     pub(crate) fn subscribe(&self) -> watch::Receiver<Option<Briefing>> {
-        self.0.subscribe()
+        self.newest.subscribe()
+    }
+
+    pub(crate) fn reign(&self) -> Option<Reign> {
+        *self.reign.lock()
     }
 }
 
@@ -219,3 +236,6 @@ impl Backoff {
         self.next = self.longest.min(2 * self.next);
     }
 }
+
+#[cfg(test)]
+mod tests;

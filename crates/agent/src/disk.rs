@@ -33,6 +33,8 @@ pub(crate) struct Disk {
     busy: tokio::sync::Mutex<()>,
     /// Fires once the copies found at start-up have been opened.
     pub opened: CancellationToken,
+    /// Fires once only a tombstone is left of the disk, and so no record will name the copies.
+    pub deleted: CancellationToken,
 }
 
 impl Disk {
@@ -44,6 +46,7 @@ impl Disk {
             missing: Mutex::default(),
             attention: Notify::new(),
             opened: CancellationToken::new(),
+            deleted: CancellationToken::new(),
             busy: tokio::sync::Mutex::new(()),
         }
     }
@@ -85,6 +88,9 @@ impl Disk {
         self.opened.cancel();
         loop {
             news.mark_unchanged();
+            if self.deleted.is_cancelled() {
+                return self.sweep().await;
+            }
             if let Some(record) = self.news.record() {
                 self.reconcile(&record, &find, &mut releasing).await;
             }
@@ -93,6 +99,7 @@ impl Disk {
             tokio::select! {
                 _ = news.changed() => {}
                 () = self.attention.notified() => {}
+                () = self.deleted.cancelled() => {}
                 () = tokio::time::sleep(RETRY_INTERVAL), if is_retrying => {}
             }
             busy = self.busy.lock().await;
@@ -209,6 +216,20 @@ impl Disk {
             context.swap(disk, Change::Release { copy: id }, Vec::new(), false).await
         });
         true
+    }
+
+    /// Deletes what a rollback has brought back. What can't be is found again at the next start.
+    async fn sweep(&self) {
+        self.missing.lock().clear();
+        let ids: Vec<_> = self.copies.borrow().keys().copied().collect();
+        for id in ids {
+            self.close(id).await;
+            let shelf = self.shelf();
+            match unblock(move || shelf.delete(id)).await {
+                Ok(()) => tracing::info!(copy = %id, "deleted a copy that had outlived its disk"),
+                Err(error) => tracing::error!(copy = %id, %error, "cannot delete a copy"),
+            }
+        }
     }
 
     fn adopt(&self, volume: Volume) {

@@ -68,7 +68,8 @@ impl Host {
     pub(crate) fn prune(&self, wanted: impl Fn(&DiskId) -> bool) {
         let mut disks = self.disks.lock();
         let idle = disks.extract_if(|id, (disk, _)| {
-            !wanted(id) && disk.news.record().is_some() && disk.is_idle()
+            let is_known = disk.news.record().is_some() || disk.deleted.is_cancelled();
+            !wanted(id) && is_known && disk.is_idle()
         });
         idle.for_each(|(_, (_, task))| task.abort());
     }

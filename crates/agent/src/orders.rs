@@ -33,7 +33,8 @@ pub(crate) async fn follow(host: Arc<Host>) {
 }
 
 fn obey(host: &Arc<Host>, orders: Orders) {
-    let Orders { mark, records, peers, witnessed, rack_grant, errands, revoked, .. } = orders;
+    let Orders { mark, records, deleted, peers, witnessed, rack_grant, errands, revoked, .. } =
+        orders;
     let context = &host.context;
     context.note(mark, peers);
     context.set_rack_grant(rack_grant);
@@ -59,6 +60,7 @@ fn obey(host: &Arc<Host>, orders: Orders) {
         });
     }
     *host.attached.lock() = attached;
+    deleted.into_iter().filter_map(|id| host.disk(id)).for_each(|disk| disk.deleted.cancel());
     host.prune(|id| wanted.contains(id));
     host.has_orders.send_replace(true);
 

@@ -65,6 +65,7 @@ pub(crate) async fn keep_reporting(
                 if std::mem::take(&mut is_failing) || reporter.receipt.is_none() {
                     tracing::info!("in touch with a controller");
                 }
+                *context.reports_to.lock() = receipt.generation;
                 reporter.receipt = Some((receipt.stamp, Instant::now()));
                 if receipt.wants_every_copy {
                     continue;
@@ -224,6 +225,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
         bytes_received: 0,
         point_taken_at: None,
         unbroken_since: None,
+        last_heard: disk.news.reign(),
         error: Some(error.clone()),
     };
     disk.missing.lock().iter().map(report).collect()

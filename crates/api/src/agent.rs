@@ -3,12 +3,13 @@
 //! Reports and orders are soft state, and go through the leading controller. Swaps and look-ups
 //! go to the registry through any controller, so a handoff never waits for an election.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{
-    Change, CopyId, DiskId, DiskName, Epoch, HostName, Memory, MoveId, Position, Record, Tally,
+    Change, CopyId, DiskId, DiskName, Epoch, HostName, Memory, MoveId, Position, Record, Reign,
+    Tally,
 };
 
 /// Agents and controllers that disagree on this refuse each other.
@@ -89,6 +90,9 @@ pub struct Receipt {
     pub stamp: Stamp,
     /// The report was not taken, since the leader lacks the one that it builds on.
     pub wants_every_copy: bool,
+    /// The registry's. The next report may be taken as all that the host has won in earlier ones.
+    #[serde(default)]
+    pub generation: u64,
 }
 
 /// One for each copy on the host, and one for each that the orders expect and the host lacks.
@@ -116,6 +120,10 @@ pub struct CopyReport {
     pub point_taken_at: Option<u64>,
     /// As the record had it when this copy last opened. Only a restored registry needs telling.
     pub unbroken_since: Option<Epoch>,
+    /// The latest owner that the agent has heard of since it started, unless that is at the epoch
+    /// which this copy has won. It too is for a restored registry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_heard: Option<Reign>,
     /// Why the copy can't do its part. For an unborn disk this is final: creation has failed.
     pub error: Option<String>,
 }
@@ -190,6 +198,9 @@ pub struct Orders {
     pub mark: RegistryMark,
     /// Every record that names a copy on this host, or is attached to it.
     pub records: Vec<Record>,
+    /// The disks that this host reports a copy of, and of which only a tombstone is left.
+    #[serde(default)]
+    pub deleted: BTreeSet<DiskId>,
     /// The peer addresses of the hosts that those records name.
     pub peers: BTreeMap<HostName, String>,
     /// For each copy on this host, the highest position at which anyone has seen it; for an

@@ -134,6 +134,14 @@ pub struct Retired {
     pub discard: bool,
 }
 
+/// Who owned a disk at one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reign {
+    pub owner: CopyId,
+    pub epoch: Epoch,
+    pub unbroken_since: Epoch,
+}
+
 /// The part that a record gives a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Role {
@@ -188,6 +196,10 @@ impl Record {
 
     pub fn role(&self, copy: CopyId) -> Option<Role> {
         self.copies().find(|(holder, _)| holder.copy == copy).map(|(_, role)| role)
+    }
+
+    pub fn reign(&self) -> Reign {
+        Reign { owner: self.owner.copy, epoch: self.epoch, unbroken_since: self.unbroken_since }
     }
 
     pub fn standby_holders(&self) -> impl Iterator<Item = &Holder> {

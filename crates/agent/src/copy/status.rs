@@ -9,7 +9,7 @@ use tidewater_api::agent::{
     Comparison, CopyReport, CopyState, MoveReport, Phase, Report, StandbyReport, Verified,
 };
 use tidewater_mirror::{Gauges, Status};
-use tidewater_ownership::{CopyId, Epoch, Standing, Tally};
+use tidewater_ownership::{CopyId, Epoch, Role, Standing, Tally};
 
 use super::state::{Copy, Departure, Tenure, replicas};
 use crate::meter::Meter;
@@ -62,12 +62,14 @@ impl Copy {
                 Tenure::Owner { unbroken_since } => Some(unbroken_since),
                 _ => None,
             },
+            last_heard: self.news.reign().filter(|it| it.epoch != memory.won),
             error: volume
                 .image()
                 .failure()
                 .map(str::to_owned)
                 .or(fault)
-                .or(self.error.lock().clone()),
+                .or(self.error.lock().clone())
+                .or_else(|| self.miscast(memory.standing)),
         });
 
         let held_micros = u64::try_from(volume.brake().held().as_micros()).unwrap_or(u64::MAX);
@@ -81,6 +83,14 @@ impl Copy {
         let standbys = record.iter().flat_map(|record| record.standby_holders());
         report.standbys.extend(standbys.filter_map(|it| self.report_standby(it.copy, meters, now)));
         meters.sent.retain(|peer, _| self.mirror(*peer).is_some());
+    }
+
+    /// Only a restored record gives a stale copy a part. The leader can't tell that from a handoff
+    /// that it has yet to see, but here the news comes before the staleness.
+    fn miscast(&self, standing: Standing) -> Option<String> {
+        let record = self.news.record().filter(|_| standing == Standing::Stale)?;
+        let is_live = !matches!(record.role(self.id())?, Role::Retired | Role::Discarded);
+        is_live.then(|| "it is stale, and will never serve again".to_owned())
     }
 
     fn report_move(

@@ -26,6 +26,8 @@ pub enum AlertKind {
     StandbyError,
     CopyQuarantined,
     CopyMissing,
+    /// A restored registry names an owner that can never serve again.
+    CopyStale,
     CopyError,
     HostDown,
     MoveStuck,
@@ -34,12 +36,13 @@ pub enum AlertKind {
 }
 
 impl AlertKind {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::StandbyLag,
         Self::StandbyReseeding,
         Self::StandbyError,
         Self::CopyQuarantined,
         Self::CopyMissing,
+        Self::CopyStale,
         Self::CopyError,
         Self::HostDown,
         Self::MoveStuck,

@@ -4,14 +4,16 @@
 //! host counts as heard, and its disks thaw. Until then no swap on them is judged.
 
 use tidewater_api::agent::{CopyReport, CopyState};
-use tidewater_ownership::{Change, Epoch, Holder, HostName, Origin, Record, Retired};
+use tidewater_ownership::{
+    Change, Epoch, Holder, HostName, Origin, Record, Reign, Retired, Standing,
+};
 
 use crate::clock;
 use crate::controller::Controller;
 use crate::failure::Answer;
 use crate::fleet::{Doubt, Presence};
 use crate::store::{Edit, Heard, NameEntry, Versioned};
-use crate::view::{Cluster, Credit};
+use crate::view::{Cluster, Credit, Verdict, new_holder};
 
 const RESTORED: &str = "the registry was restored from a backup";
 
@@ -36,6 +38,18 @@ pub(super) fn adopt(cluster: &Cluster) -> Vec<Edit> {
         let Some(presence) = cluster.testimony(host) else { continue };
         let (mut mends, mut is_pending) = (Vec::new(), disputed.contains(host));
         for copy in presence.copies.values() {
+            if cluster.catalog.tombstones.contains_key(&copy.disk) {
+                continue;
+            }
+            if cluster.verdict(copy) == Some(Verdict::Pending) {
+                is_pending = true;
+                continue;
+            }
+            // This needs no credit: a host can fail its own replica in any case.
+            if let Some(mend) = relieve(cluster, host, copy) {
+                mends.push(mend);
+                continue;
+            }
             let Some(mend) = adopt_copy(cluster, host, copy) else { continue };
             match cluster.credit(host, copy) {
                 Credit::Believed => mends.push(mend),
@@ -89,17 +103,46 @@ fn distrust_record(
     (job.may_seize || is_forgotten).then(|| change(cluster, record, fail)).flatten()
 }
 
+/// Takes a replica's part from a copy that has since owned the disk or been retired, and so will
+/// never take a stream again. A standby gets a new copy on the same host, and a move fails.
+fn relieve(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Edit> {
+    let is_spent = copy.memory.won > Epoch::UNBORN || copy.memory.standing != Standing::Live;
+    let record = cluster.catalog.disks.get(&copy.disk);
+    let record = record.filter(|record| is_spent && cluster.reign(copy).epoch <= record.epoch)?;
+    let holder = Holder { host: host.clone(), copy: copy.copy };
+    if let Some(job) = record.moving.as_ref().filter(|job| job.to == holder) {
+        return change(cluster, record, Change::Fail { id: job.id, reason: RESTORED.to_owned() });
+    }
+    record.standby_holders().find(|it| **it == holder)?;
+    let note = format!("its standby on {host} has been something else since, and starts over");
+    Some(amend(cluster.edit(), record, &note, |record| {
+        let Some(standby) = &mut record.standby else { return };
+        if standby.holder == holder {
+            (standby.holder, standby.in_sync_from) = (new_holder(host), None);
+        } else {
+            standby.replacement = Some(new_holder(host));
+        }
+        record.retired.push(retirement(cluster, holder, copy, false));
+    }))
+}
+
 fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Edit> {
-    let (holder, won) = (Holder { host: host.clone(), copy: copy.copy }, copy.memory.won);
+    let holder = Holder { host: host.clone(), copy: copy.copy };
+    let Reign { epoch: won, unbroken_since, .. } = cluster.reign(copy);
     let Some(record) = cluster.catalog.disks.get(&copy.disk) else {
         return (won > Epoch::UNBORN).then(|| recreate(cluster, holder, copy));
     };
     // Even a copy that no longer serves: its epoch proves that the recorded owner must not.
     if won > record.epoch && !record.deleted {
+        // A stale copy only stands in until the true owner reports, and guests are dropped on what
+        // the record says meanwhile. Nothing can serve on its word, unless it has a move to commit.
+        let may_commit = record.owner == holder && record.moving.is_some();
+        let stands_in = copy.memory.standing == Standing::Stale && !may_commit;
+        let unbroken_since = if stands_in { record.unbroken_since } else { unbroken_since };
         let adopt = Change::Adopt {
             owner: holder,
             epoch: won,
-            unbroken_since: unbroken_since(copy),
+            unbroken_since,
             size_bytes: copy.size_bytes,
         };
         return change(cluster, record, adopt);
@@ -112,15 +155,25 @@ fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<E
     if record.role(copy.copy).is_some() || is_queued || copy.state == CopyState::Missing {
         return None;
     }
-    let owned = (won > Epoch::UNBORN).then_some(won);
-    let retired = Retired { holder, owned, since: clock::unix_seconds(), discard: record.deleted };
+    let retired = retirement(cluster, holder, copy, record.deleted);
     let note = format!("a copy on {host} that is newer than the backup is retired");
-    Some(amend(cluster.edit(), record, &note, |record| record.retired.push(retired)))
+    Some(amend(cluster.edit(), record, &note, |record| {
+        record.retired.push(retired);
+        // The promotion that made this copy may yet be committed anew, and must not revive it.
+        if let Some(job) = record.moving.as_mut().filter(|job| job.successor == copy.copy) {
+            job.successor = new_holder(host).copy;
+        }
+    }))
 }
 
-/// A later epoch than the true one would drop guests that have lost nothing.
-fn unbroken_since(copy: &CopyReport) -> Epoch {
-    copy.unbroken_since.unwrap_or(copy.memory.won).min(copy.memory.won)
+/// The point of a standby that may have been promoted stays at hand for `disk recover`: its former
+/// owner's copy is deleted at once.
+fn retirement(cluster: &Cluster, holder: Holder, copy: &CopyReport, discard: bool) -> Retired {
+    let may_be_promoted =
+        copy.point_taken_at.is_some() && cluster.verdict(copy) == Some(Verdict::Unknown);
+    let last = if may_be_promoted { copy.memory.asked } else { copy.memory.won };
+    let owned = (last > Epoch::UNBORN).then_some(last);
+    Retired { holder, owned, since: clock::unix_seconds(), discard }
 }
 
 /// For a disk that was made after the backup.
@@ -130,7 +183,10 @@ fn recreate(cluster: &Cluster, owner: Holder, copy: &CopyReport) -> Edit {
         None => Origin::Zeroes,
     };
     let mut record = Record::new(copy.disk, copy.name.clone(), copy.size_bytes, origin, owner);
-    (record.epoch, record.unbroken_since) = (copy.memory.won, unbroken_since(copy));
+    Reign { epoch: record.epoch, unbroken_since: record.unbroken_since, .. } = cluster.reign(copy);
+    if copy.memory.standing == Standing::Stale {
+        record.unbroken_since = Epoch::UNBORN;
+    }
     record.rebuilt_in = Some(cluster.catalog.mark().generation);
     let Some(namesake) = cluster.catalog.named(&copy.name) else {
         return cluster.edit().create(&record);

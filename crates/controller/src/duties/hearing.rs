@@ -38,5 +38,6 @@ fn receive(
             controller.replan.notify_one();
         }
     }
-    Reception::Answered(Receipt { stamp: fleet.stamp(), wants_every_copy })
+    let generation = catalog.mark().generation;
+    Reception::Answered(Receipt { stamp: fleet.stamp(), wants_every_copy, generation })
 }

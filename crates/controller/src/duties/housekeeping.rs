@@ -10,7 +10,9 @@ use tokio::time::sleep;
 use crate::clock;
 use crate::config::Config;
 use crate::controller::Controller;
-use crate::store::{Edit, Entry, EvacuationEntry, MoveEntry, RequestEntry, WitnessEntry};
+use crate::store::{
+    Edit, Entry, EvacuationEntry, MoveEntry, RequestEntry, Tombstone, WitnessEntry,
+};
 use crate::view::Cluster;
 
 const TICK: Duration = Duration::from_millis(500);
@@ -21,6 +23,8 @@ const TICKS_PER_PRUNING: usize = 120;
 const TALLY_PATIENCE: SignedDuration = SignedDuration::from_secs(60);
 /// A request that is held up for longer than this could be obeyed twice.
 const KEEP_REQUESTS: SignedDuration = SignedDuration::from_hours(24);
+/// A copy that a rollback brings back later than this is not known to be of a deleted disk.
+const KEEP_TOMBSTONES: SignedDuration = SignedDuration::from_hours(90 * 24);
 
 pub(super) async fn run(controller: &Controller) {
     for tick in 1_usize.. {
@@ -99,9 +103,12 @@ fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<Edit> {
             && evacuation.is_none_or(|it| is_old(it))
     });
     let requests = catalog.requests.iter().filter(|(_, it)| clock::age(it.at) > KEEP_REQUESTS);
+    let tombstones =
+        catalog.tombstones.iter().filter(|(_, it)| clock::age(it.at) > KEEP_TOMBSTONES);
     let mut edits = deletions::<EvacuationEntry>(cluster, evacuations.collect());
     edits.extend(deletions::<MoveEntry>(cluster, moves.map(|(id, _)| id).collect()));
     edits.extend(deletions::<RequestEntry>(cluster, requests.map(|(id, _)| id).collect()));
+    edits.extend(deletions::<Tombstone>(cluster, tombstones.map(|(id, _)| id).collect()));
     edits
 }
 

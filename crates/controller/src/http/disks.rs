@@ -204,17 +204,15 @@ fn recovery_source<'a>(
 ) -> Answer<(&'a Holder, RecoveredFrom)> {
     let disk = &record.name;
     let standby = record.standby.as_ref().map(|it| &it.holder);
-    let is_quarantined =
-        cluster.copy_report(&record.owner).is_some_and(|it| it.state == CopyState::Quarantined);
+    let owner_state = cluster.copy_report(&record.owner).map(|it| it.state);
+    let is_shut = matches!(owner_state, Some(CopyState::Quarantined | CopyState::Stale));
     let (source, role, point_taken_at) = match standby
         .filter(|it| from.is_none_or(|from| it.host == *from))
     {
         Some(standby) if cluster.is_seeded(record, standby) => {
             (standby, CopyRole::Standby, cluster.point_taken_at(standby))
         }
-        _ if is_quarantined && from == Some(&record.owner.host) => {
-            (&record.owner, CopyRole::Owner, None)
-        }
+        _ if is_shut && from == Some(&record.owner.host) => (&record.owner, CopyRole::Owner, None),
         unseeded => {
             let stale = record.retired.iter().filter(|it| it.owned.is_some() && !it.discard);
             let stale = stale.filter(|it| !cluster.is_missing(&it.holder));

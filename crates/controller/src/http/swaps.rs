@@ -83,10 +83,12 @@ fn expect_heard(
 ) -> Answer<()> {
     let named = record.into_iter().flat_map(Record::copies).map(|(holder, _)| &holder.host);
     let mut involved = named.chain(&request.rivals).chain([host]);
-    controller.read(|it| involved.find(|host| it.catalog.awaits(host))).map_or(Ok(()), |awaited| {
-        let why = format!("the registry was restored, and {awaited} has not reported since");
-        Err(Failure::unavailable(why))
-    })
+    let awaited = controller.read(|it| involved.find(|host| it.catalog.awaits(host)));
+    awaited.map_or(Ok(()), |awaited| Err(unheard(awaited)))
+}
+
+fn unheard(host: &HostName) -> Failure {
+    Failure::unavailable(format!("the registry was restored, and {host} has not reported since"))
 }
 
 /// A disk's record as it is now, and the addresses of the hosts in it.
@@ -100,7 +102,12 @@ async fn locate(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<
         Some(name) => store.get::<Record>(&name.0).await?,
         None => None,
     };
-    let record = record.filter(|record| !record.deleted).ok_or_else(|| no_such_disk(&disk))?;
+    // A guest is dropped if its disk is said not to exist, and an awaited host may have it.
+    let absent = || match controller.read(|it| it.awaited_hosts().next().cloned()) {
+        Some(awaited) => unheard(&awaited),
+        None => no_such_disk(&disk),
+    };
+    let record = record.filter(|record| !record.deleted).ok_or_else(absent)?;
     let revision = head.max(record.version);
     Ok(Json(located(&controller, record.value, &generation, revision)))
 }

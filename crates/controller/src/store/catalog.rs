@@ -18,6 +18,7 @@ pub(crate) struct Catalog {
     pub generation: Option<Versioned<Generation>>,
     pub disks: HashMap<DiskId, Versioned<Record>>,
     pub names: BTreeMap<DiskName, Versioned<NameEntry>>,
+    pub tombstones: BTreeMap<DiskId, Versioned<Tombstone>>,
     pub moves: HashMap<MoveId, Versioned<MoveEntry>>,
     pub evacuations: BTreeMap<String, Versioned<EvacuationEntry>>,
     pub hosts: BTreeMap<HostName, Versioned<HostEntry>>,
@@ -105,6 +106,7 @@ impl Catalog {
                 return Ok(Some(News::Heard(id.parse()?)));
             }
             NameEntry::PREFIX => _ = set(&mut self.names, change)?,
+            Tombstone::PREFIX => _ = set(&mut self.tombstones, change)?,
             WitnessEntry::PREFIX => _ = set(&mut self.witnesses, change)?,
             RequestEntry::PREFIX => _ = set(&mut self.requests, change)?,
             _ => {}

@@ -112,7 +112,9 @@ impl Edit {
         }
         self = self.expect(&record.id, Some(read));
         let edit = match record.is_gone() {
-            true => self.delete::<Record>(&record.id),
+            true => self
+                .delete::<Record>(&record.id)
+                .put(&record.id, &Tombstone { at: Timestamp::now() }),
             false => self.put(&record.id, &record),
         };
         Ok((edit, record))

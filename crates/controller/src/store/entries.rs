@@ -38,6 +38,7 @@ macro_rules! entries {
 entries! {
     "disk" / DiskId => Record,
     "name" / DiskName => NameEntry,
+    "deleted" / DiskId => Tombstone,
     "move" / MoveId => MoveEntry,
     "evacuation" / str => EvacuationEntry,
     "host" / HostName => HostEntry,
@@ -66,6 +67,13 @@ impl<T> Deref for Versioned<T> {
 /// Exists for as long as the disk is not deleted.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct NameEntry(pub DiskId);
+
+/// Takes the place of a deleted disk's record. A host that is rolled back can bring back a copy,
+/// which would otherwise pass for a disk that was made after the last backup.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Tombstone {
+    pub at: Timestamp,
+}
 
 /// Written with the record when a move starts, and again when it ends. In between, the record
 /// knows better than `job`.

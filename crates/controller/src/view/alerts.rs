@@ -53,7 +53,9 @@ fn advice_for_lost_owner(record: &Record, state: CopyState) -> String {
         ways.push(format!("from the standby's point with {recover}`"));
     }
     ways.push(match state {
-        CopyState::Quarantined => format!("from this copy with {recover} --from {host}`"),
+        CopyState::Quarantined | CopyState::Stale => {
+            format!("from this copy with {recover} --from {host}`")
+        }
         _ => format!("from any stale copy with {recover} --from HOST`"),
     });
     format!("Unless its data can be put back, make a new, older disk {}", ways.join(", or "))
@@ -80,12 +82,13 @@ impl Cluster {
                 firing.about_disk(AlertKind::MoveStuck, record, to, message);
             }
         }
-        let awaited: Vec<_> = self.awaited_hosts().map(HostName::as_str).collect();
-        if let Some(first) = awaited.first() {
+        // One that has reported may be waiting for what a silent one knows.
+        if let Some(first) = self.awaited_hosts().min_by_key(|host| self.testimony(host).is_some())
+        {
             let message = format!(
                 "the registry was restored, and the disks of {} hosts, such as {first}, are frozen \
                  until these report. Run `tidewater host remove` for any that is gone for good",
-                awaited.len()
+                self.awaited_hosts().count()
             );
             let message = match self.disputes().next() {
                 Some((record, claimant)) => format!(
@@ -147,6 +150,11 @@ impl Cluster {
                 (AlertKind::CopyQuarantined, "came back older than it was".to_owned())
             }
             (CopyState::Missing, _) => (AlertKind::CopyMissing, "is missing".to_owned()),
+            // Without an error it has just handed over, and the mirror is a moment behind.
+            (CopyState::Stale, Some(_)) if record.owner.copy == copy.copy => {
+                let what = "is stale, and no host has reported the copy that took over from it";
+                (AlertKind::CopyStale, what.to_owned())
+            }
             (_, Some(error)) if record.role(copy.copy) != Some(Role::Standby) => {
                 let message = format!("the copy of {disk} on {host} has failed: {error}");
                 return firing.about_disk(AlertKind::CopyError, record, host, message);

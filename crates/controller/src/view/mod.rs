@@ -11,11 +11,13 @@ mod revise;
 mod snapshot;
 mod standbys;
 mod testimony;
+mod verdicts;
 
 pub(crate) use revise::{GIVE_UP_SECONDS, new_holder, new_move};
 pub(crate) use testimony::Credit;
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_ownership::{DiskName, Holder, HostName, Position, Record};
+pub(crate) use verdicts::Verdict;
 
 use crate::failure::{Answer, Failure};
 use crate::fleet::{Fleet, Presence, Seconds, UP_SECONDS};

@@ -17,6 +17,8 @@ impl Cluster {
         let records: Vec<_> = self.catalog.on_host(host).map(|it| it.value.clone()).collect();
         let peers = self.catalog.peers(&records);
         let errands = self.fleet.errands.get(host).into_iter().flatten();
+        let held = self.presence(host).into_iter().flat_map(|it| it.copies.values());
+        let deleted = held.map(|it| it.disk).filter(|it| self.catalog.tombstones.contains_key(it));
         let mut orders = Orders {
             token: 0,
             mark: self.catalog.mark(),
@@ -24,11 +26,12 @@ impl Cluster {
             witnessed: self.witnessed_on(host),
             errands: errands.map(|(id, pending)| (*id, pending.errand.clone())).collect(),
             revoked: self.catalog.revocations.values().map(|it| it.value.clone()).collect(),
+            deleted: deleted.collect(),
             records,
             peers,
         };
         let mut hasher = DefaultHasher::new();
-        (orders.mark.generation, &orders.records, &orders.peers).hash(&mut hasher);
+        (orders.mark.generation, &orders.records, &orders.deleted, &orders.peers).hash(&mut hasher);
         let grant = orders.rack_grant.as_ref();
         grant.map(|grant| (grant.bytes_per_second, &grant.other_racks)).hash(&mut hasher);
         orders.errands.iter().for_each(|(id, _)| id.hash(&mut hasher));

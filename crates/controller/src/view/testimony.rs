@@ -30,7 +30,7 @@ impl Cluster {
     pub(crate) fn credit(&self, host: &HostName, copy: &CopyReport) -> Credit {
         let Some(record) = self.contested(host, copy) else { return Credit::Believed };
         let is_same_disk = record.id == copy.disk;
-        let is_a_claim = copy.memory.won > record.epoch || !is_same_disk;
+        let is_a_claim = self.reign(copy).epoch > record.epoch || !is_same_disk;
         // No host can make another's record vanish, so this loss was real. The record names only
         // whoever reported first, and its owner can't vouch for the copies that it has left behind.
         if !is_a_claim && record.rebuilt_in == Some(self.catalog.mark().generation) {

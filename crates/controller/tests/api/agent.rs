@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tidewater_api::agent::*;
 use tidewater_api::{Client, ClientError};
 use tidewater_ownership::{
-    Change, CopyId, Epoch, HostName, Memory, Mode, Position, Record, Role, Tally,
+    Change, CopyId, Epoch, HostName, Memory, Mode, Position, Record, Role, Standing, Tally,
 };
 use tokio::task::JoinSet;
 
@@ -160,7 +160,7 @@ impl State {
                     .or_insert_with(|| new_copy(record, holder.copy, role));
                 copy.size_bytes = record.size_bytes;
                 if role == Role::Retired && record.epoch >= copy.memory.won {
-                    copy.state = CopyState::Stale;
+                    (copy.state, copy.memory.standing) = (CopyState::Stale, Standing::Stale);
                 }
             }
         }
@@ -280,6 +280,7 @@ fn new_copy(record: &Record, copy: CopyId, role: Role) -> CopyReport {
         flushes_per_second: 0,
         bytes_received: 0,
         unbroken_since: None,
+        last_heard: None,
         point_taken_at: (role == Role::Standby)
             .then(|| jiff::Timestamp::now().as_millisecond().unsigned_abs()),
         error: None,

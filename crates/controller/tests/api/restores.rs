@@ -1,9 +1,9 @@
 use tidewater_api::*;
-use tidewater_ownership::{CopyId, Epoch, Position};
+use tidewater_ownership::{CopyId, Epoch, Position, Record, Role};
 use tidewater_registry::Transaction;
 
 use crate::agent::claim;
-use crate::cluster::{Cluster, assert_refused, name, until};
+use crate::cluster::{Cluster, assert_refused, move_to, name, until};
 
 on_both_registries! {
     a_former_owner_wins_nothing_from_a_restored_registry,
@@ -13,6 +13,12 @@ on_both_registries! {
     a_rollback_that_keeps_the_stores_identity_is_noticed,
     a_stranger_gets_the_disk_of_a_closed_owner_only_on_an_operators_word,
     the_next_leader_knows_where_a_silent_hosts_copy_was_seen,
+    a_destination_that_may_have_won_is_kept_until_a_witness_reports,
+    a_destination_that_only_asked_is_not_given_the_disk,
+    a_standby_that_has_owned_the_disk_since_starts_over,
+    a_move_to_a_copy_that_has_been_retired_since_fails,
+    a_promotion_that_is_committed_anew_does_not_revive_its_first_successor,
+    no_guest_is_told_of_a_loss_while_its_disks_owner_has_yet_to_report,
 }
 
 async fn thawed(cluster: &Cluster, former_generation: u64) {
@@ -95,7 +101,7 @@ async fn a_rollback_that_keeps_the_stores_identity_is_noticed(cluster: Cluster) 
     let generation = cluster.client.status().await.unwrap().generation;
     let id = cluster
         .client
-        .start_move(&StartMove { hold: true, ..crate::cluster::move_to("db", "birch") })
+        .start_move(&StartMove { hold: true, ..move_to("db", "birch") })
         .await
         .unwrap()
         .id;
@@ -148,4 +154,135 @@ async fn the_next_leader_knows_where_a_silent_hosts_copy_was_seen(mut cluster: C
     cluster.kill_controllers().await;
     cluster.start_controllers().await;
     assert_eq!(until(witnessed).await, seen);
+}
+
+async fn generation_and_backup(cluster: &Cluster) -> (u64, serde_json::Value) {
+    let generation = cluster.client.status().await.unwrap().generation;
+    (generation, cluster.client.backup_registry().await.unwrap())
+}
+
+async fn until_stale(cluster: &Cluster, host: &str, copy: CopyId) {
+    let state = || Some(cluster.agents[host].state.lock().copies.get(&copy)?.state);
+    until(async || state().filter(|it| *it == agent::CopyState::Stale)).await;
+}
+
+/// Moves `db` from `ash` to `birch`, which is left stopped, and as if it had heard no verdict.
+async fn hand_over_unheard(cluster: &mut Cluster) -> Record {
+    let source = cluster.record("db").await.owner.copy;
+    cluster.relocate("db", "birch").await;
+    until_stale(cluster, "ash", source).await;
+    let record = cluster.record("db").await;
+    cluster.agent("birch").stop().await;
+    let mut birch = cluster.agents["birch"].state.lock();
+    birch.orders.records.clear();
+    let copy = birch.copies.get_mut(&record.owner.copy).unwrap();
+    (copy.memory.won, copy.memory.asked) = (Epoch::UNBORN, record.epoch);
+    copy.state = agent::CopyState::Closed;
+    record
+}
+
+async fn a_destination_that_may_have_won_is_kept_until_a_witness_reports(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let (_, backup) = generation_and_backup(&cluster).await;
+    let lost = hand_over_unheard(&mut cluster).await;
+    let reign = lost.reign();
+    cluster.agents["ash"].script(move |report| report.copies[0].last_heard = Some(reign));
+
+    cluster.agent("ash").stop().await;
+    cluster.restore(Some(&backup)).await;
+    cluster.agent("birch").start();
+    let is_ash_missed = |alert: &Alert| alert.message.contains("2 hosts, such as ash");
+    until(async || cluster.alert(AlertKind::HostDown).await).await;
+    until(async || cluster.alert(AlertKind::RegistryFrozen).await.filter(is_ash_missed)).await;
+
+    cluster.agent("ash").start();
+    cluster.disk_until("db", |disk| disk.serving).await;
+    let record = cluster.record("db").await;
+    assert_eq!((record.owner, record.unbroken_since), (lost.owner, lost.unbroken_since));
+}
+
+async fn a_destination_that_only_asked_is_not_given_the_disk(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let (generation, backup) = generation_and_backup(&cluster).await;
+    let lost = hand_over_unheard(&mut cluster).await;
+    cluster.restore(Some(&backup)).await;
+    cluster.agent("birch").start();
+    thawed(&cluster, generation).await;
+    let record = cluster.record("db").await;
+    assert_eq!((record.epoch, record.role(lost.owner.copy)), (Epoch(1), Some(Role::Retired)));
+}
+
+async fn a_standby_that_has_owned_the_disk_since_starts_over(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    let (generation, backup) = generation_and_backup(&cluster).await;
+    cluster.client.promote_standby(&name("db")).await.unwrap();
+    let promoted = cluster.record("db").await.owner;
+    cluster.disk_until("db", |disk| disk.serving).await;
+    // It is not told that the disk has gone on, so only its epoch gives it away.
+    cluster.agent("birch").stop().await;
+    cluster.relocate("db", "beech").await;
+
+    cluster.restore(Some(&backup)).await;
+    awaits_only(&cluster, "birch").await;
+    cluster.agent("birch").start();
+    thawed(&cluster, generation).await;
+    let record = cluster.record("db").await;
+    assert_eq!(record.role(promoted.copy), Some(Role::Retired));
+    assert_eq!(record.standby.unwrap().holder.host, promoted.host);
+}
+
+async fn a_move_to_a_copy_that_has_been_retired_since_fails(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let held = StartMove { hold: true, ..move_to("db", "birch") };
+    let id = cluster.client.start_move(&held).await.unwrap().id;
+    let destination = cluster.record("db").await.moving.unwrap().to.copy;
+    let (generation, backup) = generation_and_backup(&cluster).await;
+    cluster.client.abort_move(id).await.unwrap();
+    until_stale(&cluster, "birch", destination).await;
+
+    // An owner that has restarted can't say which moves it had.
+    cluster.agents["ash"].script(|report| report.copies[0].state = agent::CopyState::Closed);
+    cluster.restore(Some(&backup)).await;
+    thawed(&cluster, generation).await;
+    assert_eq!(cluster.client.show_move(id).await.unwrap().state, MoveState::Failed);
+}
+
+async fn a_promotion_that_is_committed_anew_does_not_revive_its_first_successor(
+    mut cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    cluster.decline_handoffs(true);
+    let id = cluster.client.start_move(&move_to("db", "birch")).await.unwrap().id;
+    let first = cluster.record("db").await.moving.unwrap().successor;
+    let (_, backup) = generation_and_backup(&cluster).await;
+    cluster.decline_handoffs(false);
+    cluster.move_until(id, MoveState::Completed).await;
+    until(async || cluster.agents["ash"].state.lock().copies.get(&first).map(drop)).await;
+
+    cluster.agent("birch").stop().await;
+    cluster.restore(Some(&backup)).await;
+    awaits_only(&cluster, "birch").await;
+    let record = cluster.record("db").await;
+    assert_eq!(record.role(first), Some(Role::Retired));
+    assert_ne!(record.moving.unwrap().successor, first);
+}
+
+async fn no_guest_is_told_of_a_loss_while_its_disks_owner_has_yet_to_report(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let (_, backup) = generation_and_backup(&cluster).await;
+    cluster.relocate("db", "birch").await;
+    let between = cluster.record("db").await;
+    cluster.relocate("db", "beech").await;
+    until_stale(&cluster, "birch", between.owner.copy).await;
+    cluster.create("later", "beech").await;
+
+    cluster.agent("beech").stop().await;
+    cluster.restore(Some(&backup)).await;
+    awaits_only(&cluster, "beech").await;
+    let record = cluster.record("db").await;
+    assert_eq!((record.reign(), record.continuity()), (between.reign(), between.continuity()));
+    let later = cluster.agents["ash"].client.locate(&name("later")).await;
+    assert!(matches!(later, Err(ClientError::Unknown(_))), "{later:?}");
 }

@@ -14,6 +14,7 @@ on_both_registries! {
     without_its_owner_an_async_standby_is_recovered_from_and_never_promoted,
     a_sync_standby_is_promoted_over_a_dead_owner_and_its_move,
     a_promotion_that_loses_its_owner_is_withdrawn_even_if_nobody_waits,
+    the_second_of_two_overlapping_promotions_succeeds_and_promotes_nothing_back,
 }
 
 async fn a_standby_goes_to_another_rack_and_swaps_roles_on_promotion(cluster: Cluster) {
@@ -151,4 +152,27 @@ async fn a_promotion_that_loses_its_owner_is_withdrawn_even_if_nobody_waits(mut 
     assert!(
         cluster.move_until(id, MoveState::Aborted).await.error.unwrap().contains("flushed writes")
     );
+}
+
+async fn the_second_of_two_overlapping_promotions_succeeds_and_promotes_nothing_back(
+    mut cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), true).await;
+    cluster.decline_handoffs(true);
+    let promote =
+        |client: Client| tokio::spawn(async move { client.promote_standby(&name("db")).await });
+    let first = promote(cluster.client.clone());
+    cluster.disk_until("db", |disk| disk.moving.is_some()).await;
+
+    // The second waits to hear from the silent owner, and meanwhile the first completes.
+    cluster.agent("ash").stop().await;
+    let second = promote(cluster.client.clone());
+    cluster.standby_until("db", |standby| standby.lag_seconds > 1.5).await;
+    cluster.decline_handoffs(false);
+
+    for promotion in [first, second] {
+        let disk = promotion.await.unwrap().unwrap();
+        assert_eq!((disk.owner.as_str(), disk.epoch, disk.moving), ("birch", Epoch(2), None));
+    }
 }

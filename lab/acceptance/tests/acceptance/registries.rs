@@ -5,8 +5,8 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_acceptance::{Connection, Pattern};
-use tidewater_rig::{Cluster, Node, PATIENCE, Role, Store, wait_for, wait_until};
+use tidewater_acceptance::{Connection, Guest, Pattern};
+use tidewater_rig::{Cluster, Node, PATIENCE, Role, StandbyState, Store, wait_for, wait_until};
 
 use crate::stage::{Stage, play, story, three_hosts};
 
@@ -96,21 +96,22 @@ fn forget_a_move<Restore: FnOnce() -> Result<()>>(
     cluster.ensure_owner("later", "cedar", &later)
 }
 
+/// Returns what replaces the registry with the backup, and leaves the controller stopped.
+fn back_up(cluster: &Cluster) -> Result<impl FnOnce() -> Result<()>> {
+    let (file, controller) = (cluster.sandbox().path("backup"), cluster.node("controller-0"));
+    cluster.operate(&format!("registry backup {}", file.display()))?;
+    Ok(move || {
+        controller.kill();
+        let store = controller.data_dir();
+        fs::remove_dir_all(&store)?;
+        let (file, store) = (file.display(), store.display());
+        cluster.operate(&format!("registry restore {file} --store {store}")).map(drop)
+    })
+}
+
 #[test]
 fn a_registry_restored_from_its_backup_catches_up_with_the_hosts() -> Result<()> {
-    story(|cluster| {
-        let (file, controller) = (cluster.sandbox().path("backup"), cluster.node("controller-0"));
-        forget_a_move(cluster, || {
-            cluster.operate(&format!("registry backup {}", file.display()))?;
-            Ok(|| {
-                controller.kill();
-                let store = controller.data_dir();
-                fs::remove_dir_all(&store)?;
-                let (file, store) = (file.display(), store.display());
-                cluster.operate(&format!("registry restore {file} --store {store}")).map(drop)
-            })
-        })
-    })
+    story(|cluster| forget_a_move(cluster, || back_up(cluster)))
 }
 
 #[test]
@@ -148,5 +149,107 @@ fn and_a_store_that_is_rolled_back_in_place() -> Result<()> {
         })?;
         ensure!(controller.log()?.contains("knows more than it"));
         Ok(())
+    })
+}
+
+/// `birch` wins `db` from `ash`, and dies before it has noted that. `ash` hears of it, and then the
+/// registry is restored to before the move. `meanwhile` happens while there is none.
+fn lose_a_verdict(
+    cluster: &Cluster,
+    is_promotion: bool,
+    meanwhile: impl FnOnce() -> Result<()>,
+) -> Result<Guest> {
+    let (ash, birch) = (cluster.node("ash"), cluster.node("birch"));
+    let guest = cluster.small_disk("db", "ash")?;
+    let restore = back_up(cluster)?;
+    birch.kill();
+    birch.start_with(|agent| _ = agent.env("TIDEWATER_CRASH_AT", "destination-after-swap"))?;
+    if is_promotion {
+        cluster.cli().standby_add("db", &["--to", "birch"])?;
+        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+    }
+    let source = cluster.image("db", "ash")?;
+    cluster.cli().move_start("db", &["--to", "birch"])?;
+    wait_until("the destination to die", PATIENCE, || Ok(!birch.is_running()))?;
+    wait_until("the source to hear", PATIENCE, || {
+        let is_deleted = source.parent().is_some_and(|directory| !directory.exists());
+        Ok(if is_promotion { is_deleted } else { ash.log()?.contains("handed_over=true") })
+    })?;
+
+    restore()?;
+    meanwhile()?;
+    birch.start()?;
+    cluster.node("controller-0").start()?;
+    Ok(guest)
+}
+
+fn the_winner_serves(cluster: &Cluster, is_promotion: bool) -> Result<()> {
+    let guest = lose_a_verdict(cluster, is_promotion, || Ok(()))?;
+    wait_for("the winner to be named", PATIENCE, || {
+        ensure!(cluster.cli().disk("db")?.owner == "birch" && cluster.cli().alerts()?.is_empty());
+        Ok(())
+    })?;
+    cluster.ensure_owner("db", "birch", &guest)
+}
+
+#[test]
+fn a_move_whose_verdict_was_lost_with_the_registry_completes_on_its_sources_word() -> Result<()> {
+    story(|cluster| the_winner_serves(cluster, false))
+}
+
+#[test]
+fn so_does_a_promotion_though_its_source_is_deleted() -> Result<()> {
+    story(|cluster| the_winner_serves(cluster, true))
+}
+
+fn an_operator_recovers(
+    cluster: &Cluster,
+    is_promotion: bool,
+    kind: &str,
+    from: &str,
+) -> Result<()> {
+    let guest = lose_a_verdict(cluster, is_promotion, || cluster.node("ash").restart())?;
+    wait_for("an alert, and no other", PATIENCE, || {
+        let alerts = cluster.cli().alerts()?;
+        ensure!(
+            matches!(&alerts[..], [it] if it.kind == kind && it.message.contains("recover db"))
+        );
+        Ok(())
+    })?;
+    cluster.cli().disk_recover("db", "again", &["--from", from])?;
+    cluster.cli().disk_delete("db")?;
+    cluster.ensure_owner("again", from, &guest)
+}
+
+#[test]
+fn a_verdict_that_no_host_remembers_raises_an_alert_and_loses_no_write() -> Result<()> {
+    story(|cluster| an_operator_recovers(cluster, false, "copy_stale", "ash"))
+}
+
+#[test]
+fn nor_does_that_of_a_promotion() -> Result<()> {
+    story(|cluster| an_operator_recovers(cluster, true, "copy_missing", "birch"))
+}
+
+#[test]
+fn a_deleted_disk_that_a_rollback_brings_back_is_not_restored_but_deleted() -> Result<()> {
+    story(|cluster| {
+        let ash = cluster.node("ash");
+        cluster.small_disk("db", "ash")?;
+        let image = cluster.image("db", "ash")?;
+        ash.kill();
+        let old = ash.snapshot()?;
+        ash.start()?;
+        cluster.cli().disk_delete("db")?;
+        wait_until("its copy to go", PATIENCE, || Ok(!image.exists()))?;
+
+        back_up(cluster)?()?;
+        ash.roll_back(&old)?;
+        ash.start()?;
+        cluster.node("controller-0").start()?;
+        wait_until("its copy to go again", PATIENCE, || {
+            assert!(cluster.cli().disk("db").is_err(), "the disk is back");
+            Ok(!image.exists())
+        })
     })
 }

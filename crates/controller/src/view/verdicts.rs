@@ -1,0 +1,70 @@
+//! Swaps whose verdict was lost with the registry.
+//!
+//! A replica may have won the disk and never heard so, while its source heard and went stale for
+//! good. Retiring that replica would leave no copy that can serve. But having asked proves nothing,
+//! since a destination notes that before "go". Only a record that some host has seen does.
+
+use tidewater_api::agent::{CopyReport, CopyState};
+use tidewater_ownership::{Epoch, Reign, Role, Standing};
+
+use super::Cluster;
+use crate::fleet::UP_SECONDS;
+
+/// What became of a replica's bid for an epoch that the record does not have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    /// The latest record that any host saw names it. It has never opened, so it has every write.
+    Won(Reign),
+    /// Its source can still serve, so it is not needed, whether or not it won.
+    Moot,
+    /// A host that may know has yet to report.
+    Pending,
+    Unknown,
+}
+
+impl Cluster {
+    /// `None` unless `copy` has made such a bid.
+    pub(crate) fn verdict(&self, copy: &CopyReport) -> Option<Verdict> {
+        let (memory, record) = (copy.memory, self.catalog.disks.get(&copy.disk));
+        let recorded = record.map_or(Epoch::UNBORN, |record| record.epoch);
+        if memory.won > Epoch::UNBORN
+            || memory.asked <= recorded
+            || memory.standing == Standing::Stale
+            || record.is_some_and(|it| it.deleted || it.role(copy.copy) == Some(Role::Owner))
+        {
+            return None;
+        }
+        let hosts = || self.catalog.hosts.keys();
+        let copies =
+            hosts().filter_map(|host| self.testimony(host)).flat_map(|it| it.copies.values());
+        let kin: Vec<_> = copies.filter(|it| it.disk == copy.disk).collect();
+
+        let heard = kin.iter().filter_map(|it| it.last_heard).max_by_key(|it| it.epoch);
+        let last_won = kin.iter().map(|it| it.memory.won).fold(recorded, Epoch::max);
+        let is_source = |it: &&CopyReport| {
+            matches!(it.state, CopyState::Serving | CopyState::Closed)
+                && it.memory.won > Epoch::UNBORN
+                && it.memory.won.0 >= memory.asked.0 - 1
+        };
+        // A registry that started empty knows only the hosts that have come so far.
+        let has_heard_all = self.seconds_listening() >= UP_SECONDS
+            && self.awaited_hosts().all(|host| self.testimony(host).is_some());
+        Some(match heard.filter(|it| it.owner == copy.copy && it.epoch > last_won) {
+            Some(reign) => Verdict::Won(reign),
+            None if kin.iter().any(is_source) => Verdict::Moot,
+            None if has_heard_all => Verdict::Unknown,
+            None => Verdict::Pending,
+        })
+    }
+
+    /// The last epoch that `copy` has won, whether or not it knows.
+    pub(crate) fn reign(&self, copy: &CopyReport) -> Reign {
+        if let Some(Verdict::Won(reign)) = self.verdict(copy) {
+            return reign;
+        }
+        let epoch = copy.memory.won;
+        // A later epoch than the true one would drop guests that have lost nothing.
+        let unbroken_since = copy.unbroken_since.unwrap_or(epoch).min(epoch);
+        Reign { owner: copy.copy, epoch, unbroken_since }
+    }
+}
