@@ -177,8 +177,8 @@ impl Mirror {
         self.ask(|done| Command::Prepare(epoch, done)).await
     }
 
-    /// Holds the guest back until what trails it would take a moment to send. It stays held until
-    /// the result is dropped.
+    /// Slows the guest until what trails it would take a moment to send. It is then held until the
+    /// result is dropped.
     pub async fn squeeze(&self) -> Option<impl Sized + Send + use<>> {
         let (sender, mut is_little) = watch::channel(false);
         self.commands.lock().as_ref()?.try_send(Command::Squeeze(sender)).ok()?;

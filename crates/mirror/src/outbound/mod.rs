@@ -246,6 +246,11 @@ impl Outbound {
         self.standby.as_ref()?.as_of
     }
 
+    /// How much of `Brake::written` the peer has applied.
+    pub fn arrived(&self) -> u64 {
+        self.arrived_weight
+    }
+
     /// How much the guest has written that the peer has not applied.
     pub fn trailing_bytes(&self) -> u64 {
         self.volume.brake().written().saturating_sub(self.arrived_weight)

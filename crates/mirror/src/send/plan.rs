@@ -27,9 +27,28 @@ pub(super) struct Planner<'a> {
     is_braking: bool,
     // The commands that are under way.
     prepared: Option<oneshot::Sender<()>>,
-    squeeze: Option<watch::Sender<bool>>,
+    squeeze: Option<Squeeze>,
     verified: Vec<oneshot::Sender<Comparison>>,
     has_said_go: bool,
+}
+
+/// Shortens what trails the guest before the gate closes. Stopping the guest for that would add all
+/// of it to the pause, so the guest may go on, at half the pace at which its writes arrive.
+struct Squeeze {
+    is_little: watch::Sender<bool>,
+    /// `Brake::written`, and how much of it had arrived, at the start.
+    written: u64,
+    arrived: u64,
+}
+
+impl Squeeze {
+    fn ceiling(&self, arrived: u64) -> u64 {
+        if *self.is_little.borrow() {
+            0
+        } else {
+            self.written + arrived.saturating_sub(self.arrived) / 2
+        }
+    }
 }
 
 impl<'a> Planner<'a> {
@@ -64,7 +83,7 @@ impl<'a> Planner<'a> {
             }
             let squeeze_ends = async {
                 match &self.squeeze {
-                    Some(squeeze) => squeeze.closed().await,
+                    Some(squeeze) => squeeze.is_little.closed().await,
                     None => std::future::pending().await,
                 }
             };
@@ -96,7 +115,10 @@ impl<'a> Planner<'a> {
                 outbound.prepare(epoch);
                 self.prepared = Some(done);
             }
-            Some(Command::Squeeze(squeeze)) => self.squeeze = Some(squeeze),
+            Some(Command::Squeeze(is_little)) => {
+                let written = self.stream.mirror.volume.brake().written();
+                self.squeeze = Some(Squeeze { is_little, written, arrived: outbound.arrived() });
+            }
             Some(Command::Verify(done)) => self.verified.push(done),
             Some(Command::Go { id, tally, standbys, verdict }) => {
                 self.has_said_go = outbound.go(now, unix_millis, &pace, (id, tally), standbys)?;
@@ -118,7 +140,7 @@ impl<'a> Planner<'a> {
         if let Some(done) = self.prepared.take_if(|_| outbound.is_prepared()) {
             let _ = done.send(());
         }
-        self.squeeze.take_if(|squeeze| squeeze.is_closed());
+        self.squeeze.take_if(|squeeze| squeeze.is_little.is_closed());
         self.brake(outbound, &pace);
         budget.queue(outbound.view().backlog().has_bulk());
         self.publish(outbound, now);
@@ -156,8 +178,8 @@ impl<'a> Planner<'a> {
         if let Some(squeeze) = &self.squeeze {
             let little = outbound.bytes_in(TRAILING_TIME, pace).max(64 << 10);
             let is_little = outbound.trailing_bytes() <= little;
-            squeeze.send_if_modified(|said| is_little && !std::mem::replace(said, true));
-            ceiling = ceiling.map(|_| 0);
+            squeeze.is_little.send_if_modified(|said| is_little && !std::mem::replace(said, true));
+            ceiling = ceiling.map(|it| it.min(squeeze.ceiling(outbound.arrived())));
         }
         if ceiling.is_some() || self.is_braking {
             mirror.volume.brake().limit(ceiling.unwrap_or(u64::MAX));

@@ -133,9 +133,15 @@ fn report_guests(course: &Course, records: &[Option<Record>], figures: &mut Figu
     let guests: Vec<_> = records
         .iter()
         .zip(&course.handed_over)
-        .filter_map(|(record, handed_over)| {
-            let timeline = &record.as_ref()?.timeline;
-            Some(Felt::new(timeline, course.ordered, handed_over.unwrap_or(course.ended)))
+        .enumerate()
+        .filter_map(|(disk, (record, handed_over))| {
+            let (timeline, left) =
+                (&record.as_ref()?.timeline, handed_over.unwrap_or(course.ended));
+            let felt = Felt::new(timeline, course.ordered, left);
+            if felt.has_suffered() {
+                eprintln!("disk-{disk} left after {:.1} s: {felt:.3?}", left - course.ordered);
+            }
+            Some(felt)
         })
         .collect();
     let each = |figure: fn(&Felt) -> f64| guests.iter().map(figure);
@@ -161,6 +167,10 @@ struct Felt {
 }
 
 impl Felt {
+    fn has_suffered(&self) -> bool {
+        self.share < 0.95 || self.worst_share < 0.85 || self.stall_seconds >= 0.1
+    }
+
     fn new(timeline: &Timeline, ordered: f64, handed_over: f64) -> Self {
         // A guest that was refused at the handoff has left. One that failed earlier is stalled.
         let left = timeline.life.end;
