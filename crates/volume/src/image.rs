@@ -8,8 +8,9 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::edit::{Edit, in_memory, pieces};
+use crate::edit::{BLOCK_BYTES, Edit, in_memory, pieces};
 use crate::exclusion::{Access, Exclusion};
+use crate::heat::Heat;
 use crate::state::{Cache, StateFile};
 use crate::storage::{File, data_in};
 
@@ -29,6 +30,7 @@ pub struct Image {
     /// A failed sync may have dropped any unsynced write, and the next would succeed regardless.
     failure: OnceLock<String>,
     exclusion: Exclusion,
+    heat: Heat,
     /// The state of the copy whose image this is. A failure of either is one of both.
     state: Option<Arc<StateFile>>,
 }
@@ -42,6 +44,7 @@ impl Image {
             synced: 0.into(),
             failure: OnceLock::new(),
             exclusion: Exclusion::default(),
+            heat: Heat::default(),
             state,
         }
     }
@@ -88,6 +91,16 @@ impl Image {
 
     pub fn is_hole(&self, bytes: &Range<u64>) -> io::Result<bool> {
         Ok(self.file.seek_data(bytes.start)?.is_none_or(|data| data >= bytes.end))
+    }
+
+    /// Call for each write of a guest.
+    pub(crate) fn warm(&self, blocks: Range<u64>) {
+        self.heat.note(blocks, self.size_bytes().div_ceil(BLOCK_BYTES));
+    }
+
+    /// If the guest writes around `block` far more than elsewhere, the block at which that ends.
+    pub(crate) fn hot_until(&self, block: u64) -> Option<u64> {
+        self.heat.hot_until(block, self.size_bytes().div_ceil(BLOCK_BYTES))
     }
 
     pub(crate) fn file(&self) -> &dyn File {

@@ -14,6 +14,7 @@ mod exclusion;
 mod extents;
 mod gate;
 mod guest;
+mod heat;
 mod image;
 mod lockstep;
 mod replica;

@@ -301,6 +301,9 @@ impl Volume {
 
     pub(crate) fn count_write(&self, edit: &Edit) {
         self.written_since_witnessed.store(true, Ordering::Relaxed);
+        if !edit.payload().is_empty() {
+            self.image.warm(edit.blocks());
+        }
         self.writes.fetch_add(1, Ordering::Relaxed);
         self.written_bytes.fetch_add(edit.payload().len() as u64, Ordering::Relaxed);
     }

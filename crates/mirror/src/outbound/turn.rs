@@ -99,7 +99,7 @@ impl Outbound {
             let claim = view.claim(backlog, pace.frame_bytes)?;
             let bytes = claim.data_bytes();
             wanted = wanted.saturating_sub(pace.frame_bytes);
-            self.unswept_bytes = self.unswept_bytes.saturating_sub(bytes);
+            self.unswept_bytes = self.unswept_bytes.saturating_sub(bytes + claim.deferred_bytes);
             if !claim.compare {
                 claimed += bytes;
             }

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use rustix::fs::{
@@ -37,6 +38,10 @@ struct LocalFile {
     file: fs::File,
     /// The same file, past the page cache. `None` where the file system has no such thing.
     direct: OnceLock<Option<fs::File>>,
+    /// The same file, with no reading ahead.
+    exact: OnceLock<Option<fs::File>>,
+    /// Where the last read from the cache ended.
+    read_until: AtomicU64,
 }
 
 impl Directory for LocalDirectory {
@@ -111,7 +116,23 @@ fn write_all(file: &fs::File, parts: &[&[u8]], mut offset: u64) -> io::Result<()
 
 impl LocalFile {
     fn new(file: fs::File) -> Self {
-        Self { file, direct: OnceLock::new() }
+        Self { file, direct: OnceLock::new(), exact: OnceLock::new(), read_until: 0.into() }
+    }
+
+    fn reopen(&self, flags: OFlags) -> Option<fs::File> {
+        let path = format!("/proc/self/fd/{}", self.file.as_raw_fd());
+        let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
+        rustix::fs::open(path, flags, Mode::empty()).ok().map(fs::File::from)
+    }
+
+    /// The kernel takes any read that follows cached pages for part of a sequence, and fetches
+    /// megabytes after it. A guest's other reads would wait behind those.
+    fn exact(&self) -> &fs::File {
+        let open = || {
+            let file = self.reopen(OFlags::empty())?;
+            rustix::fs::fadvise(&file, 0, None, Advice::Random).ok().map(|()| file)
+        };
+        self.exact.get_or_init(open).as_ref().unwrap_or(&self.file)
     }
 
     /// The file for direct I/O, if that is possible and worth it for these `parts`.
@@ -122,12 +143,7 @@ impl LocalFile {
         if !is_large || !offset.is_multiple_of(ALIGNMENT as u64) || !parts.iter().all(is_aligned) {
             return None;
         }
-        let open = || {
-            let path = format!("/proc/self/fd/{}", self.file.as_raw_fd());
-            let flags = OFlags::RDWR | OFlags::CLOEXEC | OFlags::DIRECT;
-            rustix::fs::open(path, flags, Mode::empty()).ok().map(fs::File::from)
-        };
-        self.direct.get_or_init(open).as_ref()
+        self.direct.get_or_init(|| self.reopen(OFlags::DIRECT)).as_ref()
     }
 
     /// Whether the cache has half of `bytes`, which the device then need not read. Linux 6.5 tells.
@@ -192,7 +208,7 @@ impl File for LocalFile {
             Some(direct) => ring::try_read(direct, buffer, offset),
             None => None,
         };
-        let read = read.or_else(|| plainly(&self.file, buffer, UNCACHED)).unwrap_or(0);
+        let read = read.or_else(|| plainly(self.exact(), buffer, UNCACHED)).unwrap_or(0);
         // Whatever stopped those, this reads the rest, or finds the real error.
         self.read_at(&mut buffer[read..], offset + read as u64)
     }
@@ -249,7 +265,9 @@ impl File for LocalFile {
     fn read_cached(&self, buffer: &mut [u8], offset: u64) -> bool {
         let wanted = buffer.len();
         let slices = &mut [IoSliceMut::new(buffer)];
-        rustix::io::preadv2(&self.file, slices, offset, ReadWriteFlags::NOWAIT) == Ok(wanted)
+        let is_next = self.read_until.swap(offset + wanted as u64, Ordering::Relaxed) == offset;
+        let file = if is_next { &self.file } else { self.exact() };
+        rustix::io::preadv2(file, slices, offset, ReadWriteFlags::NOWAIT) == Ok(wanted)
     }
 
     fn write_back(&self, bytes: Range<u64>) -> io::Result<()> {

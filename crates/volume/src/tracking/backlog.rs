@@ -294,6 +294,10 @@ impl Backlog {
         for edit in edits {
             let Some(blocks) = overlap(&edit.blocks(), &(0..self.frontier)) else { continue };
             if self.frontier < self.blocks {
+                // A later pass must read these anyway, and by then they may have been rewritten.
+                if self.dirty.next_run(blocks.clone()).is_some_and(|run| run == blocks) {
+                    continue;
+                }
                 self.rewrites.note(blocks.start, blocks.end - blocks.start);
             }
             let Some(feed) = &mut self.feed else {

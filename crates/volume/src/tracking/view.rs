@@ -34,10 +34,21 @@ pub struct View {
 pub struct Claim {
     holes: Vec<Range<u64>>,
     data: Vec<Range<u64>>,
+    /// How much data the first pass has passed over, to leave it for a later one.
+    pub deferred_bytes: u64,
     /// Whether the peer may have these blocks already.
     pub compare: bool,
     /// Whether the guest has written nothing for a while.
     is_quiet: bool,
+}
+
+/// What a pass does with the run that it has come to.
+enum Next {
+    Data(Range<u64>),
+    /// It looks like one, at least.
+    Hole(Range<u64>),
+    /// The guest would soon write it again, so it has been left for a later pass.
+    Deferred(Range<u64>),
 }
 
 impl Claim {
@@ -93,7 +104,10 @@ impl View {
         };
         let mut blocks_left = bytes_max.div_ceil(BLOCK_BYTES);
         backlog.open_claim();
-        while blocks_left > 0 && claim.data.len() + claim.holes.len() < RUNS_MAX {
+        for _ in 0..RUNS_MAX {
+            if blocks_left == 0 {
+                break;
+            }
             let next = if first_pass {
                 self.take_unswept(backlog, blocks_left)?
             } else {
@@ -101,8 +115,11 @@ impl View {
             };
             match next {
                 None => break,
-                Some((run, true)) => claim.holes.push(run),
-                Some((run, false)) => {
+                Some(Next::Deferred(run)) => {
+                    claim.deferred_bytes += (run.end - run.start) * BLOCK_BYTES
+                }
+                Some(Next::Hole(run)) => claim.holes.push(run),
+                Some(Next::Data(run)) => {
                     blocks_left -= run.end - run.start;
                     claim.data.push(run);
                 }
@@ -111,12 +128,7 @@ impl View {
         Ok(claim)
     }
 
-    /// The run, and whether it looks like a hole.
-    fn take_unswept(
-        &self,
-        backlog: &mut Backlog,
-        blocks_max: u64,
-    ) -> io::Result<Option<(Range<u64>, bool)>> {
+    fn take_unswept(&self, backlog: &mut Backlog, blocks_max: u64) -> io::Result<Option<Next>> {
         let Range { start, end } = backlog.unswept();
         if start == end {
             return Ok(None);
@@ -126,17 +138,23 @@ impl View {
             let data = self.image.data_in(self.bytes(start..end)).next().transpose()?;
             *extent = data.map_or(end..end, blocks_of);
         }
-        let is_hole = start < extent.start;
-        let run = start..if is_hole { extent.start } else { extent.end.min(start + blocks_max) };
+        if start < extent.start {
+            backlog.take(start..extent.start);
+            return Ok(Some(Next::Hole(start..extent.start)));
+        }
+        // What is compared may need no sending at all.
+        if let Some(end) = self.image.hot_until(start).filter(|_| !backlog.ledger().compare) {
+            let run = start..end.min(extent.end);
+            backlog.take(run.clone());
+            backlog.mark(run.clone());
+            return Ok(Some(Next::Deferred(run)));
+        }
+        let run = start..extent.end.min(start + blocks_max);
         backlog.take(run.clone());
-        Ok(Some((run, is_hole)))
+        Ok(Some(Next::Data(run)))
     }
 
-    fn take_dirty(
-        &self,
-        backlog: &mut Backlog,
-        blocks_max: u64,
-    ) -> io::Result<Option<(Range<u64>, bool)>> {
+    fn take_dirty(&self, backlog: &mut Backlog, blocks_max: u64) -> io::Result<Option<Next>> {
         let Some(run) = backlog.take_dirty(blocks_max) else { return Ok(None) };
         if run.end - run.start >= TRIM_BLOCKS_MIN.min(blocks_max) {
             let data = self.image.file().seek_data(run.start * BLOCK_BYTES)?;
@@ -144,10 +162,10 @@ impl View {
             if hole_end >= run.end {
                 let hole = run.start..hole_end.min(backlog.unswept().end);
                 backlog.take(hole.clone());
-                return Ok(Some((hole, true)));
+                return Ok(Some(Next::Hole(hole)));
             }
         }
-        Ok(Some((run, false)))
+        Ok(Some(Next::Data(run)))
     }
 
     /// Reads a claim. The caller closes it, with [`Backlog::close_claim`].

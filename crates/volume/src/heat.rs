@@ -1,0 +1,78 @@
+//! Which parts of a disk its guest has lately written most. Only a hint, so races don't matter.
+
+use std::ops::Range;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+const SLICES: u64 = 512;
+/// A slice is hot from this many times the mean, so at most a third of a disk can be.
+const HOT_FACTOR: u64 = 3;
+/// Fewer blocks than this could be chance.
+const HOT_BLOCKS_MIN: u64 = 16;
+/// The counts are halved whenever they add up to this: a gigabyte.
+const MEMORY_BLOCKS: u64 = 1 << 18;
+
+#[derive(Debug, Default)]
+pub(crate) struct Heat {
+    /// Blocks written to each of some equal slices. A disk that is never written needs none.
+    counts: OnceLock<Box<[AtomicU64]>>,
+    total: AtomicU64,
+}
+
+/// `disk` is always the disk's size in blocks.
+impl Heat {
+    pub(crate) fn note(&self, written: Range<u64>, disk: u64) {
+        let counts = self.counts.get_or_init(|| (0..SLICES).map(|_| 0.into()).collect());
+        let blocks = written.end - written.start;
+        count_of(counts, written.start, disk).fetch_add(blocks, Relaxed);
+        if self.total.fetch_add(blocks, Relaxed) >= MEMORY_BLOCKS {
+            counts
+                .iter()
+                .chain([&self.total])
+                .for_each(|it| it.store(it.load(Relaxed) / 2, Relaxed));
+        }
+    }
+
+    /// If `block` is in a hot slice, where that ends.
+    pub(crate) fn hot_until(&self, block: u64, disk: u64) -> Option<u64> {
+        let count = count_of(self.counts.get()?, block, disk).load(Relaxed);
+        let mean = self.total.load(Relaxed) / disk.div_ceil(slice_blocks(disk));
+        let is_hot = count >= (HOT_FACTOR * (mean + 1)).max(HOT_BLOCKS_MIN);
+        is_hot.then(|| (block + 1).next_multiple_of(slice_blocks(disk)))
+    }
+}
+
+fn slice_blocks(disk: u64) -> u64 {
+    disk.div_ceil(SLICES).max(1)
+}
+
+fn count_of(counts: &[AtomicU64], block: u64, disk: u64) -> &AtomicU64 {
+    let slice = (block / slice_blocks(disk)).min(SLICES - 1);
+    &counts[usize::try_from(slice).expect("there are few slices")]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DISK: u64 = 1 << 29;
+
+    fn write(heat: &Heat, within: Range<u64>) {
+        let mut random = fastrand::Rng::with_seed(1);
+        let blocks = std::iter::repeat_with(|| random.u64(within.clone()));
+        blocks.take(1_000_000).for_each(|block| heat.note(block..block + 1, DISK));
+    }
+
+    fn hot_slices(heat: &Heat) -> Vec<u64> {
+        (0..SLICES).filter(|slice| heat.hot_until(DISK / SLICES * slice, DISK).is_some()).collect()
+    }
+
+    #[test]
+    fn a_busy_region_is_hot_until_the_guest_writes_all_over() {
+        let heat = Heat::default();
+        write(&heat, 0..DISK / 128);
+        assert_eq!(hot_slices(&heat), [0, 1, 2, 3]);
+        write(&heat, 0..DISK);
+        assert_eq!(hot_slices(&heat), []);
+    }
+}
