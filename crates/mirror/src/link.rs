@@ -36,7 +36,16 @@ pub enum Class {
 }
 
 #[derive(Debug, Default)]
-pub struct Link(Mutex<Bucket>);
+pub struct Link {
+    bucket: Mutex<Bucket>,
+    /// The streams that are waiting to send their guests' writes.
+    pub(crate) waiting_guests: Census,
+    pub(crate) moves: Census,
+}
+
+/// Counts its members for as long as they are kept.
+#[derive(Debug, Default)]
+pub(crate) struct Census(Arc<()>);
 
 #[derive(Debug, Default)]
 struct Bucket {
@@ -46,15 +55,19 @@ struct Bucket {
     /// What bulk copy may send ahead of its class.
     credit: f64,
     ranks: BTreeSet<Rank>,
-    /// How many streams are waiting to send their guests' writes.
-    waiting_guests: u64,
     /// Present if the rate is found by trial. It may be too low, so it holds back only bulk copy.
     discovery: Option<Discovery>,
 }
 
-/// Counts a stream among those that wait for the link on a guest's behalf.
-#[derive(Debug)]
-pub(crate) struct WaitingGuest(Arc<Link>);
+impl Census {
+    pub(crate) fn join(&self) -> Arc<()> {
+        Arc::clone(&self.0)
+    }
+
+    pub(crate) fn count(&self) -> u64 {
+        Arc::strong_count(&self.0) as u64 - 1
+    }
+}
 
 #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it saturates")]
 pub(crate) fn whole(value: f64) -> u64 {
@@ -65,33 +78,30 @@ impl Link {
     /// A link of this rate, or else one that finds its own from what its streams deliver.
     pub fn new(bytes_per_second: Option<u64>) -> Self {
         let discovery = bytes_per_second.is_none().then(Discovery::default);
-        let link = Self(Mutex::new(Bucket { discovery, ..Bucket::default() }));
+        let link = Self {
+            bucket: Mutex::new(Bucket { discovery, ..Bucket::default() }),
+            ..Self::default()
+        };
         link.set_rate(bytes_per_second);
         link
     }
 
     /// `None` lifts the limit.
     pub fn set_rate(&self, bytes_per_second: Option<u64>) {
-        self.0.lock().bytes_per_second = bytes_per_second.map(|rate| rate.max(1));
+        self.bucket.lock().bytes_per_second = bytes_per_second.map(|rate| rate.max(1));
     }
 
     pub fn rate(&self) -> Option<u64> {
-        self.0.lock().bytes_per_second
+        self.bucket.lock().bytes_per_second
     }
 
     /// The rate that one guest's writes can count on, while others wait for the link too.
     pub(crate) fn guest_share(&self) -> Option<u64> {
-        let bucket = self.0.lock();
-        Some(bucket.bytes_per_second? / bucket.waiting_guests.max(1))
-    }
-
-    pub(crate) fn join_guests(self: &Arc<Self>) -> WaitingGuest {
-        self.0.lock().waiting_guests += 1;
-        WaitingGuest(Arc::clone(self))
+        Some(self.rate()? / self.waiting_guests.count().max(1))
     }
 
     pub(crate) fn observe(&self, seen: Sighting, overhead: f64, now: Instant) {
-        let mut bucket = self.0.lock();
+        let mut bucket = self.bucket.lock();
         bucket.fill(now);
         if let Some(discovery) = &mut bucket.discovery {
             discovery.observe(seen, overhead, now);
@@ -101,7 +111,7 @@ impl Link {
 
     /// How long `class` must wait from `now` before it sends. Ask again afterwards.
     pub fn delay(&self, class: Class, now: Instant) -> Duration {
-        let mut bucket = self.0.lock();
+        let mut bucket = self.bucket.lock();
         let Some((rate, step)) = bucket.fill(now) else { return Duration::ZERO };
         let steps = match class {
             Class::Guest | Class::Standby if bucket.discovery.is_some() => return Duration::ZERO,
@@ -119,7 +129,7 @@ impl Link {
 
     /// `overhead` is the bytes on the link for each of `bytes`.
     pub fn charge(&self, class: Class, bytes: u64, overhead: f64, now: Instant) {
-        let mut bucket = self.0.lock();
+        let mut bucket = self.bucket.lock();
         let Some((_, step)) = bucket.fill(now) else { return };
         let bytes = bytes as f64 * overhead;
         let is_bulk = matches!(class, Class::Bulk { .. });
@@ -131,19 +141,13 @@ impl Link {
     }
 
     pub(crate) fn refund(&self, bytes: u64) {
-        self.0.lock().level += bytes as f64;
+        self.bucket.lock().level += bytes as f64;
     }
 
     /// Enters or leaves the order of bulk copies.
     pub(crate) fn set_queued(&self, rank: Rank, is_queued: bool) {
-        let ranks = &mut self.0.lock().ranks;
+        let ranks = &mut self.bucket.lock().ranks;
         let _ = if is_queued { ranks.insert(rank) } else { ranks.remove(&rank) };
-    }
-}
-
-impl Drop for WaitingGuest {
-    fn drop(&mut self) {
-        self.0.0.lock().waiting_guests -= 1;
     }
 }
 

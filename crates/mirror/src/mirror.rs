@@ -24,7 +24,7 @@ pub enum Purpose {
 /// What may change while a stream runs.
 #[derive(Clone, Debug, Default)]
 pub struct Wishes {
-    /// The shared links that the stream crosses.
+    /// The shared links that the stream crosses, its host's first.
     pub links: Vec<Arc<Link>>,
     pub limit_bytes_per_second: Option<u64>,
     pub rank: u64,

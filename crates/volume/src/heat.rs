@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 const SLICES: u64 = 512;
 /// A slice is hot from this many times the mean, so at most a third of a disk can be.
 const HOT_FACTOR: u64 = 3;
-/// Fewer blocks than this could be chance.
-const HOT_BLOCKS_MIN: u64 = 16;
+/// So few writes say nothing of a slice, unless it is so small that they cover it.
+const HOT_BLOCKS_MIN: u64 = 256;
 /// The counts are halved whenever they add up to this: a gigabyte.
 const MEMORY_BLOCKS: u64 = 1 << 18;
 
@@ -37,7 +37,7 @@ impl Heat {
     pub(crate) fn hot_until(&self, block: u64, disk: u64) -> Option<u64> {
         let count = count_of(self.counts.get()?, block, disk).load(Relaxed);
         let mean = self.total.load(Relaxed) / disk.div_ceil(slice_blocks(disk));
-        let is_hot = count >= (HOT_FACTOR * (mean + 1)).max(HOT_BLOCKS_MIN);
+        let is_hot = count >= (HOT_FACTOR * (mean + 1)).max(HOT_BLOCKS_MIN.min(slice_blocks(disk)));
         is_hot.then(|| (block + 1).next_multiple_of(slice_blocks(disk)))
     }
 }

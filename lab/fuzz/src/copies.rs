@@ -13,7 +13,7 @@ use tidewater_volume::{Checkpoint, Edit, Ledger, Point, Runs, Volume};
 pub(crate) const SIZE_BYTES: u64 = (64 << 10) + 512;
 pub(crate) const PEER: CopyId = CopyId(2);
 pub(crate) const PACE: Pace =
-    Pace { frame_bytes: 16 << 10, may_copy: true, bytes_per_second: None };
+    Pace { frame_bytes: 16 << 10, may_copy: true, bytes_per_second: None, other_moves: 0 };
 
 #[derive(Debug)]
 pub(crate) struct Copy {

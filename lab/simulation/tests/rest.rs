@@ -33,7 +33,8 @@ impl Pair {
 
     /// Lets `ticks` tenths of a second pass, with a standby that answers at once.
     fn points_in(&mut self, ticks: usize) -> usize {
-        let pace = Pace { frame_bytes: 1 << 20, may_copy: true, bytes_per_second: None };
+        let pace =
+            Pace { frame_bytes: 1 << 20, may_copy: true, bytes_per_second: None, other_moves: 0 };
         let mut points = 0;
         for _ in 0..ticks {
             self.now += Duration::from_millis(100);

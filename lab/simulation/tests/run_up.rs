@@ -20,7 +20,8 @@ fn a_busy_disk_gets_to_its_handoff_though_each_sync_takes_seconds() {
     let mut now = Instant::now();
     let (_, welcome) = Inbound::open(&destination, 0).unwrap();
     let mut outbound = Outbound::open(&source, CopyId(2), false, &welcome, now).unwrap();
-    let pace = Pace { frame_bytes: 1 << 20, may_copy: true, bytes_per_second: None };
+    let pace =
+        Pace { frame_bytes: 1 << 20, may_copy: true, bytes_per_second: None, other_moves: 0 };
     let mut syncing = VecDeque::new();
 
     for tick in 0..600 {

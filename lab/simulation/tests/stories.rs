@@ -258,7 +258,8 @@ fn a_vast_disk_with_an_odd_tail_arrives_whole_at_its_power_of_two_edges() {
     let mut now = Instant::now();
     let (mut inbound, welcome) = Inbound::open(&destination, 0).unwrap();
     let mut outbound = Outbound::open(&source, CopyId(2), false, &welcome, now).unwrap();
-    let pace = Pace { frame_bytes: 1 << 20, may_copy: true, bytes_per_second: None };
+    let pace =
+        Pace { frame_bytes: 1 << 20, may_copy: true, bytes_per_second: None, other_moves: 0 };
 
     for pass in 1..=2 {
         for edge in &edges {

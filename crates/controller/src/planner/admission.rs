@@ -17,12 +17,15 @@ const MOVES_PER_SOURCE: usize = 2;
 const MOVES_PER_SLACK_SOURCE: usize = 4;
 /// When the disks are so small that they are gone before the planner hears of it.
 const SMALL_MOVES_PER_SOURCE: usize = 16;
+/// Each of these keeps two devices following its guest, which may be what holds them all up.
+const LINGERING_PER_SOURCE: usize = 3;
 /// Work for this long is kept admitted.
 const LOOKAHEAD_SECONDS: f64 = 0.5;
 /// A move's rate means nothing until it has run for this long.
 const SETTLE_SECONDS: f64 = 1.5;
 /// A link is full from this share of its rate.
 const FULL_SHARE: f64 = 0.8;
+/// Room on a link admits more moves only while their guests cost this share of what is copied.
 const GUESTS_SHARE_MAX: f64 = 0.5;
 /// A move without its peer for this long no longer counts as using the link.
 pub(super) const SILENT_SECONDS: f64 = 1.0;
@@ -41,6 +44,8 @@ struct Load {
     bytes_remaining: u64,
     bytes_per_second: u64,
     unsettled: usize,
+    /// Those that are silent, or have all but finished copying and yet don't hand over.
+    lingering: usize,
     /// [`Disk::load`], of the hungry ones.
     guests: f64,
 }
@@ -60,11 +65,18 @@ impl Load {
         let is_limited = job
             .limit_bytes_per_second
             .is_some_and(|limit| link.is_none_or(|link| (limit as f64) < link as f64 * FULL_SHARE));
-        if job.stage == Stage::Copying && job.silent_seconds < SILENT_SECONDS && !is_limited {
+        if job.stage != Stage::Copying || is_limited {
+            return;
+        }
+        let is_settled = job.seconds_admitted >= SETTLE_SECONDS;
+        let is_silent = job.silent_seconds >= SILENT_SECONDS;
+        let is_copied = job.bytes_remaining <= disk.allocated_bytes / 100;
+        self.lingering += usize::from(is_settled && (is_silent || is_copied));
+        if !is_silent {
             self.hungry += 1;
             self.guests += disk.load();
             self.bytes_remaining = self.bytes_remaining.saturating_add(job.bytes_remaining);
-            self.unsettled += usize::from(job.seconds_admitted < SETTLE_SECONDS);
+            self.unsettled += usize::from(!is_settled);
         }
     }
 
@@ -84,9 +96,10 @@ impl Load {
         // through, it may be why the link has room, and one more would only add to it.
         let is_light = self.guests <= self.bytes_per_second as f64 * GUESTS_SHARE_MAX;
         let has_slack = is_light && link.is_some_and(|link| self.is_starved(link));
-        self.hungry < enough
+        let has_room = self.hungry < enough
             || (runs_dry && self.hungry < SMALL_MOVES_PER_SOURCE * shares)
-            || (has_slack && self.hungry < MOVES_PER_SLACK_SOURCE * shares)
+            || (has_slack && self.hungry < MOVES_PER_SLACK_SOURCE * shares);
+        has_room && self.lingering < LINGERING_PER_SOURCE * shares
     }
 }
 

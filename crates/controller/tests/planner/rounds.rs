@@ -44,6 +44,13 @@ fn room_on_the_link_admits_no_more_if_the_guests_keep_the_devices_busy() {
 }
 
 #[test]
+fn moves_that_cannot_finish_do_not_draw_in_ever_more() {
+    let sites = sites(["s", "a", "b"]);
+    let stuck = |all, _| after(&sites, all, |job| job.bytes_remaining = 0);
+    assert_eq!(admitted(&(0..10).fold(disks("s", 0..20), stuck)).len(), 3);
+}
+
+#[test]
 fn at_one_rate_guests_that_flush_leave_first_and_those_with_small_writes_next() {
     let mut all = disks("s", 0..3);
     for (disk, requests) in all.iter_mut().zip([(30, 0), (7000, 0), (2000, 250)]) {

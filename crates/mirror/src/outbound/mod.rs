@@ -32,6 +32,8 @@ const STALL: Duration = Duration::from_millis(600);
 /// Between a standby's durable points, and an idle stream's signs of life.
 const HEARTBEAT: Duration = Duration::from_millis(200);
 const WINDOW_BYTES_MAX: u64 = 32 << 20;
+/// What trails a guest is held in memory, so the moves of one host share this much.
+const WINDOWS_BYTES_MAX: u64 = 128 << 20;
 /// A standby's writes are sent early once they weigh this much.
 const POINT_BYTES: u64 = 24 << 20;
 
@@ -62,6 +64,8 @@ pub struct Pace {
     pub may_copy: bool,
     /// The tightest limit on the guest's writes, if there is any.
     pub bytes_per_second: Option<u64>,
+    /// How many other moves are leaving this host.
+    pub other_moves: u64,
 }
 
 #[derive(Debug)]
@@ -275,7 +279,7 @@ impl Outbound {
     /// How far the guest may run ahead of the peer.
     fn window(&self, pace: &Pace) -> u64 {
         let by_limit = pace.bytes_per_second.map_or(u64::MAX, |rate| bytes_in(STALL / 4, rate));
-        by_limit.clamp(64 << 10, WINDOW_BYTES_MAX)
+        by_limit.min(WINDOWS_BYTES_MAX / (pace.other_moves + 1)).clamp(64 << 10, WINDOW_BYTES_MAX)
     }
 
     /// The peer has applied its next frame.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use crate::discovery::{Flow, Lookout};
 use crate::flight::bytes_in;
-use crate::link::{Class, Link, Rank};
+use crate::link::{Census, Class, Link, Rank};
 use crate::mirror::{Mirror, Purpose};
 use crate::outbound::Pace;
 
@@ -36,12 +36,14 @@ pub(super) struct Budget<'a> {
     queued_on: RefCell<Option<(Vec<Arc<Link>>, Rank)>>,
     /// When copying last had to wait for a shared link.
     waited_at: Cell<Option<Instant>>,
+    /// A move's membership of its host's link, which is the first.
+    as_move: RefCell<Option<Arc<()>>>,
 }
 
 impl<'a> Budget<'a> {
     pub(super) fn new(mirror: &'a Mirror, route: &'a dyn Route) -> Self {
-        let (limit, lookout, queued_on, waited_at) = Default::default();
-        Self { mirror, route, limit, lookout, queued_on, waited_at }
+        let (limit, lookout, queued_on, waited_at, as_move) = Default::default();
+        Self { mirror, route, limit, lookout, queued_on, waited_at, as_move }
     }
 
     /// Takes in what has changed, and says what the next turn may do.
@@ -56,6 +58,8 @@ impl<'a> Budget<'a> {
         if wishes.links.iter().any(|link| !link.delay(class, now).is_zero()) {
             self.waited_at.set(Some(now));
         }
+        let moves = wishes.links.first().filter(|_| wishes.must_converge).map(|link| &link.moves);
+        self.as_move.replace(moves.map(Census::join));
         let links = || wishes.links.iter().map(|link| &**link).chain([&self.limit]);
         let bytes_per_second = links().filter_map(Link::rate).min();
         let frame_bytes = bytes_per_second.map_or(u64::MAX, |rate| bytes_in(FRAME_TIME, rate));
@@ -63,6 +67,7 @@ impl<'a> Budget<'a> {
             frame_bytes: 1 << frame_bytes.clamp(16 << 10, 1 << 20).ilog2(),
             may_copy: self.delay(class, now).is_zero(),
             bytes_per_second: links().filter_map(Link::guest_share).min(),
+            other_moves: moves.map_or(0, |moves| moves.count() - 1),
         }
     }
 
@@ -101,7 +106,9 @@ impl<'a> Budget<'a> {
             }
             if class == Class::Guest && places.is_none() {
                 let wishes = self.mirror.wishes.borrow();
-                places = Some(wishes.links.iter().map(Link::join_guests).collect::<Vec<_>>());
+                places = Some(
+                    wishes.links.iter().map(|link| link.waiting_guests.join()).collect::<Vec<_>>(),
+                );
             }
             tokio::time::sleep(delay.min(NAP_MAX)).await;
         }

@@ -28,6 +28,8 @@ use crate::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 
 /// A connection that is silent for this long is given up for a new one.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
+/// By then a stream has been through its first checkpoint.
+const ESTABLISHED_AFTER: Duration = Duration::from_millis(1500);
 
 enum Queued {
     Ready(Frame),
@@ -39,6 +41,7 @@ struct Stream<'a> {
     mirror: &'a Mirror,
     outbound: RefCell<Outbound>,
     budget: Budget<'a>,
+    started: Instant,
     /// When the peer last said that it is there, and waiting for its disk.
     busy_at: Cell<Instant>,
     /// A reply has come.
@@ -71,6 +74,7 @@ impl Mirror {
             mirror: self,
             outbound: outbound.into(),
             budget: Budget::new(self, route),
+            started: Instant::now(),
             busy_at: Instant::now().into(),
             replied: Notify::new(),
             verdict: None.into(),
@@ -178,11 +182,16 @@ impl Stream<'_> {
         }
     }
 
+    fn is_established(&self) -> bool {
+        self.started.elapsed() > ESTABLISHED_AFTER
+    }
+
     fn witness(&self, durable: Position) {
         let is_level = self.mirror.status.borrow().is_level;
         let mut gauges = self.mirror.gauges.lock();
         gauges.durable = durable;
-        if is_level {
+        // A stream that fails at every sync never gets this old.
+        if is_level || self.is_established() {
             gauges.heard_at = Instant::now();
         }
     }

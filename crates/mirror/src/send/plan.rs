@@ -23,7 +23,6 @@ const TRAILING_TIME: Duration = Duration::from_millis(4);
 pub(super) struct Planner<'a> {
     stream: &'a Stream<'a>,
     queue: &'a mpsc::UnboundedSender<Queued>,
-    started: Instant,
     is_braking: bool,
     // The commands that are under way.
     prepared: Option<oneshot::Sender<()>>,
@@ -56,7 +55,6 @@ impl<'a> Planner<'a> {
         Self {
             stream,
             queue,
-            started: Instant::now(),
             is_braking: false,
             prepared: None,
             squeeze: None,
@@ -199,7 +197,7 @@ impl<'a> Planner<'a> {
             (gauges.passes, gauges.bytes_sent) = (ledger.passes, ledger.bytes_sent);
             gauges.bytes_remaining = bytes_remaining;
             // A stream that waits its turn on the link has a peer all the same.
-            if outbound.is_at_rest() && self.started.elapsed() > LOST_AFTER {
+            if outbound.is_at_rest() && self.stream.is_established() {
                 gauges.heard_at = now;
             }
             if let Some(as_of) = outbound.standby_as_of() {

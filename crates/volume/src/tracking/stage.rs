@@ -7,6 +7,7 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use crate::edit::{Edit, overlap};
@@ -18,6 +19,11 @@ pub(crate) const STAGE_FILES: [&str; 2] = ["stage.0", "stage.1"];
 pub(crate) const PIECE_BYTES_MAX: u64 = 1 << 20;
 /// Far more than any batch holds.
 const BATCH_WEIGHT_MAX: u64 = 256 << 20;
+
+/// Batches are held in memory too. Once all of a host's add up to this, each stays small.
+const HELD_BYTES_MAX: u64 = 128 << 20;
+
+static HELD_BYTES: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Staged {
@@ -32,6 +38,14 @@ pub(crate) struct Batch {
     pub edits: Vec<Edit>,
     /// When the first edit came.
     pub since: Instant,
+    /// Its part of `HELD_BYTES`.
+    held_bytes: u64,
+}
+
+impl Drop for Batch {
+    fn drop(&mut self) {
+        HELD_BYTES.fetch_sub(self.held_bytes, Ordering::Relaxed);
+    }
 }
 
 #[derive(Debug)]
@@ -47,7 +61,7 @@ pub(crate) struct Stage {
 
 impl Batch {
     fn new(sequence: u64) -> Self {
-        Self { sequence, edits: Vec::new(), since: Instant::now() }
+        Self { sequence, edits: Vec::new(), since: Instant::now(), held_bytes: 0 }
     }
 
     /// As much of batch `sequence` as its file still has.
@@ -90,7 +104,8 @@ impl Stage {
     }
 
     pub(crate) fn push(&mut self, edit: &Edit) -> io::Result<Staged> {
-        if self.writer.length() >= self.batch_bytes_max {
+        let is_memory_short = HELD_BYTES.load(Ordering::Relaxed) >= HELD_BYTES_MAX;
+        if self.writer.length() >= self.batch_bytes_max || (is_memory_short && self.is_filling()) {
             return Ok(Staged::Full);
         }
         self.writer.append(&edit.bytes(), edit.payload())?;
@@ -98,6 +113,8 @@ impl Stage {
             self.open.since = Instant::now();
         }
         self.open.edits.push(edit.clone());
+        self.open.held_bytes += edit.weight();
+        HELD_BYTES.fetch_add(edit.weight(), Ordering::Relaxed);
         Ok(Staged::Yes)
     }
 

@@ -63,7 +63,12 @@ impl World {
             streams: [None, None],
             guest: Guest::new(index(sectors)),
             now: Instant::now(),
-            pace: Pace { frame_bytes: 4 * BLOCK_BYTES, may_copy: true, bytes_per_second: None },
+            pace: Pace {
+                frame_bytes: 4 * BLOCK_BYTES,
+                may_copy: true,
+                bytes_per_second: None,
+                other_moves: 0,
+            },
             is_stormy: false,
             handoff: None,
             epoch: Epoch::UNBORN,
