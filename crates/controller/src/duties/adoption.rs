@@ -85,6 +85,17 @@ fn distrust_record(
     record: &Versioned<Record>,
     owner: Option<&Presence>,
 ) -> Option<Edit> {
+    // It may have been made and moved since, to a host that nothing here names, and must not be
+    // made again. So its owner becomes a copy that is missing. Any that has moved has a later epoch.
+    if record.epoch == Epoch::UNBORN && !record.deleted {
+        let lose = Change::Adopt {
+            owner: new_holder(&record.owner.host),
+            epoch: Epoch::UNBORN.next(),
+            unbroken_since: record.unbroken_since,
+            size_bytes: record.size_bytes,
+        };
+        return change(cluster, record, lose);
+    }
     if record.standby.as_ref().is_some_and(|standby| standby.in_sync_from.is_some()) {
         return Some(amend(
             cluster.edit(),

@@ -154,6 +154,12 @@ impl State {
                     self.copies.remove(&holder.copy);
                     continue;
                 }
+                if role == Role::Owner
+                    && record.epoch > Epoch::UNBORN
+                    && !self.copies.contains_key(&holder.copy)
+                {
+                    continue;
+                }
                 let copy = self
                     .copies
                     .entry(holder.copy)

@@ -19,6 +19,7 @@ on_both_registries! {
     a_move_to_a_copy_that_has_been_retired_since_fails,
     a_promotion_that_is_committed_anew_does_not_revive_its_first_successor,
     no_guest_is_told_of_a_loss_while_its_disks_owner_has_yet_to_report,
+    a_disk_that_the_backup_has_unborn_is_not_made_again,
 }
 
 async fn thawed(cluster: &Cluster, former_generation: u64) {
@@ -285,4 +286,34 @@ async fn no_guest_is_told_of_a_loss_while_its_disks_owner_has_yet_to_report(mut 
     assert_eq!((record.reign(), record.continuity()), (between.reign(), between.continuity()));
     let later = cluster.agents["ash"].client.locate(&name("later")).await;
     assert!(matches!(later, Err(ClientError::Unknown(_))), "{later:?}");
+}
+
+async fn a_disk_that_the_backup_has_unborn_is_not_made_again(mut cluster: Cluster) {
+    cluster.decline_handoffs(true);
+    let back_up = async {
+        let unborn = cluster.record("db").await;
+        let (_, backup) = generation_and_backup(&cluster).await;
+        cluster.decline_handoffs(false);
+        (unborn, backup)
+    };
+    let (_, (unborn, backup)) = tokio::join!(cluster.create("db", "ash"), back_up);
+    cluster.relocate("db", "birch").await;
+    let owner = cluster.record("db").await.owner;
+
+    // Its first copy has been discarded since.
+    cluster.agent("birch").stop().await;
+    cluster.agent("ash").stop().await;
+    cluster.agents["ash"].state.lock().copies.clear();
+    cluster.restore(Some(&backup)).await;
+    cluster.agent("ash").start();
+    awaits_only(&cluster, "birch").await;
+    let answer =
+        until(async || cluster.agents["ash"].swap(&unborn, claim(&unborn), &[]).await.ok()).await;
+    let record = answer.located.record;
+    assert_eq!((answer.won, record.role(unborn.owner.copy)), (false, Some(Role::Retired)));
+    assert!(record.epoch > Epoch::UNBORN, "an agent makes an unborn disk's copy");
+
+    cluster.agent("birch").start();
+    cluster.disk_until("db", |disk| disk.owner == owner.host && disk.serving).await;
+    assert_eq!(cluster.record("db").await.owner, owner);
 }
