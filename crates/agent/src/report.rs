@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tidewater_api::agent::{
-    CopyReport, CopyState, PROTOCOL_VERSION, Registration, RegistryMark, Report, Stamp,
+    CopyReport, CopyState, PROTOCOL_VERSION, Phase, Registration, RegistryMark, Report, Stamp,
     StandbyReport,
 };
 use tidewater_api::{ClientError, ProblemKind};
@@ -101,7 +101,8 @@ fn interval(report: &Report) -> Duration {
     let is_written =
         |disk| report.copies.iter().any(|it| it.disk == disk && it.writes_per_second > 0);
     let is_quiet = |standby: &StandbyReport| standby.caught_up && !is_written(standby.disk);
-    if !report.moves.is_empty() || !report.standbys.iter().all(is_quiet) {
+    let is_moving = report.moves.iter().any(|it| it.phase != Phase::HandedOver);
+    if is_moving || !report.standbys.iter().all(is_quiet) {
         BUSY_INTERVAL
     } else if report.standbys.is_empty() {
         INTERVAL

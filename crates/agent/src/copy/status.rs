@@ -14,8 +14,8 @@ use tidewater_ownership::{CopyId, Epoch, Role, Standing, Tally};
 use super::state::{Copy, Departure, Tenure, replicas};
 use crate::meter::Meter;
 
-/// How long a completed move's final tally is repeated for.
-const TALLY_KEPT: Duration = Duration::from_secs(5);
+/// How long a completed move's final tally is repeated for, so that it outlasts a change of leader.
+const TALLY_KEPT: Duration = Duration::from_secs(60);
 const MAP_SLICES: u64 = 128;
 
 /// One copy's rates, from report to report.

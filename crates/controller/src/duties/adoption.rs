@@ -219,7 +219,7 @@ fn recreate(cluster: &Cluster, owner: Holder, copy: &CopyReport) -> Edit {
 }
 
 fn change(cluster: &Cluster, record: &Versioned<Record>, change: Change) -> Option<Edit> {
-    cluster.edit().change(&cluster.catalog, record, &[change], None).ok().map(|(edit, _)| edit)
+    cluster.change(cluster.edit(), record, &[change], None).ok().map(|(edit, _)| edit)
 }
 
 /// For repairs that give no copy any right, and so need no [`Change`].

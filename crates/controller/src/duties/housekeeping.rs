@@ -19,8 +19,6 @@ const TICK: Duration = Duration::from_millis(500);
 const TICKS_PER_WITNESS: usize = 240;
 const TICKS_PER_RETENTION: usize = 4;
 const TICKS_PER_PRUNING: usize = 120;
-/// How long a move's source has to report its final tally.
-const TALLY_PATIENCE: SignedDuration = SignedDuration::from_secs(60);
 /// A request that is held up for longer than this could be obeyed twice.
 const KEEP_REQUESTS: SignedDuration = SignedDuration::from_hours(24);
 /// A copy that a rollback brings back later than this is not known to be of a deleted disk.
@@ -55,12 +53,7 @@ pub(super) async fn run(controller: &Controller) {
 }
 
 fn forget_ended_moves(Cluster { catalog, fleet, .. }: &mut Cluster) {
-    fleet.progress.retain(|id, _| {
-        let entry = catalog.moves.get(id);
-        entry.is_some_and(|it| {
-            it.ending.as_ref().is_none_or(|it| clock::age(it.at) < TALLY_PATIENCE)
-        })
-    });
+    fleet.forget_ended_moves(catalog);
 }
 
 /// Never lower than what is stored, since that is part of what was witnessed.

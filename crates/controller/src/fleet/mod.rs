@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 pub(crate) use doubt::Doubt;
 pub(crate) use events::{EventLog, event};
+use jiff::SignedDuration;
 pub(crate) use lag::{LAG_SECONDS_MAX, Lag};
 pub(crate) use presence::{FRESH_SECONDS, Presence, Seconds, UP_SECONDS};
 use tidewater_api::agent::{CopyReport, CopyState, Errand, Phase, Report, Stamp, Verified};
@@ -18,9 +19,12 @@ use tidewater_ownership::{
     CopyId, DiskId, DiskName, HostName, MoveId, Position, Record, Role, Tally,
 };
 
-use crate::store::Catalog;
+use crate::clock;
+use crate::store::{Catalog, Ending, higher_tally};
 
 const STILLBIRTHS_KEPT: usize = 1024;
+/// How long a move's source has to report its final tally, to whoever leads by then.
+const TALLY_PATIENCE: SignedDuration = SignedDuration::from_secs(60);
 
 #[derive(Debug)]
 pub(crate) struct Fleet {
@@ -78,12 +82,8 @@ pub(crate) struct PendingErrand {
     pub outcome: Option<Result<Verified, String>>,
 }
 
-pub(crate) fn higher_tally(one: Tally, other: Tally) -> Tally {
-    Tally {
-        passes: one.passes.max(other.passes),
-        bytes_sent: one.bytes_sent.max(other.bytes_sent),
-        pause_micros: one.pause_micros.max(other.pause_micros),
-    }
+fn is_recent(ending: &Ending) -> bool {
+    clock::age(ending.at) < TALLY_PATIENCE
 }
 
 pub(crate) fn has_point(standby: &CopyReport) -> bool {
@@ -99,6 +99,8 @@ impl Fleet {
     pub(crate) fn new(catalog: &Catalog) -> Self {
         let clock = fastrand::u64(..);
         let jobs = catalog.records(&catalog.index.moving).filter_map(|it| it.moving.as_ref());
+        let ended = catalog.moves.values().filter(|it| it.ending.as_ref().is_some_and(is_recent));
+        let jobs = jobs.chain(ended.map(|entry| &entry.job));
         Self {
             clock,
             started: Instant::now(),
@@ -128,6 +130,12 @@ impl Fleet {
             progress.tally = self.progress.get(id).map(|it| it.tally).unwrap_or_default();
         }
         fleet
+    }
+
+    pub(crate) fn forget_ended_moves(&mut self, catalog: &Catalog) {
+        self.progress.retain(|id, _| {
+            catalog.moves.get(id).is_some_and(|it| it.ending.as_ref().is_none_or(is_recent))
+        });
     }
 
     pub(crate) fn now(&self) -> Seconds {

@@ -162,8 +162,7 @@ fn clearance(cluster: &Cluster, host: &HostName) -> Answer<Vec<Edit>> {
         )));
     }
     let clear = |record| {
-        let cleared =
-            cluster.edit().change(&cluster.catalog, record, &[next_change(record, host)], None);
+        let cleared = cluster.change(cluster.edit(), record, &[next_change(record, host)], None);
         cleared.map(|(edit, _)| edit).map_err(Failure::conflict)
     };
     cluster.catalog.on_host(host).map(clear).collect()

@@ -57,8 +57,8 @@ async fn swap(
             return Err(not_its_own());
         }
         let changes = std::slice::from_ref(&request.change);
-        let applied = controller
-            .read(|it| Edit::new(Some(&generation)).change(&it.catalog, &record, changes, None));
+        let applied =
+            controller.read(|it| it.change(Edit::new(Some(&generation)), &record, changes, None));
         let (won, record, revision) = match applied {
             Err(_) => (false, record.value, head.max(record.version)),
             Ok((edit, after)) => match store.commit(edit, &format!("host {host}")).await? {

@@ -81,19 +81,21 @@ impl Edit {
     }
 
     /// Applies `changes` in order, and returns the record that they make. A move that they abort
-    /// is given `reason`.
+    /// is given `reason`, and one that they end keeps what has been `heard` of it.
     pub(crate) fn change(
         mut self,
         catalog: &Catalog,
         read: &Versioned<Record>,
         changes: &[Change],
         reason: Option<&str>,
+        heard: impl Fn(MoveId) -> Tally,
     ) -> Result<(Self, Record), Refusal> {
         let mut record = read.value.clone();
         for change in changes {
             let Applied { record: next, ended } = record.apply(change, clock::unix_seconds())?;
             if let Some((job, outcome)) = ended {
-                let mut entry = MoveEntry::new(&record, job, Some(ending(outcome, reason)));
+                let ending = ending(outcome, reason, heard(job.id));
+                let mut entry = MoveEntry::new(&record, job, Some(ending));
                 entry.started_at = match catalog.moves.get(&entry.job.id) {
                     Some(started) => started.started_at,
                     None => clock::from_unix_seconds(entry.job.started_at),
@@ -125,13 +127,11 @@ impl Edit {
     }
 }
 
-fn ending(outcome: Outcome, reason: Option<&str>) -> Ending {
+fn ending(outcome: Outcome, reason: Option<&str>, heard: Tally) -> Ending {
     let (state, error, tally) = match outcome {
-        Outcome::Completed(tally) => (MoveState::Completed, None, tally),
-        Outcome::Aborted(cause) => {
-            (MoveState::Aborted, cause.or(reason.map(str::to_owned)), Tally::default())
-        }
-        Outcome::Failed(reason) => (MoveState::Failed, Some(reason), Tally::default()),
+        Outcome::Completed(tally) => (MoveState::Completed, None, higher_tally(tally, heard)),
+        Outcome::Aborted(cause) => (MoveState::Aborted, cause.or(reason.map(str::to_owned)), heard),
+        Outcome::Failed(reason) => (MoveState::Failed, Some(reason), heard),
     };
     Ending { state, error, tally, at: Timestamp::now() }
 }

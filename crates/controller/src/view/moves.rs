@@ -7,8 +7,8 @@ use tidewater_ownership::{self as ownership, MoveId, Record, Tally};
 
 use super::Cluster;
 use crate::failure::{Answer, Failure};
-use crate::fleet::{FRESH_SECONDS, Seconds, higher_tally};
-use crate::store::{Edit, Ending, MoveEntry, Versioned};
+use crate::fleet::{FRESH_SECONDS, Seconds};
+use crate::store::{Edit, Ending, MoveEntry, Versioned, higher_tally};
 
 impl Cluster {
     pub(crate) fn move_entry(&self, id: MoveId) -> Answer<&Versioned<MoveEntry>> {

@@ -1,6 +1,6 @@
 //! The rules that every change by a controller keeps to, beyond those of the record itself.
 
-use tidewater_ownership::{Change, CopyId, Holder, HostName, Move, MoveId, Record, Role};
+use tidewater_ownership::{Change, CopyId, Holder, HostName, Move, MoveId, Record, Refusal, Role};
 
 use super::Cluster;
 use crate::clock;
@@ -42,6 +42,18 @@ impl Cluster {
         Edit::of(&self.catalog)
     }
 
+    /// [`Edit::change`], with what this controller has heard of the moves.
+    pub(crate) fn change(
+        &self,
+        edit: Edit,
+        record: &Versioned<Record>,
+        changes: &[Change],
+        reason: Option<&str>,
+    ) -> Result<(Edit, Record), Refusal> {
+        let heard = |id| self.fleet.progress.get(&id).map(|it| it.tally).unwrap_or_default();
+        edit.change(&self.catalog, record, changes, reason, heard)
+    }
+
     pub(crate) fn revise(&self, record: &Versioned<Record>, changes: &[Change]) -> Answer<Edit> {
         self.revise_within(self.edit(), record, changes, None)
     }
@@ -72,7 +84,7 @@ impl Cluster {
             let seeds = after.retired.iter().filter(|it| it.holder.host == new.host && !it.discard);
             changes.extend(seeds.map(|seed| Change::Discard { copy: seed.holder.copy }));
         }
-        let (edit, after) = edit.change(&self.catalog, record, &changes, reason).map_err(refuse)?;
+        let (edit, after) = self.change(edit, record, &changes, reason).map_err(refuse)?;
         for (holder, _) in after.copies().filter(|(_, role)| *role == Role::Discarded) {
             if let Some(recovery) = self.catalog.recovery_from(holder.copy) {
                 return Err(Failure::conflict(format!(

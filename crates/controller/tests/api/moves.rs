@@ -10,6 +10,7 @@ on_both_registries! {
     an_abort_and_a_handoff_never_both_win,
     ready_is_never_shown_from_an_old_report_and_bytes_sent_never_falls,
     a_new_leader_learns_what_was_sent_from_the_destination_or_says_that_it_cannot,
+    a_sources_last_word_counts_with_the_next_leader,
     a_move_needs_a_destination_with_room,
     a_move_without_its_peer_fails_after_its_time,
     a_stale_copy_seeds_the_trip_back_or_a_recovery_and_expires,
@@ -114,6 +115,19 @@ async fn a_new_leader_learns_what_was_sent_from_the_destination_or_says_that_it_
     let shown = until(async || cluster.client.show_move(witnessed).await.ok()).await;
     assert_eq!((shown.bytes_sent, shown.passes, shown.is_unheard), (1000, 1, true));
     assert!(cluster.client.show_move(unheard).await.unwrap().is_unheard);
+}
+
+async fn a_sources_last_word_counts_with_the_next_leader(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.agent("ash").script(|report| report.moves.clear());
+    let completed = cluster.relocate("db", "birch").await;
+    assert_eq!(completed.bytes_sent, 0);
+
+    cluster.kill_controllers().await;
+    cluster.start_controllers().await;
+    cluster.agent("ash").script(|_| {});
+    let shown = async || cluster.client.show_move(completed.id).await.ok();
+    until(async || shown().await.filter(|it| it.bytes_sent == 1000)).await;
 }
 
 async fn a_move_needs_a_destination_with_room(cluster: Cluster) {
