@@ -13,6 +13,10 @@ const SHORT_SYNC: Duration = Duration::from_millis(8);
 /// One this long is worth slowing the guest for.
 const LONG_SYNC: Duration = Duration::from_millis(400);
 const ROUNDS_MAX: u32 = 12;
+/// A sync this long may have met a burst of other work on the device. A handoff waits for that to
+/// pass, though for no longer than `PATIENCE`.
+pub(crate) const BUSY_SYNC: Duration = Duration::from_millis(40);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(crate) struct Checkpoints {
@@ -29,6 +33,7 @@ pub(crate) struct Checkpoints {
 /// slow for that, the guest is slowed until they do.
 #[derive(Debug)]
 pub(crate) struct RunUp {
+    patient_until: Instant,
     started: Instant,
     /// `Brake::written`, when this round and the one before it started.
     written: (u64, u64),
@@ -80,6 +85,7 @@ impl Checkpoints {
 impl RunUp {
     pub(crate) fn new(written: u64, now: Instant) -> Self {
         Self {
+            patient_until: now + PATIENCE,
             started: now,
             written: (written, written),
             last: None,
@@ -88,8 +94,9 @@ impl RunUp {
         }
     }
 
-    /// A round's sync has ended. Says whether another is worth it.
-    pub(crate) fn goes_on(&mut self, written: u64, now: Instant) -> bool {
+    /// A round's sync has ended. Says whether another is worth it. `travel` is how much of a
+    /// round the link accounts for.
+    pub(crate) fn goes_on(&mut self, written: u64, travel: Duration, now: Instant) -> bool {
         let took = now.saturating_duration_since(self.started);
         let has_shrunk = self.last.is_none_or(|last| took < last * 3 / 4);
         let must_slow = !has_shrunk && took >= LONG_SYNC && self.bytes_per_second.is_none();
@@ -100,6 +107,9 @@ impl RunUp {
         (self.started, self.written) = (now, (written, self.written.0));
         // The next round still has what the guest wrote at full speed.
         self.last = (!must_slow).then_some(took);
+        if took >= BUSY_SYNC + travel && now < self.patient_until {
+            return true;
+        }
         self.rounds += 1;
         took > SHORT_SYNC && self.rounds < ROUNDS_MAX && (has_shrunk || must_slow)
     }
@@ -127,7 +137,7 @@ mod tests {
             let ceiling = run_up.ceiling(now);
             unsynced = (guest * took).min(ceiling.map_or(u64::MAX, |ceiling| ceiling - written));
             written += unsynced;
-            if !run_up.goes_on(written, now) {
+            if !run_up.goes_on(written, Duration::ZERO, now) {
                 return (fixed + unsynced / disk, ceiling.is_some());
             }
         }
@@ -142,6 +152,17 @@ mod tests {
     fn a_guest_that_outruns_the_disk_is_slowed_until_the_sync_is_short() {
         let (millis, was_slowed) = run_up(100_000, 50_000, 1);
         assert!(was_slowed && millis < 50, "{millis} ms");
+    }
+
+    #[test]
+    fn a_burst_of_other_work_on_the_device_is_sat_out() {
+        let mut now = Instant::now();
+        let mut run_up = RunUp::new(0, now);
+        let verdicts = [100, 300, 300, 300, 2].map(|millis| {
+            now += Duration::from_millis(millis);
+            run_up.goes_on(0, Duration::ZERO, now)
+        });
+        assert_eq!(verdicts, [true, true, true, true, false]);
     }
 
     #[test]

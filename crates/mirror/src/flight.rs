@@ -84,6 +84,11 @@ impl Flight {
         bytes_in(DEPTH + self.round_trip, self.bytes_per_second()).clamp(BYTES_MIN, BYTES_MAX)
     }
 
+    /// The shortest so far.
+    pub(crate) fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
     /// The best recent rate.
     pub(crate) fn bytes_per_second(&self) -> u64 {
         let best = self.periods.iter().max().copied().unwrap_or(0);

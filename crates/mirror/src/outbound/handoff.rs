@@ -1,7 +1,7 @@
 //! The stream's part in a handoff: the run-up, and "go".
 
 use std::io;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidewater_ownership::{Epoch, MoveId, Tally};
 use tidewater_volume::{Ledger, Runs};
@@ -24,14 +24,20 @@ impl Outbound {
     }
 
     /// Advances the run-up to a handoff, and says whether its next round starts now.
-    pub(super) fn is_time_to_sync(&mut self, now: Instant) -> bool {
+    pub(super) fn is_time_to_sync(&mut self, now: Instant, pace: &Pace) -> bool {
+        if self.is_prepared() {
+            return false;
+        }
         let written = self.volume.brake().written();
+        let queued = self.planned_weight.saturating_sub(self.arrived_weight) as f64;
+        let rate = pace.bytes_per_second.map_or(f64::MAX, |rate| rate.max(1) as f64);
+        let travel = self.flight.round_trip() + Duration::from_secs_f64(queued / rate);
         match &mut self.preparation {
             Preparation::Answered => {
                 self.preparation = Preparation::Syncing(RunUp::new(written, now))
             }
             Preparation::Syncing(run_up) if self.checkpoints.are_saved() => {
-                if !run_up.goes_on(written, now) {
+                if !run_up.goes_on(written, travel, now) {
                     self.preparation = Preparation::Done;
                 }
             }

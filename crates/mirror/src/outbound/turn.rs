@@ -17,7 +17,7 @@ impl Outbound {
     /// copying.
     pub fn turn(&mut self, now: Instant, unix_millis: u64, pace: &Pace) -> io::Result<u64> {
         self.choose_mode(now, pace);
-        if self.is_time_to_sync(now) {
+        if self.is_time_to_sync(now, pace) {
             return self.take_turn(now, unix_millis, pace, None, true);
         }
         let claim_bytes = (pace.may_copy && self.wants_to_copy()).then_some(pace.frame_bytes);

@@ -10,6 +10,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use super::budget::NAP_MAX;
 use super::{Queued, SILENCE_MAX, Stream};
+use crate::checkpoints::{BUSY_SYNC, PATIENCE};
 use crate::mirror::{Command, Purpose, Status, unix_millis};
 use crate::outbound::{Error, Item, Outbound, Pace};
 use crate::verify::Comparison;
@@ -25,7 +26,7 @@ pub(super) struct Planner<'a> {
     queue: &'a mpsc::UnboundedSender<Queued>,
     is_braking: bool,
     // The commands that are under way.
-    prepared: Option<oneshot::Sender<()>>,
+    prepared: Option<(oneshot::Sender<()>, Instant)>,
     squeeze: Option<Squeeze>,
     verified: Vec<oneshot::Sender<Comparison>>,
     has_said_go: bool,
@@ -111,7 +112,7 @@ impl<'a> Planner<'a> {
             None => {}
             Some(Command::Prepare(epoch, done)) => {
                 outbound.prepare(epoch);
-                self.prepared = Some(done);
+                self.prepared = Some((done, now + PATIENCE));
             }
             Some(Command::Squeeze(is_little)) => {
                 let written = self.stream.mirror.volume.brake().written();
@@ -135,7 +136,12 @@ impl<'a> Planner<'a> {
         }
         self.hand_on(outbound)?;
 
-        if let Some(done) = self.prepared.take_if(|_| outbound.is_prepared()) {
+        // The pause has a sync on this side too, so it is no time for one while commits are late.
+        let is_time = |(_, patient_until): &mut (_, Instant)| {
+            let is_late = outbound.tracker().applied_until() + BUSY_SYNC < now;
+            outbound.is_prepared() && (!is_late || now >= *patient_until)
+        };
+        if let Some((done, _)) = self.prepared.take_if(is_time) {
             let _ = done.send(());
         }
         self.squeeze.take_if(|squeeze| squeeze.is_little.is_closed());
