@@ -1,6 +1,7 @@
 //! The owner's handle on one peer. It outlives the streams that serve it.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
@@ -91,6 +92,8 @@ pub struct Mirror {
     pub(crate) wishes: watch::Sender<Wishes>,
     pub(crate) status: watch::Sender<Status>,
     pub(crate) gauges: Mutex<Gauges>,
+    /// The peer has given a stream up, and saved nothing since.
+    pub(crate) has_failed: AtomicBool,
     /// The running stream's latest.
     pub(crate) rest: Mutex<Option<Rest>>,
     /// To the stream that is running. A command never reaches a later one.
@@ -150,6 +153,7 @@ impl Mirror {
             wishes: watch::Sender::default(),
             status: watch::Sender::new(Status { is_lost: true, ..Status::default() }),
             gauges: gauges.into(),
+            has_failed: false.into(),
             rest: None.into(),
             commands: None.into(),
         }

@@ -10,6 +10,7 @@ use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use tidewater_ownership::{Position, Record};
@@ -151,6 +152,7 @@ impl Stream<'_> {
                 Reply::Saved { checkpoint, durable } => {
                     self.outbound.borrow_mut().saved(checkpoint);
                     saved.send_replace(checkpoint);
+                    self.mirror.has_failed.store(false, Relaxed);
                     self.witness(durable);
                     // A stream that fails at every sync gets nowhere, however much it applies.
                     self.mirror.gauges.lock().heard_at = Instant::now();
@@ -164,7 +166,10 @@ impl Stream<'_> {
                     let _ = verdict.send(*record);
                     return Ok(());
                 }
-                other => return Err(failure(other)),
+                other => {
+                    self.mirror.has_failed.store(true, Relaxed);
+                    return Err(failure(other));
+                }
             }
             self.replied.notify_one();
         }
@@ -182,15 +187,15 @@ impl Stream<'_> {
         }
     }
 
+    /// Whether mere answers count as contact. A peer whose every sync fails must be given up.
     fn is_established(&self) -> bool {
-        self.started.elapsed() > ESTABLISHED_AFTER
+        self.started.elapsed() > ESTABLISHED_AFTER && !self.mirror.has_failed.load(Relaxed)
     }
 
     fn witness(&self, durable: Position) {
         let is_level = self.mirror.status.borrow().is_level;
         let mut gauges = self.mirror.gauges.lock();
         gauges.durable = durable;
-        // A stream that fails at every sync never gets this old.
         if is_level || self.is_established() {
             gauges.heard_at = Instant::now();
         }

@@ -29,6 +29,9 @@ const UNCACHED: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
 const CACHESTAT: libc::c_long = 451;
 /// Smaller writes are cheaper in the cache, which gathers them into one sweep of the device.
 const DIRECT_BYTES_MIN: usize = 64 << 10;
+const VAST_BYTES_MIN: u64 = 64 << 30;
+/// A write this close after other data is taken to continue it.
+const NEARBY_BYTES: u64 = 64 << 10;
 
 #[derive(Debug)]
 pub struct LocalDirectory(pub PathBuf);
@@ -42,6 +45,7 @@ struct LocalFile {
     exact: OnceLock<Option<fs::File>>,
     /// Where the last read from the cache ended.
     read_until: AtomicU64,
+    is_vast_on_ext4: OnceLock<bool>,
 }
 
 impl Directory for LocalDirectory {
@@ -116,7 +120,13 @@ fn write_all(file: &fs::File, parts: &[&[u8]], mut offset: u64) -> io::Result<()
 
 impl LocalFile {
     fn new(file: fs::File) -> Self {
-        Self { file, direct: OnceLock::new(), exact: OnceLock::new(), read_until: 0.into() }
+        Self {
+            file,
+            direct: OnceLock::new(),
+            exact: OnceLock::new(),
+            read_until: 0.into(),
+            is_vast_on_ext4: OnceLock::new(),
+        }
     }
 
     fn reopen(&self, flags: OFlags) -> Option<fs::File> {
@@ -146,13 +156,35 @@ impl LocalFile {
         self.direct.get_or_init(|| self.reopen(OFlags::DIRECT)).as_ref()
     }
 
-    /// Whether the cache has half of `bytes`, which the device then need not read. Linux 6.5 tells.
-    fn is_largely_cached(&self, bytes: Range<u64>) -> bool {
+    /// Whether the cache has none of `bytes`, if the kernel tells: Linux 6.5 does.
+    fn is_uncached(&self, bytes: Range<u64>) -> Option<bool> {
         let range = [bytes.start, bytes.end - bytes.start];
         let mut pages = [0_u64; 5];
         // SAFETY: the call reads two words and writes five, the first of which counts cached pages.
-        unsafe { libc::syscall(CACHESTAT, self.file.as_raw_fd(), &range, &mut pages, 0) };
-        2 * pages[0] * rustix::param::page_size() as u64 >= range[1]
+        let result =
+            unsafe { libc::syscall(CACHESTAT, self.file.as_raw_fd(), &range, &mut pages, 0) };
+        (result == 0).then_some(pages[0] == 0)
+    }
+
+    /// ext4 sets up to 8 MiB aside around each block that it allocates for a write. Scattered
+    /// writes to vast images soon set all of it aside, and then syncs crawl, or fail for lack of
+    /// space. What is allocated on request is not rounded up.
+    fn allocate_if_isolated(&self, bytes: Range<u64>) {
+        let is_at_risk = self.is_vast_on_ext4.get_or_init(|| {
+            let system = rustix::fs::fstatfs(&self.file);
+            system.is_ok_and(|system| system.f_type == libc::EXT4_SUPER_MAGIC)
+                && self.length().is_ok_and(|bytes| bytes >= VAST_BYTES_MIN)
+        });
+        let is_isolated = || {
+            let next_data = self.seek_data(bytes.start.saturating_sub(NEARBY_BYTES));
+            next_data.is_ok_and(|data| data.is_none_or(|data| data >= bytes.end))
+        };
+        if *is_at_risk && is_isolated() {
+            let length = bytes.end - bytes.start;
+            // Only a hint: the write finds any real error.
+            let _ =
+                rustix::fs::fallocate(&self.file, FallocateFlags::KEEP_SIZE, bytes.start, length);
+        }
     }
 
     fn advise(&self, bytes: Range<u64>, advice: Advice) {
@@ -192,14 +224,17 @@ impl File for LocalFile {
     }
 
     fn write_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
+        let length: u64 = parts.iter().map(|part| part.len() as u64).sum();
+        self.allocate_if_isolated(offset..offset + length);
         write_all(&self.file, parts, offset)
     }
 
-    /// A direct read first writes back the dirty pages in its way, and locks writers out until it
-    /// ends. So unless the ring avoids both, it is only for a quiet file.
+    /// What the cache has is read from there: the device may have older bytes. A plain direct read
+    /// locks writers out until it ends, so a file that is not quiet is read through the ring.
     fn read_once(&self, buffer: &mut [u8], offset: u64, is_quiet: bool) -> io::Result<()> {
         let bytes = offset..offset + buffer.len() as u64;
-        let direct = self.direct(&[buffer], offset).filter(|_| !self.is_largely_cached(bytes));
+        let direct =
+            self.direct(&[buffer], offset).filter(|_| self.is_uncached(bytes).unwrap_or(is_quiet));
         let plainly = |file, buffer: &mut [u8], flags| {
             rustix::io::preadv2(file, &mut [IoSliceMut::new(buffer)], offset, flags).ok()
         };
