@@ -1,5 +1,7 @@
 //! Routes what a stream brings to the image, the journal or the spill, and commits points.
 
+mod reload;
+
 use std::io;
 use std::ops::Range;
 use std::path::Path;
@@ -10,13 +12,13 @@ use parking_lot::Mutex;
 use tidewater_ownership::Position;
 
 use super::frozen::{Frozen, Watched};
-use super::journal::{JOURNAL_FILES, Journal};
+use super::journal::Journal;
 use super::spill::{SPILL_FILES, Spill};
 use crate::crash;
 use crate::edit::Edit;
 use crate::image::Image;
-use crate::state::{Cache, Checkpoint, Point, Staging, State, StateFile};
-use crate::storage::{Directory, is_corrupt};
+use crate::state::{Checkpoint, Point, Staging, State, StateFile};
+use crate::storage::Directory;
 
 /// Staging stops this far short of a full file system, so that a fold can always finish.
 const RESERVE_BYTES: u64 = 8 << 20;
@@ -341,74 +343,6 @@ impl Replica {
         };
         let staging = Staging::Journal { salt: journal.salt(), first: journal.segment() };
         self.state.update(|state| (state.point, state.staging) = (Some(point), staging))
-    }
-
-    /// Folds all that is committed, syncs the image, and empties the staging of all but a
-    /// catch-up. Only a sound journal is taken from memory: the rest is read as after a crash.
-    fn reload(&self, inner: &mut Inner) -> io::Result<()> {
-        inner.retiring = None;
-        let State { staging, point, .. } = self.state.get();
-        let folded = match std::mem::replace(&mut inner.stage, Stage::Unknown) {
-            Stage::Journal(mut journal) => {
-                let folded = journal.fold(&mut inner.image)?;
-                Ok((folded.or(self.points.lock().durable), Stage::Empty))
-            }
-            _ => self.fold_files(staging, &mut inner.image),
-        };
-        let (point, stage) = match folded {
-            Ok((folded, stage)) => (folded.or(point), stage),
-            Err(error) if is_corrupt(&error) => {
-                tracing::error!(%error, "a standby's staging is damaged; it will be compared by hash");
-                let is_untouched = matches!(staging, Staging::Spill { committed: false, .. });
-                let point = point.filter(|_| is_untouched);
-                if point.is_none() {
-                    inner.image.sever_all();
-                }
-                self.state.update(|state| {
-                    (state.checkpoint, state.point, state.cache) = (None, point, Cache::Lost);
-                })?;
-                (point, Stage::Empty)
-            }
-            Err(error) => return Err(error),
-        };
-        if staging != Staging::Nothing && matches!(stage, Stage::Empty) {
-            self.image.sync()?;
-            self.state.update(|state| (state.point, state.staging) = (point, Staging::Nothing))?;
-            for name in JOURNAL_FILES.iter().chain(&SPILL_FILES) {
-                self.directory.remove(Path::new(name))?;
-            }
-        }
-        if self.point().map(|it| it.position) > point.map(|it| it.position) {
-            // A failed sync took points that had been acknowledged.
-            self.state.update(|state| state.cache = Cache::Lost)?;
-        }
-        let mut points = self.points.lock();
-        // An idle standby's point gets younger without being stored again.
-        let same = points.newest.filter(|it| Some(it.position) == point.map(|it| it.position));
-        *points = Points { newest: same.or(point), durable: point };
-        inner.stage = stage;
-        Ok(())
-    }
-
-    fn fold_files(
-        &self,
-        staging: Staging,
-        image: &mut Watched,
-    ) -> io::Result<(Option<Point>, Stage)> {
-        match staging {
-            Staging::Nothing => Ok((None, Stage::Empty)),
-            Staging::Journal { salt, first } => {
-                Ok((Journal::replay(&*self.directory, salt, first, image)?, Stage::Empty))
-            }
-            Staging::Spill { salt, index_bytes, committed } => {
-                let spill =
-                    Spill::open(&*self.directory, self.image.size_bytes(), salt, index_bytes)?;
-                if !committed {
-                    return Ok((None, Stage::Spill(spill)));
-                }
-                spill.fold(image).map(|()| (None, Stage::Empty))
-            }
-        }
     }
 
     fn store_point(&self, point: Point, staging: Staging) -> io::Result<()> {
