@@ -4,12 +4,16 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use super::Tracker;
+use super::{Front, Tracker};
+use crate::tracking::view::View;
 
 /// How long a write that nobody waits for stays in the stage, gathering company for its sync.
 const LINGER: Duration = Duration::from_millis(5);
 /// How long the image may hold unsynced writes. After a crash, those are sent again.
 const SYNC_INTERVAL: Duration = Duration::from_millis(2200);
+/// The intent log can't be shortened past the last sync, so even the first is not put off for long.
+const FIRST_SYNC_PATIENCE: Duration = Duration::from_secs(10);
+const LITTLE_BYTES: u64 = 32 << 20;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Tracker {
@@ -60,9 +64,24 @@ impl Tracker {
         }
     }
 
+    /// Until the first sync, a crash starts every copy over. That costs nothing while they wait
+    /// their turn on the link, and the copy whose turn it is has a better use for the device.
+    fn has_little_at_stake(&self) -> bool {
+        let is_waiting = |view: &Arc<View>| {
+            let backlog = view.backlog();
+            backlog.has_bulk() && backlog.ledger().bytes_sent < LITTLE_BYTES
+        };
+        let Front { synced, halted, .. } = *self.front.lock();
+        synced.is_none() && !halted && self.views().iter().all(is_waiting)
+    }
+
     /// The first sync waits its interval too. It may have a lot to write, and a small disk is gone
     /// before it is needed.
     fn keep_syncing(&self) {
+        let patient_until = Instant::now() + FIRST_SYNC_PATIENCE;
+        while self.has_little_at_stake() && Instant::now() < patient_until {
+            std::thread::sleep(RETRY_INTERVAL);
+        }
         let mut due = Instant::now() + SYNC_INTERVAL;
         loop {
             std::thread::sleep(due.saturating_duration_since(Instant::now()));
