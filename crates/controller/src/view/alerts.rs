@@ -152,6 +152,11 @@ impl Cluster {
             (CopyState::Missing, _) => (AlertKind::CopyMissing, "is missing".to_owned()),
             // Without an error it has just handed over, and the mirror is a moment behind.
             (CopyState::Stale, Some(_)) if record.owner.copy == copy.copy => {
+                // Just after a restore, the copy that took over has had no time to report.
+                let since = self.fleet.generation_since.max(self.fleet.listening_since);
+                if self.fleet.now() - since < UP_SECONDS {
+                    return;
+                }
                 let what = "is stale, and no host has reported the copy that took over from it";
                 (AlertKind::CopyStale, what.to_owned())
             }

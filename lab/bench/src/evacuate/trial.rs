@@ -139,7 +139,11 @@ fn report_guests(course: &Course, records: &[Option<Record>], figures: &mut Figu
                 (&record.as_ref()?.timeline, handed_over.unwrap_or(course.ended));
             let felt = Felt::new(timeline, course.ordered, left);
             if felt.has_suffered() {
-                eprintln!("disk-{disk} left after {:.1} s: {felt:.3?}", left - course.ordered);
+                let Felt { share, worst_share, stall_seconds, .. } = felt;
+                eprintln!(
+                    "disk-{disk}: share {share:.2}, at worst {worst_share:.2}; stall {:.0} ms",
+                    stall_seconds * 1e3
+                );
             }
             Some(felt)
         })
