@@ -9,8 +9,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [handoff](handoff.md) | one swap on one record |
 | [bitmap](bitmap.md) | locked, freeable leaves; the lock-free rival is c697fd6 |
 | [tracking](tracking.md) | staged writes and exact intents; the rivals are in f142a75 |
-| [convergence](convergence.md) | mirror while it is free, then passes; how a link is shared |
-| [data-path](data-path.md) | direct or cached I/O, and compression; the rivals are in f142a75 |
+| [convergence](convergence.md) | mirror while it is free, then passes; hot regions last; how a link is shared, and its rate found |
+| [data-path](data-path.md) | direct or cached I/O, huge pages, io_uring, compression; the rivals are in f142a75 and 9c090a1 |
 | [standby](standby.md) | cutting and staging points |
 | [rebuilding](rebuilding.md) | an owner's lost copy, from its sync standby |
 | [resize](resize.md) | growing a disk under its guests |

@@ -48,5 +48,29 @@ A standby takes as much again, so a disk with one counts twice.
 
 The other orders were had by showing the planner false rates, so there is no code to remove.
 
+## When the device is the limit
+
+The model has no disks, and `crowded` on a slow one showed what it had missed: 1.56 times the wire limit once, and twice unfinished. We suspected
+the page cache, and the rule that takes room on the link for a reason to admit more. Four things were changed:
+
+- **Order.** A guest's load counts its requests too: 16 kB for a write and 1 MB for a flush, which are guesses. Guests that flush are the ones that
+  feel a busy device, and they now leave before the kernel's write-back of the others begins. The worst guest's worst 2 s went from between 0.44
+  and 0.84 to 0.96 or so, and CPU from between 8.4 and 10.7 s/GiB to 7.5, with the changes in [data-path.md](data-path.md).
+- **Room on the link** admits more only while the admitted guests' load is under half of what is being copied.
+- **Lingering moves.** One that was stuck in its handoff had nothing left to copy, which the planner took for a small disk, and admitted up to 16.
+  One whose syncs took over a second counted as silent, and made room for another, without bound. Now three that linger stop admission.
+- **The move that waits its turn** no longer syncs its source until it has sent something, or for 10 s.
+
+With the first three, the slow machine finished four runs of five in 1.06 to 1.09, and left one unfinished. We did not catch that one's cause.
+The fourth was tried there beside a process that wrote 8,000 random blocks a second, in alternation:
+
+| | time / wire limit | worst guest's worst 2 s |
+| --- | --- | --- |
+| 5cbb8aa | 1.087, 1.089, 1.079 | 0.07, 0.16, 0.09 |
+| 56dabc3 (kept) | 1.120, 1.062, 1.064 | 0.53, 0.62, 0.43 |
+
+Skipping the sync altogether for disks under 1 GiB would be within the bounds on recovery, and would help `crowded` more. No real disk is that
+small, so it was not done.
+
 **Left as it is.** Ranks are fixed when the queue is made. A move that is sent elsewhere keeps its
 rank, and so interrupts the one that had taken its place.

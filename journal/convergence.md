@@ -25,7 +25,19 @@ they would lose by more on a disk too large to cache, where each dirty block is 
 again at every rewrite. So a move starts by mirroring, samples how often blocks are rewritten, and turns to passes above 40%, or if the
 guest outruns the link. `skewed` then took 1.07 times its wire limit. Always mirroring was not run on `skewed`.
 
-Leaving hot regions for last was not built. It could save at most one copy of the hot region, and `skewed` sends only 7% extra in all.
+## Hot regions last
+
+We first left this out, since `skewed` sends only 7% extra in all. Then we measured it: `random`, with nine tenths of the writes in one tenth of
+the disk (`random_distribution` of `zoned:90/10:10/90`). One run each.
+
+| | time / wire limit |
+| --- | --- |
+| the hot tenth at the start of the disk | 1.207 |
+| at its end, which is the most that any order could gain | 1.047 |
+| at its start, and left for last (kept) | 1.059 |
+
+A move has no history when it starts, so every volume counts its writes in 512 slices. The first pass marks a slice dirty, and does not send it,
+if it has three times the mean. That needs no new state on disk. The simulation catches a build that forgets the mark.
 
 ## The sync before the pause
 
@@ -37,11 +49,29 @@ The destination must sync at "go", so it syncs beforehand. That was wrong twice,
    ended: one 307 MiB disk had sent 1.5 GB. We first blamed the saturated disk alone, since the same run on tmpfs took 1.055 times the
    wire limit. Routine cuts now pause during the run-up.
 
+Two later changes shorten what the guest feels:
+
+- A guest that outran the link was stopped while its whole window drained: 160 ms in `outrun`. It now goes on at half the pace: 23 ms.
+- On a slower disk, handoffs that met the kernel's periodic write-back took 300 to 480 ms. The next move has the link meanwhile, so waiting
+  is nearly free, and a handoff is put off by up to 2 s while either side's syncs are long. The longest in nine later runs that finished was 159 ms.
+
 ## Sharing the link
 
 One token bucket for each link, whose level is also its priority queue: guests, then standbys, then moves by rank, each waiting for a
 higher level. A move that can't use its turn leaves it to the next within 4 ms, so two admitted moves keep a link full. Bulk is paced
 when it is claimed, before it joins the stream, so a guest's writes never queue behind bulk that is waiting for tokens.
 
-Finding the rate without `--uplink` is not built. The delay of frames can't tell a full link from a slow disk at the other end, and
-pacing on it would slow the other moves; it needs the kernel's view of each socket.
+Each window was at first 150 ms of the whole link, so twenty moves that mirrored at once queued for seconds, and hardly handed over. A window is
+now that of a stream's share, among those that are waiting. With that, and with "little left" measured in windows, all at once went from 16.5 times
+the wire limit (250 hosts, on a busy machine) to 6.4 (2,000).
+
+## Finding the rate
+
+Without `--uplink`, the delay of frames can't tell a full link from a slow disk at the other end. The kernel can: it says how much waits in a
+socket and on the way, and for how long the peer's window was the limit. `mirror/src/discovery.rs` paces at the best rate that was delivered while
+a queue stood, offers 15% more twice a second, and 10% less until the queue has gone. Two simpler rules failed on paper:
+
+- Pacing a little above the measured rate lets the second move keep what it takes in each period, until the two share evenly.
+- Cutting for as long as any socket has a queue lets one bad path starve the rest. So cuts end after four periods.
+
+A rate that was found may be wrong, so it holds back only bulk copy. `crowded` took 1.10 times the wire limit without `--uplink`, and 1.06 with it.

@@ -26,7 +26,7 @@ Our reading of it: a direct read first writes back the guest's dirty pages in it
 ## What it cost
 
 `sparse` got slower in that first comparison, from 2.5 s to 3.5 s. Its pieces are not adjacent, so each is one direct write, and only one
-is in flight, where the page cache had let the kernel queue many. io_uring would allow several; it was not tried.
+is in flight, where the page cache had let the kernel queue many. That was our explanation, and it was wrong: see below.
 
 ## Syncing the source
 
@@ -39,6 +39,63 @@ stall from 54 or 75 ms to 21 ms.
 LZ4, on copied blocks, only while the stream has lately waited for a shared link, and with a rest of 31 pieces after one that doesn't
 yield. A move's own `--limit` doesn't turn it on.
 
+## Huge pages, io_uring and wake-ups
+
+**The problem.** `sparse` took 1.3 times the machine's limit, and a profile of `idle` showed half a second in 8 GiB for pinning pages and
+over a second for waking the receiver once a packet. Five changes were built together, each with a switch, in 9c090a1
+(`TIDEWATER_EXPERIMENT`); 0ff6026 removed the two that lost. The worse of two runs each, as seconds and CPU seconds a GiB:
+
+| | `sparse` | `idle`, 3.2 GiB | the same on tmpfs |
+| --- | --- | --- | --- |
+| before | 3.53; 2.31 | 4.56; 1.04 | 2.13; 1.99 |
+| huge pages, ring reads, gathered reads and an early checksum | 2.44; 1.82 | 2.74; 1.03 | 2.14; 1.87 |
+| without huge pages | 3.74; 1.75 | 5.05; 1.19 | 2.00; 1.69 |
+| without ring reads | 3.32; 2.94 | | |
+| without gathered reads | 2.44; 1.89 | 3.12; 1.24 | 2.28; 1.93 |
+| without the early checksum (**kept**) | 2.23; 1.61 | 3.01; 1.08 | 2.15; 1.84 |
+| with ring writes as well | 2.36; 1.85 | 3.22; 1.17 | |
+
+- **Buffers cut from huge pages** gave nearly all of the gain in time. We had added them to save a little CPU. A megabyte of small pages is
+  256 segments, and this device takes 254 in a request, so the likely cause is that it now gets fewer and larger ones.
+- **Reads through io_uring** are waited for at once, so they add no depth. What they add is that ext4 drops the file's lock when the request is
+  submitted, which makes direct reads possible under a busy guest. They are used only where the cache has none of the range.
+- **Writes through io_uring**, several at once, were what we expected to mend `sparse`. They gained nothing, and fio agreed: 1 MiB direct writes
+  ran at 1.7 GB/s at depths 1 and 8. They also have a hazard, in that a killed agent's writes could land after its successor's.
+- **Gathered reads** set the socket's low-water mark to the rest of the frame.
+- **The checksum on the reading threads** left the sender's copy to fetch the data into its own cache again.
+
+## Several connections
+
+Not built for one move. A connection is the limit only with TLS on a fast link, and there the planner's second move uses what the first
+leaves. [performance.md](../docs/performance.md) compares one disk with two, which bounds what it could gain.
+
+## Guests that read
+
+In `mixed`, two guests that read at random fell to 0.35 of their throughput. Their reads were setting off the kernel's read-ahead, 8 MiB on this
+machine, which takes any read that follows cached pages for part of a sequence. Reads that don't continue the last one, and the copy's own,
+now use a descriptor with read-ahead off: 0.84. What is left looks like queueing at a device that is nearly full.
+
+## Vast images on ext4
+
+`vast` took 6.5 times its wire limit, with stalls of 10 s and more. Two thirds of all CPU was in syncs, mostly in ext4's search for free blocks.
+It sets up to 8 MiB aside around each allocation, so scattered writes into 2 TiB of holes soon set aside the whole file system. With no
+Tidewater at all, eight processes that wrote under 1 GB in this way got `ENOSPC` from `fdatasync`, with tens of gigabytes free.
+So this could have failed a disk, not just slowed it. Blocks that are allocated by `fallocate` are not rounded up, so an isolated write to an
+image of 64 GiB or more now asks for its own first.
+
+| `vast` | time / wire limit | longest stall | CPU s/GiB |
+| --- | --- | --- | --- |
+| before | 6.5 | 10.6 s | 162 |
+| admitting no more while moves linger | 5.1 | 14.9 s | 103 |
+| and exact allocation | 1.34 | 12 ms | 9.0 |
+
+A first trial with three files showed no difference, and nearly ended the search.
+
+## Memory
+
+Twenty 2 TiB disks with every leaf dirty need 1,280 MiB of bitmaps, and the source peaked at 2,515. Each move could also hold a window of
+32 MiB and two batches of 16. Windows and batches now share 128 MiB each for a host.
+
 ## Not tried
 
-io_uring, and several connections for one move. The second matters with TLS, where one connection carries about 1.5 GB/s.
+Direct I/O for guests. Slowing the copy for a guest that waits on the same device: see the misses in [performance.md](../docs/performance.md).
