@@ -119,7 +119,12 @@ impl Image {
     pub(crate) fn apply(&self, edit: &Edit) -> io::Result<()> {
         self.check()?;
         let result = self.exclusion.with(edit.bytes(), Access::Write, || match edit {
-            Edit::Data { offset, data } => self.file.write_at(&[data], *offset),
+            Edit::Data { offset, data } => {
+                // The kernel lets a page change while the device takes it, which can put half a
+                // sector there. A power cut would then leave it so.
+                self.file.await_write_back(edit.bytes()).inspect_err(|error| self.fail(error))?;
+                self.file.write_at(&[data], *offset)
+            }
             Edit::Zero { .. } if self.is_hole(&edit.bytes())? => Ok(()),
             Edit::Zero { .. } => self.file.punch(edit.bytes()),
         });

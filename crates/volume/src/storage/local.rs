@@ -118,6 +118,16 @@ fn write_all(file: &fs::File, parts: &[&[u8]], mut offset: u64) -> io::Result<()
     Ok(())
 }
 
+fn sync_range(file: &fs::File, bytes: Range<u64>, flags: libc::c_uint) -> io::Result<()> {
+    let signed = |value: u64| i64::try_from(value).map_err(io::Error::other);
+    let (offset, length) = (signed(bytes.start)?, signed(bytes.end - bytes.start)?);
+    // SAFETY: the call takes no pointers, and the descriptor is open while `file` is borrowed.
+    match unsafe { libc::sync_file_range(file.as_raw_fd(), offset, length, flags) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
 impl LocalFile {
     fn new(file: fs::File) -> Self {
         Self {
@@ -137,12 +147,12 @@ impl LocalFile {
 
     /// The kernel takes any read that follows cached pages for part of a sequence, and fetches
     /// megabytes after it. A guest's other reads would wait behind those.
-    fn exact(&self) -> &fs::File {
+    fn exact(&self) -> Option<&fs::File> {
         let open = || {
             let file = self.reopen(OFlags::empty())?;
             rustix::fs::fadvise(&file, 0, None, Advice::Random).ok().map(|()| file)
         };
-        self.exact.get_or_init(open).as_ref().unwrap_or(&self.file)
+        self.exact.get_or_init(open).as_ref()
     }
 
     /// The file for direct I/O, if that is possible and worth it for these `parts`.
@@ -243,7 +253,7 @@ impl File for LocalFile {
             Some(direct) => ring::try_read(direct, buffer, offset),
             None => None,
         };
-        let read = read.or_else(|| plainly(self.exact(), buffer, UNCACHED)).unwrap_or(0);
+        let read = read.or_else(|| plainly(self.exact()?, buffer, UNCACHED)).unwrap_or(0);
         // Whatever stopped those, this reads the rest, or finds the real error.
         self.read_at(&mut buffer[read..], offset + read as u64)
     }
@@ -301,19 +311,22 @@ impl File for LocalFile {
         let wanted = buffer.len();
         let slices = &mut [IoSliceMut::new(buffer)];
         let is_next = self.read_until.swap(offset + wanted as u64, Ordering::Relaxed) == offset;
-        let file = if is_next { &self.file } else { self.exact() };
+        let file = if is_next { &self.file } else { self.exact().unwrap_or(&self.file) };
         rustix::io::preadv2(file, slices, offset, ReadWriteFlags::NOWAIT) == Ok(wanted)
     }
 
     fn write_back(&self, bytes: Range<u64>) -> io::Result<()> {
-        let signed = |value: u64| i64::try_from(value).map_err(io::Error::other);
-        let (offset, length) = (signed(bytes.start)?, signed(bytes.end - bytes.start)?);
-        let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-        // SAFETY: the call takes no pointers, and the descriptor is open for as long as `self` is.
-        match unsafe { libc::sync_file_range(self.file.as_raw_fd(), offset, length, flags) } {
-            0 => Ok(()),
-            _ => Err(io::Error::last_os_error()),
-        }
+        sync_range(
+            &self.file,
+            bytes,
+            libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER,
+        )
+    }
+
+    /// Each descriptor hears of a failure once, so the one that syncs must not be used for this.
+    fn await_write_back(&self, bytes: Range<u64>) -> io::Result<()> {
+        self.exact()
+            .map_or(Ok(()), |file| sync_range(file, bytes, libc::SYNC_FILE_RANGE_WAIT_BEFORE))
     }
 
     fn prefetch(&self, bytes: Range<u64>) {

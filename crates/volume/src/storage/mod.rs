@@ -69,6 +69,11 @@ pub trait File: Debug + Send + Sync {
         Ok(())
     }
 
+    /// Waits until the device is not taking any of `bytes` from the cache. An error is a sync's.
+    fn await_write_back(&self, _bytes: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Hints that `bytes` will soon be read.
     fn prefetch(&self, _bytes: Range<u64>) {}
 
