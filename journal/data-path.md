@@ -98,4 +98,4 @@ Twenty 2 TiB disks with every leaf dirty need 1,280 MiB of bitmaps, and the sour
 
 ## Not tried
 
-Direct I/O for guests. Slowing the copy for a guest that waits on the same device: see the misses in [performance.md](../docs/performance.md).
+Direct I/O for guests, which would also rule out [a torn sector](../docs/reliability.md#a-torn-sector). Slowing the copy for a guest that waits on the same device: see the misses in [performance.md](../docs/performance.md).

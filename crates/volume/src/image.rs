@@ -179,3 +179,65 @@ impl Image {
         self.failure().map_or(Ok(()), |failure| Err(io::Error::other(failure)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Takes writes only after a wait for write-back, and fails the second wait.
+    #[derive(Debug, Default)]
+    struct Strict(Mutex<Vec<Range<u64>>>);
+
+    impl File for Strict {
+        fn await_write_back(&self, bytes: Range<u64>) -> io::Result<()> {
+            let awaited = &mut *self.0.lock();
+            awaited.push(bytes);
+            if awaited.len() == 2 { Err(io::ErrorKind::Other.into()) } else { Ok(()) }
+        }
+
+        fn write_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
+            assert_eq!(self.0.lock().last(), Some(&(offset..offset + parts[0].len() as u64)));
+            Ok(())
+        }
+
+        fn sync(&self) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn read_at(&self, _: &mut [u8], _: u64) -> io::Result<()> {
+            unreachable!()
+        }
+
+        fn punch(&self, _: Range<u64>) -> io::Result<()> {
+            unreachable!()
+        }
+
+        fn length(&self) -> io::Result<u64> {
+            unreachable!()
+        }
+
+        fn set_length(&self, _: u64) -> io::Result<()> {
+            unreachable!()
+        }
+
+        fn allocated_bytes(&self) -> io::Result<u64> {
+            unreachable!()
+        }
+
+        fn seek_data(&self, _: u64) -> io::Result<Option<u64>> {
+            unreachable!()
+        }
+
+        fn seek_hole(&self, _: u64) -> io::Result<u64> {
+            unreachable!()
+        }
+    }
+
+    #[test]
+    fn a_write_waits_for_its_pages_write_back_and_a_failure_of_that_fails_every_later_sync() {
+        let image = Image::new(Arc::new(Strict::default()), 4096, None);
+        let write = || image.apply(&Edit::Data { offset: 512, data: vec![1; 512].into() });
+        assert!(write().is_ok() && image.sync().is_ok());
+        assert!(write().is_err() && image.sync().is_err());
+    }
+}
