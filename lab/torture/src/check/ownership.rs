@@ -61,6 +61,19 @@ impl<'a> Owners<'a> {
                 return true;
             }
         }
+        // Evacuations may have sent the standby there and on again. It takes a stale copy's bytes
+        // for its seed, and leaves none behind.
+        if let Some(Seen { span: shown, value: before }) = self.before(opening)
+            && before.standby.is_some()
+            && before.copy_on(&connection.host).is_some_and(|copy| copy.role == CopyRole::Stale)
+            && after.value.copy_on(&connection.host).is_none()
+        {
+            let between = Span { start: shown.start, end: after.span.end };
+            let goes_there = |job: &Move| job.to.as_ref() == Some(&connection.host);
+            if !handoffs.may_have_moved(between, goes_there) {
+                return true;
+            }
+        }
         for view in self.by_start.iter().rev().filter(|view| view.span.start <= after.span.end) {
             let role = view.value.copy_on(&connection.host).map(|copy| copy.role);
             let is_named = view.value.standby.as_ref().is_some_and(|it| it.host == connection.host);
