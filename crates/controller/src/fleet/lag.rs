@@ -4,6 +4,8 @@
 //! but a moment, before which the standby has every acknowledged write. Silence then makes the
 //! lag grow by itself.
 
+use tidewater_ownership::Position;
+
 use super::presence::Seconds;
 
 /// Past this, an alert fires.
@@ -12,6 +14,10 @@ pub(crate) const LAG_SECONDS_MAX: Seconds = 5.0;
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Lag {
     complete_until: Option<Seconds>,
+    /// The most that the standby itself has said it holds durably.
+    highest: Option<Position>,
+    /// It now says less, so what its owner has measured is of a copy that is gone.
+    is_rolled_back: bool,
     /// Whether it is known to have had a point, or known never to have had one.
     pub had_point: Option<bool>,
     /// When its owner last found it caught up, and so with a point.
@@ -23,6 +29,8 @@ pub(crate) struct Lag {
 impl Lag {
     pub(super) const NEW: Self = Self {
         complete_until: None,
+        highest: None,
+        is_rolled_back: false,
         had_point: Some(false),
         caught_up_at: None,
         inherited_at: None,
@@ -48,8 +56,13 @@ impl Lag {
         }
     }
 
+    pub(super) fn observe_position(&mut self, durable: Position) {
+        self.is_rolled_back = Some(durable) < self.highest;
+        self.highest = self.highest.max(Some(durable));
+    }
+
     pub(crate) fn seconds(&self, now: Seconds) -> Option<f64> {
-        self.complete_until.map(|moment| (now - moment).max(0.0))
+        self.complete_until.filter(|_| !self.is_rolled_back).map(|moment| (now - moment).max(0.0))
     }
 }
 
@@ -71,6 +84,17 @@ mod tests {
         let mut lag = Lag::NEW;
         lag.observe(10.0, 0.0);
         lag.observe(11.0, 8.0);
+        assert_eq!(lag.seconds(11.0), Some(1.0));
+    }
+
+    #[test]
+    fn a_standby_that_was_rolled_back_is_credited_with_nothing_until_it_has_caught_up() {
+        let (mut lag, at) = (Lag::NEW, |sequence| Position { sequence, ..Position::default() });
+        lag.observe_position(at(9));
+        lag.observe_position(at(4));
+        lag.observe(10.0, 0.0);
+        assert_eq!(lag.seconds(11.0), None);
+        lag.observe_position(at(9));
         assert_eq!(lag.seconds(11.0), Some(1.0));
     }
 

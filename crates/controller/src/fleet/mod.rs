@@ -199,7 +199,9 @@ impl Fleet {
             let part = record.copies().find(|(it, _)| it.copy == report.copy && it.host == *host);
             match part.map(|(_, role)| role) {
                 Some(Role::Standby) => {
-                    self.lags.entry(report.copy).or_default().observe_point(has_point(report));
+                    let lag = self.lags.entry(report.copy).or_default();
+                    lag.observe_point(has_point(report));
+                    lag.observe_position(report.durable);
                     if has_point(report) {
                         self.seeding.remove(&report.copy);
                         self.witness(report.copy, report.durable);

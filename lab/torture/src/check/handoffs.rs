@@ -4,21 +4,33 @@ use std::collections::BTreeMap;
 
 use tidewater_rig::{Move, MoveState};
 
-use crate::history::{DiskHistory, NEVER, Seen, Span};
+use crate::history::{DiskHistory, History, NEVER, Order, Outcome, SECOND, Seen, Span, Time};
 
 pub(super) struct Handoffs<'a> {
     /// For each move, all the sightings of it.
     pub(super) stories: Vec<Vec<&'a Seen<Move>>>,
     promotions: Vec<Span>,
+    /// Each host that was ordered emptied, and when that may have taken effect.
+    evacuations: Vec<(&'a str, Span)>,
 }
 
 impl<'a> Handoffs<'a> {
-    pub(super) fn new(disk: &'a DiskHistory) -> Self {
+    pub(super) fn new(disk: &'a DiskHistory, history: &'a History) -> Self {
         let mut stories: BTreeMap<&str, Vec<_>> = BTreeMap::new();
         for seen in &disk.moves {
             stories.entry(&seen.value.id).or_default().push(seen);
         }
-        Self { stories: stories.into_values().collect(), promotions: disk.promotions().collect() }
+        Self {
+            stories: stories.into_values().collect(),
+            promotions: disk.promotions().collect(),
+            evacuations: evacuations(history).collect(),
+        }
+    }
+
+    /// The earliest that an evacuation of `host` may have begun `within` this time.
+    pub(super) fn first_evacuation(&self, host: &str, within: Span) -> Option<Time> {
+        let fitting = self.evacuations.iter().filter(|(of, at)| *of == host && at.overlaps(within));
+        fitting.map(|(_, at)| at.start.max(within.start)).min()
     }
 
     pub(super) fn may_have_promoted(&self, within: Span) -> bool {
@@ -47,4 +59,17 @@ pub(super) fn decision(story: &[&Seen<Move>]) -> Span {
         start: undecided.map_or(0, |seen| seen.span.start),
         end: ended.map_or(NEVER, |seen| seen.span.end),
     }
+}
+
+/// An evacuation concerns every disk, but is filed with the one whose operator ordered it.
+fn evacuations(history: &History) -> impl Iterator<Item = (&str, Span)> {
+    history.disks.values().flat_map(|disk| &disk.commands).filter_map(|command| {
+        let Order::Other(what) = &command.order else { return None };
+        let host = what.strip_prefix("evacuate ")?;
+        match command.outcome {
+            Outcome::Done => Some((host, command.span)),
+            Outcome::Unknown(_) => Some((host, command.span.extended(60 * SECOND))),
+            Outcome::Refused(_) => None,
+        }
+    })
 }

@@ -36,7 +36,7 @@ pub fn check(history: &History) -> Vec<Violation> {
     }
     for (name, disk) in &history.disks {
         findings.disk = Some(name.clone());
-        let (owners, handoffs) = (Owners::new(disk), Handoffs::new(disk));
+        let (owners, handoffs) = (Owners::new(disk), Handoffs::new(disk, history));
         let ledger = Ledger::new(disk, &history.faults, &owners);
         ownership::check(disk, &owners, &handoffs, &mut findings);
         moves::check(disk, &history.faults, &owners, &handoffs, &mut findings);

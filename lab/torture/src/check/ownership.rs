@@ -61,18 +61,17 @@ impl<'a> Owners<'a> {
                 return true;
             }
         }
-        // Evacuations may have sent the standby there and on again. It takes a stale copy's bytes
-        // for its seed, and leaves none behind.
+        // One evacuation may have sent the standby there, and another sent it on. It takes a stale
+        // copy's bytes for its seed, and leaves none behind.
         if let Some(Seen { span: shown, value: before }) = self.before(opening)
-            && before.standby.is_some()
+            && let Some(standby) = &before.standby
             && before.copy_on(&connection.host).is_some_and(|copy| copy.role == CopyRole::Stale)
             && after.value.copy_on(&connection.host).is_none()
+            && let until_served = (Span { start: shown.start, end: opening.end })
+            && let Some(start) = handoffs.first_evacuation(&standby.host, until_served)
+            && handoffs.first_evacuation(&connection.host, Span { start, ..after.span }).is_some()
         {
-            let between = Span { start: shown.start, end: after.span.end };
-            let goes_there = |job: &Move| job.to.as_ref() == Some(&connection.host);
-            if !handoffs.may_have_moved(between, goes_there) {
-                return true;
-            }
+            return true;
         }
         for view in self.by_start.iter().rev().filter(|view| view.span.start <= after.span.end) {
             let role = view.value.copy_on(&connection.host).map(|copy| copy.role);

@@ -324,3 +324,28 @@ fn recovery_takes_thirty_seconds_at_most() {
 fn a_run_in_which_nothing_happened_falls_short() {
     assert!(!Counts::of(&History::default()).shortfalls(&Counts::least()).is_empty());
 }
+
+#[test]
+fn a_stale_copys_host_serves_a_point_only_if_evacuations_sent_the_standby_there_and_on() {
+    let read_birch = |before: &[&str], after: &[&str], is_still_there| {
+        breaches(|story| {
+            story.with_stale_copy("birch");
+            before.iter().for_each(|host| story.evacuate(host));
+            story.read_afresh("birch", Frozen, &[Zero]);
+            after.iter().for_each(|host| story.evacuate(host));
+            story.show(1, "ash", 0.0);
+            if is_still_there {
+                story.with_stale_copy("birch");
+            }
+            // An old move that is first listed now changes nothing.
+            story.show_move("completed");
+        })
+    };
+    assert_eq!(read_birch(&["cedar"], &["birch"], false), []);
+    assert_eq!(read_birch(&["cedar", "birch"], &[], false), []);
+    assert_eq!(read_birch(&["cedar"], &["birch"], true), [StaleCopyRead]);
+    assert_eq!(read_birch(&[], &[], false), [StaleCopyRead]);
+    assert_eq!(read_birch(&["cedar"], &[], false), [StaleCopyRead]);
+    assert_eq!(read_birch(&["birch", "cedar"], &[], false), [StaleCopyRead]);
+    assert_eq!(read_birch(&[], &["cedar", "birch"], false), [StaleCopyRead]);
+}

@@ -16,6 +16,20 @@ pub(super) struct Story {
 }
 
 impl Story {
+    /// Adds a stale copy to the last view.
+    pub(super) fn with_stale_copy(&mut self, host: &str) {
+        let copy = json!({"host": host, "role": "stale", "epoch": 0, "uri": "", "path": ""});
+        let view = self.disk().views.last_mut().unwrap();
+        view.value.copies.push(serde_json::from_value(copy).unwrap());
+    }
+
+    /// As another disk's operator would.
+    pub(super) fn evacuate(&mut self, host: &str) {
+        let (span, order) = (self.tick(), Order::Other(format!("evacuate {host}")));
+        let other = self.history.disks.entry("other".into()).or_default();
+        other.commands.push(Command { span, order, outcome: Outcome::Done });
+    }
+
     pub(super) fn tick(&mut self) -> Span {
         self.now += 10;
         Span { start: self.now, end: self.now + 5 }
