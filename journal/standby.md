@@ -39,3 +39,24 @@ point. So there are both, and the sender says which applies.
 - An owner that could send but not hear won the swap that unlists its sync standby, and never learnt of it. Then neither could serve. The
   outside check found it. The owner now shows that an answer gets through before it asks.
 - A long fold looked like a dead peer, and the owner reconnected every 10 s. The receiver now says that it is busy.
+
+## A standby that was rolled back
+
+**The problem.** The outside check twice found a lag of a few seconds reported for a standby that had come back half a minute old.
+
+**A wrong guess.** We took it for an error of the controller's, and had it distrust the owner's figure while the standby's position was below its
+highest (0c8dadc). The next run failed as before. The log showed the alert firing with the right figure, and clearing just after the owner had
+reconnected, so the position had recovered while the point had not.
+
+**The cause.** A copy's durable position was the later of its point and its checkpoint, and a catch-up's checkpoints carry the owner's present
+position. The same position decides whether a standby may be read, or promoted over a dead owner. So a rolled-back sync standby that was still
+listed, and had saved one checkpoint of its catch-up, could have been promoted with its old point. That was never seen, and would have lost flushed
+writes. A standby's position is now its point's. The checkpoint still counts as evidence against an owner that was rolled back.
+
+That left a new leader, which knows no highest position, and an owner that repeats its old figure until it notices that the stream is dead.
+
+| whose figure is credited | cost |
+| --- | --- |
+| only one for a position that the standby has itself reported | a second more of lag on every busy disk |
+| one that no later report of the standby's contradicts | wrong for up to a second after an election |
+| one for the same opening of the copy, or for a position that it still has (kept) | a random number in two reports |

@@ -224,6 +224,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
         writes_per_second: 0,
         flushes_per_second: 0,
         bytes_received: 0,
+        opening: 0,
         point_taken_at: None,
         unbroken_since: None,
         last_heard: disk.news.reign(),

@@ -107,6 +107,9 @@ pub struct CopyReport {
     pub memory: Memory,
     /// Survives power loss. Controllers keep the highest that they hear of, as its witness.
     pub durable: Position,
+    /// Random, for each time that the copy is opened. Within one, `durable` never falls.
+    #[serde(default)]
+    pub opening: u64,
     pub allocated_bytes: u64,
     /// What the guest writes.
     pub write_bytes_per_second: u64,
@@ -185,6 +188,9 @@ pub struct StandbyReport {
     pub lag_seconds: Option<f64>,
     /// What the standby has said it holds durably: the owner is its witness too.
     pub durable: Position,
+    /// The [`CopyReport::opening`] in which it said that, and of which the lag was measured.
+    #[serde(default)]
+    pub opening: u64,
     pub bytes_per_second: u64,
     pub bytes_remaining: u64,
     pub error: Option<String>,

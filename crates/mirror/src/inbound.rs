@@ -81,6 +81,7 @@ impl Inbound {
             checkpoint: replica.checkpoint(),
             point: replica.point(),
             durable: volume.durable_position(),
+            opening: volume.opening(),
             has_data: !volume.image().is_hole(&(0..volume.size_bytes()))?,
             bytes_received,
         };

@@ -18,6 +18,8 @@ pub struct Welcome {
     pub checkpoint: Option<Checkpoint>,
     pub point: Option<Point>,
     pub durable: Position,
+    /// [`tidewater_volume::Volume::opening`].
+    pub opening: u64,
     /// Whether it has any data, which may be worth comparing.
     pub has_data: bool,
     /// The sender's count of bytes sent, as far as they arrived.

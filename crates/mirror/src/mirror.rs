@@ -55,6 +55,8 @@ pub struct Gauges {
     pub heard_at: Instant,
     /// What the peer has said it holds durably.
     pub durable: Position,
+    /// Which opening of the peer's copy said that.
+    pub opening: u64,
     pub has_point: Option<bool>,
     /// The standby durably has all that was acknowledged before this.
     pub as_of: Option<Instant>,
@@ -143,6 +145,7 @@ impl Mirror {
             bytes_remaining: volume.image().allocated_bytes(),
             heard_at: Instant::now(),
             durable: Position::default(),
+            opening: 0,
             has_point: None,
             as_of: None,
         };

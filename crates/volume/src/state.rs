@@ -83,12 +83,14 @@ pub(crate) enum Staging {
 }
 
 impl State {
+    /// A standby is where its point is. The checkpoints of a catch-up run ahead of that, but it
+    /// can neither serve nor be promoted with what they cover.
     pub(crate) fn position(&self) -> Position {
         if self.memory.won > Epoch::UNBORN {
             return Position { epoch: self.memory.won, sequence: self.sequence };
         }
         let checkpoint = self.checkpoint.map(|checkpoint| checkpoint.position);
-        checkpoint.max(self.point.map(|point| point.position)).unwrap_or_default()
+        self.point.map(|point| point.position).or(checkpoint).unwrap_or_default()
     }
 }
 

@@ -33,6 +33,7 @@ pub struct Volume {
     pub(crate) tracker: RwLock<Option<Arc<Tracker>>>,
     /// Held while tracking starts or stops, and while the sequence advances without it.
     switching: Mutex<()>,
+    opening: u64,
     lost_writes: bool,
     written_since_witnessed: AtomicBool,
     writes: AtomicU64,
@@ -103,6 +104,7 @@ impl Volume {
         let brake = Arc::new(Brake::default());
         let tracker = Tracker::recover(&directory, &state, &image, &brake)?;
         Ok(Some(Self {
+            opening: directory.salt()?,
             lost_writes: state.get().cache == Cache::Lost,
             tracker: RwLock::new(tracker),
             identity,
@@ -171,6 +173,17 @@ impl Volume {
     /// Where this copy will be after a power cut, at the least.
     pub fn durable_position(&self) -> Position {
         self.state.get().position().max(self.replica.durable_position())
+    }
+
+    /// The furthest that this copy knows the disk to have got, whether or not it has all of that.
+    pub fn furthest_heard(&self) -> Position {
+        let checkpoint = self.replica.checkpoint().map(|checkpoint| checkpoint.position);
+        self.durable_position().max(checkpoint.unwrap_or_default())
+    }
+
+    /// Random, for each time that the copy is opened. Within one, it never loses ground.
+    pub fn opening(&self) -> u64 {
+        self.opening
     }
 
     /// Stores `memory`. Winning an epoch also ends the last one's doubts about the cache.

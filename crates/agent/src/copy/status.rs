@@ -52,6 +52,7 @@ impl Copy {
             state,
             memory,
             durable: volume.durable_position(),
+            opening: volume.opening(),
             allocated_bytes: volume.image().allocated_bytes(),
             write_bytes_per_second,
             writes_per_second: meters.writes.rate(activity.writes, now),
@@ -155,6 +156,7 @@ impl Copy {
                 .as_of
                 .map(|as_of| now.saturating_duration_since(as_of).as_secs_f64()),
             durable: gauges.durable,
+            opening: gauges.opening,
             bytes_per_second: meters.sent.entry(copy).or_default().rate(gauges.bytes_sent, now),
             bytes_remaining: gauges.bytes_remaining,
             error: self.stream_error(copy, &gauges, status),

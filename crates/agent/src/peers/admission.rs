@@ -84,7 +84,7 @@ impl Doorman {
         Err(match greeting.wish {
             _ if !is_owner && record.epoch > epoch => Answer::Fenced,
             _ if !is_owner => Answer::Forbidden("only the disk's owner may".into()),
-            Wish::Probe { .. } => Answer::Probe(copy.volume.durable_position()),
+            Wish::Probe { .. } => Answer::Probe(copy.volume.furthest_heard()),
             _ if !is_replica => Answer::Refused("the copy is no longer wanted".into()),
             _ => return Ok(Grant::Stream { copy, record, epoch }),
         })

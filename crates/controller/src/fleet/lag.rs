@@ -2,7 +2,8 @@
 //!
 //! Invariant: the lag that is shown is never less than the true one. So what is kept is not a lag
 //! but a moment, before which the standby has every acknowledged write. Silence then makes the
-//! lag grow by itself.
+//! lag grow by itself. And the moment holds only of the copy that was measured: an owner goes on
+//! repeating its figure for a while after the standby has come back with an older disk.
 
 use tidewater_ownership::Position;
 
@@ -11,13 +12,22 @@ use super::presence::Seconds;
 /// Past this, an alert fires.
 pub(crate) const LAG_SECONDS_MAX: Seconds = 5.0;
 
+/// Where a standby has said that it stands, to its owner or to the leader.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Footing {
+    pub opening: u64,
+    pub durable: Position,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Figure {
+    complete_until: Seconds,
+    of: Footing,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Lag {
-    complete_until: Option<Seconds>,
-    /// The most that the standby itself has said it holds durably.
-    highest: Option<Position>,
-    /// It now says less, so what its owner has measured is of a copy that is gone.
-    is_rolled_back: bool,
+    figure: Option<Figure>,
     /// Whether it is known to have had a point, or known never to have had one.
     pub had_point: Option<bool>,
     /// When its owner last found it caught up, and so with a point.
@@ -26,43 +36,36 @@ pub(crate) struct Lag {
     pub inherited_at: Option<Seconds>,
 }
 
+impl Footing {
+    /// Within one opening a copy loses nothing, so a lower position is only older news.
+    fn bears_out(self, measured: Self) -> bool {
+        self.opening == measured.opening || self.durable >= measured.durable
+    }
+}
+
 impl Lag {
-    pub(super) const NEW: Self = Self {
-        complete_until: None,
-        highest: None,
-        is_rolled_back: false,
-        had_point: Some(false),
-        caught_up_at: None,
-        inherited_at: None,
-    };
+    pub(super) const NEW: Self =
+        Self { figure: None, had_point: Some(false), caught_up_at: None, inherited_at: None };
 
     /// For a former owner that becomes the standby: it has all that the old standby had.
     pub(super) fn inherited(self, now: Seconds) -> Self {
-        Self { complete_until: self.complete_until, inherited_at: Some(now), ..Self::NEW }
+        Self { figure: self.figure, inherited_at: Some(now), ..Self::NEW }
     }
 
     /// The owner measured `lag_seconds` at `measured` or later.
-    pub(super) fn observe(&mut self, measured: Seconds, lag_seconds: f64) {
-        let moment = measured - lag_seconds.max(0.0);
-        self.complete_until = Some(self.complete_until.map_or(moment, |known| known.max(moment)));
-    }
-
-    /// The standby itself says whether it has a point.
-    pub(super) fn observe_point(&mut self, has_point: bool) {
-        if has_point {
-            self.had_point = Some(true);
-        } else if self.had_point == Some(true) {
-            self.complete_until = None;
+    pub(super) fn observe(&mut self, measured: Seconds, lag_seconds: f64, of: Footing) {
+        let complete_until = measured - lag_seconds.max(0.0);
+        let is_better =
+            |known: Figure| known.complete_until > complete_until && of.bears_out(known.of);
+        if !self.figure.is_some_and(is_better) {
+            self.figure = Some(Figure { complete_until, of });
         }
     }
 
-    pub(super) fn observe_position(&mut self, durable: Position) {
-        self.is_rolled_back = Some(durable) < self.highest;
-        self.highest = self.highest.max(Some(durable));
-    }
-
-    pub(crate) fn seconds(&self, now: Seconds) -> Option<f64> {
-        self.complete_until.filter(|_| !self.is_rolled_back).map(|moment| (now - moment).max(0.0))
+    /// `own` is the standby's latest word to the leader, if there is any.
+    pub(crate) fn seconds(&self, now: Seconds, own: Option<Footing>) -> Option<f64> {
+        let figure = self.figure.filter(|figure| own.is_none_or(|own| own.bears_out(figure.of)))?;
+        Some((now - figure.complete_until).max(0.0))
     }
 }
 
@@ -70,41 +73,40 @@ impl Lag {
 mod tests {
     use super::*;
 
+    fn at(opening: u64, sequence: u64) -> Footing {
+        Footing { opening, durable: Position { sequence, ..Position::default() } }
+    }
+
     #[test]
     fn lag_includes_the_age_of_the_report_and_grows_in_silence() {
         let mut lag = Lag::NEW;
-        assert_eq!(lag.seconds(10.0), None);
-        lag.observe(10.0, 0.5);
-        assert_eq!(lag.seconds(10.25), Some(0.75));
-        assert_eq!(lag.seconds(30.0), Some(20.5));
+        assert_eq!(lag.seconds(10.0, None), None);
+        lag.observe(10.0, 0.5, at(1, 9));
+        assert_eq!(lag.seconds(10.25, Some(at(1, 8))), Some(0.75));
+        assert_eq!(lag.seconds(30.0, None), Some(20.5));
     }
 
     #[test]
     fn a_vaguer_report_takes_nothing_back() {
         let mut lag = Lag::NEW;
-        lag.observe(10.0, 0.0);
-        lag.observe(11.0, 8.0);
-        assert_eq!(lag.seconds(11.0), Some(1.0));
+        lag.observe(10.0, 0.0, at(1, 9));
+        lag.observe(11.0, 8.0, at(1, 9));
+        assert_eq!(lag.seconds(11.0, None), Some(1.0));
     }
 
     #[test]
-    fn a_standby_that_was_rolled_back_is_credited_with_nothing_until_it_has_caught_up() {
-        let (mut lag, at) = (Lag::NEW, |sequence| Position { sequence, ..Position::default() });
-        lag.observe_position(at(9));
-        lag.observe_position(at(4));
-        lag.observe(10.0, 0.0);
-        assert_eq!(lag.seconds(11.0), None);
-        lag.observe_position(at(9));
-        assert_eq!(lag.seconds(11.0), Some(1.0));
-    }
-
-    #[test]
-    fn a_standby_that_lost_its_point_is_not_credited_with_it() {
+    fn a_figure_holds_through_a_restart_of_the_standby_but_not_through_a_rollback() {
         let mut lag = Lag::NEW;
-        lag.observe(10.0, 0.0);
-        lag.observe_point(true);
-        lag.observe_point(false);
-        assert_eq!(lag.seconds(11.0), None);
-        assert_eq!(lag.had_point, Some(true));
+        lag.observe(10.0, 0.0, at(1, 9));
+        assert_eq!(lag.seconds(11.0, Some(at(2, 9))), Some(1.0));
+        assert_eq!(lag.seconds(11.0, Some(at(2, 4))), None);
+    }
+
+    #[test]
+    fn an_owner_that_finds_its_standby_rolled_back_takes_its_figure_back() {
+        let mut lag = Lag::NEW;
+        lag.observe(10.0, 0.0, at(1, 9));
+        lag.observe(11.0, 8.0, at(2, 4));
+        assert_eq!(lag.seconds(11.0, Some(at(2, 4))), Some(8.0));
     }
 }

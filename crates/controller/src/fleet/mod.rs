@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 pub(crate) use doubt::Doubt;
 pub(crate) use events::{EventLog, event};
 use jiff::SignedDuration;
-pub(crate) use lag::{LAG_SECONDS_MAX, Lag};
+pub(crate) use lag::{Footing, LAG_SECONDS_MAX, Lag};
 pub(crate) use presence::{FRESH_SECONDS, Presence, Seconds, UP_SECONDS};
 use tidewater_api::agent::{CopyReport, CopyState, Errand, Phase, Report, Stamp, Verified};
 use tidewater_api::{Alert, AlertKind, MoveState};
@@ -199,10 +199,8 @@ impl Fleet {
             let part = record.copies().find(|(it, _)| it.copy == report.copy && it.host == *host);
             match part.map(|(_, role)| role) {
                 Some(Role::Standby) => {
-                    let lag = self.lags.entry(report.copy).or_default();
-                    lag.observe_point(has_point(report));
-                    lag.observe_position(report.durable);
                     if has_point(report) {
+                        self.lags.entry(report.copy).or_default().had_point = Some(true);
                         self.seeding.remove(&report.copy);
                         self.witness(report.copy, report.durable);
                     } else {
@@ -243,7 +241,8 @@ impl Fleet {
                 self.lags.entry(report.copy).or_default().caught_up_at = presence.measured;
             }
             if let (Some(measured), Some(lag_seconds)) = (presence.measured, report.lag_seconds) {
-                self.lags.entry(report.copy).or_default().observe(measured, lag_seconds);
+                let of = Footing { opening: report.opening, durable: report.durable };
+                self.lags.entry(report.copy).or_default().observe(measured, lag_seconds, of);
             }
         }
     }

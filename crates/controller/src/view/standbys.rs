@@ -7,7 +7,7 @@ use tidewater_ownership::{Holder, Mode, Record};
 
 use super::Cluster;
 use crate::clock;
-use crate::fleet::{LAG_SECONDS_MAX, has_point};
+use crate::fleet::{Footing, LAG_SECONDS_MAX, has_point};
 
 const WORST_SHOWN: usize = 100;
 /// How long a former owner gets to report that it has become the standby.
@@ -114,11 +114,14 @@ impl Cluster {
             && self.lag_seconds(record, standby) < LAG_SECONDS_MAX
     }
 
-    /// The owner's figure if there ever was one, else the age of the standby's point, else the
+    /// The owner's figure if there is one that holds, else the age of the standby's point, else the
     /// age of the disk: no write is older than that.
     pub(crate) fn lag_seconds(&self, record: &Record, standby: &Holder) -> f64 {
         let is_seeded = self.is_seeded(record, standby);
-        let lag = self.fleet.lags.get(&standby.copy).and_then(|lag| lag.seconds(self.fleet.now()));
+        let own = self.copy_report(standby);
+        let own = own.map(|copy| Footing { opening: copy.opening, durable: copy.durable });
+        let lag = self.fleet.lags.get(&standby.copy);
+        let lag = lag.and_then(|lag| lag.seconds(self.fleet.now(), own));
         lag.filter(|_| is_seeded).unwrap_or_else(|| {
             let created = record.id.get_timestamp().map_or(0, |it| it.to_unix().0);
             let point = self.point_taken_at(standby).filter(|_| is_seeded);

@@ -9,6 +9,7 @@ on_both_registries! {
     a_standby_goes_to_another_rack_and_swaps_roles_on_promotion,
     lag_grows_in_silence_and_through_a_change_of_leader_and_its_alert_clears,
     a_lag_alert_outlasts_a_report_of_unknown_age,
+    no_leader_credits_a_rolled_back_standby_with_the_lag_that_its_owner_still_reports,
     a_standby_that_lost_its_point_is_seeding_and_offers_nothing,
     a_standby_that_fell_silent_while_seeding_stays_seeded_when_its_owner_forgets_it,
     without_its_owner_an_async_standby_is_recovered_from_and_never_promoted,
@@ -72,6 +73,29 @@ async fn a_lag_alert_outlasts_a_report_of_unknown_age(mut cluster: Cluster) {
     });
     until(async || cluster.alert(AlertKind::StandbyError).await).await;
     assert_eq!(cluster.alert(AlertKind::StandbyLag).await.map(|it| it.since), Some(since));
+}
+
+async fn no_leader_credits_a_rolled_back_standby_with_the_lag_that_its_owner_still_reports(
+    mut cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    cluster.agents["ash"].script(|report| report.standbys[0].durable.sequence = 9);
+    cluster.agents["birch"].script(|report| {
+        let copy = &mut report.copies[0];
+        (copy.opening, copy.durable.sequence) = (copy.opening + 1, 4);
+        copy.point_taken_at = copy.point_taken_at.map(|millis| millis - 60_000);
+    });
+    for _ in 0..2 {
+        until(async || cluster.alert(AlertKind::StandbyLag).await).await;
+        let standby = cluster.standby_until("db", |_| true).await;
+        assert!(
+            standby.lag_seconds >= 60.0 && standby.state == StandbyState::Behind,
+            "{standby:?}"
+        );
+        cluster.kill_controllers().await;
+        cluster.start_controllers().await;
+    }
 }
 
 async fn a_standby_that_lost_its_point_is_seeding_and_offers_nothing(cluster: Cluster) {

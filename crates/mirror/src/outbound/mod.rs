@@ -121,8 +121,10 @@ impl Outbound {
         let known = volume.tracker().and_then(|tracker| tracker.view(peer));
         let ledger = known.as_ref().map(|view| view.backlog().ledger());
         let restart = ledger.and_then(|ledger| ledger.restarted_at);
-        if restart.is_some_and(|at| welcome.durable.epoch == at.epoch && welcome.durable > at) {
-            return Err(Error::RolledBack(welcome.durable));
+        let heard =
+            welcome.durable.max(welcome.checkpoint.map(|it| it.position).unwrap_or_default());
+        if restart.is_some_and(|at| heard.epoch == at.epoch && heard > at) {
+            return Err(Error::RolledBack(heard));
         }
         let shared =
             welcome.checkpoint.filter(|theirs| theirs.number < COUNT_MAX).filter(|theirs| {

@@ -99,7 +99,7 @@ impl Mirror {
             let then = age.and_then(|age| Instant::now().checked_sub(Duration::from_millis(age)));
             gauges.as_of = gauges.as_of.min(then);
         }
-        gauges.durable = welcome.durable;
+        (gauges.durable, gauges.opening) = (welcome.durable, welcome.opening);
         gauges.has_point = Some(welcome.point.is_some());
     }
 }

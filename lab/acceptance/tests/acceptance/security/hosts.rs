@@ -193,8 +193,14 @@ async fn take_and_lie(rogue: &Rogue<'_>, listener: &TcpListener) -> Result<()> {
     let (mut frames, mut replies) =
         (FrameReader::new(frames, FRAME_BYTES_MAX), FrameWriter::new(replies));
     let durable = Position::default();
-    let welcome =
-        Welcome { checkpoint: None, point: None, durable, has_data: false, bytes_received: 0 };
+    let welcome = Welcome {
+        checkpoint: None,
+        point: None,
+        durable,
+        opening: 0,
+        has_data: false,
+        bytes_received: 0,
+    };
     replies.write(&Reply::Welcome(welcome), &[]).await?;
     let record = rogue.record("db").await?;
     let job = record.moving.as_ref().context("no move")?;
