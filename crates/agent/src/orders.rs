@@ -37,7 +37,7 @@ fn obey(host: &Arc<Host>, orders: Orders) {
         orders;
     let context = &host.context;
     context.note(mark, peers);
-    context.set_rack_grant(rack_grant);
+    context.links.set_rack_grant(rack_grant);
     context.security.set_revoked(revoked.into_iter().filter_map(|revocation| {
         let revoked_at =
             jiff::Timestamp::from_second(revocation.at_unix_seconds.try_into().ok()?).ok()?;

@@ -1,10 +1,13 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 
+use tidewater_api::Client;
 use tidewater_api::agent::SwapAnswer;
-use tidewater_ownership::{Epoch, Holder, Origin};
+use tidewater_ownership::{CopyId, Epoch, Holder, Origin, Record};
+use tidewater_transport::Security;
 
 use super::*;
+use crate::config::Config;
 
 /// Gives the next request `answer`.
 fn respond(controller: &TcpListener, answer: &SwapAnswer) {

@@ -1,0 +1,71 @@
+//! What this host has heard of a disk's record.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_ownership::{CopyId, Position, Record, Reign};
+use tokio::sync::watch;
+
+/// A disk's record, as last heard of.
+#[derive(Clone, Debug)]
+pub(crate) struct Briefing {
+    pub generation: u64,
+    pub record: Arc<Record>,
+    /// Where this host's copies have been seen. Only orders tell that.
+    pub witnessed: Option<BTreeMap<CopyId, Position>>,
+}
+
+/// News of one disk comes by several ways, in any order. This keeps the newest.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct News {
+    newest: watch::Sender<Option<Briefing>>,
+    /// That of the highest epoch. It outlasts a restored registry's older records, to correct them.
+    reign: Arc<Mutex<Option<Reign>>>,
+}
+
+impl Briefing {
+    /// The epoch counts for a record that was worked out from a verdict, whose version may be low.
+    fn age(&self) -> impl Ord + use<> {
+        (self.generation, self.record.epoch, self.record.version, self.witnessed.is_some())
+    }
+}
+
+impl News {
+    pub(crate) fn learn(&self, briefing: Briefing) {
+        let heard = briefing.record.reign();
+        let mut reign = self.reign.lock();
+        *reign = reign.filter(|known| known.epoch > heard.epoch).or(Some(heard));
+        drop(reign);
+        self.newest.send_if_modified(|known| {
+            let is_news = known.as_ref().is_none_or(|known| briefing.age() >= known.age());
+            if is_news {
+                *known = Some(briefing);
+            }
+            is_news
+        });
+    }
+
+    /// A record that did not come from a controller.
+    pub(crate) fn overhear(&self, record: Record) {
+        if let Some(known) = self.briefing().filter(|known| known.record.id == record.id) {
+            self.learn(Briefing { record: Arc::new(record), witnessed: None, ..known });
+        }
+    }
+
+    pub(crate) fn briefing(&self) -> Option<Briefing> {
+        self.newest.borrow().clone()
+    }
+
+    pub(crate) fn record(&self) -> Option<Arc<Record>> {
+        self.newest.borrow().as_ref().map(|briefing| Arc::clone(&briefing.record))
+    }
+
+    pub(crate) fn subscribe(&self) -> watch::Receiver<Option<Briefing>> {
+        self.newest.subscribe()
+    }
+
+    pub(crate) fn reign(&self) -> Option<Reign> {
+        *self.reign.lock()
+    }
+}

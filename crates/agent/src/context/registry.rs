@@ -1,0 +1,76 @@
+//! Asking the registry, through any controller, and keeping what its answers tell.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_api::ClientError;
+use tidewater_api::agent::{Located, RegistryMark, SwapRequest};
+use tidewater_ownership::{Change, DiskId, DiskName, HostName};
+
+use super::{Backoff, Briefing, Context};
+
+/// After a controller has taken a report.
+const IN_TOUCH_FOR: Duration = Duration::from_secs(2);
+const SWAP_PAUSE_MAX: Duration = Duration::from_millis(400);
+
+impl Context {
+    pub(crate) fn address_of(&self, host: &HostName) -> Option<String> {
+        self.addresses.lock().get(host).cloned()
+    }
+
+    pub(crate) fn note(&self, mark: RegistryMark, peers: BTreeMap<HostName, String>) {
+        let mut seen = self.seen.lock();
+        *seen = mark.max(*seen);
+        self.addresses.lock().extend(peers);
+    }
+
+    pub(crate) fn is_in_touch(&self) -> bool {
+        self.reported_at.lock().is_some_and(|at| at.elapsed() < IN_TOUCH_FOR)
+    }
+
+    /// Reads a disk's record as it is now. Any thread may ask.
+    pub(crate) async fn locate(self: &Arc<Self>, disk: &DiskName) -> Result<Briefing, ClientError> {
+        let (context, disk) = (Arc::clone(self), disk.clone());
+        self.decide(async move { Ok(context.brief(context.client.locate(&disk).await?)) }).await
+    }
+
+    /// Asks until there is a verdict. `None` if the disk's record is gone.
+    pub(crate) async fn swap(
+        &self,
+        disk: DiskId,
+        change: Change,
+        rivals: Vec<HostName>,
+        is_urgent: bool,
+    ) -> Option<(bool, Briefing)> {
+        let mut request = SwapRequest { disk, change, seen: RegistryMark::default(), rivals };
+        let mut backoff = Backoff::up_to(SWAP_PAUSE_MAX);
+        let mut has_warned = false;
+        loop {
+            let turn = if is_urgent { None } else { Some(self.swap_turn.lock().await) };
+            request.seen = *self.seen.lock();
+            let answer = self.client.swap(self.name(), &request).await;
+            drop(turn);
+            match answer {
+                // A restored registry may have been told that this was not won, and give it to another.
+                Ok(answer) if answer.located.mark.generation < *self.reports_to.lock() => {}
+                Ok(answer) => return Some((answer.won, self.brief(answer.located))),
+                Err(error) if error.is_not_found() => return None,
+                Err(error) if !has_warned => {
+                    tracing::warn!(%disk, change = ?request.change, %error, "no verdict yet; asking again");
+                    has_warned = true;
+                }
+                Err(_) => {}
+            }
+            backoff.pause().await;
+        }
+    }
+
+    fn brief(&self, Located { mark, record, peers }: Located) -> Briefing {
+        self.note(mark, peers);
+        Briefing { generation: mark.generation, record: Arc::new(record), witnessed: None }
+    }
+}
+
+#[cfg(test)]
+mod tests;
