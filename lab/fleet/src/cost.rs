@@ -1,11 +1,7 @@
 //! What the fleet's processes use over a stretch of time.
 
-use std::fs;
-use std::io::{Read, Write};
-use std::net::TcpStream;
-
 use anyhow::Result;
-use tidewater_rig::{Cluster, Node, Role, Usage};
+use tidewater_rig::{Cluster, Node, PATIENCE, Role, Usage, http};
 use tokio::time::Instant;
 
 use crate::figures::{Figures, percentile};
@@ -31,11 +27,11 @@ impl<'a> Baseline<'a> {
 
     fn costs(&self, role: Role) -> Result<Vec<Cost>> {
         let cost = |(node, before, since): &(&Node, Usage, Instant)| {
-            let (now, id) = (node.usage()?, node.process_id().unwrap_or_default());
+            let now = node.usage()?;
             Ok(Cost {
                 cores: now.cpu.saturating_sub(before.cpu).div_duration_f64(since.elapsed()),
                 mib: now.pss_bytes as f64 / MIB,
-                threads: fs::read_dir(format!("/proc/{id}/task"))?.count() as f64,
+                threads: now.threads as f64,
             })
         };
         self.0.iter().filter(|(node, ..)| node.role() == role).map(cost).collect()
@@ -73,9 +69,6 @@ fn worst(costs: &[Cost], of: fn(&Cost) -> f64) -> f64 {
 
 /// The series that a controller or a member of etcd shows.
 pub(crate) fn metrics(node: &Node) -> Result<Vec<String>> {
-    let (mut stream, mut page) = (TcpStream::connect(node.listen_address())?, String::new());
-    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
-    stream.read_to_string(&mut page)?;
-    let body = page.split_once("\r\n\r\n").unwrap_or_default().1;
-    Ok(body.lines().filter(|line| !line.starts_with('#')).map(str::to_owned).collect())
+    let page = http(node.listen_address(), "GET /metrics", "", PATIENCE)?;
+    Ok(page.lines().filter(|line| !line.starts_with('#')).map(str::to_owned).collect())
 }

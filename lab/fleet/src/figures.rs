@@ -22,8 +22,9 @@ impl Figures {
     }
 
     pub(crate) fn at_most(&self, name: &str, value: f64, target: f64) {
-        let verdict = if value <= target { "within" } else { "MISSED" };
-        self.misses.set(self.misses.get() + usize::from(value > target));
+        let is_within = value <= target;
+        let verdict = if is_within { "within" } else { "MISSED" };
+        self.misses.set(self.misses.get() + usize::from(!is_within));
         println!("  {name:<58}{}  {verdict} {target}", digits(value));
     }
 

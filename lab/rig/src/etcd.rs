@@ -2,16 +2,16 @@
 
 use std::{
     env, fs,
-    io::{Read, Write},
-    net::{IpAddr, SocketAddr, TcpStream},
+    net::{IpAddr, SocketAddr},
     path::PathBuf,
     process::Command,
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 
 use crate::{
+    http::http,
     network::Network,
     process::Process,
     sandbox::Sandbox,
@@ -194,15 +194,4 @@ impl Etcd {
         http(self.metrics_address(member), &format!("GET {path}"), "", Duration::from_secs(5))
             .is_ok_and(|page| page.contains(text))
     }
-}
-
-fn http(address: SocketAddr, request: &str, body: &str, timeout: Duration) -> Result<String> {
-    let mut stream = TcpStream::connect(address)?;
-    stream.set_read_timeout(Some(timeout))?;
-    let head = format!("{request} HTTP/1.0\r\nHost: {address}\r\nContent-Length: {}", body.len());
-    stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes())?;
-    let mut reply = String::new();
-    stream.read_to_string(&mut reply)?;
-    ensure!(reply.contains("200 OK"), "{request}: {reply}");
-    Ok(reply)
 }

@@ -12,6 +12,7 @@ pub struct Usage {
     pub pss_bytes: u64,
     /// The most that was ever resident.
     pub peak_rss_bytes: u64,
+    pub threads: u64,
     /// Fetched from storage; page-cache hits and holes are not counted.
     pub storage_read_bytes: u64,
     /// Sent to storage, or dirtied in the page cache.
@@ -26,7 +27,7 @@ impl Usage {
             let path = format!("/proc/{process_id}/{name}");
             fs::read_to_string(&path).context(path)
         };
-        let (stat, io) = (read("stat")?, read("io")?);
+        let (stat, status, io) = (read("stat")?, read("status")?, read("io")?);
         // The name may hold spaces. After it, user and system time are the 12th and 13th fields.
         let (_, fields) = stat.rsplit_once(')').context("no name in stat")?;
         let times = fields.split_whitespace().skip(11).take(2);
@@ -34,7 +35,8 @@ impl Usage {
         Ok(Self {
             cpu: Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second()),
             pss_bytes: field(&read("smaps_rollup")?, "Pss:")? << 10,
-            peak_rss_bytes: field(&read("status")?, "VmHWM:")? << 10,
+            peak_rss_bytes: field(&status, "VmHWM:")? << 10,
+            threads: field(&status, "Threads:")?,
             storage_read_bytes: field(&io, "read_bytes:")?,
             storage_written_bytes: field(&io, "write_bytes:")?,
             syscall_read_bytes: field(&io, "rchar:")?,
