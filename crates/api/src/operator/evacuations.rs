@@ -13,7 +13,7 @@ pub struct Evacuation {
     pub hosts: Vec<HostName>,
     /// The latest move of each disk. Not in lists.
     pub moves: Vec<Move>,
-    /// The disks and standbys that have yet to leave.
+    /// The disks and standbys that have yet to leave, even if it was cancelled or has failed.
     pub disks_left: u64,
     pub standbys_left: u64,
     pub bytes_sent: u64,

@@ -6,7 +6,7 @@ use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use jiff::Timestamp;
 use tidewater_api::{Blocked, Evacuation, EvacuationState, Move, MoveState, StartEvacuation};
-use tidewater_ownership::Change;
+use tidewater_ownership::{Change, Standby};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
@@ -179,10 +179,14 @@ async fn cancel_evacuation(
     set_state(&controller, &caller, &id, EvacuationState::Cancelled).await?;
     let edits = controller.read(|cluster| {
         let standbys = cluster.remains(cluster.evacuation_entry(&id)?).standbys.into_values();
-        let rehoming = standbys.filter(|record| record.standby_holders().count() > 1);
-        Answer::Ok(
-            rehoming.flat_map(|it| cluster.revise(it, &[Change::RehomeStandby(None)])).collect(),
-        )
+        // The request may be a repeat, and a later evacuation may want the standby to leave.
+        let may_stay = |standby: &Standby| {
+            standby.replacement.is_some()
+                && cluster.catalog.evacuation_of(&standby.holder.host).is_none()
+        };
+        let staying = standbys.filter(|record| record.standby.as_ref().is_some_and(may_stay));
+        let edits = staying.flat_map(|it| cluster.revise(it, &[Change::RehomeStandby(None)]));
+        Answer::Ok(edits.collect())
     });
     controller.commit_all(edits?, &caller.name).await?;
     planned(&controller, &id).await

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use tidewater_api::{Blocked, Evacuation, MoveState};
+use tidewater_api::{Blocked, Evacuation, EvacuationState, Move, MoveState};
 use tidewater_ownership::{DiskId, HostName, Record};
 
 use super::Cluster;
@@ -15,6 +15,14 @@ pub(crate) struct Remains<'a> {
     /// Owned by its hosts, or on their way to one.
     pub disks: BTreeMap<DiskId, &'a Versioned<Record>>,
     pub standbys: BTreeMap<DiskId, &'a Versioned<Record>>,
+}
+
+impl Remains<'_> {
+    /// Each once, even if both the disk and its standby have to leave.
+    fn records(&self) -> impl Iterator<Item = &Versioned<Record>> {
+        let standbys = self.standbys.iter().filter(|(id, _)| !self.disks.contains_key(id));
+        self.disks.iter().chain(standbys).map(|(_, record)| *record)
+    }
 }
 
 impl Cluster {
@@ -54,30 +62,18 @@ impl Cluster {
 
     pub(crate) fn evacuation(&self, entry: &EvacuationEntry) -> Evacuation {
         let is_active = !entry.state.is_final();
-        let remains = if is_active { self.remains(entry) } else { Remains::default() };
-        let mut moves: BTreeMap<_, _> =
-            self.latest_moves(&entry.id).map(|it| (it.disk, it)).collect();
-        for (id, record) in &remains.disks {
-            let under_way = record.moving.as_ref().and_then(|job| self.catalog.moves.get(&job.id));
-            moves.extend(under_way.map(|under_way| (*id, under_way)));
-        }
-        let mut moves: Vec<_> = moves.into_values().collect();
-        moves.sort_by_key(|entry| (entry.job.rank, entry.started_at));
-        let moves: Vec<_> = moves.into_iter().map(|entry| self.show_move(entry)).collect();
-
-        let unmoved = remains.disks.values().chain(remains.standbys.values());
-        let blocked = unmoved.filter(|record| record.moving.is_none()).filter_map(|record| {
-            let reason = match self.is_spared(&entry.id, record.id) {
-                true => "its move was aborted",
-                false => self.fleet.waiting.get(&record.id)?,
-            };
-            Some(Blocked { disk: record.name.clone(), reason: reason.to_owned() })
-        });
+        // One that was cancelled or has failed must not pass for having emptied its hosts.
+        let remains = match entry.state {
+            EvacuationState::Completed => Remains::default(),
+            _ => self.remains(entry),
+        };
+        let moves = self.moves_of(entry, &remains);
         let disks: Vec<_> =
             remains.disks.values().map(|record| self.planner_disk(record)).collect();
         let sources: HashSet<&HostName> = disks.iter().map(|disk| &disk.owner).collect();
         let destinations = disks.iter().filter_map(|disk| Some(&disk.job.as_ref()?.to));
         let sites = self.bare_sites(sources.into_iter().chain(destinations));
+        let bytes_remaining = disks.iter().map(planner::Disk::bytes_remaining);
         Evacuation {
             id: entry.id.clone(),
             state: entry.state,
@@ -85,16 +81,39 @@ impl Cluster {
             disks_left: remains.disks.len() as u64,
             standbys_left: remains.standbys.len() as u64,
             bytes_sent: moves.iter().map(|it| it.bytes_sent).fold(0, u64::saturating_add),
-            bytes_remaining: disks
-                .iter()
-                .map(|it| it.bytes_remaining())
-                .fold(0, u64::saturating_add),
+            bytes_remaining: bytes_remaining.fold(0, u64::saturating_add),
             seconds_left: planner::seconds_left(&sites, &disks).filter(|_| is_active),
-            blocked: blocked.collect(),
+            blocked: if is_active { self.blocked(&entry.id, &remains) } else { Vec::new() },
             moves,
             started_at: entry.started_at,
             ended_at: entry.ended_at,
             error: entry.error.clone(),
         }
+    }
+
+    /// Until it ends, these include the moves that operators have started themselves.
+    fn moves_of(&self, entry: &EvacuationEntry, remains: &Remains) -> Vec<Move> {
+        let mut moves: BTreeMap<_, _> =
+            self.latest_moves(&entry.id).map(|it| (it.disk, it)).collect();
+        if !entry.state.is_final() {
+            let jobs = remains.disks.values().filter_map(|record| record.moving.as_ref());
+            let under_way = jobs.filter_map(|job| self.catalog.moves.get(&job.id));
+            moves.extend(under_way.map(|it| (it.disk, it)));
+        }
+        let mut moves: Vec<_> = moves.into_values().collect();
+        moves.sort_by_key(|entry| (entry.job.rank, entry.started_at));
+        moves.into_iter().map(|entry| self.show_move(entry)).collect()
+    }
+
+    fn blocked(&self, evacuation: &str, remains: &Remains) -> Vec<Blocked> {
+        let unmoved = remains.records().filter(|record| record.moving.is_none());
+        let blocked = unmoved.filter_map(|record| {
+            let reason = match self.is_spared(evacuation, record.id) {
+                true => "its move was aborted",
+                false => self.fleet.waiting.get(&record.id)?,
+            };
+            Some(Blocked { disk: record.name.clone(), reason: reason.to_owned() })
+        });
+        blocked.collect()
     }
 }

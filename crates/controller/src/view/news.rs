@@ -75,6 +75,8 @@ impl Cluster {
             "deleted"
         } else if before.epoch == Epoch::UNBORN && after.epoch > Epoch::UNBORN {
             "created"
+        } else if before.is_rebuilding(after.owner.copy) {
+            "rebuilt"
         } else if before.owner != after.owner {
             "moved"
         } else {

@@ -1,11 +1,15 @@
 use tidewater_api::*;
 
+use crate::agent::ALLOCATED_BYTES;
 use crate::cluster::{Cluster, assert_refused, move_to, name, until};
 
 on_both_registries! {
     an_evacuation_outlives_its_leader_and_empties_a_rack_of_disks_and_standbys,
     a_dry_run_plans_and_an_impossible_order_is_refused_and_neither_changes_anything,
     an_evacuation_is_paused_resumed_and_cancelled,
+    what_has_not_left_is_still_counted_after_the_end,
+    a_disk_whose_standby_must_leave_too_is_blocked_once,
+    cancelling_again_leaves_a_later_evacuation_alone,
     a_silent_destination_is_replaced,
     a_vms_disks_go_to_one_host_and_stay_if_one_of_them_does,
 }
@@ -98,6 +102,50 @@ async fn an_evacuation_is_paused_resumed_and_cancelled(cluster: Cluster) {
             && count(&cancelled, MoveState::Aborted) > 0
     );
     assert_refused(cluster.client.resume_evacuation(&id).await, "has ended");
+}
+
+async fn what_has_not_left_is_still_counted_after_the_end(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.decline_handoffs(true);
+    let id = cluster.client.evacuate(&of("ash")).await.unwrap().id;
+    let cancelled = cluster.client.cancel_evacuation(&id).await.unwrap();
+    assert_eq!((cancelled.disks_left, cancelled.bytes_remaining), (1, ALLOCATED_BYTES));
+
+    let second = cluster.client.evacuate(&of("ash")).await.unwrap();
+    assert_eq!(cluster.client.evacuation(&id).await.unwrap().moves, cancelled.moves);
+    cluster.client.abort_move(second.moves[0].id).await.unwrap();
+    let failed = evacuation_until(&cluster, &second.id, |it| it.state.is_final()).await;
+    assert_eq!((failed.state, failed.disks_left), (EvacuationState::Failed, 1));
+    assert_eq!(failed.seconds_left, None);
+}
+
+async fn a_disk_whose_standby_must_leave_too_is_blocked_once(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.create("log", "ash").await;
+    cluster.protect("db", Some("aspen"), false).await;
+    cluster.agents["ash"].script(|it| it.standbys.iter_mut().for_each(|it| it.caught_up = false));
+    cluster.decline_handoffs(true);
+    let order = StartEvacuation { racks: vec!["a".to_owned()], ..Default::default() };
+    let id = cluster.client.evacuate(&order).await.unwrap().id;
+    cluster.client.abort_move(cluster.record("db").await.moving.unwrap().id).await.unwrap();
+
+    let blocked = cluster.client.evacuation(&id).await.unwrap().blocked;
+    assert_eq!(blocked, [Blocked { disk: name("db"), reason: "its move was aborted".to_owned() }]);
+}
+
+async fn cancelling_again_leaves_a_later_evacuation_alone(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    cluster.agents["ash"].script(|it| it.standbys.iter_mut().for_each(|it| it.caught_up = false));
+    let replacement = async || cluster.record("db").await.standby.unwrap().replacement;
+    let first = cluster.client.evacuate(&of("birch")).await.unwrap().id;
+    cluster.client.cancel_evacuation(&first).await.unwrap();
+    assert_eq!(replacement().await, None);
+
+    cluster.client.evacuate(&of("birch")).await.unwrap();
+    let seeding = until(&replacement).await;
+    cluster.client.cancel_evacuation(&first).await.unwrap();
+    assert_eq!(replacement().await, Some(seeding));
 }
 
 async fn a_silent_destination_is_replaced(cluster: Cluster) {

@@ -5,11 +5,13 @@ use std::process::{Command, Stdio};
 use reqwest::Method;
 use tidewater_api::agent::CopyState;
 use tidewater_api::*;
+use tidewater_ownership::Change;
 
 use crate::cluster::{Cluster, Kind, name, patiently, until};
 
 on_both_registries! {
     events_tell_a_moves_story_and_admit_to_gaps,
+    a_disk_that_is_rebuilt_in_place_is_not_said_to_have_moved,
     alerts_say_what_to_do_and_reach_the_metrics,
 }
 
@@ -38,6 +40,28 @@ async fn events_tell_a_moves_story_and_admit_to_gaps(mut cluster: Cluster) {
 
     cluster.replace_leader().await;
     assert!(cluster.client.events(Some(&news.cursor)).await.unwrap().missed);
+}
+
+async fn a_disk_that_is_rebuilt_in_place_is_not_said_to_have_moved(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), true).await;
+    cluster.decline_handoffs(true);
+    let cursor = cluster.client.events(None).await.unwrap().cursor;
+    let record = cluster.record("db").await;
+    cluster.agents["ash"].script(move |report| {
+        let owner = report.copies.iter_mut().filter(|it| it.copy == record.owner.copy);
+        owner.for_each(|it| it.state = CopyState::Missing);
+    });
+    let copy = until(async || cluster.record("db").await.rebuilding).await.copy;
+    let record = cluster.record("db").await;
+    let supplant = Change::Supplant { copy, from: record.epoch };
+    assert!(cluster.agents["ash"].swap(&record, supplant, &[]).await.unwrap().won);
+
+    let event = until(async || {
+        let events = cluster.client.events(Some(&cursor)).await.unwrap().events;
+        events.into_iter().find(|it| it.kind == EventKind::Disk)
+    });
+    assert_eq!(event.await.state, "rebuilt");
 }
 
 async fn alerts_say_what_to_do_and_reach_the_metrics(cluster: Cluster) {
