@@ -1,20 +1,15 @@
 //! Where a disk's guest plugs in.
 
-use std::time::Duration;
-
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::{Attachment, Disk};
 use tidewater_ownership::{Change, DiskName, HostName};
 use utoipa_axum::routes;
 
-use super::reply::{Reply, Routes, Shared};
+use super::reply::{REPORT_PATIENCE, Reply, Routes, Shared};
 use crate::controller::Caller;
 use crate::failure::Failure;
 use crate::view::Cluster;
-
-/// How long a host gets to report a new socket, or that a guest has left.
-const REPORT_PATIENCE: Duration = Duration::from_secs(5);
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(attach_disk, detach_disk))

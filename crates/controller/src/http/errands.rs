@@ -16,6 +16,13 @@ pub(super) struct Commission<'a> {
     id: u64,
 }
 
+pub(super) enum Progress {
+    Running,
+    Done(Result<Verified, String>),
+    /// With the rest of the soft state.
+    Forgotten,
+}
+
 impl<'a> Commission<'a> {
     pub(super) fn new(
         controller: &'a Controller,
@@ -32,9 +39,11 @@ impl<'a> Commission<'a> {
         })
     }
 
-    /// `None` if the errand is forgotten, and `Some(None)` while it runs.
-    pub(super) fn outcome(&self, cluster: &Cluster) -> Option<Option<Result<Verified, String>>> {
-        Some(cluster.fleet.errands.get(self.host)?.get(&self.id)?.outcome.clone())
+    pub(super) fn progress(&self, cluster: &Cluster) -> Progress {
+        match cluster.fleet.errands.get(self.host).and_then(|all| all.get(&self.id)) {
+            Some(pending) => pending.outcome.clone().map_or(Progress::Running, Progress::Done),
+            None => Progress::Forgotten,
+        }
     }
 }
 

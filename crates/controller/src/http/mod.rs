@@ -3,6 +3,7 @@
 mod access;
 mod agents;
 mod attachments;
+mod creation;
 mod dashboard;
 mod destination;
 mod disks;
@@ -13,6 +14,9 @@ mod hosts;
 mod metrics;
 mod monitoring;
 mod moves;
+mod racks;
+mod recovery;
+mod removal;
 mod reply;
 mod resizing;
 mod server;
@@ -49,7 +53,11 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
     ));
     OpenApiRouter::with_openapi(OpenApiBuilder::new().info(info).build())
         .merge(hosts::routes())
+        .merge(removal::routes())
+        .merge(racks::routes())
         .merge(disks::routes())
+        .merge(creation::routes())
+        .merge(recovery::routes())
         .merge(resizing::routes())
         .merge(attachments::routes())
         .merge(standbys::routes())

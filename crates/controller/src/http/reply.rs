@@ -1,6 +1,8 @@
 //! What all handlers take and give.
 
+use std::ops::Bound::{self, Excluded, Unbounded};
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -11,6 +13,8 @@ use tidewater_api::{Page, Paging, ProblemKind};
 use crate::controller::Controller;
 use crate::failure::{Answer, Failure};
 
+/// How long an answer waits for a host to report that it has done what the record says.
+pub(super) const REPORT_PATIENCE: Duration = Duration::from_secs(5);
 const PAGE_ITEMS_MAX: usize = 1000;
 
 pub(super) type Shared = State<Arc<Controller>>;
@@ -34,8 +38,7 @@ impl IntoResponse for Failure {
 pub(super) fn after<K>(
     paging: &Paging,
     parse: impl FnOnce(&str) -> Option<K>,
-) -> Answer<(std::ops::Bound<K>, std::ops::Bound<K>)> {
-    use std::ops::Bound::{Excluded, Unbounded};
+) -> Answer<(Bound<K>, Bound<K>)> {
     let Some(cursor) = &paging.after else { return Ok((Unbounded, Unbounded)) };
     let key = parse(cursor).ok_or_else(|| Failure::invalid("`after` must be a page's `next`"))?;
     Ok((Excluded(key), Unbounded))

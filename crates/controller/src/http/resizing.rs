@@ -7,9 +7,9 @@ use tidewater_api::{Disk, ResizeDisk, StandbyState};
 use tidewater_ownership::{Change, DiskName, Holder, Record};
 use utoipa_axum::routes;
 
-use super::disks::{REPORT_PATIENCE, check_size};
-use super::errands::Commission;
-use super::reply::{Reply, Routes, Shared};
+use super::creation::check_size;
+use super::errands::{Commission, Progress};
+use super::reply::{REPORT_PATIENCE, Reply, Routes, Shared};
 use crate::controller::{Caller, Controller};
 use crate::failure::{Answer, Failure};
 use crate::view::Cluster;
@@ -79,12 +79,12 @@ async fn expect_fit(controller: &Controller, record: &Record, size_bytes: u64) -
             |why: &str| Failure::conflict(format!("cannot grow {} on {host}: {why}", record.name));
         let errand = Commission::new(controller, host, Errand::Fit { copy: *copy, size_bytes })
             .ok_or_else(|| refuse("it is busy with too many others. Try again later"))?;
-        let outcome = controller.until(|cluster| match errand.outcome(cluster) {
-            Some(Some(outcome)) => Some(outcome.map(drop).map_err(|why| refuse(&why))),
-            Some(None) if cluster.is_up(host) => None,
-            Some(None) if *copy != record.owner.copy => Some(Ok(())),
-            Some(None) => Some(Err(refuse("it is down. Bring it back first"))),
-            None => Some(Err(Failure::unavailable("the leader has changed"))),
+        let outcome = controller.until(|cluster| match errand.progress(cluster) {
+            Progress::Done(outcome) => Some(outcome.map(drop).map_err(|why| refuse(&why))),
+            Progress::Running if cluster.is_up(host) => None,
+            Progress::Running if *copy != record.owner.copy => Some(Ok(())),
+            Progress::Running => Some(Err(refuse("it is down. Bring it back first"))),
+            Progress::Forgotten => Some(Err(Failure::unavailable("the leader has changed"))),
         });
         outcome.await?;
     }

@@ -1,7 +1,7 @@
 //! Disks as operators see them.
 
 use tidewater_api::agent::{CopyState, IMAGE_FILE, copy_directory};
-use tidewater_api::{CopyRole, Disk, DiskCopy, DiskFilter};
+use tidewater_api::{CopyRole, Disk, DiskCopy};
 use tidewater_ownership::{Holder, HostName, Record, Role};
 
 use super::Cluster;
@@ -63,15 +63,5 @@ impl Cluster {
     fn uri(&self, host: &HostName, export: impl std::fmt::Display) -> String {
         let address = self.catalog.hosts.get(host).map(|it| it.registration.nbd_address.as_str());
         format!("nbd://{}/{export}", address.unwrap_or(host.as_str()))
-    }
-
-    pub(crate) fn matches(record: &Record, filter: &DiskFilter) -> bool {
-        let is_on = |host: &HostName| {
-            record.copies().any(|(it, role)| it.host == *host && role != Role::Discarded)
-        };
-        filter.host.as_ref().is_none_or(is_on)
-            && (filter.vm.is_none() || filter.vm == record.vm)
-            && filter.standby.is_none_or(|wanted| wanted == record.standby.is_some())
-            && filter.prefix.as_ref().is_none_or(|prefix| record.name.as_str().starts_with(prefix))
     }
 }

@@ -1,0 +1,129 @@
+//! Making disks. A record is unborn until its owner has made the copy and claimed it.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::{Extension, Json};
+use tidewater_api::{CreateDisk, Disk, ImportDisk};
+use tidewater_device::DISK_BYTES_MAX;
+use tidewater_ownership::{DiskId, DiskName, Epoch, Holder, Origin, Record};
+use utoipa_axum::routes;
+
+use super::reply::{Reply, Routes, Shared};
+use crate::controller::{Caller, Controller};
+use crate::failure::{Answer, Failure};
+use crate::store::Edit;
+use crate::view::{Cluster, new_holder};
+
+const SECTOR_BYTES: u64 = 512;
+const PATH_BYTES_MAX: usize = 4096;
+const SERVING_PATIENCE: Duration = Duration::from_millis(500);
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(create_disk)).routes(routes!(import_disk))
+}
+
+/// Makes a thin disk of zeroes, and waits until its owner has claimed it.
+#[utoipa::path(post, path = "/v1/disks", tag = "disks", responses((status = OK, body = Disk)))]
+async fn create_disk(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Json(request): Json<CreateDisk>,
+) -> Reply<Disk> {
+    check_size(request.size_bytes)?;
+    let CreateDisk { name, size_bytes, host, vm } = request;
+    let record = conceive(name, size_bytes, Origin::Zeroes, new_holder(&host), vm)?;
+    bear(&controller, &caller, &record).await.map(Json)
+}
+
+/// Adopts a raw image on a host, in place.
+#[utoipa::path(post, path = "/v1/imports", tag = "disks", responses((status = OK, body = Disk)))]
+async fn import_disk(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Json(request): Json<ImportDisk>,
+) -> Reply<Disk> {
+    let ImportDisk { name, path, host, vm } = request;
+    if !path.is_absolute() || path.as_os_str().len() > PATH_BYTES_MAX {
+        return Err(Failure::invalid(format!("give the image's absolute path on {host}")));
+    }
+    let owner = new_holder(&host);
+    let record = conceive(name, 0, Origin::Import { copy: owner.copy, path }, owner, vm)?;
+    bear(&controller, &caller, &record).await.map(Json)
+}
+
+pub(super) fn check_size(size_bytes: u64) -> Answer<()> {
+    if size_bytes == 0 || size_bytes > DISK_BYTES_MAX || !size_bytes.is_multiple_of(SECTOR_BYTES) {
+        return Err(Failure::invalid(format!(
+            "a disk cannot have {size_bytes} bytes: give a multiple of 512, from 512 up to 64T"
+        )));
+    }
+    Ok(())
+}
+
+pub(super) fn conceive(
+    name: DiskName,
+    size_bytes: u64,
+    origin: Origin,
+    owner: Holder,
+    vm: Option<String>,
+) -> Answer<Record> {
+    vm.as_deref().map(str::parse::<DiskName>).transpose().map_err(Failure::invalid)?;
+    // The time in the id is the disk's age.
+    Ok(Record { vm, ..Record::new(DiskId::now_v7(), name, size_bytes, origin, owner) })
+}
+
+async fn bear(controller: &Controller, caller: &Caller, record: &Record) -> Answer<Disk> {
+    controller.await_hosts().await;
+    let id = controller.decide(caller, |cluster| {
+        cluster.expect_usable(&record.owner.host)?;
+        Ok((insertion(cluster, record)?, record.id))
+    });
+    birth(controller, id.await?, &record.name).await
+}
+
+pub(super) fn insertion(cluster: &Cluster, record: &Record) -> Answer<Edit> {
+    let (name, host) = (&record.name, &record.owner.host);
+    if cluster.catalog.names.contains_key(name) {
+        return Err(Failure::conflict(format!(
+            "disk {name} already exists. Choose another name, or delete that disk first"
+        )));
+    }
+    if let Some(path) = record.imported_path(record.owner.copy) {
+        let uses_it = |other: &Record| {
+            other
+                .copies()
+                .any(|(it, _)| it.host == *host && other.imported_path(it.copy) == Some(path))
+        };
+        if let Some(other) = cluster.catalog.on_host(host).find(|it| !it.deleted && uses_it(it)) {
+            let (path, other) = (path.display(), &other.name);
+            return Err(Failure::conflict(format!(
+                "{path} is a copy of disk {other}. Import another file"
+            )));
+        }
+    }
+    cluster.expect_thawed(record)?;
+    Ok(cluster.edit().expect(host, Some(cluster.host_entry(host)?)).create(record))
+}
+
+/// Waits until the owner has claimed the disk, or the leader has given it up.
+pub(super) async fn birth(controller: &Controller, id: DiskId, name: &DiskName) -> Answer<Disk> {
+    let outcome = controller.until(|cluster| match cluster.catalog.disks.get(&id) {
+        Some(record) if record.epoch > Epoch::UNBORN => Some(Ok(())),
+        Some(record) if !record.deleted => None,
+        _ => {
+            let why = cluster.fleet.stillbirth(id).unwrap_or("it was deleted. See its host's log");
+            Some(Err(Failure::conflict(format!("cannot make disk {name}: {why}"))))
+        }
+    });
+    outcome.await?;
+    once_serving(controller, name).await
+}
+
+/// A disk that has just got an owner, which is given a moment to report that it serves.
+pub(super) async fn once_serving(controller: &Controller, name: &DiskName) -> Answer<Disk> {
+    let is_serving =
+        |it: &Cluster| it.catalog.named(name).is_none_or(|record| it.is_serving(record));
+    controller.briefly(SERVING_PATIENCE, is_serving).await;
+    controller.settled_disk(name).await
+}

@@ -1,0 +1,91 @@
+//! Making a new, older disk from what is left of another.
+
+use axum::extract::{Path, State};
+use axum::{Extension, Json};
+use jiff::Timestamp;
+use tidewater_api::agent::CopyState;
+use tidewater_api::{CopyRole, Disk, RecoverDisk, RecoveredFrom};
+use tidewater_ownership::{DiskName, Holder, HostName, Origin, Record, Retired};
+use utoipa_axum::routes;
+
+use super::creation::{birth, conceive, insertion};
+use super::reply::{Reply, Routes, Shared};
+use crate::clock;
+use crate::controller::Caller;
+use crate::failure::{Answer, Failure};
+use crate::view::{Cluster, new_holder};
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(recover_disk))
+}
+
+/// Makes a new disk from the standby's point, or from a stale or quarantined copy.
+#[utoipa::path(post, path = "/v1/disks/{disk}/recover", tag = "disks", params(("disk" = String, Path)),
+    responses((status = OK, body = Disk)))]
+async fn recover_disk(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(disk): Path<DiskName>,
+    Json(request): Json<RecoverDisk>,
+) -> Reply<Disk> {
+    controller.await_hosts().await;
+    let decision = controller.decide(&caller, |cluster| {
+        let old = cluster.record(&disk)?;
+        let (source, from) = choose_source(cluster, old, request.from.as_ref())?;
+        cluster.expect_up(&source.host)?;
+        let origin = Origin::Recovery { from: source.copy };
+        let (name, owner) = (request.new_name.clone(), new_holder(&source.host));
+        let new = conceive(name, old.size_bytes, origin, owner, None)?;
+        // Rewriting the old record makes whoever is about to discard the source look again.
+        Ok((insertion(cluster, &new)?.replace(&old.id, Some(old), &old.value), (new.id, from)))
+    });
+    let (id, from) = decision.await?;
+    let disk = birth(&controller, id, &request.new_name).await?;
+    Ok(Json(Disk { recovered_from: Some(from), ..disk }))
+}
+
+/// The standby's point comes first. Any other copy must be asked for, by its host.
+fn choose_source<'a>(
+    cluster: &Cluster,
+    record: &'a Record,
+    from: Option<&HostName>,
+) -> Answer<(&'a Holder, RecoveredFrom)> {
+    let standby = record.standby.as_ref().map(|it| &it.holder);
+    let standby = standby.filter(|it| from.is_none_or(|from| it.host == *from));
+    if let Some(standby) = standby.filter(|it| cluster.is_seeded(record, it)) {
+        return Ok(described(standby, CopyRole::Standby, cluster.point_taken_at(standby)));
+    }
+    let owner_state = cluster.copy_report(&record.owner).map(|it| it.state);
+    let is_shut = matches!(owner_state, Some(CopyState::Quarantined | CopyState::Stale));
+    if is_shut && from == Some(&record.owner.host) {
+        return Ok(described(&record.owner, CopyRole::Owner, None));
+    }
+    let is_stale = |it: &&Retired| it.owned.is_some() && !it.discard;
+    let stale = record.retired.iter().filter(is_stale).filter(|it| !cluster.is_missing(&it.holder));
+    let named = stale.clone().filter(|it| Some(&it.holder.host) == from);
+    if let Some(newest) = named.max_by_key(|it| it.owned) {
+        let retired_at = clock::from_unix_seconds(newest.since);
+        return Ok(described(&newest.holder, CopyRole::Stale, Some(retired_at)));
+    }
+
+    let why = match (standby, from) {
+        (Some(_), _) => "its standby is still seeding, so it has no point".to_owned(),
+        (None, Some(host)) => format!("{host} holds no stale copy of it"),
+        (None, None) => "it has no standby".to_owned(),
+    };
+    let hosts: Vec<_> = stale.map(|it| it.holder.host.as_str()).collect();
+    let advice = match hosts[..] {
+        [] => "No host has a stale copy for --from".to_owned(),
+        _ => format!("--from can name a stale copy, on {}", hosts.join(" or ")),
+    };
+    Err(Failure::conflict(format!("cannot recover {}: {why}. {advice}", record.name)))
+}
+
+fn described(
+    source: &Holder,
+    role: CopyRole,
+    point_taken_at: Option<Timestamp>,
+) -> (&Holder, RecoveredFrom) {
+    let age_seconds = point_taken_at.map(|at| clock::age(at).as_secs_f64());
+    (source, RecoveredFrom { host: source.host.clone(), role, point_taken_at, age_seconds })
+}
