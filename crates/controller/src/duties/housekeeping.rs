@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jiff::SignedDuration;
-use tidewater_ownership::{Change, HostName, Position, Retired, Role};
+use tidewater_ownership::{Change, HostName, Position, Retired};
 use tidewater_registry::Transaction;
 use tokio::time::sleep;
 
@@ -58,9 +58,7 @@ fn forget_ended_moves(Cluster { catalog, fleet, .. }: &mut Cluster) {
 
 /// Never lower than what is stored, since that is part of what was witnessed.
 fn witness(cluster: &Cluster, host: &HostName) -> Option<Edit> {
-    let copies = cluster.catalog.on_host(host).flat_map(|record| record.copies());
-    let live = copies
-        .filter(|(it, role)| it.host == *host && !matches!(role, Role::Retired | Role::Discarded));
+    let live = cluster.catalog.live_copies_on(host);
     let positions = live.filter_map(|(holder, _)| Some((holder.copy, cluster.witnessed(holder)?)));
     let entry = WitnessEntry(positions.filter(|(_, at)| *at > Position::default()).collect());
     let stored = cluster.catalog.witnesses.get(host);

@@ -123,8 +123,9 @@ fn regrant(controller: &Controller, granted_at: &mut Instant) {
                     current.get(host).is_none_or(|old| old.abs_diff(*new) > new.max(old) / divisor)
                 })
         };
+        let is_due = granted_at.elapsed() >= REGRANT_INTERVAL;
         // All change together, so that a rack's grants never add up to more than its cap.
-        if !(differs_by(3) || differs_by(10) && granted_at.elapsed() >= REGRANT_INTERVAL) {
+        if !differs_by(if is_due { 10 } else { 3 }) {
             return;
         }
         let former = std::mem::replace(current, grants);

@@ -139,10 +139,6 @@ fn conclusion(cluster: &Cluster, evacuation: &Versioned<EvacuationEntry>) -> Opt
     let state = if error.is_some() { EvacuationState::Failed } else { EvacuationState::Completed };
     let ended_at = Some(Timestamp::now());
     let ended = EvacuationEntry { state, error, ended_at, ..evacuation.value.clone() };
-    Some(
-        cluster
-            .edit()
-            .replace(id, Some(evacuation), &ended)
-            .note(format!("evacuation {id} is {state}")),
-    )
+    let edit = cluster.edit().replace(id, Some(evacuation), &ended);
+    Some(edit.note(format!("evacuation {id} is {state}")))
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use jiff::Timestamp;
-use tidewater_api::{Blocked, Evacuation, EvacuationState, Move, MoveState, StartEvacuation};
+use tidewater_api::{Blocked, Evacuation, EvacuationState, StartEvacuation};
 use tidewater_ownership::{Change, Standby};
 use utoipa_axum::routes;
 
@@ -13,9 +13,8 @@ use super::reply::{Reply, Routes, Shared};
 use crate::controller::{Caller, Controller};
 use crate::duties::plan_once;
 use crate::failure::{Answer, Failure};
-use crate::planner::{self, Wait};
-use crate::store::{EvacuationEntry, MoveEntry};
-use crate::view::{Cluster, GIVE_UP_SECONDS, new_move};
+use crate::store::EvacuationEntry;
+use crate::view::{Cluster, GIVE_UP_SECONDS};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -57,7 +56,7 @@ async fn evacuate(
 ) -> Reply<Evacuation> {
     controller.await_hosts().await;
     if request.dry_run {
-        return controller.read_current(|it| Ok(Json(rehearse(it, &propose(it, &request)?)))).await;
+        return controller.read_current(|it| Ok(Json(it.rehearse(&propose(it, &request)?)))).await;
     }
     let decision = controller.decide(&caller, |cluster| {
         let entry = propose(cluster, &request)?;
@@ -72,7 +71,7 @@ async fn evacuate(
                 "{host} is already part of evacuation {id}. Leave it out"
             )));
         }
-        if let Some(Blocked { disk, reason }) = rehearse(cluster, &entry).blocked.first() {
+        if let Some(Blocked { disk, reason }) = cluster.rehearse(&entry).blocked.first() {
             return Err(Failure::conflict(format!("cannot evacuate {disk}, since {reason}")));
         }
         let note = format!("evacuation {} of {:?} is ordered", entry.id, entry.hosts);
@@ -118,30 +117,6 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> Answer<EvacuationEnt
         ended_at: None,
         error: None,
     })
-}
-
-/// What the planner would do first, with nothing changed.
-fn rehearse(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuation {
-    let (sites, disks) = cluster.snapshot(Some(entry));
-    let mut plan = planner::plan(sites.clone(), disks);
-    let remains = cluster.remains(entry);
-    let mut rehearsal = Evacuation { state: EvacuationState::Planned, ..cluster.evacuation(entry) };
-    plan.disks.retain(|disk| remains.disks.contains_key(&disk.id));
-    plan.disks.sort_by_key(|disk| disk.job.as_ref().map(|job| job.rank));
-    rehearsal.moves.extend(plan.disks.iter().filter_map(|disk| {
-        let record = remains.disks.get(&disk.id).filter(|record| record.moving.is_none())?;
-        let job = new_move(record, &disk.job.as_ref()?.to);
-        let shown = cluster.show_move(&MoveEntry::new(record, job, None));
-        Some(Move { state: MoveState::Queued, bytes_remaining: disk.allocated_bytes, ..shown })
-    }));
-    for (disk, wait) in &plan.waiting {
-        if let Some(record) = remains.disks.get(disk).or(remains.standbys.get(disk))
-            && matches!(wait, Wait::NoDestination(_) | Wait::NoStandbyHost(_))
-        {
-            rehearsal.blocked.push(Blocked { disk: record.name.clone(), reason: wait.to_string() });
-        }
-    }
-    Evacuation { seconds_left: planner::seconds_left(&sites, &plan.disks), ..rehearsal }
 }
 
 /// Admits no more moves. Those that were admitted carry on.
@@ -208,13 +183,8 @@ async fn set_state(
         }
         let ended_at = entry.ended_at.or(state.is_final().then(Timestamp::now));
         let changed = EvacuationEntry { state, ended_at, ..entry.value.clone() };
-        Ok((
-            cluster
-                .edit()
-                .replace(id, Some(entry), &changed)
-                .note(format!("evacuation {id} is {state}")),
-            (),
-        ))
+        let edit = cluster.edit().replace(id, Some(entry), &changed);
+        Ok((edit.note(format!("evacuation {id} is {state}")), ()))
     });
     decision.await
 }

@@ -6,7 +6,9 @@ use std::str::FromStr;
 
 use jiff::Timestamp;
 use tidewater_api::agent::{RegistryMark, Revocation};
-use tidewater_ownership::{CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Origin, Record};
+use tidewater_ownership::{
+    CopyId, DiskId, DiskName, Epoch, Holder, HostName, MoveId, Origin, Record, Role,
+};
 use tidewater_registry::Revision;
 
 use super::entries::*;
@@ -166,6 +168,14 @@ impl Catalog {
     /// Every record that names a copy on `host`, or is attached to it.
     pub(crate) fn on_host(&self, host: &HostName) -> impl Iterator<Item = &Versioned<Record>> {
         self.records(self.index.by_host.get(host).into_iter().flatten())
+    }
+
+    /// The owners, standbys and incoming copies on `host`.
+    pub(crate) fn live_copies_on(&self, host: &HostName) -> impl Iterator<Item = (&Holder, Role)> {
+        let copies = self.on_host(host).flat_map(|record| record.copies());
+        copies.filter(move |(holder, role)| {
+            holder.host == *host && !matches!(role, Role::Retired | Role::Discarded)
+        })
     }
 
     pub(crate) fn count_on(&self, host: &HostName) -> usize {

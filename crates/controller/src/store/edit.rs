@@ -32,10 +32,6 @@ impl Edit {
         edit.expect(Generation::ID, generation)
     }
 
-    pub(crate) fn of(catalog: &Catalog) -> Self {
-        Self::new(catalog.generation.as_ref())
-    }
-
     /// Requires an entry to be as it was read, or still absent.
     pub(crate) fn expect<T: Entry>(mut self, id: &T::Id, read: Option<&Versioned<T>>) -> Self {
         self.transaction = self.transaction.if_unchanged(T::key(id), read.map(|it| it.version));

@@ -115,11 +115,7 @@ impl Cluster {
     fn check_host(&self, host: &HostName, firing: &mut Firing) {
         let is_expected = self.catalog.hosts.get(host).is_some_and(|entry| entry.cordoned)
             && !self.is_up(host)
-            && self.catalog.on_host(host).flat_map(|record| record.copies()).all(
-                |(holder, role)| {
-                    holder.host != *host || matches!(role, Role::Retired | Role::Discarded)
-                },
-            );
+            && self.catalog.live_copies_on(host).next().is_none();
         if self.is_known_down(host) && !is_expected {
             let message = format!("{host} has stopped reporting. Check its agent and its network");
             firing.about_host(AlertKind::HostDown, Some(host), message);
@@ -166,12 +162,8 @@ impl Cluster {
             }
             _ => return,
         };
-        firing.about_disk(
-            kind,
-            record,
-            host,
-            format!("the copy of {disk} on {host} {what}. {advice}"),
-        );
+        let message = format!("the copy of {disk} on {host} {what}. {advice}");
+        firing.about_disk(kind, record, host, message);
     }
 
     fn check_standby(&self, record: &Record, standby: &Holder, firing: &mut Firing) {

@@ -6,8 +6,9 @@ use tidewater_api::{Blocked, Evacuation, EvacuationState, Move, MoveState};
 use tidewater_ownership::{DiskId, HostName, Record};
 
 use super::Cluster;
+use super::revise::new_move;
 use crate::failure::{Answer, Failure};
-use crate::planner;
+use crate::planner::{self, Wait};
 use crate::store::{EvacuationEntry, MoveEntry, Versioned};
 
 #[derive(Debug, Default)]
@@ -89,6 +90,34 @@ impl Cluster {
             ended_at: entry.ended_at,
             error: entry.error.clone(),
         }
+    }
+
+    /// What the planner would do first, with nothing changed.
+    pub(crate) fn rehearse(&self, entry: &EvacuationEntry) -> Evacuation {
+        let (sites, disks) = self.snapshot(Some(entry));
+        let mut plan = planner::plan(sites.clone(), disks);
+        let remains = self.remains(entry);
+        plan.disks.retain(|disk| remains.disks.contains_key(&disk.id));
+        plan.disks.sort_by_key(|disk| disk.job.as_ref().map(|job| job.rank));
+        let queued = plan.disks.iter().filter_map(|disk| {
+            let record = remains.disks.get(&disk.id).filter(|record| record.moving.is_none())?;
+            let job = new_move(record, &disk.job.as_ref()?.to);
+            let shown = self.show_move(&MoveEntry::new(record, job, None));
+            Some(Move { state: MoveState::Queued, bytes_remaining: disk.allocated_bytes, ..shown })
+        });
+        let homeless = plan.waiting.iter().filter_map(|(disk, wait)| {
+            let record = remains.disks.get(disk).or(remains.standbys.get(disk))?;
+            matches!(wait, Wait::NoDestination(_) | Wait::NoStandbyHost(_))
+                .then(|| Blocked { disk: record.name.clone(), reason: wait.to_string() })
+        });
+        let mut rehearsal = Evacuation {
+            state: EvacuationState::Planned,
+            seconds_left: planner::seconds_left(&sites, &plan.disks),
+            ..self.evacuation(entry)
+        };
+        rehearsal.moves.extend(queued);
+        rehearsal.blocked.extend(homeless);
+        rehearsal
     }
 
     /// Until it ends, these include the moves that operators have started themselves.

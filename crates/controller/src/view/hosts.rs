@@ -12,8 +12,8 @@ use crate::store::HostEntry;
 impl Cluster {
     pub(crate) fn host(&self, name: &HostName, entry: &HostEntry) -> Host {
         let (mut disks, mut standbys, mut incoming) = (0, 0, 0);
-        for (holder, role) in self.catalog.on_host(name).flat_map(|record| record.copies()) {
-            let is = |wanted| u64::from(holder.host == *name && role == wanted);
+        for (_, role) in self.catalog.live_copies_on(name) {
+            let is = |wanted| u64::from(role == wanted);
             disks += is(Role::Owner);
             standbys += is(Role::Standby);
             incoming += is(Role::Incoming);

@@ -3,6 +3,7 @@
 mod alerts;
 mod disks;
 mod evacuations;
+mod grants;
 mod hosts;
 mod moves;
 mod news;

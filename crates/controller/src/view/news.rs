@@ -102,13 +102,12 @@ impl Cluster {
                 self.announce_move(id, state);
             }
         }
-        let hosts =
-            self.fleet.hosts.keys().map(|host| (host, self.fleet.announced_up.contains(host)));
-        let turned =
-            hosts.filter(
-                |(host, was_up)| if *was_up { self.is_known_down(host) } else { self.is_up(host) },
-            );
-        for host in turned.map(|(host, _)| host.clone()).collect::<Vec<_>>() {
+        let has_turned = |host: &&HostName| match self.fleet.announced_up.contains(*host) {
+            true => self.is_known_down(host),
+            false => self.is_up(host),
+        };
+        let turned: Vec<_> = self.fleet.hosts.keys().filter(has_turned).cloned().collect();
+        for host in turned {
             let was_up = self.fleet.announced_up.remove(&host);
             if !was_up {
                 self.fleet.announced_up.insert(host.clone());

@@ -3,13 +3,10 @@
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use tidewater_api::agent::{Orders, RackGrant};
+use tidewater_api::agent::Orders;
 use tidewater_ownership::{CopyId, HostName, Position, Role};
 
 use super::Cluster;
-
-/// What a host that sends nothing out of its capped rack may use until the next grant.
-const IDLE_GRANT_DIVISOR: u64 = 100;
 
 impl Cluster {
     /// The token is a hash of the contents, so it means the same to the next leader.
@@ -38,23 +35,6 @@ impl Cluster {
         orders.revoked.iter().for_each(|it| (&it.name, it.at_unix_seconds).hash(&mut hasher));
         orders.token = hasher.finish();
         orders
-    }
-
-    fn rack_grant<'a>(
-        &self,
-        host: &HostName,
-        peers: impl Iterator<Item = &'a HostName>,
-    ) -> Option<RackGrant> {
-        let rack = self.catalog.rack_of(host)?;
-        let cap = self.catalog.racks.get(rack)?.uplink_bytes_per_second;
-        let granted = self.fleet.grants.get(host).copied().unwrap_or(cap / IDLE_GRANT_DIVISOR);
-        Some(RackGrant {
-            bytes_per_second: granted.min(cap).max(1),
-            other_racks: peers
-                .filter(|it| self.catalog.rack_of(it) != Some(rack))
-                .cloned()
-                .collect(),
-        })
     }
 
     fn witnessed_on(&self, host: &HostName) -> BTreeMap<CopyId, Position> {

@@ -39,7 +39,7 @@ pub(crate) fn new_move(record: &Record, to: &HostName) -> Move {
 
 impl Cluster {
     pub(crate) fn edit(&self) -> Edit {
-        Edit::of(&self.catalog)
+        Edit::new(self.catalog.generation.as_ref())
     }
 
     /// [`Edit::change`], with what this controller has heard of the moves.

@@ -1,12 +1,12 @@
 //! The cluster in the planner's terms.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::BTreeMap;
 
 use tidewater_api::{EvacuationState, MoveState};
 use tidewater_ownership::{Epoch, HostName, Record};
 
 use super::Cluster;
-use crate::planner::{Demand, Disk, Job, Order, Site, Sites, Stage, share_uplink};
+use crate::planner::{Disk, Job, Order, Site, Sites, Stage};
 use crate::store::EvacuationEntry;
 
 impl Cluster {
@@ -112,13 +112,11 @@ impl Cluster {
     }
 
     fn siblings_host(&self, record: &Record) -> Option<HostName> {
-        let hosts =
-            self.catalog.of_vm(record.vm.as_ref()?).filter(|it| it.id != record.id).map(|it| {
-                it.moving
-                    .as_ref()
-                    .filter(|job| job.admitted)
-                    .map_or(&it.owner.host, |job| &job.to.host)
-            });
+        let siblings = self.catalog.of_vm(record.vm.as_ref()?).filter(|it| it.id != record.id);
+        let hosts = siblings.map(|sibling| match &sibling.moving {
+            Some(job) if job.admitted => &job.to.host,
+            _ => &sibling.owner.host,
+        });
         hosts.filter(|host| **host != record.owner.host).min().cloned()
     }
 
@@ -149,61 +147,6 @@ impl Cluster {
             }
         }
         (sites, disks.into_values().collect())
-    }
-
-    /// For each capped rack, the share of every host that sends out of it.
-    pub(crate) fn rack_grants(&self) -> HashMap<HostName, u64> {
-        if self.catalog.racks.is_empty() {
-            return HashMap::new();
-        }
-        let mut demands = BTreeMap::<(&str, u64), BTreeMap<&HostName, Demand>>::new();
-        let mut want = |from, to: &HostName, standbys: u64, moves: u64| {
-            let rack =
-                self.catalog.rack_of(from).filter(|rack| self.catalog.rack_of(to) != Some(rack))?;
-            let cap = self.catalog.racks.get(rack)?.uplink_bytes_per_second;
-            let link =
-                self.catalog.hosts.get(from)?.registration.uplink_bytes_per_second.unwrap_or(cap);
-            let demand = demands.entry((rack, cap)).or_default().entry(from).or_default();
-            demand.standbys = demand.standbys.saturating_add(standbys).min(link);
-            demand.moves = demand.moves.saturating_add(moves).min(link);
-            Some(())
-        };
-        // A steady stream gets half as much again as it uses, so that it can grow.
-        let steady = |rate: u64| rate.saturating_add(rate / 2).saturating_add(1 << 16);
-        for (record, job) in self.moves_under_way() {
-            if job.admitted && self.is_up(&record.owner.host) {
-                let wanted = match self.move_report(record, job) {
-                    Some(report) if report.peer_silent_seconds >= 1.0 => steady(0),
-                    Some(report) if self.move_state(record, job) == MoveState::Ready => {
-                        steady(report.copy_bytes_per_second.max(report.dirty_bytes_per_second))
-                    }
-                    _ => job.limit_bytes_per_second.unwrap_or(u64::MAX),
-                };
-                want(&record.owner.host, &job.to.host, 0, wanted);
-            }
-        }
-        let capped = self.catalog.hosts.iter().filter_map(|(host, entry)| {
-            self.catalog.racks.contains_key(&entry.registration.rack).then_some(host)
-        });
-        let capped: HashSet<_> = capped.collect();
-        let protected = self.catalog.records(&self.catalog.index.protected);
-        for record in protected.filter(|record| capped.contains(&record.owner.host)) {
-            for holder in record.standby_holders().filter(|_| self.is_up(&record.owner.host)) {
-                let rate = self.standby_report(record, holder).map_or(0, |it| it.bytes_per_second);
-                let (standbys, bulk) = match self.standby_report(record, holder) {
-                    _ if !self.is_up(&holder.host) => (steady(0), 0),
-                    Some(report) if report.caught_up => (steady(rate), 0),
-                    Some(report) if report.seeded == Some(true) => (u64::MAX, 0),
-                    _ => (0, u64::MAX),
-                };
-                want(&record.owner.host, &holder.host, standbys, bulk);
-            }
-        }
-        let shares = demands.into_iter().flat_map(|((_, cap), hosts)| {
-            let grants = share_uplink(cap, &hosts.values().copied().collect::<Vec<_>>());
-            hosts.into_keys().cloned().zip(grants)
-        });
-        shares.collect()
     }
 }
 
