@@ -58,6 +58,7 @@ fn pretended_copy(record: &Record, disk: DiskId, copy: CopyId) -> CopyReport {
         write_bytes_per_second: u64::MAX,
         writes_per_second: u64::MAX,
         flushes_per_second: u64::MAX,
+        opening: 0,
         bytes_received: u64::MAX,
         point_taken_at: Some(u64::MAX),
         unbroken_since: Some(Epoch(u64::MAX)),
