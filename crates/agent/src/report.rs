@@ -58,7 +58,7 @@ pub(crate) async fn keep_reporting(
             witnessing = None;
         }
         let mut report = reporter.measure();
-        let (interval, copies) = (interval(&report), reporter.abridge(&mut report));
+        let (mut interval, copies) = (interval(&report), reporter.abridge(&mut report));
         store_seen(report.seen);
         match context.client.report(context.name(), &report).await {
             Ok(receipt) => {
@@ -71,6 +71,10 @@ pub(crate) async fn keep_reporting(
                     continue;
                 }
                 reporter.told = Some(copies);
+                let outset = |id| reporter.host.copies().iter().find_map(|it| it.outset_of(id));
+                if context.tallies.keep(receipt.tallies, outset) {
+                    interval = BUSY_INTERVAL;
+                }
                 *context.reported_at.lock() = Some(Instant::now());
             }
             Err(
@@ -188,6 +192,7 @@ impl Reporter {
             changed_since: None,
             copies: Vec::new(),
             moves: Vec::new(),
+            tallies: context.tallies.stored(),
             standbys: Vec::new(),
             errands: host.errands.lock().iter().filter_map(ended).collect(),
         };

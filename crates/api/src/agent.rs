@@ -65,6 +65,9 @@ pub struct Report {
     pub copies: Vec<CopyReport>,
     /// The moves that leave this host, and those that were completed in the last few seconds.
     pub moves: Vec<MoveReport>,
+    /// What this host has on disk of [`Receipt::tallies`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub tallies: BTreeMap<MoveId, Tally>,
     /// The standbys of the disks that this host owns.
     pub standbys: Vec<StandbyReport>,
     /// Repeated for as long as the orders list the errand.
@@ -93,6 +96,9 @@ pub struct Receipt {
     /// The registry's. The next report may be taken as all that the host has won in earlier ones.
     #[serde(default)]
     pub generation: u64,
+    /// The counts that this host should keep for the next leader, in place of those that it has.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub tallies: BTreeMap<MoveId, Tally>,
 }
 
 /// One for each copy on the host, and one for each that the orders expect and the host lacks.

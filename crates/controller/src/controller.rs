@@ -253,6 +253,12 @@ impl Controller {
         .await;
     }
 
+    /// Likewise, before moves are shown: an earlier leader may have shown higher counts.
+    pub(crate) async fn await_tallies(&self) {
+        self.await_figures().await;
+        self.await_reports(Cluster::has_heard_keepers).await;
+    }
+
     /// A disk as the catalog has it, once a swap of its roles has settled.
     pub(crate) async fn settled_disk(&self, name: &DiskName) -> Answer<Disk> {
         self.until(|cluster| match cluster.record(name) {

@@ -166,6 +166,12 @@ impl Mirror {
         self.peer
     }
 
+    /// Before the first stream: this much is known to have been sent, whatever the ledger says.
+    pub fn count_from(&self, bytes_sent: u64) {
+        let mut gauges = self.gauges.lock();
+        gauges.bytes_sent = gauges.bytes_sent.max(bytes_sent);
+    }
+
     pub fn wish(&self, wishes: Wishes) {
         self.wishes.send_replace(wishes);
     }

@@ -104,6 +104,18 @@ pub struct Tally {
     pub pause_micros: u64,
 }
 
+impl Tally {
+    /// Each figure only ever rises, so of two accounts the higher is the later.
+    #[must_use]
+    pub fn higher(self, other: Self) -> Self {
+        Self {
+            passes: self.passes.max(other.passes),
+            bytes_sent: self.bytes_sent.max(other.bytes_sent),
+            pause_micros: self.pause_micros.max(other.pause_micros),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Standby {
     pub holder: Holder,

@@ -22,6 +22,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::config::Config;
+use crate::tallies::Tallies;
 
 const STARTS_AT_ONCE: usize = 3;
 
@@ -42,6 +43,7 @@ pub(crate) struct Context {
     pub reports_to: Mutex<u64>,
     /// The newest state of the registry that this host has seen.
     pub seen: Mutex<RegistryMark>,
+    pub tallies: Arc<Tallies>,
     /// A turn to open or claim a copy. Without turns, a start takes a thread for every disk.
     pub start_turns: Semaphore,
     pub links: Links,
@@ -58,6 +60,7 @@ impl Context {
         seen: RegistryMark,
     ) -> Self {
         Self {
+            tallies: Arc::new(Tallies::open(&config.data)),
             links: Links::new(Link::new(config.uplink)),
             config,
             security,

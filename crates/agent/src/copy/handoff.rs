@@ -25,7 +25,14 @@ pub(super) fn align(copy: &Arc<Copy>, record: &Record) {
     departure.take_if(|it| job.is_none_or(|job| (job.id, &job.to) != (it.id, &it.to)));
     let Some(job) = job.filter(|_| departure.is_none()) else { return };
     let Some(mirror) = copy.mirror(job.to.copy) else { return };
-    let bytes_before = if record.is_promotion(job) { mirror.gauges().bytes_sent } else { 0 };
+    let tallies = &copy.context.tallies;
+    let bytes_before = match tallies.bytes_before(job) {
+        Some(stored) => stored,
+        None if record.is_promotion(job) => {
+            mirror.gauges().bytes_sent.saturating_sub(tallies.bytes_sent(job))
+        }
+        None => 0,
+    };
     let (id, to) = (job.id, job.to.clone());
     let handoff = Handoff {
         copy: Arc::clone(copy),

@@ -55,6 +55,11 @@ fn start(copy: &Arc<Copy>, to: &Holder, record: &Record) -> Arc<Mirror> {
     let purpose =
         if record.role(to.copy) == Some(Role::Standby) { Purpose::Standby } else { Purpose::Move };
     let mirror = Arc::new(Mirror::new(&copy.volume, to.copy, purpose));
+    if let Some(job) = record.moving.as_ref().filter(|job| job.to == *to) {
+        let tallies = &copy.context.tallies;
+        let bytes_before = tallies.bytes_before(job).unwrap_or(0);
+        mirror.count_from(bytes_before.saturating_add(tallies.bytes_sent(job)));
+    }
     let (error, stop) = (Arc::default(), copy.stopped.child_token());
     let sender = Sender {
         copy: Arc::clone(copy),

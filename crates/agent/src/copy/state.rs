@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::context::{Context, News};
 use crate::greeting::{Greeting, Wish};
+use crate::tallies::Outset;
 
 #[derive(Debug)]
 pub(crate) struct Copy {
@@ -141,6 +142,13 @@ impl Copy {
 
     pub(super) fn mirror(&self, peer: CopyId) -> Option<Arc<Mirror>> {
         self.outgoing.lock().get(&peer).map(|outgoing| Arc::clone(&outgoing.mirror))
+    }
+
+    /// If the move is taking the disk from this copy.
+    pub(crate) fn outset_of(&self, id: MoveId) -> Option<Outset> {
+        let departure = self.departure.lock();
+        let Departure { to, bytes_before, .. } = departure.as_ref().filter(|it| it.id == id)?;
+        Some(Outset { peer: to.copy, bytes_before: *bytes_before })
     }
 
     pub(super) fn greeting(&self, to: &Holder, wish: Wish) -> Greeting {

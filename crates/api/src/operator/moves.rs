@@ -15,10 +15,10 @@ pub struct Move {
     pub to: HostName,
     pub state: MoveState,
     pub passes: u64,
-    /// All that the move has put on the wire, across restarts.
+    /// All that the move has put on the wire, across restarts. It trails a little under way.
     pub bytes_sent: u64,
     pub bytes_remaining: u64,
-    /// The leader has changed, and has not heard from the source since: figures may be too low.
+    /// The leader has changed, and has yet to hear from hosts that may know of higher figures.
     #[serde(default)]
     pub is_unheard: bool,
     /// How long the guest waited for the handoff. 0 until then.

@@ -39,5 +39,6 @@ fn receive(
         }
     }
     let generation = catalog.mark().generation;
-    Reception::Answered(Receipt { stamp: fleet.stamp(), wants_every_copy, generation })
+    let tallies = fleet.tallies.to_keep(catalog, host);
+    Reception::Answered(Receipt { stamp: fleet.stamp(), wants_every_copy, generation, tallies })
 }

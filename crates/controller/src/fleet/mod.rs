@@ -4,6 +4,7 @@ mod doubt;
 mod events;
 mod lag;
 mod presence;
+mod tallies;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -13,6 +14,7 @@ pub(crate) use events::{EventLog, event};
 use jiff::SignedDuration;
 pub(crate) use lag::{Footing, LAG_SECONDS_MAX, Lag};
 pub(crate) use presence::{FRESH_SECONDS, Presence, Seconds, UP_SECONDS};
+pub(crate) use tallies::Tallies;
 use tidewater_api::agent::{CopyReport, CopyState, Errand, Phase, Report, Stamp, Verified};
 use tidewater_api::{Alert, AlertKind, MoveState};
 use tidewater_ownership::{
@@ -20,7 +22,7 @@ use tidewater_ownership::{
 };
 
 use crate::clock;
-use crate::store::{Catalog, Ending, higher_tally};
+use crate::store::{Catalog, Ending};
 
 const STILLBIRTHS_KEPT: usize = 1024;
 /// How long a move's source has to report its final tally, to whoever leads by then.
@@ -39,6 +41,7 @@ pub(crate) struct Fleet {
     /// For the next round of planning to settle, so that no heartbeat waits for the registry.
     pub doubts: HashMap<HostName, Doubt>,
     pub progress: HashMap<MoveId, Progress>,
+    pub tallies: Tallies,
     pub lags: HashMap<CopyId, Lag>,
     /// The standbys that have yet to get a point, and their disks.
     pub seeding: HashMap<CopyId, DiskId>,
@@ -62,10 +65,10 @@ pub(crate) type AlertKey = (AlertKind, Option<DiskName>, Option<HostName>);
 /// What outlasts a single report of a move.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Progress {
-    /// Never goes down.
-    pub tally: Tally,
-    /// Until then, an earlier leader may have known of a higher tally.
+    /// Whether this leader admitted it, or has been told of it by its source.
     pub is_heard: bool,
+    /// What it had sent when it was first done copying. 0 if that was under an earlier leader.
+    pub copied_bytes: Option<u64>,
     pub handed_over: bool,
     /// When it was admitted, or this leader first saw it.
     pub since: Seconds,
@@ -86,6 +89,11 @@ fn is_recent(ending: &Ending) -> bool {
     clock::age(ending.at) < TALLY_PATIENCE
 }
 
+/// Until a host has had time to report, its silence means nothing.
+fn is_known_down(presence: Option<&Presence>, listening_since: Seconds, now: Seconds) -> bool {
+    now - listening_since >= UP_SECONDS && presence.is_none_or(|it| !it.is_up(now))
+}
+
 pub(crate) fn has_point(standby: &CopyReport) -> bool {
     // A standby that has just won the disk is no replica, a moment before the mirror knows.
     match standby.state {
@@ -98,9 +106,14 @@ pub(crate) fn has_point(standby: &CopyReport) -> bool {
 impl Fleet {
     pub(crate) fn new(catalog: &Catalog) -> Self {
         let clock = fastrand::u64(..);
-        let jobs = catalog.records(&catalog.index.moving).filter_map(|it| it.moving.as_ref());
+        let moving = catalog.records(&catalog.index.moving);
+        let jobs = moving.filter_map(|it| Some((&it.owner.host, it.moving.as_ref()?)));
         let ended = catalog.moves.values().filter(|it| it.ending.as_ref().is_some_and(is_recent));
-        let jobs = jobs.chain(ended.map(|entry| &entry.job));
+        let (mut progress, mut tallies) = (HashMap::new(), Tallies::default());
+        for (from, job) in jobs.chain(ended.map(|entry| (&entry.from, &entry.job))) {
+            progress.insert(job.id, Progress::new(0.0));
+            tallies.track(catalog, from, job, 0.0);
+        }
         Self {
             clock,
             started: Instant::now(),
@@ -109,7 +122,8 @@ impl Fleet {
             generation_since: 0.0,
             hosts: HashMap::new(),
             doubts: HashMap::new(),
-            progress: jobs.map(|job| (job.id, Progress::new(0.0))).collect(),
+            progress,
+            tallies,
             lags: HashMap::new(),
             seeding: HashMap::new(),
             witnessed: HashMap::new(),
@@ -123,18 +137,20 @@ impl Fleet {
         }
     }
 
-    /// Forgets all but what the moves have sent, which stays true whoever leads.
+    /// Forgets all but what the moves have sent.
     pub(crate) fn renewed(&self, catalog: &Catalog) -> Self {
         let mut fleet = Self::new(catalog);
-        for (id, progress) in &mut fleet.progress {
-            progress.tally = self.progress.get(id).map(|it| it.tally).unwrap_or_default();
-        }
+        fleet.tallies.inherit(&self.tallies);
         fleet
     }
 
     pub(crate) fn forget_ended_moves(&mut self, catalog: &Catalog) {
         self.progress.retain(|id, _| {
             catalog.moves.get(id).is_some_and(|it| it.ending.as_ref().is_none_or(is_recent))
+        });
+        self.tallies.retain(|id, count| {
+            let is_open = |ending: &Ending| is_recent(ending) || count.exceeds(ending.tally);
+            catalog.moves.get(&id).is_some_and(|it| it.ending.as_ref().is_none_or(is_open))
         });
     }
 
@@ -154,6 +170,10 @@ impl Fleet {
     pub(crate) fn has_long_listened(&self) -> bool {
         let now = self.now();
         now - self.last_awake <= FRESH_SECONDS && now - self.listening_since >= UP_SECONDS
+    }
+
+    pub(crate) fn is_known_down(&self, host: &HostName) -> bool {
+        is_known_down(self.hosts.get(host), self.listening_since, self.now())
     }
 
     pub(crate) fn stamp(&self) -> Stamp {
@@ -182,6 +202,10 @@ impl Fleet {
             let before = previous.and_then(|previous| previous.moves.get(&report.id));
             before.is_none_or(|before| before.phase != report.phase)
         });
+        let stored = std::mem::take(&mut report.tallies);
+        if previous.is_none() {
+            self.tallies.recover(catalog, host, &stored, now);
+        }
         self.hear_copies(catalog, host, &report.copies);
         let presence = Presence::new(report, now, measured, self.hosts.remove(host));
         let stillborn = presence.troubled.iter().any(|copy| {
@@ -190,6 +214,8 @@ impl Fleet {
         self.hear_standbys(catalog, host, &presence);
         self.hear_moves(catalog, host, &presence);
         self.hosts.insert(host.clone(), presence);
+        let is_down = |host: &_| is_known_down(self.hosts.get(host), self.listening_since, now);
+        self.tallies.confirm(host, &stored, now, is_down);
         changed_phase || stillborn
     }
 
@@ -217,12 +243,11 @@ impl Fleet {
         }
     }
 
-    /// The destination's count stands in for that of a source which this leader has not heard.
+    /// The destination's count stands in for that of a source which is out of reach.
     fn hear_destination(&mut self, record: &Record, bytes_sent: u64) {
-        if let Some(progress) = record.moving.as_ref().and_then(|it| self.progress.get_mut(&it.id))
-        {
+        if let Some(job) = &record.moving {
             let seen = Tally { passes: u64::from(bytes_sent > 0), bytes_sent, pause_micros: 0 };
-            progress.tally = higher_tally(progress.tally, seen);
+            self.tallies.hear(job.id, seen);
         }
     }
 
@@ -253,10 +278,13 @@ impl Fleet {
             let Some(progress) = self.progress.get_mut(&report.id).filter(|_| is_source) else {
                 continue;
             };
-            if report.tally.bytes_sent > progress.tally.bytes_sent {
+            if self.tallies.hear(report.id, report.tally) {
                 progress.advanced = presence.received;
             }
-            progress.tally = higher_tally(progress.tally, report.tally);
+            if report.phase != Phase::Copying {
+                let sent = if progress.is_heard { report.tally.bytes_sent } else { 0 };
+                progress.copied_bytes.get_or_insert(sent);
+            }
             progress.is_heard = true;
             progress.handed_over |= report.phase == Phase::HandedOver;
             progress.contact = progress.since.max(presence.received - report.peer_silent_seconds);
@@ -269,14 +297,20 @@ impl Fleet {
     }
 
     /// Starts and ends the soft state of the copies and the move in a record that has changed.
-    pub(crate) fn follow(&mut self, before: Option<&Record>, after: Option<&Record>) {
+    pub(crate) fn follow(
+        &mut self,
+        catalog: &Catalog,
+        before: Option<&Record>,
+        after: Option<&Record>,
+    ) {
         let now = self.now();
         let old_job = before.and_then(|record| record.moving.as_ref());
-        if let Some(job) = after.and_then(|record| record.moving.as_ref()) {
+        if let Some((record, job)) = after.and_then(|it| Some((it, it.moving.as_ref()?))) {
             let progress = self.progress.entry(job.id).or_insert(Progress::new(now));
             if old_job.is_none_or(|old| (old.admitted, &old.to) != (job.admitted, &job.to)) {
                 progress.is_heard |= old_job.is_none_or(|old| !old.admitted);
                 *progress = Progress { since: now, contact: now, advanced: now, ..*progress };
+                self.tallies.track(catalog, &record.owner.host, job, now);
             }
         }
         for holder in after.into_iter().flat_map(Record::standby_holders) {
@@ -312,8 +346,8 @@ impl Fleet {
 impl Progress {
     fn new(now: Seconds) -> Self {
         Self {
-            tally: Tally::default(),
             is_heard: false,
+            copied_bytes: None,
             handed_over: false,
             since: now,
             contact: now,

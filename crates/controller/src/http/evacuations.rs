@@ -28,8 +28,9 @@ pub(super) fn routes() -> Routes {
 /// Evacuations, oldest first, without their moves.
 #[utoipa::path(get, path = "/v1/evacuations", tag = "evacuations", responses((status = OK, body = [Evacuation])))]
 async fn list_evacuations(State(controller): Shared) -> Reply<Vec<Evacuation>> {
-    controller.await_figures().await;
-    let all = controller.read_current(|cluster| {
+    controller.catch_up().await?;
+    controller.await_tallies().await;
+    let all = controller.read_moves(|cluster| {
         let entries = cluster.catalog.evacuations.values();
         Ok(entries.map(|it| Evacuation { moves: Vec::new(), ..cluster.evacuation(it) }).collect())
     });
@@ -42,8 +43,9 @@ async fn list_evacuations(State(controller): Shared) -> Reply<Vec<Evacuation>> {
 #[utoipa::path(get, path = "/v1/evacuations/{id}", tag = "evacuations", params(("id" = String, Path)),
     responses((status = OK, body = Evacuation)))]
 async fn show_evacuation(State(controller): Shared, Path(id): Path<String>) -> Reply<Evacuation> {
-    controller.await_figures().await;
-    controller.read_current(|it| Ok(Json(it.evacuation(it.evacuation_entry(&id)?)))).await
+    controller.catch_up().await?;
+    controller.await_tallies().await;
+    controller.read_moves(|it| Ok(Json(it.evacuation(it.evacuation_entry(&id)?)))).await
 }
 
 /// Cordons hosts, and moves every disk and standby off them. If one evacuation already covers

@@ -41,7 +41,7 @@ async fn list_moves(
         Some((started_at.parse::<jiff::Timestamp>().ok()?, id.parse::<MoveId>().ok()?))
     })?;
     controller.catch_up().await?;
-    controller.await_figures().await;
+    controller.await_tallies().await;
     let listed = controller.read_moves(|cluster| {
         let catalog = &cluster.catalog;
         let entries =
@@ -65,7 +65,7 @@ async fn list_moves(
     responses((status = OK, body = Move)))]
 async fn show_move(State(controller): Shared, Path(id): Path<MoveId>) -> Reply<Move> {
     controller.catch_up().await?;
-    controller.await_figures().await;
+    controller.await_tallies().await;
     let has_last_word = |cluster: &Cluster| {
         let ending = cluster.catalog.moves.get(&id).and_then(|entry| entry.ending.as_ref());
         ending.is_none_or(|it| {
@@ -188,6 +188,6 @@ async fn steer(
         }
     });
     decision.await?;
-    controller.await_figures().await;
+    controller.await_tallies().await;
     shown(controller, id).await
 }

@@ -125,7 +125,7 @@ impl Edit {
 
 fn ending(outcome: Outcome, reason: Option<&str>, heard: Tally) -> Ending {
     let (state, error, tally) = match outcome {
-        Outcome::Completed(tally) => (MoveState::Completed, None, higher_tally(tally, heard)),
+        Outcome::Completed(tally) => (MoveState::Completed, None, tally.higher(heard)),
         Outcome::Aborted(cause) => (MoveState::Aborted, cause.or(reason.map(str::to_owned)), heard),
         Outcome::Failed(reason) => (MoveState::Failed, Some(reason), heard),
     };

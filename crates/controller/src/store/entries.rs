@@ -110,14 +110,6 @@ pub(crate) struct Ending {
     pub at: Timestamp,
 }
 
-pub(crate) fn higher_tally(one: Tally, other: Tally) -> Tally {
-    Tally {
-        passes: one.passes.max(other.passes),
-        bytes_sent: one.bytes_sent.max(other.bytes_sent),
-        pause_micros: one.pause_micros.max(other.pause_micros),
-    }
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct EvacuationEntry {
     pub id: String,

@@ -21,7 +21,7 @@ use tidewater_ownership::{DiskName, Holder, HostName, Position, Record};
 pub(crate) use verdicts::Verdict;
 
 use crate::failure::{Answer, Failure};
-use crate::fleet::{Fleet, Presence, Seconds, UP_SECONDS};
+use crate::fleet::{Fleet, Presence, Seconds};
 use crate::store::{Catalog, HostEntry, Versioned};
 
 #[derive(Debug)]
@@ -64,7 +64,7 @@ impl Cluster {
     }
 
     pub(crate) fn is_known_down(&self, host: &HostName) -> bool {
-        !self.is_up(host) && self.seconds_listening() >= UP_SECONDS
+        self.fleet.is_known_down(host)
     }
 
     /// The copy as its host last reported it, however long ago.

@@ -8,7 +8,7 @@ use tidewater_ownership::{self as ownership, MoveId, Record, Tally};
 use super::Cluster;
 use crate::failure::{Answer, Failure};
 use crate::fleet::{FRESH_SECONDS, Seconds};
-use crate::store::{Edit, Ending, MoveEntry, Versioned, higher_tally};
+use crate::store::{Edit, Ending, MoveEntry, Versioned};
 
 impl Cluster {
     pub(crate) fn move_entry(&self, id: MoveId) -> Answer<&Versioned<MoveEntry>> {
@@ -89,19 +89,51 @@ impl Cluster {
         }
     }
 
-    pub(crate) fn tally(&self, entry: &MoveEntry) -> Tally {
-        let stored = entry.ending.as_ref().map(|ending| ending.tally).unwrap_or_default();
-        self.fleet.progress.get(&entry.job.id).map_or(stored, |it| higher_tally(stored, it.tally))
+    /// Under way, what its keepers have. Once it has ended, what the registry has or is about to.
+    fn tally(&self, entry: &MoveEntry) -> Tally {
+        let count = self.fleet.tallies.get(entry.job.id);
+        match &entry.ending {
+            None => count.map(|it| it.kept).unwrap_or_default(),
+            Some(ending) => count.map_or(ending.tally, |it| ending.tally.higher(it.heard)),
+        }
+    }
+
+    /// Whether this leader has had a report from every host that may know a higher count.
+    pub(crate) fn has_heard_keepers(&self) -> bool {
+        let mut keepers = self.fleet.tallies.iter().flat_map(|(_, count)| count.keepers());
+        keepers.all(|host| self.presence(host).is_some())
+    }
+
+    fn is_unheard(&self, entry: &MoveEntry) -> bool {
+        match self.under_way(entry) {
+            Some((record, _)) => !self.has_heard_of_move(record),
+            None => self
+                .fleet
+                .tallies
+                .get(entry.job.id)
+                .is_some_and(|count| count.keepers().all(|host| self.presence(host).is_none())),
+        }
+    }
+
+    /// The count trails, and a move must not seem to be done copying without it.
+    fn shown_state(&self, record: &Record, job: &ownership::Move, tally: Tally) -> MoveState {
+        let copied_bytes = self.fleet.progress.get(&job.id).and_then(|it| it.copied_bytes);
+        match self.move_state(record, job) {
+            MoveState::Mirroring | MoveState::Ready if Some(tally.bytes_sent) < copied_bytes => {
+                MoveState::Copying
+            }
+            state => state,
+        }
     }
 
     /// Stores what has been heard of moves since they ended: only the source knows the pause.
     pub(crate) fn final_tallies(&self) -> Vec<Edit> {
-        let ended = self.fleet.progress.keys().filter_map(|id| {
-            let entry = self.catalog.moves.get(id)?;
+        let ended = self.fleet.tallies.iter().filter_map(|(id, _)| {
+            let entry = self.catalog.moves.get(&id)?;
             let (ending, tally) = (entry.ending.as_ref()?, self.tally(entry));
             (tally != ending.tally).then(|| {
                 let ending = Some(Ending { tally, ..ending.clone() });
-                self.edit().replace(id, Some(entry), &MoveEntry { ending, ..entry.value.clone() })
+                self.edit().replace(&id, Some(entry), &MoveEntry { ending, ..entry.value.clone() })
             })
         });
         ended.collect()
@@ -121,7 +153,7 @@ impl Cluster {
             passes: tally.passes,
             bytes_sent: tally.bytes_sent,
             bytes_remaining: 0,
-            is_unheard: under_way.is_some_and(|(record, _)| !self.has_heard_of_move(record)),
+            is_unheard: self.is_unheard(entry),
             pause_ms: tally.pause_micros as f64 / 1000.0,
             error: ending.and_then(|ending| ending.error.clone()),
             held: job.held,
@@ -138,7 +170,7 @@ impl Cluster {
             dirty_map: Vec::new(),
         };
         let Some((record, job)) = under_way else { return shown };
-        shown.state = self.move_state(record, job);
+        shown.state = self.shown_state(record, job, tally);
         shown.bytes_remaining = self.bytes_remaining(record, job);
         shown.waiting = self.why_waiting(record, job, shown.state);
         if let Some(report) = self.move_report(record, job) {

@@ -50,7 +50,7 @@ impl Cluster {
         changes: &[Change],
         reason: Option<&str>,
     ) -> Result<(Edit, Record), Refusal> {
-        let heard = |id| self.fleet.progress.get(&id).map(|it| it.tally).unwrap_or_default();
+        let heard = |id| self.fleet.tallies.get(id).map(|it| it.heard).unwrap_or_default();
         edit.change(&self.catalog, record, changes, reason, heard)
     }
 

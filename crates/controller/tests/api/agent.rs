@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tidewater_api::agent::*;
 use tidewater_api::{Client, ClientError};
 use tidewater_ownership::{
-    Change, CopyId, Epoch, HostName, Memory, Mode, Position, Record, Role, Standing, Tally,
+    Change, CopyId, Epoch, HostName, Memory, Mode, MoveId, Position, Record, Role, Standing, Tally,
 };
 use tokio::task::JoinSet;
 
@@ -28,6 +28,7 @@ pub(crate) struct State {
     /// Edits each report before it is sent.
     pub script: Option<Script>,
     pub refusal: Option<ClientError>,
+    pub tallies: BTreeMap<MoveId, Tally>,
     handed_over: Vec<MoveReport>,
 }
 
@@ -127,7 +128,10 @@ async fn report(
         let echo = receipt.map(|(stamp, at)| (stamp, at.elapsed().as_micros().try_into().unwrap()));
         let report = state.lock().report(&name, registration.clone(), (incarnation, number), echo);
         match client.report(&name, &report).await {
-            Ok(Receipt { stamp, .. }) => receipt = Some((stamp, Instant::now())),
+            Ok(Receipt { stamp, tallies, .. }) => {
+                receipt = Some((stamp, Instant::now()));
+                state.lock().tallies = tallies;
+            }
             Err(ClientError::Unknown(_)) => {}
             Err(refusal) => state.lock().refusal = Some(refusal),
         }
@@ -259,6 +263,7 @@ impl State {
                 .chain(self.handed_over.iter().cloned())
                 .collect(),
             standbys: standbys.collect(),
+            tallies: self.tallies.clone(),
             errands: self
                 .orders
                 .errands

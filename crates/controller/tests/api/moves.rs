@@ -9,8 +9,10 @@ on_both_registries! {
     a_held_move_waits_in_ready_and_its_tally_outlives_the_leader,
     an_abort_and_a_handoff_never_both_win,
     ready_is_never_shown_from_an_old_report_and_bytes_sent_never_falls,
-    a_new_leader_learns_what_was_sent_from_the_destination_or_says_that_it_cannot,
+    the_destination_counts_for_a_source_that_is_out_of_reach,
     a_sources_last_word_counts_with_the_next_leader,
+    a_count_is_shown_once_it_is_kept_but_one_stuck_keeper_does_not_hold_it_back,
+    an_ending_that_no_keeper_was_heard_for_is_flagged_and_then_mended,
     a_move_needs_a_destination_with_room,
     a_move_without_its_peer_fails_after_its_time,
     a_stale_copy_seeds_the_trip_back_or_a_recovery_and_expires,
@@ -96,25 +98,21 @@ async fn ready_is_never_shown_from_an_old_report_and_bytes_sent_never_falls(mut 
     assert_eq!(until(async || cluster.client.show_move(id).await.ok()).await.bytes_sent, 1000);
 }
 
-async fn a_new_leader_learns_what_was_sent_from_the_destination_or_says_that_it_cannot(
-    mut cluster: Cluster,
-) {
+async fn the_destination_counts_for_a_source_that_is_out_of_reach(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
-    cluster.create("log", "ash").await;
-    cluster.agent("birch").script(|report| {
-        report.copies.iter_mut().for_each(|copy| copy.bytes_received = 1000);
-    });
-    let witnessed = cluster.client.start_move(&held("db", "birch")).await.unwrap().id;
-    let unheard = cluster.client.start_move(&held("log", "beech")).await.unwrap().id;
-    cluster.move_until(witnessed, MoveState::Ready).await;
-    cluster.move_until(unheard, MoveState::Ready).await;
-
+    let id = cluster.client.start_move(&held("db", "birch")).await.unwrap().id;
+    cluster.move_until(id, MoveState::Ready).await;
     cluster.agent("ash").stop().await;
-    cluster.agent("beech").stop().await;
+    cluster.agent("birch").script(|report| {
+        report.copies.iter_mut().for_each(|copy| copy.bytes_received = 2000);
+    });
+    let shown = async || cluster.client.show_move(id).await.ok().filter(|it| it.bytes_sent == 2000);
+    assert!(!until(shown).await.is_unheard);
+
+    cluster.agent("birch").stop().await;
     cluster.replace_leader().await;
-    let shown = until(async || cluster.client.show_move(witnessed).await.ok()).await;
-    assert_eq!((shown.bytes_sent, shown.passes, shown.is_unheard), (1000, 1, true));
-    assert!(cluster.client.show_move(unheard).await.unwrap().is_unheard);
+    let shown = until(async || cluster.client.show_move(id).await.ok()).await;
+    assert_eq!((shown.bytes_sent, shown.passes, shown.is_unheard), (2000, 1, true));
 }
 
 async fn a_sources_last_word_counts_with_the_next_leader(mut cluster: Cluster) {
@@ -128,6 +126,39 @@ async fn a_sources_last_word_counts_with_the_next_leader(mut cluster: Cluster) {
     cluster.agent("ash").script(|_| {});
     let shown = async || cluster.client.show_move(completed.id).await.ok();
     until(async || shown().await.filter(|it| it.bytes_sent == 1000)).await;
+}
+
+async fn a_count_is_shown_once_it_is_kept_but_one_stuck_keeper_does_not_hold_it_back(
+    cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    cluster.agents.values().for_each(|agent| agent.script(|report| report.tallies.clear()));
+    let id = cluster.client.start_move(&held("db", "birch")).await.unwrap().id;
+    let is_told = || cluster.agents["aspen"].state.lock().tallies.get(&id).map(|it| it.bytes_sent);
+    until(async || is_told().filter(|bytes| *bytes == 1000)).await;
+    let shown = cluster.client.show_move(id).await.unwrap();
+    assert_eq!((shown.state, shown.bytes_sent), (MoveState::Copying, 0));
+
+    ["ash", "birch"].iter().for_each(|host| cluster.agents[host].script(|_| {}));
+    assert_eq!(cluster.move_until(id, MoveState::Ready).await.bytes_sent, 1000);
+    cluster.client.abort_move(id).await.unwrap();
+    until(async || is_told().is_none().then_some(())).await;
+}
+
+async fn an_ending_that_no_keeper_was_heard_for_is_flagged_and_then_mended(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let id = cluster.client.start_move(&held("db", "birch")).await.unwrap().id;
+    cluster.move_until(id, MoveState::Ready).await;
+    for host in ["ash", "aspen", "birch"] {
+        cluster.agent(host).stop().await;
+    }
+    cluster.replace_leader().await;
+    let aborted = until(async || cluster.client.abort_move(id).await.ok()).await;
+    assert_eq!((aborted.bytes_sent, aborted.is_unheard), (0, true));
+
+    cluster.agent("aspen").start();
+    let shown = async || cluster.client.show_move(id).await.ok().filter(|it| !it.is_unheard);
+    assert_eq!(until(shown).await.bytes_sent, 1000);
 }
 
 async fn a_move_needs_a_destination_with_room(cluster: Cluster) {

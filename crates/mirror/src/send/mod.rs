@@ -61,10 +61,11 @@ impl Mirror {
         let mut replies = FrameReader::new(BufReader::new(reader), FRAME_BYTES_MAX);
         let first =
             tokio::time::timeout(SILENCE_MAX, replies.read()).await.map_err(io::Error::from)?;
-        let welcome = match first?.0 {
+        let mut welcome = match first?.0 {
             Reply::Welcome(welcome) => welcome,
             other => return Err(failure(other)),
         };
+        welcome.bytes_received = welcome.bytes_received.max(self.gauges.lock().bytes_sent);
         let is_standby = self.purpose == Purpose::Standby;
         let outbound =
             Outbound::open(&self.volume, self.peer, is_standby, &welcome, Instant::now())?;

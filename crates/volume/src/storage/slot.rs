@@ -72,6 +72,11 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         self.write(value, 512)
     }
 
+    /// For a value that may outgrow a sector. While it does, each copy takes a sync of its own.
+    pub fn store_large(&mut self, value: &T) -> io::Result<()> {
+        self.write(value, COPY_BYTES)
+    }
+
     fn write(&mut self, value: &T, bytes_max: usize) -> io::Result<()> {
         let encoded = postcard::to_stdvec(value).map_err(io::Error::other)?;
         if HEADER_BYTES + encoded.len() > bytes_max {
@@ -87,9 +92,11 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         // Whole sectors, so that replacing a value never has to grow the file.
         let mut copy = [&crc(&checked).to_le_bytes(), &checked[..]].concat();
         copy.resize(copy.len().next_multiple_of(512), 0);
-        for offset in [0, COPY_BYTES as u64] {
-            self.file.write_at(&[&copy], offset)?;
+        self.file.write_at(&[&copy], 0)?;
+        if copy.len() > 512 {
+            self.file.sync()?;
         }
+        self.file.write_at(&[&copy], COPY_BYTES as u64)?;
         self.file.sync()
     }
 }

@@ -37,4 +37,5 @@ mod resizing;
 mod security;
 mod stage;
 mod standbys;
+mod tallies;
 mod versions;

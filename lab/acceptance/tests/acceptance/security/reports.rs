@@ -37,6 +37,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         sockets: Default::default(),
         forwarded_bytes_per_second: u64::MAX,
         copies,
+        tallies: Default::default(),
         moves: Vec::new(),
         standbys: Vec::new(),
         errands: Vec::new(),
