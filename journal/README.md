@@ -18,6 +18,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [guests](guests.md) | guests that outlive their agent |
 | [registry](registry.md) | the embedded store, and etcd |
 | [controller](controller.md) | what a controller keeps, and how it stays exact |
+| [tallies](tallies.md) | three hosts keep what a move has sent, so that it never falls |
 | [admission](admission.md) | which moves copy, and in what order |
 | [scale](scale.md) | what gave way on the road to 2,000 hosts |
 | [tls](tls.md) | identity |
