@@ -119,17 +119,35 @@ impl Image {
     pub(crate) fn apply(&self, edit: &Edit) -> io::Result<()> {
         self.check()?;
         let result = self.exclusion.with(edit.bytes(), Access::Write, || match edit {
-            Edit::Data { offset, data } => {
-                // The kernel lets a page change while the device takes it, which can put half a
-                // sector there. A power cut would then leave it so.
-                self.file.await_write_back(edit.bytes()).inspect_err(|error| self.fail(error))?;
-                self.file.write_at(&[data], *offset)
-            }
-            Edit::Zero { .. } if self.is_hole(&edit.bytes())? => Ok(()),
-            Edit::Zero { .. } => self.file.punch(edit.bytes()),
+            Edit::Data { offset, data } => self.overwrite(data, *offset),
+            Edit::Zero { .. } => self.zero(edit.bytes()),
         });
         self.edits.fetch_add(1, Ordering::Release);
         result
+    }
+
+    /// The kernel lets a page change while the device takes it, which can put half a sector there.
+    /// A power cut would then leave it so. Write-back can still begin just after the wait for it.
+    fn overwrite(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        let bytes = offset..offset + data.len() as u64;
+        self.file.await_write_back(bytes).inspect_err(|error| self.fail(error))?;
+        self.file.write_at(&[data], offset)?;
+        self.file.mend(data, offset).inspect_err(|error| self.fail(error))
+    }
+
+    /// Part of a block can't become a hole, so it is overwritten like any data.
+    fn zero(&self, bytes: Range<u64>) -> io::Result<()> {
+        let start = bytes.start.next_multiple_of(BLOCK_BYTES).min(bytes.end);
+        let end = (bytes.end - bytes.end % BLOCK_BYTES).max(start);
+        for part in [bytes.start..start, end..bytes.end] {
+            if !part.is_empty() && !self.is_hole(&part)? {
+                self.overwrite(&vec![0; in_memory(part.end - part.start)], part.start)?;
+            }
+        }
+        if start == end || self.is_hole(&(start..end))? {
+            return Ok(());
+        }
+        self.file.punch(start..end)
     }
 
     /// Like [`Image::apply`], for consecutive data that nobody here is using.
@@ -184,20 +202,29 @@ impl Image {
 mod tests {
     use super::*;
 
-    /// Takes writes only after a wait for write-back, and fails the second wait.
+    /// Notes what is done to it, and fails the tenth such call.
     #[derive(Debug, Default)]
-    struct Strict(Mutex<Vec<Range<u64>>>);
+    struct Witness(Mutex<Vec<(&'static str, Range<u64>)>>);
 
-    impl File for Strict {
+    impl Witness {
+        fn note(&self, call: &'static str, bytes: Range<u64>) -> io::Result<()> {
+            let calls = &mut *self.0.lock();
+            calls.push((call, bytes));
+            if calls.len() == 10 { Err(io::ErrorKind::Other.into()) } else { Ok(()) }
+        }
+    }
+
+    impl File for Witness {
         fn await_write_back(&self, bytes: Range<u64>) -> io::Result<()> {
-            let awaited = &mut *self.0.lock();
-            awaited.push(bytes);
-            if awaited.len() == 2 { Err(io::ErrorKind::Other.into()) } else { Ok(()) }
+            self.note("await", bytes)
         }
 
         fn write_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
-            assert_eq!(self.0.lock().last(), Some(&(offset..offset + parts[0].len() as u64)));
-            Ok(())
+            self.note("write", offset..offset + parts[0].len() as u64)
+        }
+
+        fn mend(&self, data: &[u8], offset: u64) -> io::Result<()> {
+            self.note("mend", offset..offset + data.len() as u64)
         }
 
         fn sync(&self) -> io::Result<()> {
@@ -208,8 +235,8 @@ mod tests {
             unreachable!()
         }
 
-        fn punch(&self, _: Range<u64>) -> io::Result<()> {
-            unreachable!()
+        fn punch(&self, bytes: Range<u64>) -> io::Result<()> {
+            self.note("punch", bytes)
         }
 
         fn length(&self) -> io::Result<u64> {
@@ -224,8 +251,8 @@ mod tests {
             unreachable!()
         }
 
-        fn seek_data(&self, _: u64) -> io::Result<Option<u64>> {
-            unreachable!()
+        fn seek_data(&self, offset: u64) -> io::Result<Option<u64>> {
+            Ok(Some(offset))
         }
 
         fn seek_hole(&self, _: u64) -> io::Result<u64> {
@@ -234,10 +261,19 @@ mod tests {
     }
 
     #[test]
-    fn a_write_waits_for_its_pages_write_back_and_a_failure_of_that_fails_every_later_sync() {
-        let image = Image::new(Arc::new(Strict::default()), 4096, None);
+    fn the_ragged_ends_of_a_trim_are_kept_from_write_back_as_data_is() {
+        let file = Arc::new(Witness::default());
+        Image::new(file.clone(), 16384, None).apply(&Edit::zero(512..8704)).unwrap();
+        let guarded = |bytes: Range<u64>| ["await", "write", "mend"].map(|it| (it, bytes.clone()));
+        let expected = [&guarded(512..4096)[..], &guarded(8192..8704), &[("punch", 4096..8192)]];
+        assert_eq!(*file.0.lock(), expected.concat());
+    }
+
+    #[test]
+    fn a_failure_of_write_back_that_a_write_hears_of_fails_every_later_sync() {
+        let image = Image::new(Arc::new(Witness::default()), 4096, None);
         let write = || image.apply(&Edit::Data { offset: 512, data: vec![1; 512].into() });
-        assert!(write().is_ok() && image.sync().is_ok());
+        assert!((0..3).all(|_| write().is_ok()) && image.sync().is_ok());
         assert!(write().is_err() && image.sync().is_err());
     }
 }

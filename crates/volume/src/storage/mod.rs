@@ -6,7 +6,6 @@
 mod limits;
 mod local;
 mod records;
-mod ring;
 mod slot;
 
 use std::fmt::Debug;
@@ -71,6 +70,12 @@ pub trait File: Debug + Send + Sync {
 
     /// Waits until the device is not taking any of `bytes` from the cache. An error is a sync's.
     fn await_write_back(&self, _bytes: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Call once `data` has been written. If the device was taking those bytes meanwhile, it may
+    /// have half a sector of them, so they are made durable. An error is a sync's.
+    fn mend(&self, _data: &[u8], _offset: u64) -> io::Result<()> {
         Ok(())
     }
 

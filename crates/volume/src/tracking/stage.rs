@@ -38,13 +38,13 @@ pub(crate) struct Batch {
     pub edits: Vec<Edit>,
     /// When the first edit came.
     pub since: Instant,
-    /// Its part of `HELD_BYTES`.
-    held_bytes: u64,
+    /// That of its edits, which is its part of `HELD_BYTES`.
+    weight: u64,
 }
 
 impl Drop for Batch {
     fn drop(&mut self) {
-        HELD_BYTES.fetch_sub(self.held_bytes, Ordering::Relaxed);
+        HELD_BYTES.fetch_sub(self.weight, Ordering::Relaxed);
     }
 }
 
@@ -61,7 +61,7 @@ pub(crate) struct Stage {
 
 impl Batch {
     fn new(sequence: u64) -> Self {
-        Self { sequence, edits: Vec::new(), since: Instant::now(), held_bytes: 0 }
+        Self { sequence, edits: Vec::new(), since: Instant::now(), weight: 0 }
     }
 
     /// As much of batch `sequence` as its file still has.
@@ -69,19 +69,26 @@ impl Batch {
         let mut batch = Self::new(sequence);
         if let Some(file) = directory.open(Path::new(STAGE_FILES[half(sequence)]))? {
             let mut reader = Reader::new(file, salt.wrapping_add(sequence));
-            let mut weight = 0;
             while let Some((bytes, payload)) = reader.read()? {
                 let edit = Edit::from_record(bytes, payload);
-                weight += edit.as_ref().map_or(0, Edit::weight);
-                let edit = edit.filter(|_| weight <= BATCH_WEIGHT_MAX);
-                batch.edits.push(edit.ok_or_else(|| corrupt("the stage has an impossible edit"))?);
+                let edit = edit.filter(|edit| batch.weight + edit.weight() <= BATCH_WEIGHT_MAX);
+                batch.push(edit.ok_or_else(|| corrupt("the stage has an impossible edit"))?);
             }
         }
         Ok(batch)
     }
 
     pub(crate) fn weight(&self) -> u64 {
-        self.edits.iter().map(Edit::weight).sum()
+        self.weight
+    }
+
+    fn push(&mut self, edit: Edit) {
+        if self.edits.is_empty() {
+            self.since = Instant::now();
+        }
+        self.weight += edit.weight();
+        HELD_BYTES.fetch_add(edit.weight(), Ordering::Relaxed);
+        self.edits.push(edit);
     }
 }
 
@@ -109,12 +116,7 @@ impl Stage {
             return Ok(Staged::Full);
         }
         self.writer.append(&edit.bytes(), edit.payload())?;
-        if self.open.edits.is_empty() {
-            self.open.since = Instant::now();
-        }
-        self.open.edits.push(edit.clone());
-        self.open.held_bytes += edit.weight();
-        HELD_BYTES.fetch_add(edit.weight(), Ordering::Relaxed);
+        self.open.push(edit.clone());
         Ok(Staged::Yes)
     }
 

@@ -141,8 +141,10 @@ fn report_guests(course: &Course, records: &[Option<Record>], figures: &mut Figu
             if felt.has_suffered() {
                 let Felt { share, worst_share, stall_seconds, .. } = felt;
                 eprintln!(
-                    "disk-{disk}: share {share:.2}, at worst {worst_share:.2}; stall {:.0} ms",
-                    stall_seconds * 1e3
+                    "disk-{disk}: share {share:.2}, at worst {worst_share:.2}; stall {:.0} ms; \
+                     percent in each second: {:.0?}",
+                    stall_seconds * 1e3,
+                    felt.percent_by_second
                 );
             }
             Some(felt)
@@ -166,6 +168,7 @@ struct Felt {
     p99_seconds_before: f64,
     share: f64,
     worst_share: f64,
+    percent_by_second: Vec<f64>,
     stall_seconds: f64,
     p99_seconds: f64,
 }
@@ -184,8 +187,13 @@ impl Felt {
         // The first fifth of the warm-up is start-up.
         let before = timeline.life.start + (ordered - timeline.life.start) / 5.0..ordered;
         let bytes_per_second_before = timeline.bytes_per_second(&before);
+        let seconds =
+            (0..).map(|second| ordered + f64::from(second)).take_while(|at| at + 1.0 < end);
+        let percent =
+            |at| 100.0 * timeline.bytes_per_second(&(at..at + 1.0)) / bytes_per_second_before;
         Self {
             bytes_per_second_before,
+            percent_by_second: seconds.map(percent).collect(),
             stall_seconds_before: timeline.longest_stall_seconds(&before),
             p99_seconds_before: timeline.latency_seconds(&before, 0.99),
             share: timeline.bytes_per_second(&during) / bytes_per_second_before,

@@ -1,0 +1,55 @@
+//! One file, opened in up to three ways. All but the first are opened when first wanted.
+
+use std::fs;
+use std::os::fd::AsRawFd;
+use std::sync::OnceLock;
+
+use rustix::fs::{Advice, Mode, OFlags};
+
+use crate::buffer::ALIGNMENT;
+
+/// Smaller writes are cheaper in the cache, which gathers them into one sweep of the device.
+const DIRECT_BYTES_MIN: usize = 64 << 10;
+
+#[derive(Debug)]
+pub(super) struct Descriptors {
+    /// Syncs use this one. Each descriptor hears of a failed write-back once, so nothing that can
+    /// overlap with a sync may wait for write-back on it.
+    pub plain: fs::File,
+    exact: OnceLock<fs::File>,
+    /// `None` where the file system has no such thing.
+    direct: OnceLock<Option<fs::File>>,
+}
+
+impl Descriptors {
+    pub(super) fn new(plain: fs::File) -> Self {
+        Self { plain, exact: OnceLock::new(), direct: OnceLock::new() }
+    }
+
+    /// With no reading ahead. The kernel takes any read that follows cached pages for part of a
+    /// sequence, and fetches megabytes after it. A guest's other reads would wait behind those.
+    pub(super) fn exact(&self) -> Option<&fs::File> {
+        self.exact.get().or_else(|| {
+            let file = self.reopen(OFlags::empty())?;
+            rustix::fs::fadvise(&file, 0, None, Advice::Random).ok()?;
+            Some(self.exact.get_or_init(|| file))
+        })
+    }
+
+    /// Past the page cache, if that is possible and worth it for these `parts`.
+    pub(super) fn direct(&self, parts: &[&[u8]], offset: u64) -> Option<&fs::File> {
+        let is_aligned =
+            |part: &&[u8]| (part.as_ptr().addr() | part.len()).is_multiple_of(ALIGNMENT);
+        let is_large = parts.iter().map(|part| part.len()).sum::<usize>() >= DIRECT_BYTES_MIN;
+        if !is_large || !offset.is_multiple_of(ALIGNMENT as u64) || !parts.iter().all(is_aligned) {
+            return None;
+        }
+        self.direct.get_or_init(|| self.reopen(OFlags::DIRECT)).as_ref()
+    }
+
+    fn reopen(&self, flags: OFlags) -> Option<fs::File> {
+        let path = format!("/proc/self/fd/{}", self.plain.as_raw_fd());
+        let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
+        rustix::fs::open(path, flags, Mode::empty()).ok().map(fs::File::from)
+    }
+}

@@ -1,0 +1,223 @@
+//! A file on this host, and which way each kind of request takes to it.
+
+use std::fs;
+use std::io::{self, IoSlice, IoSliceMut};
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use rustix::fs::{Advice, FallocateFlags, SeekFrom};
+use rustix::io::{Errno, ReadWriteFlags};
+
+use super::descriptors::Descriptors;
+use super::{cache, ring};
+use crate::edit::{pieces, within};
+use crate::storage::{File, data_in};
+
+/// `RWF_DONTCACHE`: drop the pages that this read brings in, and no others. Linux 6.14 has it.
+const UNCACHED: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
+const VAST_BYTES_MIN: u64 = 64 << 30;
+/// A write this close after other data is taken to continue it.
+const NEARBY_BYTES: u64 = 64 << 10;
+
+#[derive(Debug)]
+pub(super) struct LocalFile {
+    open: Descriptors,
+    /// Where the last read from the cache ended.
+    read_until: AtomicU64,
+    is_vast_on_ext4: OnceLock<bool>,
+}
+
+fn write_all(file: &fs::File, parts: &[&[u8]], mut offset: u64) -> io::Result<()> {
+    if let [only] = parts {
+        return file.write_all_at(only, offset);
+    }
+    let mut slices: Vec<_> = parts.iter().map(|part| IoSlice::new(part)).collect();
+    let mut left = &mut slices[..];
+    while !left.is_empty() {
+        let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, left, offset))?;
+        IoSlice::advance_slices(&mut left, written);
+        offset += written as u64;
+    }
+    Ok(())
+}
+
+impl LocalFile {
+    pub(super) fn new(file: fs::File) -> Self {
+        Self {
+            open: Descriptors::new(file),
+            read_until: 0.into(),
+            is_vast_on_ext4: OnceLock::new(),
+        }
+    }
+
+    /// ext4 sets up to 8 MiB aside around each block that it allocates for a write. Scattered
+    /// writes to vast images soon set all of it aside, and then syncs crawl, or fail for lack of
+    /// space. What is allocated on request is not rounded up.
+    fn allocate_if_isolated(&self, bytes: Range<u64>) {
+        let is_at_risk = self.is_vast_on_ext4.get_or_init(|| {
+            let system = rustix::fs::fstatfs(&self.open.plain);
+            system.is_ok_and(|system| system.f_type == libc::EXT4_SUPER_MAGIC)
+                && self.length().is_ok_and(|bytes| bytes >= VAST_BYTES_MIN)
+        });
+        let is_isolated = || {
+            let next_data = self.seek_data(bytes.start.saturating_sub(NEARBY_BYTES));
+            next_data.is_ok_and(|data| data.is_none_or(|data| data >= bytes.end))
+        };
+        if *is_at_risk && is_isolated() {
+            let length = bytes.end - bytes.start;
+            // Only a hint: the write finds any real error.
+            let _ = rustix::fs::fallocate(
+                &self.open.plain,
+                FallocateFlags::KEEP_SIZE,
+                bytes.start,
+                length,
+            );
+        }
+    }
+
+    /// For file systems that have no holes to offer.
+    fn overwrite_with_zeroes(&self, bytes: Range<u64>) -> io::Result<()> {
+        let zeroes = vec![0; 1 << 20];
+        for data in data_in(self, bytes) {
+            for piece in pieces(data?, zeroes.len() as u64) {
+                self.open.plain.write_all_at(&zeroes[within(&piece, piece.start)], piece.start)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl File for LocalFile {
+    fn read_at(&self, mut buffer: &mut [u8], mut offset: u64) -> io::Result<()> {
+        while !buffer.is_empty() {
+            match self.open.plain.read_at(buffer, offset) {
+                Ok(0) => break,
+                Ok(read) => {
+                    buffer = &mut buffer[read..];
+                    offset += read as u64;
+                }
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        buffer.fill(0);
+        Ok(())
+    }
+
+    fn write_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
+        let length: u64 = parts.iter().map(|part| part.len() as u64).sum();
+        self.allocate_if_isolated(offset..offset + length);
+        write_all(&self.open.plain, parts, offset)
+    }
+
+    /// What the cache has is read from there: the device may have older bytes. A plain direct read
+    /// locks writers out until it ends, so a file that is not quiet is read through the ring.
+    fn read_once(&self, buffer: &mut [u8], offset: u64, is_quiet: bool) -> io::Result<()> {
+        let bytes = offset..offset + buffer.len() as u64;
+        let is_uncached =
+            || cache::pages(&self.open.plain, bytes).map_or(is_quiet, |pages| pages.cached == 0);
+        let direct = self.open.direct(&[buffer], offset).filter(|_| is_uncached());
+        let plainly = |file, buffer: &mut [u8], flags| {
+            rustix::io::preadv2(file, &mut [IoSliceMut::new(buffer)], offset, flags).ok()
+        };
+        let read = match direct {
+            Some(direct) if is_quiet => plainly(direct, buffer, ReadWriteFlags::empty()),
+            Some(direct) => ring::try_read(direct, buffer, offset),
+            None => None,
+        };
+        let read = read.or_else(|| plainly(self.open.exact()?, buffer, UNCACHED)).unwrap_or(0);
+        // Whatever stopped those, this reads the rest, or finds the real error.
+        self.read_at(&mut buffer[read..], offset + read as u64)
+    }
+
+    fn write_once(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
+        match self.open.direct(parts, offset).map(|direct| write_all(direct, parts, offset)) {
+            // The device wants a coarser alignment.
+            Some(Err(error)) if error.kind() == io::ErrorKind::InvalidInput => {
+                self.write_at(parts, offset)
+            }
+            Some(result) => result,
+            None => self.write_at(parts, offset),
+        }
+    }
+
+    fn punch(&self, bytes: Range<u64>) -> io::Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        match rustix::fs::fallocate(&self.open.plain, flags, bytes.start, bytes.end - bytes.start) {
+            Err(Errno::OPNOTSUPP) => self.overwrite_with_zeroes(bytes),
+            result => Ok(result?),
+        }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.open.plain.sync_data()
+    }
+
+    fn length(&self) -> io::Result<u64> {
+        Ok(self.open.plain.metadata()?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.open.plain.set_len(length)
+    }
+
+    fn allocated_bytes(&self) -> io::Result<u64> {
+        Ok(self.open.plain.metadata()?.blocks() * 512)
+    }
+
+    fn seek_data(&self, offset: u64) -> io::Result<Option<u64>> {
+        match rustix::fs::seek(&self.open.plain, SeekFrom::Data(offset)) {
+            Err(Errno::NXIO) => Ok(None),
+            result => Ok(Some(result?)),
+        }
+    }
+
+    fn seek_hole(&self, offset: u64) -> io::Result<u64> {
+        match rustix::fs::seek(&self.open.plain, SeekFrom::Hole(offset)) {
+            Err(Errno::NXIO) => Ok(offset),
+            result => Ok(result?),
+        }
+    }
+
+    fn read_cached(&self, buffer: &mut [u8], offset: u64) -> bool {
+        let wanted = buffer.len();
+        let slices = &mut [IoSliceMut::new(buffer)];
+        let is_next = self.read_until.swap(offset + wanted as u64, Ordering::Relaxed) == offset;
+        let file =
+            if is_next { &self.open.plain } else { self.open.exact().unwrap_or(&self.open.plain) };
+        rustix::io::preadv2(file, slices, offset, ReadWriteFlags::NOWAIT) == Ok(wanted)
+    }
+
+    fn write_back(&self, bytes: Range<u64>) -> io::Result<()> {
+        cache::sync_range(
+            &self.open.plain,
+            bytes,
+            libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER,
+        )
+    }
+
+    fn await_write_back(&self, bytes: Range<u64>) -> io::Result<()> {
+        let Some(file) = self.open.exact() else { return Ok(()) };
+        cache::sync_range(file, bytes, libc::SYNC_FILE_RANGE_WAIT_BEFORE)
+    }
+
+    fn mend(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        let pages = cache::pages(&self.open.plain, offset..offset + data.len() as u64);
+        let is_at_risk = pages.is_some_and(|pages| pages.in_write_back > 0);
+        let Some(file) = self.open.exact().filter(|_| is_at_risk) else { return Ok(()) };
+        // Writing it again is how to sync this part alone.
+        let written =
+            rustix::io::pwritev2(file, &[IoSlice::new(data)], offset, ReadWriteFlags::DSYNC)?;
+        if written == data.len() { Ok(()) } else { file.sync_data() }
+    }
+
+    fn prefetch(&self, bytes: Range<u64>) {
+        cache::advise(&self.open.plain, bytes, Advice::WillNeed);
+    }
+
+    fn evict(&self, bytes: Range<u64>) {
+        cache::advise(&self.open.plain, bytes, Advice::DontNeed);
+    }
+}

@@ -1,0 +1,81 @@
+//! Storage on this host's file system.
+
+mod cache;
+mod descriptors;
+mod file;
+mod ring;
+
+use std::fs;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::io;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags};
+use rustix::io::Errno;
+
+use self::file::LocalFile;
+use super::{Directory, File};
+
+/// `STATX_MNT_ID_UNIQUE`: a mount's number, never reused until the next boot. Linux 6.8 has it.
+const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
+
+#[derive(Debug)]
+pub struct LocalDirectory(pub PathBuf);
+
+impl Directory for LocalDirectory {
+    fn open(&self, name: &Path) -> io::Result<Option<Arc<dyn File>>> {
+        // An imported image's path was checked with its links resolved. None may appear later.
+        let resolve =
+            if name.is_absolute() { ResolveFlags::NO_SYMLINKS } else { ResolveFlags::empty() };
+        let flags = OFlags::RDWR | OFlags::CLOEXEC;
+        match rustix::fs::openat2(rustix::fs::CWD, self.0.join(name), flags, Mode::empty(), resolve)
+        {
+            Ok(file) => Ok(Some(Arc::new(LocalFile::new(file.into())))),
+            Err(Errno::NOENT) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn create(&self, name: &Path) -> io::Result<Arc<dyn File>> {
+        self.remove(name)?;
+        let mut options = fs::File::options();
+        options.read(true).write(true).create_new(true).mode(0o600);
+        Ok(Arc::new(LocalFile::new(options.open(self.0.join(name))?)))
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::rename(self.0.join(from), self.0.join(to))
+    }
+
+    fn remove(&self, name: &Path) -> io::Result<()> {
+        match fs::remove_file(self.0.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        fs::File::open(&self.0)?.sync_all()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let space = rustix::fs::statvfs(&self.0)?;
+        Ok(space.f_bavail * space.f_frsize)
+    }
+
+    /// A file system loses its cache only by being unmounted or by a reboot, and a file that was
+    /// put back from a copy has another birth.
+    fn cache_identity(&self, name: &Path) -> Option<u64> {
+        let wanted = UNIQUE_MOUNT_ID | StatxFlags::INO | StatxFlags::BTIME;
+        let file =
+            rustix::fs::statx(rustix::fs::CWD, self.0.join(name), AtFlags::empty(), wanted).ok()?;
+        (file.stx_mask & UNIQUE_MOUNT_ID.bits() != 0).then_some(())?;
+        let boot = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
+        let birth = (file.stx_btime.tv_sec, file.stx_btime.tv_nsec);
+        let mut hasher = DefaultHasher::new();
+        (boot, file.stx_mnt_id, file.stx_ino, birth).hash(&mut hasher);
+        Some(hasher.finish())
+    }
+}
