@@ -20,6 +20,7 @@ mod provision;
 mod report;
 mod route;
 mod start;
+mod strain;
 mod tallies;
 
 pub use config::Config;

@@ -21,7 +21,7 @@ use crate::context::Context;
 use crate::guests::{Exports, keep_sockets, listen_unix};
 use crate::host::Host;
 use crate::provision::Shelf;
-use crate::{copy, metrics, orders, peers, report};
+use crate::{copy, metrics, orders, peers, report, strain};
 
 /// Names the host that a data directory belongs to, and the newest registry that it has seen.
 const HOST_FILE: &str = "host";
@@ -103,6 +103,7 @@ pub async fn run(
         services.spawn(metrics::serve(listener.into(), Arc::clone(&host), registration.clone()));
     }
     services.spawn(keep_sockets(Arc::clone(&host)));
+    services.spawn(strain::keep_watching(Arc::clone(&host)));
     services.spawn(orders::follow(Arc::clone(&host)));
     let reporting = async {
         // A report is taken to list every copy, which matters to a registry that was restored.

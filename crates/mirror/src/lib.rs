@@ -17,6 +17,7 @@ mod packing;
 mod reader;
 mod receive;
 mod send;
+mod throttle;
 mod verify;
 pub mod wire;
 
@@ -29,4 +30,5 @@ pub use outbound::{Error, Item, Outbound, Pace, Rest};
 pub use reader::Reader;
 pub use receive::{Custodian, receive};
 pub use send::Route;
+pub use throttle::Throttle;
 pub use verify::Comparison;

@@ -105,6 +105,8 @@ pub enum Reply {
     Failed(String),
     /// The receiver is waiting for its disk. The connection is sound, and a new one would not help.
     Busy,
+    /// Whether the receiving host's own guests need bulk copy to slow down. Sent when that changes.
+    Strained(bool),
 }
 
 /// A message and its payload.

@@ -11,6 +11,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::link::Link;
 use crate::outbound::Rest;
+use crate::throttle::Throttle;
 use crate::verify::Comparison;
 
 /// A standby that is owed more runs than "go" can carry is compared by hash after the move.
@@ -27,6 +28,8 @@ pub enum Purpose {
 pub struct Wishes {
     /// The shared links that the stream crosses, its host's first.
     pub links: Vec<Arc<Link>>,
+    /// What all of its host's streams read from.
+    pub device: Arc<Throttle>,
     pub limit_bytes_per_second: Option<u64>,
     pub rank: u64,
     /// A handoff is wanted, so the guest is slowed if it must be.
@@ -51,6 +54,8 @@ pub struct Gauges {
     pub passes: u64,
     pub bytes_sent: u64,
     pub bytes_remaining: u64,
+    /// Copying is being slowed for guests that wait on the device at either end.
+    pub is_yielding: bool,
     /// When the peer last took anything, or else when this mirror was made.
     pub heard_at: Instant,
     /// What the peer has said it holds durably.
@@ -143,6 +148,7 @@ impl Mirror {
             passes: ledger.map_or(0, |ledger| ledger.passes),
             bytes_sent: ledger.map_or(0, |ledger| ledger.bytes_sent),
             bytes_remaining: volume.image().allocated_bytes(),
+            is_yielding: false,
             heard_at: Instant::now(),
             durable: Position::default(),
             opening: 0,

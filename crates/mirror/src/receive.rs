@@ -41,6 +41,9 @@ pub trait Custodian {
     fn heard(&self, bytes_received: u64);
 
     fn bytes_received(&self) -> u64;
+
+    /// Whether this host's guests need bulk copy to slow down.
+    fn is_strained(&self) -> bool;
 }
 
 /// Receives a stream into `volume` until it fails, ends in a handoff, or `stop` ends. Once this
@@ -124,8 +127,12 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
     ) -> io::Result<()> {
         let (mut inbound, welcome) = Inbound::open(self.volume, custodian.bytes_received())?;
         self.reply(Reply::Welcome(welcome)).await?;
-        let (mut next, mut is_catching_up) = (None, false);
+        let (mut next, mut is_catching_up, mut is_strained) = (None, false, false);
         loop {
+            if is_strained != custodian.is_strained() {
+                is_strained = !is_strained;
+                self.reply(Reply::Strained(is_strained)).await?;
+            }
             if next.is_none() {
                 next = arrivals.recv().await;
             }

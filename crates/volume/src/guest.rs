@@ -43,6 +43,7 @@ impl Volume {
             pass = admitted => pass?,
             () = hung_up => return Err(Error::Severed("the guest has gone".into())),
         };
+        self.requests.fetch_add(1, Ordering::Relaxed);
         let durably = matches!(
             request,
             Request::Flush | Request::Write { fua: true, .. } | Request::Zero { fua: true, .. }
@@ -184,7 +185,7 @@ impl Volume {
         self: &Arc<Self>,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
-        let volume = Arc::clone(self);
+        let (volume, _wait) = (Arc::clone(self), self.waits.begin());
         unblock(move || work(&volume)).await
     }
 }

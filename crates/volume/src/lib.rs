@@ -22,6 +22,7 @@ mod state;
 pub mod storage;
 mod tracking;
 mod volume;
+mod waits;
 
 pub use buffer::Buffer;
 pub use edit::{BLOCK_BYTES, Edit, Runs, blocks_of, bytes_of, pieces};

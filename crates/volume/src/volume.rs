@@ -4,6 +4,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_ownership::{CopyId, HostName, Memory, Position};
@@ -16,6 +17,7 @@ use crate::replica::Replica;
 use crate::state::{Cache, Identity, State, StateFile};
 use crate::storage::{Directory, Slot};
 use crate::tracking::{Brake, Tracker};
+use crate::waits::Waits;
 
 const RIVAL_FILE: &str = "rival";
 const IDENTITY_FILE: &str = "identity";
@@ -39,15 +41,21 @@ pub struct Volume {
     writes: AtomicU64,
     written_bytes: AtomicU64,
     pub(crate) flushes: AtomicU64,
+    pub(crate) requests: AtomicU64,
+    pub(crate) waits: Waits,
 }
 
 /// What guests have asked of a copy since it was opened.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Activity {
     pub writes: u64,
     pub written_bytes: u64,
     /// Writes with FUA count too.
     pub flushes: u64,
+    /// Of every kind.
+    pub requests: u64,
+    /// For how long any of them was waiting for the device.
+    pub waited: Duration,
 }
 
 impl Volume {
@@ -120,6 +128,8 @@ impl Volume {
             writes: 0.into(),
             written_bytes: 0.into(),
             flushes: 0.into(),
+            requests: 0.into(),
+            waits: Waits::default(),
         }))
     }
 
@@ -165,9 +175,10 @@ impl Volume {
     }
 
     pub fn activity(&self) -> Activity {
-        let [writes, written_bytes, flushes] = [&self.writes, &self.written_bytes, &self.flushes]
-            .map(|count| count.load(Ordering::Relaxed));
-        Activity { writes, written_bytes, flushes }
+        let [writes, written_bytes, flushes, requests] =
+            [&self.writes, &self.written_bytes, &self.flushes, &self.requests]
+                .map(|count| count.load(Ordering::Relaxed));
+        Activity { writes, written_bytes, flushes, requests, waited: self.waits.total() }
     }
 
     /// Where this copy will be after a power cut, at the least.

@@ -58,6 +58,10 @@ impl Custodian for Unreachable {
 
     fn heard(&self, _bytes_received: u64) {}
 
+    fn is_strained(&self) -> bool {
+        false
+    }
+
     fn bytes_received(&self) -> u64 {
         0
     }

@@ -15,7 +15,7 @@ pub(crate) use news::{Briefing, News};
 use parking_lot::Mutex;
 use tidewater_api::Client;
 use tidewater_api::agent::RegistryMark;
-use tidewater_mirror::Link;
+use tidewater_mirror::{Link, Throttle};
 use tidewater_ownership::HostName;
 use tidewater_transport::Security;
 use tokio::runtime::Handle;
@@ -47,6 +47,8 @@ pub(crate) struct Context {
     /// A turn to open or claim a copy. Without turns, a start takes a thread for every disk.
     pub start_turns: Semaphore,
     pub links: Links,
+    /// What holds the images.
+    pub device: Arc<Throttle>,
     /// Swaps that are not urgent go one at a time, or a fleet that starts would swamp the registry.
     swap_turn: tokio::sync::Mutex<()>,
     addresses: Mutex<HashMap<HostName, String>>,
@@ -61,6 +63,7 @@ impl Context {
     ) -> Self {
         Self {
             tallies: Arc::new(Tallies::open(&config.data)),
+            device: Arc::default(),
             links: Links::new(Link::new(config.uplink)),
             config,
             security,

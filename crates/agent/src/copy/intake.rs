@@ -92,6 +92,10 @@ impl Custodian for Receiver {
         self.0.bytes_received.store(bytes_received, Ordering::Relaxed);
     }
 
+    fn is_strained(&self) -> bool {
+        self.0.context.device.is_strained()
+    }
+
     fn bytes_received(&self) -> u64 {
         self.0.bytes_received.load(Ordering::Relaxed)
     }

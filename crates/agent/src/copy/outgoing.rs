@@ -26,6 +26,7 @@ pub(super) async fn align(copy: &Arc<Copy>, record: &Record) {
         let job = record.moving.as_ref().filter(|job| job.admitted && job.to == *holder);
         mirror.wish(Wishes {
             links: copy.context.links_to(&holder.host),
+            device: Arc::clone(&copy.context.device),
             limit_bytes_per_second: job.and_then(|job| job.limit_bytes_per_second),
             // Standbys are seeded after every move, and one after another.
             rank: job.map_or(holder.copy.0 | 1 << 63, |job| job.rank),

@@ -86,6 +86,13 @@ impl Copy {
         meters.sent.retain(|peer, _| self.mirror(*peer).is_some());
     }
 
+    /// Whether it is at either end of a bulk copy.
+    pub(crate) fn is_copying(&self) -> bool {
+        let is_filling = self.heard_at.lock().is_some() && self.volume.replica().point().is_none();
+        let has_bulk = |status: Status| status.is_connected && !status.is_level;
+        is_filling || self.outgoing.lock().values().any(|it| has_bulk(*it.mirror.status().borrow()))
+    }
+
     /// Only a restored record gives a stale copy a part. The leader can't tell that from a handoff
     /// that it has yet to see, but here the news comes before the staleness.
     fn miscast(&self, standing: Standing) -> Option<String> {

@@ -1,4 +1,4 @@
-//! One stream's dealings with the links that it crosses, and with its own limit.
+//! One stream's dealings with the links that it crosses, the devices at its ends, and its own limit.
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 use crate::discovery::{Flow, Lookout};
 use crate::flight::bytes_in;
 use crate::link::{Census, Class, Link, Rank};
-use crate::mirror::{Mirror, Purpose};
+use crate::mirror::{Mirror, Purpose, Wishes};
 use crate::outbound::Pace;
+use crate::throttle::Throttle;
 
 /// A frame takes about this long on the link, so that nothing urgent waits longer behind one.
 const FRAME_TIME: Duration = Duration::from_millis(3);
@@ -31,6 +32,8 @@ pub(super) struct Budget<'a> {
     route: &'a dyn Route,
     /// The stream's own `--limit`.
     limit: Link,
+    /// The device that it writes to.
+    pub(super) peer: Throttle,
     lookout: RefCell<Lookout>,
     /// Where it stands in the order of bulk copies, while it has any to do.
     queued_on: RefCell<Option<(Vec<Arc<Link>>, Rank)>>,
@@ -42,8 +45,8 @@ pub(super) struct Budget<'a> {
 
 impl<'a> Budget<'a> {
     pub(super) fn new(mirror: &'a Mirror, route: &'a dyn Route) -> Self {
-        let (limit, lookout, queued_on, waited_at, as_move) = Default::default();
-        Self { mirror, route, limit, lookout, queued_on, waited_at, as_move }
+        let (limit, peer, lookout, queued_on, waited_at, as_move) = Default::default();
+        Self { mirror, route, limit, peer, lookout, queued_on, waited_at, as_move }
     }
 
     /// Takes in what has changed, and says what the next turn may do.
@@ -61,11 +64,11 @@ impl<'a> Budget<'a> {
         let moves = wishes.links.first().filter(|_| wishes.must_converge).map(|link| &link.moves);
         self.as_move.replace(moves.map(Census::join));
         let links = || wishes.links.iter().map(|link| &**link).chain([&self.limit]);
-        let bytes_per_second = links().filter_map(Link::rate).min();
+        let bytes_per_second = links().filter_map(Link::rate).chain(self.device_rate()).min();
         let frame_bytes = bytes_per_second.map_or(u64::MAX, |rate| bytes_in(FRAME_TIME, rate));
         Pace {
             frame_bytes: 1 << frame_bytes.clamp(16 << 10, 1 << 20).ilog2(),
-            may_copy: self.delay(class, now).is_zero(),
+            may_copy: self.copy_delay(now).is_zero(),
             bytes_per_second: links().filter_map(Link::guest_share).min(),
             other_moves: moves.map_or(0, |moves| moves.count() - 1),
         }
@@ -76,7 +79,27 @@ impl<'a> Budget<'a> {
     }
 
     pub(super) fn copy_delay(&self, now: Instant) -> Duration {
-        self.delay(self.copy_class(), now)
+        let class = self.copy_class();
+        let devices = self.devices(|device| device.link.delay(class, now));
+        devices.fold(self.delay(class, now), Duration::max)
+    }
+
+    /// What bulk copy is held to for the sake of guests, if anything.
+    pub(super) fn device_rate(&self) -> Option<u64> {
+        self.devices(|device| device.link.rate()).flatten().min()
+    }
+
+    /// Blocks that are only compared cost the devices as much as those that are sent.
+    pub(super) fn charge_devices(&self, bytes: u64, now: Instant) {
+        let class = self.copy_class();
+        self.devices(|device| device.charge(class, bytes, now)).for_each(drop);
+    }
+
+    /// Asks the device at each end, unless this is a standby's catch-up, which yields to neither.
+    fn devices<T>(&self, ask: impl Fn(&Throttle) -> T) -> impl Iterator<Item = T> {
+        let is_bulk = matches!(self.copy_class(), Class::Bulk { .. });
+        let own = Arc::clone(&self.mirror.wishes.borrow().device);
+        is_bulk.then(|| [ask(&own), ask(&self.peer)]).into_iter().flatten()
     }
 
     /// Copied blocks are paid for when they are claimed, so that they never wait in the stream.
@@ -120,7 +143,7 @@ impl<'a> Budget<'a> {
             Class::Bulk { rank } if has_bulk => Some(rank),
             _ => None,
         };
-        let links = &self.mirror.wishes.borrow().links;
+        let Wishes { links, device, .. } = &*self.mirror.wishes.borrow();
         let queued_on = &mut *self.queued_on.borrow_mut();
         if queued_on.as_ref().map(|(links, rank)| (links.len(), *rank))
             == rank.map(|rank| (links.len(), rank))
@@ -129,9 +152,11 @@ impl<'a> Budget<'a> {
         }
         if let Some((links, rank)) = queued_on.take() {
             links.iter().for_each(|link| link.set_queued(rank, false));
+            device.link.set_queued(rank, false);
         }
         if let Some(rank) = rank {
             links.iter().for_each(|link| link.set_queued(rank, true));
+            device.link.set_queued(rank, true);
             *queued_on = Some((links.clone(), rank));
         }
     }

@@ -159,6 +159,7 @@ impl Stream<'_> {
                     self.mirror.gauges.lock().heard_at = Instant::now();
                 }
                 Reply::Busy => self.busy_at.set(Instant::now()),
+                Reply::Strained(is_strained) => self.budget.peer.set_strained(is_strained),
                 Reply::Verdict(record) => {
                     let verdict = self
                         .verdict

@@ -134,7 +134,7 @@ impl<'a> Planner<'a> {
             }
             budget.charge_claim(outbound.turn(now, unix_millis, &pace)?, now);
         }
-        self.hand_on(outbound)?;
+        self.hand_on(outbound, now)?;
 
         // The pause has a sync on this side too, so it is no time for one while commits are late.
         let is_time = |(_, patient_until): &mut (_, Instant)| {
@@ -159,13 +159,14 @@ impl<'a> Planner<'a> {
     }
 
     /// Queues what was planned for the writer, and starts reading what was claimed.
-    fn hand_on(&self, outbound: &mut Outbound) -> io::Result<()> {
+    fn hand_on(&self, outbound: &mut Outbound, now: Instant) -> io::Result<()> {
         while let Some(item) = outbound.next_item() {
             let queued = match item {
                 Item::Ready(frame) => Queued::Ready(frame),
                 Item::Unread(claim) => {
                     let reader = Arc::clone(outbound.reader());
                     let charged = if claim.compare { 0 } else { claim.data_bytes() };
+                    self.stream.budget.charge_devices(claim.data_bytes(), now);
                     let reading = tokio::task::spawn_blocking(move || reader.read(&claim));
                     Queued::Reading(reading, charged)
                 }
@@ -198,10 +199,11 @@ impl<'a> Planner<'a> {
             (backlog.ledger(), backlog.is_mirroring() && backlog.unswept().is_empty())
         };
         let bytes_remaining = outbound.bytes_remaining();
+        let is_yielding = bytes_remaining > 0 && self.stream.budget.device_rate().is_some();
         {
             let mut gauges = mirror.gauges.lock();
             (gauges.passes, gauges.bytes_sent) = (ledger.passes, ledger.bytes_sent);
-            gauges.bytes_remaining = bytes_remaining;
+            (gauges.bytes_remaining, gauges.is_yielding) = (bytes_remaining, is_yielding);
             // A stream that waits its turn on the link has a peer all the same.
             if outbound.is_at_rest() && self.stream.is_established() {
                 gauges.heard_at = now;

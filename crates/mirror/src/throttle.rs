@@ -1,0 +1,114 @@
+//! Slows bulk copy for guests that wait on the same device.
+//!
+//! A device states no rate, and what it gives depends on the mix. So copying backs off while guests
+//! suffer, and creeps up again when they don't. Guests' own writes are never held back by this.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use crate::link::{Class, Link, whole};
+
+const PERIOD: Duration = Duration::from_millis(100);
+/// After a pause this long, nothing that was learnt of the device is kept.
+const MEMORY: Duration = Duration::from_secs(5);
+const BACK_OFF: f64 = 0.7;
+/// These are shares of the best rate that copying has reached. It keeps the first however guests
+/// fare, since they may be suffering from something else.
+const GUARANTEE: f64 = 0.25;
+const CREEP: f64 = 0.03;
+/// In case guests suffered before copying had shown what it can do.
+const BEST_MIN: f64 = 64e6;
+
+#[derive(Debug, Default)]
+pub struct Throttle {
+    is_strained: AtomicBool,
+    pacing: Mutex<Pacing>,
+    pub(crate) link: Link,
+}
+
+/// The rates are in bytes a second.
+#[derive(Debug, Default)]
+struct Pacing {
+    started: Option<Instant>,
+    copied_bytes: u64,
+    best: f64,
+    rate: Option<f64>,
+}
+
+impl Throttle {
+    /// Whether guests are getting less done than they used to, for waiting on the device.
+    pub fn is_strained(&self) -> bool {
+        self.is_strained.load(Ordering::Relaxed)
+    }
+
+    pub fn set_strained(&self, is_strained: bool) {
+        self.is_strained.store(is_strained, Ordering::Relaxed);
+    }
+
+    pub(crate) fn charge(&self, class: Class, bytes: u64, now: Instant) {
+        self.link.charge(class, bytes, 1.0, now);
+        let mut pacing = self.pacing.lock();
+        pacing.observe(bytes, self.is_strained(), now);
+        self.link.set_rate(pacing.rate.map(whole));
+    }
+}
+
+impl Pacing {
+    fn observe(&mut self, bytes: u64, is_strained: bool, now: Instant) {
+        let elapsed = now.saturating_duration_since(*self.started.get_or_insert(now));
+        if elapsed >= MEMORY {
+            *self = Self::default();
+        } else if elapsed >= PERIOD {
+            self.end_period(self.copied_bytes as f64 / elapsed.as_secs_f64(), is_strained);
+            (self.started, self.copied_bytes) = (Some(now), 0);
+        }
+        self.copied_bytes += bytes;
+    }
+
+    fn end_period(&mut self, copied: f64, is_strained: bool) {
+        self.best = self.best.max(copied).max(BEST_MIN);
+        self.rate = if is_strained {
+            let slower = self.rate.unwrap_or(copied).min(copied) * BACK_OFF;
+            Some(slower.max(self.best * GUARANTEE))
+        } else {
+            self.rate.map(|rate| rate + self.best * CREEP).filter(|rate| *rate < self.best)
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DEVICE: f64 = 1e9;
+
+    /// Copying's mean share of the device in the last of `rooms`, and the share of the time in which
+    /// guests suffered. Each lasts ten seconds, and says how much copying they can bear.
+    fn outcome(rooms: &[f64]) -> (f64, f64) {
+        let (mut pacing, mut now, mut last) = (Pacing::default(), Instant::now(), (0.0, 0.0));
+        for room in rooms {
+            last = (0.0, 0.0);
+            for _ in 0..1000 {
+                now += Duration::from_millis(10);
+                let share = pacing.rate.unwrap_or(DEVICE) / DEVICE;
+                pacing.observe(whole(share * DEVICE / 100.0), share > *room, now);
+                last = (last.0 + share / 1000.0, last.1 + f64::from(share > *room) / 1000.0);
+            }
+        }
+        last
+    }
+
+    #[test]
+    fn copying_takes_most_of_what_guests_can_bear_and_seldom_more() {
+        let (share, suffering) = outcome(&[0.6]);
+        assert!((0.48..0.6).contains(&share) && suffering < 0.2, "{share}, {suffering}");
+    }
+
+    #[test]
+    fn copying_keeps_its_share_if_guests_suffer_regardless_and_gets_all_back_afterwards() {
+        assert!((0.25..0.3).contains(&outcome(&[2.0, 0.0]).0));
+        assert!(outcome(&[2.0, 0.0, 2.0]).0 > 0.85);
+    }
+}

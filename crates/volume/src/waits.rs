@@ -1,0 +1,43 @@
+//! For how long a guest has had to wait for the device.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// Waits that overlap count once.
+#[derive(Debug, Default)]
+pub(crate) struct Waits(Mutex<Tally>);
+
+#[derive(Debug, Default)]
+struct Tally {
+    waiting: u32,
+    since: Option<Instant>,
+    ended: Duration,
+}
+
+pub(crate) struct Wait<'a>(&'a Waits);
+
+impl Waits {
+    pub(crate) fn begin(&self) -> Wait<'_> {
+        let tally = &mut *self.0.lock();
+        tally.waiting += 1;
+        tally.since.get_or_insert_with(Instant::now);
+        Wait(self)
+    }
+
+    /// It includes a wait that has yet to end.
+    pub(crate) fn total(&self) -> Duration {
+        let tally = self.0.lock();
+        tally.ended + tally.since.map(|since| since.elapsed()).unwrap_or_default()
+    }
+}
+
+impl Drop for Wait<'_> {
+    fn drop(&mut self) {
+        let tally = &mut *self.0.0.lock();
+        tally.waiting -= 1;
+        if let Some(since) = tally.since.take_if(|_| tally.waiting == 0) {
+            tally.ended += since.elapsed();
+        }
+    }
+}
