@@ -5,8 +5,14 @@
 //! mirrors for as long as that is free, then makes passes for as long as they shrink, and only
 //! then mirrors at the guest's expense.
 
+use std::time::{Duration, Instant};
+
 /// Mirroring is no longer free once this share of the writes are rewrites.
 const REWRITES_MAX: f64 = 0.4;
+/// A guest that has outrun its mirror may only have met a slow moment, so it gets another try after
+/// this long. The wait doubles each time that a try lasts for less than `FAIR_TRY`.
+const RETRY_MIN: Duration = Duration::from_millis(250);
+const FAIR_TRY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Mode {
@@ -34,6 +40,8 @@ pub(crate) struct Convergence {
     mode: Mode,
     /// The pass under way, and how much there was to send when it began.
     pass: Option<(u64, u64)>,
+    /// When eager mirroring is, or was last, tried again, and after how long a wait.
+    retry: Option<(Instant, Duration)>,
 }
 
 impl Convergence {
@@ -41,16 +49,23 @@ impl Convergence {
         self.mode
     }
 
-    /// The mode only advances. Passes go on while each leaves at most half of what it found.
-    pub(crate) fn observe(&mut self, seen: Observation) -> Mode {
+    /// Converging is final. Passes go on while each leaves at most half of what it found.
+    pub(crate) fn observe(&mut self, seen: Observation, now: Instant) -> Mode {
         let Observation { pass, bytes_remaining, .. } = seen;
         let is_new_pass = self.pass.is_none_or(|(current, _)| current != pass);
         let found = is_new_pass.then(|| self.pass.replace((pass, bytes_remaining))).flatten();
         let has_stopped_shrinking = found.is_some_and(|(_, bytes)| bytes_remaining > bytes / 2);
+        let is_free = !seen.is_outrun && seen.rewrites <= REWRITES_MAX;
+        // Only the first pass measures rewrites.
+        let may_retry = pass <= 1 && self.retry.is_some_and(|(at, _)| now >= at);
         if has_stopped_shrinking || bytes_remaining <= seen.little_bytes {
             self.mode = Mode::Converging;
-        } else if self.mode == Mode::Eager && (seen.is_outrun || seen.rewrites > REWRITES_MAX) {
-            self.mode = Mode::Passes;
+        } else if self.mode == Mode::Eager && !is_free {
+            let failed = self.retry.filter(|(tried_at, _)| now < *tried_at + FAIR_TRY);
+            let wait = failed.map_or(RETRY_MIN, |(_, wait)| wait * 2);
+            (self.mode, self.retry) = (Mode::Passes, Some((now + wait, wait)));
+        } else if self.mode == Mode::Passes && is_free && may_retry {
+            self.mode = Mode::Eager;
         }
         self.mode
     }
@@ -61,16 +76,14 @@ mod tests {
     use super::Mode::{Converging, Eager, Passes};
     use super::*;
 
+    /// The steps come a fifth of a second apart.
     fn modes<const N: usize>(steps: [(u64, u64, f64, bool); N]) -> [Mode; N] {
-        let mut convergence = Convergence::default();
+        let (mut convergence, mut now) = (Convergence::default(), Instant::now());
         steps.map(|(pass, gib, rewrites, is_outrun)| {
-            convergence.observe(Observation {
-                pass,
-                bytes_remaining: gib << 30,
-                little_bytes: 32 << 20,
-                rewrites,
-                is_outrun,
-            })
+            let (bytes_remaining, little_bytes) = (gib << 30, 32 << 20);
+            now += Duration::from_millis(200);
+            let seen = Observation { pass, bytes_remaining, little_bytes, rewrites, is_outrun };
+            convergence.observe(seen, now)
         })
     }
 
@@ -88,10 +101,11 @@ mod tests {
     }
 
     #[test]
-    fn a_burst_ends_eager_mirroring_instead_of_being_held_back() {
+    fn a_burst_interrupts_eager_mirroring_instead_of_being_held_back_and_longer_if_it_returns() {
+        let bursts = [false, true, false, false, true, false, false, false];
         assert_eq!(
-            modes([(1, 8, 0.0, false), (1, 7, 0.0, true), (1, 6, 0.0, false)]),
-            [Eager, Passes, Passes]
+            modes(bursts.map(|is_outrun| (1, 8, 0.0, is_outrun))),
+            [Eager, Passes, Passes, Eager, Passes, Passes, Passes, Eager]
         );
     }
 }

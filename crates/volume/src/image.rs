@@ -15,7 +15,10 @@ use crate::state::{Cache, StateFile};
 use crate::storage::{File, data_in};
 
 const SLICE_BYTES_MIN: u64 = 2 << 20;
-const SLICES_MAX: u64 = 1024;
+/// How much is written back at once, where the kernel tells what is dirty.
+const SLICE_DIRTY_BYTES: u64 = 512 << 10;
+/// Into how many slices an image is cut where it does not.
+const BLIND_SLICES: u64 = 1024;
 
 #[derive(Debug)]
 pub struct Image {
@@ -174,15 +177,40 @@ impl Image {
 
     /// Does most of a sync's writing, a slice at a time. A sync queues all of it at once, and every
     /// other guest's flush on the device then waits behind that.
-    pub(crate) fn write_back_gently(&self) -> io::Result<()> {
-        let slice_bytes = (self.size_bytes() / SLICES_MAX).max(SLICE_BYTES_MIN);
-        pieces(0..self.size_bytes(), slice_bytes).try_for_each(|slice| {
-            let synced = self.synced.lock();
-            self.check()?;
-            let written = self.file.write_back(slice).inspect_err(|error| self.fail(error));
-            MutexGuard::unlock_fair(synced);
-            written
+    pub fn write_back_gently(&self) -> io::Result<()> {
+        let (whole, mut before) = (0..self.size_bytes(), u64::MAX);
+        // Each round has what was written during the last.
+        loop {
+            match self.file.dirty_bytes(whole.clone()) {
+                None => return self.write_back_in(BLIND_SLICES, whole),
+                Some(dirty) if dirty <= SLICE_DIRTY_BYTES || dirty > before / 2 => return Ok(()),
+                Some(dirty) => before = dirty,
+            }
+            self.write_back_in(before.div_ceil(SLICE_DIRTY_BYTES), whole.clone())?;
+        }
+    }
+
+    /// Cuts `bytes` into about so many `slices`, and cuts again those that have too much.
+    fn write_back_in(&self, slices: u64, bytes: Range<u64>) -> io::Result<()> {
+        let slice_bytes = (bytes.end - bytes.start).div_ceil(slices);
+        pieces(bytes, slice_bytes.next_multiple_of(SLICE_BYTES_MIN)).try_for_each(|slice| {
+            let is_divisible = slice.end - slice.start > SLICE_BYTES_MIN;
+            match self.file.dirty_bytes(slice.clone()) {
+                Some(0) => Ok(()),
+                Some(dirty) if is_divisible && dirty > 2 * SLICE_DIRTY_BYTES => {
+                    self.write_back_in(dirty / SLICE_DIRTY_BYTES, slice)
+                }
+                _ => self.write_back(slice),
+            }
         })
+    }
+
+    fn write_back(&self, bytes: Range<u64>) -> io::Result<()> {
+        let synced = self.synced.lock();
+        self.check()?;
+        let written = self.file.write_back(bytes).inspect_err(|error| self.fail(error));
+        MutexGuard::unlock_fair(synced);
+        written
     }
 
     fn fail(&self, error: &io::Error) {

@@ -54,7 +54,7 @@ pub struct Activity {
     pub flushes: u64,
     /// Of every kind.
     pub requests: u64,
-    /// For how long any of them was waiting for the device.
+    /// For how long any of them was waiting for the device, or for a mirror.
     pub waited: Duration,
 }
 
@@ -178,7 +178,13 @@ impl Volume {
         let [writes, written_bytes, flushes, requests] =
             [&self.writes, &self.written_bytes, &self.flushes, &self.requests]
                 .map(|count| count.load(Ordering::Relaxed));
-        Activity { writes, written_bytes, flushes, requests, waited: self.waits.total() }
+        Activity {
+            writes,
+            written_bytes,
+            flushes,
+            requests,
+            waited: self.waits.total() + self.brake.held(),
+        }
     }
 
     /// Where this copy will be after a power cut, at the least.

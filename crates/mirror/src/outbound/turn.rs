@@ -49,7 +49,7 @@ impl Outbound {
         let is_outrun =
             self.planned_weight - self.arrived_weight >= window || backlog.fed_bytes() >= window;
         let seen = Observation { pass, bytes_remaining, little_bytes: window, rewrites, is_outrun };
-        let mode = self.convergence.observe(seen);
+        let mode = self.convergence.observe(seen, now);
         // After a stall, a guest that is far ahead would be held until the peer had caught up.
         if mode == Mode::Passes || (self.is_stalled && is_ahead) {
             backlog.stop_mirroring();

@@ -62,6 +62,11 @@ pub trait File: Debug + Send + Sync {
         self.write_at(parts, offset)
     }
 
+    /// How much of `bytes` has yet to be written out of the cache, if that can be told.
+    fn dirty_bytes(&self, _bytes: Range<u64>) -> Option<u64> {
+        None
+    }
+
     /// Writes `bytes` out of the cache and waits for that, without making them durable.
     /// It can report a failure in place of the next sync.
     fn write_back(&self, _bytes: Range<u64>) -> io::Result<()> {

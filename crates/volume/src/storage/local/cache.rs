@@ -15,7 +15,7 @@ const CACHESTAT: libc::c_long = 451;
 #[repr(C)]
 pub(super) struct Pages {
     pub cached: u64,
-    dirty: u64,
+    pub dirty: u64,
     pub in_write_back: u64,
     evicted: [u64; 2],
 }

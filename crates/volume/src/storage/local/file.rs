@@ -190,6 +190,10 @@ impl File for LocalFile {
         rustix::io::preadv2(file, slices, offset, ReadWriteFlags::NOWAIT) == Ok(wanted)
     }
 
+    fn dirty_bytes(&self, bytes: Range<u64>) -> Option<u64> {
+        Some(cache::pages(&self.open.plain, bytes)?.dirty * rustix::param::page_size() as u64)
+    }
+
     fn write_back(&self, bytes: Range<u64>) -> io::Result<()> {
         cache::sync_range(
             &self.open.plain,
