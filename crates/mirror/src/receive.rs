@@ -1,6 +1,5 @@
 //! Runs an [`Inbound`] on a connection. It has a thread to itself, which it may block on the disk.
 
-use std::cell::Cell;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -61,7 +60,6 @@ pub async fn receive(
         replies: Mutex::new(FrameWriter::new(writer)),
         chores: Arc::default(),
         writing: Arc::default(),
-        is_hurried: false.into(),
     };
     let (arrive, arrivals) = mpsc::channel(WAITING_FRAMES_MAX);
     let (unsaved, to_save) = watch::channel(None);
@@ -117,8 +115,6 @@ struct Receiver<'a, W> {
     chores: Arc<Mutex<()>>,
     /// Held by work that the stream waits for.
     writing: Arc<Mutex<()>>,
-    /// A handoff is near, so syncs are for speed and not for other guests' sake.
-    is_hurried: Cell<bool>,
 }
 
 impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
@@ -180,7 +176,6 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 }
                 Step::Save(checkpoint) => drop(unsaved.send_replace(Some(checkpoint))),
                 Step::Prepare(epoch) => {
-                    self.is_hurried.set(true);
                     if inbound.saves_in_step() {
                         retire.send_replace(());
                     }
@@ -253,14 +248,8 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
     ) -> io::Result<()> {
         while unsaved.changed().await.is_ok() {
             let Some(checkpoint) = *unsaved.borrow_and_update() else { continue };
-            let is_hurried = self.is_hurried.get() || std::env::var_os("NOGENTLE").is_some();
-            let save = move |volume: &Volume| {
-                if !is_hurried {
-                    volume.image().write_back_gently()?;
-                }
-                Inbound::save(volume, checkpoint)
-            };
-            let saved = self.holding(&self.chores, save).await?;
+            let saved =
+                self.holding(&self.chores, move |volume| Inbound::save(volume, checkpoint)).await?;
             self.reply(saved).await?;
         }
         Ok(())

@@ -177,7 +177,7 @@ impl Image {
 
     /// Does most of a sync's writing, a slice at a time. A sync queues all of it at once, and every
     /// other guest's flush on the device then waits behind that.
-    pub fn write_back_gently(&self) -> io::Result<()> {
+    pub(crate) fn write_back_gently(&self) -> io::Result<()> {
         let (whole, mut before) = (0..self.size_bytes(), u64::MAX);
         // Each round has what was written during the last.
         loop {
