@@ -17,6 +17,8 @@ const IDLE_PERIOD: Duration = Duration::from_secs(1);
 const WAITING_MIN: f64 = 0.5;
 /// The share of its usual requests that a guest is to keep.
 const KEPT_MIN: f64 = 0.97;
+/// A guest may fall this many seconds' work behind that, so that one slow moment costs no time.
+const ARREARS_MAX: f64 = 0.06;
 /// How long it takes a change to count as usual. While copying may be the cause, it takes long.
 const HABIT_SECONDS: f64 = 1.0;
 const DOUBTED_HABIT_SECONDS: f64 = 300.0;
@@ -25,6 +27,8 @@ const DOUBTED_HABIT_SECONDS: f64 = 300.0;
 struct Guest {
     last: Activity,
     usual_requests_per_second: f64,
+    /// In seconds at its usual rate.
+    arrears: f64,
 }
 
 pub(crate) async fn keep_watching(host: Arc<Host>) {
@@ -49,7 +53,7 @@ pub(crate) async fn keep_watching(host: Arc<Host>) {
 
 impl Guest {
     fn new(activity: Activity) -> Self {
-        Self { last: activity, usual_requests_per_second: 0.0 }
+        Self { last: activity, usual_requests_per_second: 0.0, arrears: 0.0 }
     }
 
     /// Says whether it was strained in the `period` that ends with `activity`.
@@ -61,7 +65,10 @@ impl Guest {
         let habit_seconds = if is_doubted { DOUBTED_HABIT_SECONDS } else { HABIT_SECONDS };
         let usual = &mut self.usual_requests_per_second;
         *usual += (rate - *usual) * (seconds / habit_seconds).min(1.0);
-        is_doubted && rate < *usual * KEPT_MIN
+        let lost = seconds * (KEPT_MIN - rate / usual.max(1.0));
+        self.arrears =
+            if is_doubted { (self.arrears + lost).clamp(0.0, 2.0 * ARREARS_MAX) } else { 0.0 };
+        lost > 0.0 && self.arrears > ARREARS_MAX
     }
 }
 
@@ -86,6 +93,16 @@ mod tests {
     fn a_guest_is_strained_for_as_long_as_waiting_costs_it_requests() {
         let phases = [(100, 30, false), (100, 90, true), (80, 95, true), (80, 95, true)];
         assert_eq!(verdicts(phases), [false, false, true, true]);
+    }
+
+    #[test]
+    fn one_slow_moment_that_a_guest_makes_up_for_is_no_strain() {
+        let mut guest = Guest { usual_requests_per_second: 1e3, ..Guest::new(Activity::default()) };
+        let verdicts = [50, 150, 50, 150, 50, 50].map(|requests| {
+            let (requests, waited) = (guest.last.requests + requests, guest.last.waited + PERIOD);
+            guest.observe(Activity { requests, waited, ..guest.last }, PERIOD, true)
+        });
+        assert_eq!(verdicts, [false, false, false, false, false, true]);
     }
 
     #[test]

@@ -13,11 +13,11 @@ use crate::link::{Class, Link, whole};
 const PERIOD: Duration = Duration::from_millis(100);
 /// After a pause this long, nothing that was learnt of the device is kept.
 const MEMORY: Duration = Duration::from_secs(5);
-const BACK_OFF: f64 = 0.7;
+const BACK_OFF: f64 = 0.75;
 /// These are shares of the best rate that copying has reached. It keeps the first however guests
 /// fare, since they may be suffering from something else.
 const GUARANTEE: f64 = 0.25;
-const CREEP: f64 = 0.03;
+const CREEP: f64 = 0.04;
 /// In case guests suffered before copying had shown what it can do.
 const BEST_MIN: f64 = 64e6;
 

@@ -139,6 +139,7 @@ impl Copy {
                 .rate(gauges.bytes_sent, now),
             dirty_bytes_per_second: 0,
             throttled: 0.0,
+            is_yielding: gauges.is_yielding,
             peer_silent_seconds: now.saturating_duration_since(gauges.heard_at).as_secs_f64(),
             dirty_map: view.map(|view| view.backlog().map(MAP_SLICES)).unwrap_or_default(),
             error: self.stream_error(to.copy, &gauges, status),

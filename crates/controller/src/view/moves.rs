@@ -213,6 +213,9 @@ impl Cluster {
             Some(format!("{} is down", record.owner.host))
         } else if self.leading && silent_seconds >= 1.0 {
             Some(format!("no contact with {} for {silent_seconds:.0} s", job.to.host))
+        } else if self.move_report(record, job).is_some_and(|report| report.is_yielding) {
+            let (from, to) = (&record.owner.host, &job.to.host);
+            Some(format!("copying is slowed for guests that wait on the disk of {from} or {to}"))
         } else if state == MoveState::Copying && self.is_crowded_out(record, job) {
             Some(format!("other moves have the link of {} first", record.owner.host))
         } else {

@@ -10,22 +10,21 @@ use rustix::fs::Advice;
 /// The number of `cachestat`, which is the same on every architecture.
 const CACHESTAT: libc::c_long = 451;
 
-/// The kernel's `struct cachestat`: counts of pages.
-#[derive(Debug, Default)]
-#[repr(C)]
-pub(super) struct Pages {
+/// In bytes.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Usage {
     pub cached: u64,
     pub dirty: u64,
     pub in_write_back: u64,
-    evicted: [u64; 2],
 }
 
-/// `None` if the kernel does not tell. Linux 6.5 does.
-pub(super) fn pages(file: &fs::File, bytes: Range<u64>) -> Option<Pages> {
-    let (range, mut pages) = ([bytes.start, bytes.end - bytes.start], Pages::default());
+/// `None` if the kernel does not tell. Linux 6.5 does. It costs a look at every cached page.
+pub(super) fn usage(file: &fs::File, bytes: Range<u64>) -> Option<Usage> {
+    let (range, mut pages) = ([bytes.start, bytes.end - bytes.start], [0_u64; 5]);
     // SAFETY: the call reads the two words of `range`, and writes the five of `pages`.
     let result = unsafe { libc::syscall(CACHESTAT, file.as_raw_fd(), &range, &mut pages, 0) };
-    (result == 0).then_some(pages)
+    let [cached, dirty, in_write_back, ..] = pages.map(|it| it * rustix::param::page_size() as u64);
+    (result == 0).then_some(Usage { cached, dirty, in_write_back })
 }
 
 pub(super) fn sync_range(

@@ -112,13 +112,16 @@ impl File for LocalFile {
         write_all(&self.open.plain, parts, offset)
     }
 
-    /// What the cache has is read from there: the device may have older bytes. A plain direct read
-    /// locks writers out until it ends, so a file that is not quiet is read through the ring.
+    /// The cache is used if it has much of the range, or any that the device lacks. A plain direct
+    /// read locks writers out until it ends, so a file that is not quiet is read through the ring.
     fn read_once(&self, buffer: &mut [u8], offset: u64, is_quiet: bool) -> io::Result<()> {
         let bytes = offset..offset + buffer.len() as u64;
-        let is_uncached =
-            || cache::pages(&self.open.plain, bytes).map_or(is_quiet, |pages| pages.cached == 0);
-        let direct = self.open.direct(&[buffer], offset).filter(|_| is_uncached());
+        let is_cold = || {
+            cache::usage(&self.open.plain, bytes).map_or(is_quiet, |it| {
+                it.dirty + it.in_write_back == 0 && it.cached < buffer.len() as u64 / 2
+            })
+        };
+        let direct = self.open.direct(&[buffer], offset).filter(|_| is_cold());
         let plainly = |file, buffer: &mut [u8], flags| {
             rustix::io::preadv2(file, &mut [IoSliceMut::new(buffer)], offset, flags).ok()
         };
@@ -191,7 +194,7 @@ impl File for LocalFile {
     }
 
     fn dirty_bytes(&self, bytes: Range<u64>) -> Option<u64> {
-        Some(cache::pages(&self.open.plain, bytes)?.dirty * rustix::param::page_size() as u64)
+        cache::usage(&self.open.plain, bytes).map(|usage| usage.dirty)
     }
 
     fn write_back(&self, bytes: Range<u64>) -> io::Result<()> {
@@ -208,8 +211,8 @@ impl File for LocalFile {
     }
 
     fn mend(&self, data: &[u8], offset: u64) -> io::Result<()> {
-        let pages = cache::pages(&self.open.plain, offset..offset + data.len() as u64);
-        let is_at_risk = pages.is_some_and(|pages| pages.in_write_back > 0);
+        let usage = cache::usage(&self.open.plain, offset..offset + data.len() as u64);
+        let is_at_risk = usage.is_some_and(|usage| usage.in_write_back > 0);
         let Some(file) = self.open.exact().filter(|_| is_at_risk) else { return Ok(()) };
         // Writing it again is how to sync this part alone.
         let written =
