@@ -117,8 +117,8 @@ impl File for LocalFile {
     fn read_once(&self, buffer: &mut [u8], offset: u64, is_quiet: bool) -> io::Result<()> {
         let bytes = offset..offset + buffer.len() as u64;
         let is_cold = || {
-            cache::usage(&self.open.plain, bytes).map_or(is_quiet, |it| {
-                it.dirty + it.in_write_back == 0 && it.cached < buffer.len() as u64 / 2
+            cache::usage(&self.open.plain, bytes.clone()).map_or(is_quiet, |it| {
+                it.cached < buffer.len() as u64 / 2 && (it.dirty + it.in_write_back == 0 || cache::sync_range(self.open.exact().unwrap(), bytes, 7).is_ok())
             })
         };
         let direct = self.open.direct(&[buffer], offset).filter(|_| is_cold());
