@@ -117,8 +117,8 @@ impl File for LocalFile {
     fn read_once(&self, buffer: &mut [u8], offset: u64, is_quiet: bool) -> io::Result<()> {
         let bytes = offset..offset + buffer.len() as u64;
         let is_cold = || {
-            cache::usage(&self.open.plain, bytes.clone()).map_or(is_quiet, |it| {
-                it.cached < buffer.len() as u64 / 2 && (it.dirty + it.in_write_back == 0 || cache::sync_range(self.open.exact().unwrap(), bytes, 7).is_ok())
+            cache::usage(&self.open.plain, bytes).map_or(is_quiet, |it| {
+                it.dirty + it.in_write_back == 0 && it.cached < buffer.len() as u64 / 2
             })
         };
         let direct = self.open.direct(&[buffer], offset).filter(|_| is_cold());
@@ -208,6 +208,15 @@ impl File for LocalFile {
     fn await_write_back(&self, bytes: Range<u64>) -> io::Result<()> {
         let Some(file) = self.open.exact() else { return Ok(()) };
         cache::sync_range(file, bytes, libc::SYNC_FILE_RANGE_WAIT_BEFORE)
+    }
+
+    fn write_directly(&self, data: &[u8], offset: u64) -> Option<io::Result<()>> {
+        let mut room = vec![0; data.len() + 4096];
+        let start = room.as_ptr().align_offset(4096);
+        let aligned = &mut room[start..start + data.len()];
+        aligned.copy_from_slice(data);
+        let is_aligned = (offset | data.len() as u64).is_multiple_of(4096);
+        Some(self.open.any_direct().filter(|_| is_aligned)?.write_all_at(aligned, offset))
     }
 
     fn mend(&self, data: &[u8], offset: u64) -> io::Result<()> {
