@@ -127,9 +127,6 @@ impl Volume {
     }
 
     async fn write(self: &Arc<Self>, edit: Edit) -> io::Result<()> {
-        if self.tracker().is_none() {
-            return self.elsewhere(move |volume| volume.edit(&edit)).await;
-        }
         match self.try_edit(&edit)? {
             Staged::Yes => Ok(()),
             Staged::Full => self.elsewhere(move |volume| volume.edit(&edit)).await,

@@ -132,9 +132,6 @@ impl Image {
     /// The kernel lets a page change while the device takes it, which can put half a sector there.
     /// A power cut would then leave it so. Write-back can still begin just after the wait for it.
     fn overwrite(&self, data: &[u8], offset: u64) -> io::Result<()> {
-        if let Some(written) = self.file.write_directly(data, offset) {
-            return written;
-        }
         let bytes = offset..offset + data.len() as u64;
         self.file.await_write_back(bytes).inspect_err(|error| self.fail(error))?;
         self.file.write_at(&[data], offset)?;

@@ -78,11 +78,6 @@ pub trait File: Debug + Send + Sync {
         Ok(())
     }
 
-    /// An experiment: guests' writes go past the cache.
-    fn write_directly(&self, _data: &[u8], _offset: u64) -> Option<io::Result<()>> {
-        None
-    }
-
     /// Call once `data` has been written. If the device was taking those bytes meanwhile, it may
     /// have half a sector of them, so they are made durable. An error is a sync's.
     fn mend(&self, _data: &[u8], _offset: u64) -> io::Result<()> {

@@ -44,10 +44,6 @@ impl Descriptors {
         if !is_large || !offset.is_multiple_of(ALIGNMENT as u64) || !parts.iter().all(is_aligned) {
             return None;
         }
-        self.any_direct()
-    }
-
-    pub(super) fn any_direct(&self) -> Option<&fs::File> {
         self.direct.get_or_init(|| self.reopen(OFlags::DIRECT)).as_ref()
     }
 

@@ -210,15 +210,6 @@ impl File for LocalFile {
         cache::sync_range(file, bytes, libc::SYNC_FILE_RANGE_WAIT_BEFORE)
     }
 
-    fn write_directly(&self, data: &[u8], offset: u64) -> Option<io::Result<()>> {
-        let mut room = vec![0; data.len() + 4096];
-        let start = room.as_ptr().align_offset(4096);
-        let aligned = &mut room[start..start + data.len()];
-        aligned.copy_from_slice(data);
-        let is_aligned = (offset | data.len() as u64).is_multiple_of(4096);
-        Some(self.open.any_direct().filter(|_| is_aligned)?.write_all_at(aligned, offset))
-    }
-
     fn mend(&self, data: &[u8], offset: u64) -> io::Result<()> {
         let usage = cache::usage(&self.open.plain, offset..offset + data.len() as u64);
         let is_at_risk = usage.is_some_and(|usage| usage.in_write_back > 0);
