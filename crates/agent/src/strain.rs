@@ -20,15 +20,23 @@ const KEPT_MIN: f64 = 0.97;
 /// A guest may fall this many seconds' work behind that, so that one slow moment costs no time.
 const ARREARS_MAX: f64 = 0.06;
 /// How long it takes a change to count as usual. While copying may be the cause, it takes long.
-const HABIT_SECONDS: f64 = 1.0;
+const HABIT_SECONDS: f64 = 0.7;
 const DOUBTED_HABIT_SECONDS: f64 = 300.0;
+/// By then copying is as slow as it gets, so what the guest still lacks has another cause, such as
+/// the tracking of its own writes. From then on it is to keep only `CONCESSION` of what it has.
+const HOPELESS_SECONDS: f64 = 2.0;
+const CONCESSION: f64 = 0.8;
 
-#[derive(Debug)]
+/// The rates are in requests a second.
+#[derive(Debug, Default)]
 struct Guest {
     last: Activity,
-    usual_requests_per_second: f64,
+    recent: f64,
+    usual: f64,
     /// In seconds at its usual rate.
     arrears: f64,
+    /// How much longer it has lately been strained than not.
+    strained_seconds: f64,
 }
 
 pub(crate) async fn keep_watching(host: Arc<Host>) {
@@ -41,7 +49,8 @@ pub(crate) async fn keep_watching(host: Arc<Host>) {
             (std::mem::take(&mut guests), false, false);
         for copy in copies {
             let activity = copy.volume.activity();
-            let mut guest = known.remove(&copy.id()).unwrap_or(Guest::new(activity));
+            let mut guest =
+                known.remove(&copy.id()).unwrap_or(Guest { last: activity, ..Guest::default() });
             is_active |= activity != guest.last;
             is_strained |= guest.observe(activity, period, is_copying);
             guests.insert(copy.id(), guest);
@@ -52,23 +61,28 @@ pub(crate) async fn keep_watching(host: Arc<Host>) {
 }
 
 impl Guest {
-    fn new(activity: Activity) -> Self {
-        Self { last: activity, usual_requests_per_second: 0.0, arrears: 0.0 }
-    }
-
     /// Says whether it was strained in the `period` that ends with `activity`.
     fn observe(&mut self, activity: Activity, period: Duration, is_copying: bool) -> bool {
         let (last, seconds) = (std::mem::replace(&mut self.last, activity), period.as_secs_f64());
         let rate = activity.requests.saturating_sub(last.requests) as f64 / seconds.max(1e-3);
         let is_waiting = activity.waited.saturating_sub(last.waited) > period.mul_f64(WAITING_MIN);
-        let is_doubted = is_waiting && is_copying;
-        let habit_seconds = if is_doubted { DOUBTED_HABIT_SECONDS } else { HABIT_SECONDS };
-        let usual = &mut self.usual_requests_per_second;
-        *usual += (rate - *usual) * (seconds / habit_seconds).min(1.0);
-        let lost = seconds * (KEPT_MIN - rate / usual.max(1.0));
-        self.arrears =
-            if is_doubted { (self.arrears + lost).clamp(0.0, 2.0 * ARREARS_MAX) } else { 0.0 };
-        lost > 0.0 && self.arrears > ARREARS_MAX
+        let follow = |mean: f64, habit: f64| mean + (rate - mean) * (seconds / habit).min(1.0);
+        self.recent = follow(self.recent, HABIT_SECONDS);
+        if !(is_waiting && is_copying) {
+            (self.usual, self.arrears) = (follow(self.usual, HABIT_SECONDS), 0.0);
+            self.strained_seconds = (self.strained_seconds - seconds).max(0.0);
+            return false;
+        }
+        self.usual = follow(self.usual, DOUBTED_HABIT_SECONDS);
+        let lost = seconds * (KEPT_MIN - rate / self.usual.max(1.0));
+        self.arrears = (self.arrears + lost).clamp(0.0, 2.0 * ARREARS_MAX);
+        let is_strained = lost > 0.0 && self.arrears > ARREARS_MAX;
+        self.strained_seconds =
+            (self.strained_seconds + if is_strained { seconds } else { -seconds }).max(0.0);
+        if self.strained_seconds >= HOPELESS_SECONDS {
+            (self.usual, self.strained_seconds) = (self.recent * CONCESSION, 0.0);
+        }
+        is_strained
     }
 }
 
@@ -76,12 +90,12 @@ impl Guest {
 mod tests {
     use super::*;
 
-    /// The last verdict of each phase: ten seconds with so many requests and milliseconds of waiting
-    /// in each period, with or without copying.
-    fn verdicts<const N: usize>(phases: [(u64, u64, bool); N]) -> [bool; N] {
-        let mut guest = Guest::new(Activity::default());
-        phases.map(|(requests, waited, is_copying)| {
-            (0..100).fold(false, |_, _| {
+    /// The last verdict of each phase, which has so many periods, with so many requests and
+    /// milliseconds of waiting in each, with or without copying.
+    fn verdicts<const N: usize>(phases: [(u32, u64, u64, bool); N]) -> [bool; N] {
+        let mut guest = Guest::default();
+        phases.map(|(periods, requests, waited, is_copying)| {
+            (0..periods).fold(false, |_, _| {
                 let requests = guest.last.requests + requests;
                 let waited = guest.last.waited + Duration::from_millis(waited);
                 guest.observe(Activity { requests, waited, ..guest.last }, PERIOD, is_copying)
@@ -89,25 +103,31 @@ mod tests {
         })
     }
 
+    const USUAL: (u32, u64, u64, bool) = (100, 100, 30, false);
+
     #[test]
-    fn a_guest_is_strained_for_as_long_as_waiting_costs_it_requests() {
-        let phases = [(100, 30, false), (100, 90, true), (80, 95, true), (80, 95, true)];
-        assert_eq!(verdicts(phases), [false, false, true, true]);
+    fn a_guest_is_strained_once_waiting_costs_it_requests() {
+        assert_eq!(
+            verdicts([USUAL, (100, 100, 90, true), (5, 80, 95, true)]),
+            [false, false, true]
+        );
     }
 
     #[test]
-    fn one_slow_moment_that_a_guest_makes_up_for_is_no_strain() {
-        let mut guest = Guest { usual_requests_per_second: 1e3, ..Guest::new(Activity::default()) };
-        let verdicts = [50, 150, 50, 150, 50, 50].map(|requests| {
-            let (requests, waited) = (guest.last.requests + requests, guest.last.waited + PERIOD);
-            guest.observe(Activity { requests, waited, ..guest.last }, PERIOD, true)
-        });
-        assert_eq!(verdicts, [false, false, false, false, false, true]);
+    fn a_slow_moment_that_a_guest_makes_up_for_is_no_strain() {
+        let (slow, quick) = ((1, 50, 100, true), (1, 150, 100, true));
+        assert_eq!(verdicts([USUAL, slow, quick, slow, quick]), [false; 5]);
     }
 
     #[test]
-    fn a_guest_that_has_less_to_do_or_slowed_before_the_copying_is_not() {
-        assert_eq!(verdicts([(100, 30, false), (10, 10, true)]), [false; 2]);
-        assert_eq!(verdicts([(100, 30, false), (50, 95, false), (50, 95, true)]), [false; 3]);
+    fn a_guest_that_has_less_to_do_or_slowed_before_the_copying_is_not_strained() {
+        assert_eq!(verdicts([USUAL, (5, 10, 10, true)]), [false; 2]);
+        assert_eq!(verdicts([USUAL, (100, 50, 95, false), (5, 50, 95, true)]), [false; 3]);
+    }
+
+    #[test]
+    fn a_loss_that_slowing_does_not_mend_is_accepted_but_starving_is_not() {
+        let phases = [USUAL, (15, 60, 95, true), (15, 60, 95, true), (5, 10, 100, true)];
+        assert_eq!(verdicts(phases), [false, true, false, true]);
     }
 }

@@ -18,8 +18,8 @@ const BACK_OFF: f64 = 0.75;
 /// fare, since they may be suffering from something else.
 const GUARANTEE: f64 = 0.25;
 const CREEP: f64 = 0.04;
-/// In case guests suffered before copying had shown what it can do.
-const BEST_MIN: f64 = 64e6;
+/// Guests may suffer before copying has shown what it can do. Any SSD does this much.
+const BEST_MIN: f64 = 400e6;
 
 #[derive(Debug, Default)]
 pub struct Throttle {

@@ -15,6 +15,7 @@ mod serving;
 mod setup;
 mod standby;
 mod timeline;
+mod trip;
 mod units;
 mod workload;
 
@@ -50,6 +51,8 @@ enum Benchmark {
     Mirroring(serving::Options),
     /// The pause that guests see across many handoffs
     Handoff(handoff::Options),
+    /// What it takes to return a disk to a host that still has its stale copy
+    TripBack(trip::Options),
     /// What a crash at 90% of a move costs
     Recovery(recovery::Options),
     /// An agent's memory, with changes all over the huge disks that it moves
@@ -67,6 +70,7 @@ fn main() -> Result<()> {
         Benchmark::Serving(options) => serving::against_qemu(&setup, options, &mut report),
         Benchmark::Mirroring(options) => serving::while_mirrored(&setup, options, &mut report),
         Benchmark::Handoff(options) => handoff::round(&setup, options, &mut report),
+        Benchmark::TripBack(options) => trip::round(&setup, options, &mut report),
         Benchmark::Recovery(options) => recovery::round(&setup, options, &mut report),
         Benchmark::Memory(options) => memory::round(&setup, options, &mut report),
         Benchmark::Standby(options) => standby::round(&setup, options, &mut report),
