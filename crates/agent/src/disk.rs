@@ -175,13 +175,17 @@ impl Disk {
             Ok(None) => {}
         }
         if is_replica {
-            let is_seed = |&(seed, role): &(CopyId, Role)| {
-                role == Role::Discarded && record.imported_path(seed).is_none()
-            };
-            let seeds = self.roles(&record).into_iter().filter(is_seed);
+            let seeds =
+                self.roles(&record).into_iter().filter(|(_, role)| *role == Role::Discarded);
             let Some(seed) = seeds.filter_map(|(seed, _)| self.copy(seed)).next_back() else {
                 return unblock(move || shelf.create_empty(&record, id)).await;
             };
+            if record.imported_path(seed.id()).is_some() {
+                // That image is its operator's, and is only read.
+                let volume = unblock(move || shelf.create_empty(&record, id)).await?;
+                volume.seed_from(&seed.volume);
+                return Ok(volume);
+            }
             let is_sound = self.close(seed.id()).await;
             let (seed, heir) =
                 (seed.id(), seed.heir.lock().filter(|_| is_sound && role == Role::Standby));

@@ -92,6 +92,13 @@ pub async fn run(
     let opening: Vec<_> = found.into_iter().map(|(disk, copies)| host.keep(disk, copies)).collect();
     tracing::info!(name = %owner, %peer_address, %nbd_address, disks = opening.len(), "started");
 
+    if LocalDirectory(host.context.config.data.clone()).has_stable_writes() == Some(false) {
+        tracing::warn!(
+            "the device under --data lacks stable_writes, so a power cut can very rarely tear a \
+             sector that is being overwritten. The guide says how to set it"
+        );
+    }
+
     let exports = Arc::new(Exports(Arc::clone(&host)));
     let mut services = JoinSet::new();
     services.spawn(peers::serve(peer_listener.into(), Arc::clone(&host)));

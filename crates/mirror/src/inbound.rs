@@ -2,21 +2,21 @@
 
 use std::io;
 use std::ops::Range;
+use std::panic::resume_unwind;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_ownership::Epoch;
 use tidewater_volume::{
-    BLOCK_BYTES, COUNT_MAX, Checkpoint, Edit, Ledger, Replica, Runs, Volume, blocks_of, crash,
-    pieces,
+    BLOCK_BYTES, COUNT_MAX, Checkpoint, Edit, Ledger, Replica, Runs, Volume, crash,
 };
 
-use crate::message::{Content, Go, HASH_BYTES, Key, Message, Reply, Span, Welcome, hashes};
+use crate::compare;
+use crate::message::{Content, Go, HASH_BYTES, Key, Message, Reply, Span, Welcome};
 use crate::packing::unpack;
 
 /// The most that one frame can make this end read and hash.
 const COMPARED_BYTES_MAX: u64 = 64 << 20;
-const DIFFERING_RUNS_MAX: usize = 1 << 16;
 /// A standby, its replacement and the source's successor, with room to spare. Each costs a bitmap.
 const INHERITED_VIEWS_MAX: usize = 8;
 
@@ -82,7 +82,7 @@ impl Inbound {
             point: replica.point(),
             durable: volume.durable_position(),
             opening: volume.opening(),
-            has_data: !volume.image().is_hole(&(0..volume.size_bytes()))?,
+            has_data: replica.has_seed() || !volume.image().is_hole(&(0..volume.size_bytes()))?,
             bytes_received,
         };
         Ok((
@@ -116,12 +116,35 @@ impl Inbound {
     pub fn apply_blocks(&mut self, frames: Vec<(Vec<Span>, Bytes)>) -> io::Result<Vec<Runs>> {
         let (_, key) = self.start.ok_or_else(|| refuse("did not start"))?;
         self.frames += frames.len() as u64;
-        let mut stretch = Stretch::default();
-        let apply = |(spans, payload): (Vec<Span>, Bytes)| {
-            self.apply_spans(&spans, payload, &key, &mut stretch)
+        let only_compares = |(spans, _): &(Vec<Span>, Bytes)| {
+            spans.iter().all(|span| span.content == Content::Hashes)
         };
-        let differing = frames.into_iter().map(apply).collect::<io::Result<_>>()?;
+        let (mut stretch, mut differing) = (Stretch::default(), Vec::new());
+        for group in frames.chunk_by(|one, next| only_compares(one) && only_compares(next)) {
+            if let [(spans, payload)] = group {
+                differing.push(self.apply_spans(spans, payload.clone(), &key, &mut stretch)?);
+            } else {
+                stretch.write(self.volume.replica())?;
+                differing.extend(self.compare_together(group, &key)?);
+            }
+        }
         stretch.write(self.volume.replica()).map(|()| differing)
+    }
+
+    /// One thread can't read and hash as fast as a link carries data.
+    fn compare_together(&self, frames: &[(Vec<Span>, Bytes)], key: &Key) -> io::Result<Vec<Runs>> {
+        std::thread::scope(|scope| {
+            let threads = frames.iter().map(|(spans, payload)| {
+                let compare =
+                    || self.apply_spans(spans, payload.clone(), key, &mut Stretch::default());
+                std::thread::Builder::new().name("compare".into()).spawn_scoped(scope, compare)
+            });
+            let threads = threads.collect::<io::Result<Vec<_>>>()?;
+            threads
+                .into_iter()
+                .map(|it| it.join().unwrap_or_else(|panic| resume_unwind(panic)))
+                .collect()
+        })
     }
 
     pub fn apply(&mut self, message: Message, payload: Bytes) -> io::Result<Step> {
@@ -246,40 +269,13 @@ impl Inbound {
                         ));
                     }
                     let theirs = take(length.div_ceil(BLOCK_BYTES) * HASH_BYTES as u64)?;
-                    let ours = replica.read(bytes.clone())?;
-                    let verdicts = hashes(key, &ours).zip(theirs.chunks(HASH_BYTES));
-                    let blocks = verdicts.zip(offset / BLOCK_BYTES..);
-                    for (_, block) in blocks.filter(|((ours, theirs), _)| ours != theirs) {
-                        add(&mut differing, block..block + 1);
-                    }
+                    compare::by_hash(replica, key, bytes.clone(), &theirs, &mut differing)?;
                 }
-                Content::ExpectZeroes => self.find_data(bytes.clone(), &mut differing)?,
+                Content::ExpectZeroes => {
+                    compare::with_zeroes(&self.volume, bytes.clone(), &mut differing)?
+                }
             }
         }
         Ok(differing)
-    }
-
-    fn find_data(&self, bytes: Range<u64>, found: &mut Runs) -> io::Result<()> {
-        let replica = self.volume.replica();
-        for data in self.volume.image().data_in(bytes) {
-            for piece in pieces(data?, 1 << 20) {
-                let data = replica.read(piece.clone())?.into();
-                for edit in Edit::sparse(piece.start, &data).filter(|it| !it.payload().is_empty()) {
-                    add(found, blocks_of(edit.bytes()));
-                }
-            }
-        }
-        Ok(())
-    }
-}
-
-/// Past the bound, runs are joined: calling more blocks different costs only time.
-fn add(runs: &mut Runs, run: Range<u64>) {
-    let is_full = runs.len() >= DIFFERING_RUNS_MAX;
-    match runs.last_mut() {
-        Some(last) if last.end == run.start || is_full => {
-            *last = last.start.min(run.start)..last.end.max(run.end);
-        }
-        _ => runs.push(run),
     }
 }

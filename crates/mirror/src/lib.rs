@@ -5,6 +5,7 @@
 //! them; [`Mirror`] and [`receive`] do that for them.
 
 mod checkpoints;
+mod compare;
 mod convergence;
 mod discovery;
 mod flight;

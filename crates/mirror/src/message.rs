@@ -65,7 +65,8 @@ pub struct Span {
 pub enum Content {
     Data,
     Zeroes,
-    /// One hash for each block. The receiver changes nothing, and says which differ.
+    /// One hash for each block. The receiver says which differ. It changes nothing, unless it finds
+    /// a block in its seed.
     Hashes,
     /// The receiver changes nothing, and says which blocks are not zeroes.
     ExpectZeroes,

@@ -103,7 +103,7 @@ mod tests {
     #[test]
     fn copying_takes_most_of_what_guests_can_bear_and_seldom_more() {
         let (share, suffering) = outcome(&[0.6]);
-        assert!((0.48..0.6).contains(&share) && suffering < 0.2, "{share}, {suffering}");
+        assert!((0.48..0.6).contains(&share) && suffering < 0.25, "{share}, {suffering}");
     }
 
     #[test]

@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 
+use crate::buffer::Buffer;
 use crate::edit::{BLOCK_BYTES, Edit, in_memory, pieces};
 use crate::exclusion::{Access, Exclusion};
 use crate::heat::Heat;
@@ -82,6 +83,12 @@ impl Image {
         let mut buffer = vec![0; in_memory(bytes.end - bytes.start)];
         self.file.read_at(&mut buffer, bytes.start)?;
         Ok(buffer)
+    }
+
+    /// Keeps it out of the cache. No guest may be writing to this image.
+    pub(crate) fn read_once(&self, bytes: Range<u64>) -> io::Result<Bytes> {
+        let mut buffer = Buffer::new(in_memory(bytes.end - bytes.start));
+        self.file.read_once(&mut buffer, bytes.start, true).map(|()| buffer.freeze())
     }
 
     pub(crate) fn read_edit(&self, bytes: Range<u64>) -> io::Result<Edit> {

@@ -133,6 +133,12 @@ impl Volume {
         }))
     }
 
+    /// Lets a new replica take from `older`'s image the blocks that the sender's hashes vouch for,
+    /// until it has a point, owns the disk, or is closed.
+    pub fn seed_from(&self, older: &Self) {
+        self.replica.set_seed(&older.image);
+    }
+
     pub fn identity(&self) -> &Identity {
         &self.identity
     }

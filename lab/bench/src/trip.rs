@@ -47,16 +47,18 @@ fn round_trip(cluster: &Cluster, options: &Options, content: &Content) -> Result
         figures.cost(format!("{leg}_sent_mib"), mib(job.bytes_sent));
         Ok(now())
     };
-    // An imported image is its user's, and is never the seed of another copy. So the disk first
-    // gets a copy of Tidewater's own to come back to.
-    go("out", "away")?;
-    let left = go("unseeded_back", "home")?;
+    // The imported image is only read, to fill a new one. A copy of Tidewater's own is taken over.
+    let out = go("out", "away")?;
     sleep(options.away_seconds);
-    let back = go("seeded_back", "away")?;
+    let home = go("back_to_import", "home")?;
+    sleep(options.away_seconds);
+    let away = go("back_to_own_copy", "away")?;
 
     let record = guest.finish()?;
     record.totals.ensure_no_error()?;
     record.ledger.check(content, &disk.owners_image()?)?;
-    figures.merit("written_meanwhile_mib", mib(record.timeline.bytes(&(left..back))));
+    for (leg, span) in [("back_to_import", out..home), ("back_to_own_copy", home..away)] {
+        figures.merit(format!("{leg}_written_mib"), mib(record.timeline.bytes(&span)));
+    }
     Ok(figures)
 }

@@ -5,6 +5,7 @@ use std::os::unix::fs::{FileExt, symlink};
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Pattern};
+use tidewater_device::Request;
 use tidewater_rig::{Cluster, MoveState, PATIENCE, image, wait_until};
 
 use crate::stage::{GIB, MIB, Stage, play, story, three_hosts};
@@ -37,6 +38,28 @@ fn an_image_is_imported_in_place_and_outlives_its_disk(cluster: &Cluster) -> Res
     cluster.cli().disk_create("later", GIB, "ash")?;
     assert_eq!(fs::metadata(&path)?.len(), GIB + 512);
     Ok(())
+}
+
+#[test]
+fn the_trip_back_to_an_imported_image_sends_only_changes_and_leaves_that_file_alone() -> Result<()>
+{
+    story(|cluster| {
+        let path = cluster.node("ash").import_dir().join("old.raw");
+        let imported: Vec<_> =
+            std::iter::repeat_with(|| fastrand::u8(..)).take((32 << 20) + 512).collect();
+        fs::write(&path, &imported)?;
+        let guest = Connection::open(&cluster.cli().disk_import("db", &path, "ash")?.attach_uri)?;
+        cluster.move_to("db", "birch")?;
+        guest.write(MIB + 512, &[8; 8192])?;
+        guest.execute(Request::Zero { offset: 4 * MIB - 4096, length: 2 * MIB, fua: false })?;
+
+        let back = cluster.cli().move_start("db", &["--to", "ash", "--wait"])?;
+        assert!(back.bytes_sent < MIB, "{back:?}");
+        image::ensure_identical(&cluster.image("db", "birch")?, &cluster.image("db", "ash")?)?;
+        guest.write(0, &[9; 512])?;
+        assert!(fs::read(&path)? == imported);
+        Ok(())
+    })
 }
 
 #[test]

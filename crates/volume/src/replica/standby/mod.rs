@@ -31,6 +31,8 @@ pub struct Replica {
     inner: Mutex<Inner>,
     /// Apart from `inner`, so that a report never waits for a fold.
     points: Mutex<Points>,
+    /// An older image of the disk that this copy may read, but not take for its own.
+    seed: Mutex<Option<Arc<Image>>>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -76,6 +78,7 @@ impl Replica {
                 is_resigned: false,
             }),
             points: Mutex::default(),
+            seed: Mutex::default(),
         };
         replica.settle()?;
         Ok(replica)
@@ -168,15 +171,33 @@ impl Replica {
     }
 
     /// Reads what the stream has made of the disk so far. In the journal that must be a point.
-    pub fn read(&self, bytes: Range<u64>) -> io::Result<Vec<u8>> {
+    pub fn read(&self, bytes: Range<u64>) -> io::Result<Bytes> {
+        if self.point().is_none() {
+            // Nothing is staged, so several threads can read at once.
+            return self.image.check().and_then(|()| self.image.read_once(bytes));
+        }
         self.with(|inner| {
             self.fold(inner)?;
             let mut buffer = self.image.read(bytes.clone())?;
             if let Stage::Spill(spill) = &inner.stage {
                 spill.overlay(&mut buffer, bytes.start)?;
             }
-            Ok(buffer)
+            Ok(buffer.into())
         })
+    }
+
+    pub(crate) fn set_seed(&self, seed: &Arc<Image>) {
+        *self.seed.lock() = Some(Arc::clone(seed));
+    }
+
+    pub fn has_seed(&self) -> bool {
+        self.seed.lock().is_some()
+    }
+
+    /// What the seed has at `bytes`, if this copy has nothing there yet. Nothing vouches for it.
+    pub fn read_seed(&self, bytes: Range<u64>) -> Option<Bytes> {
+        let seed = self.seed.lock().clone()?;
+        self.image.is_hole(&bytes).ok()?.then(|| seed.read_once(bytes).ok())?
     }
 
     /// The stream so far equals the disk at `point`. Unless `durably`, a power cut may take the
@@ -267,6 +288,7 @@ impl Replica {
     }
 
     pub(crate) fn sever_readers(&self) {
+        *self.seed.lock() = None;
         let inner = &mut *self.inner.lock();
         inner.image.sever_all();
         inner.is_resigned = true;
@@ -347,6 +369,7 @@ impl Replica {
 
     fn store_point(&self, point: Point, staging: Staging) -> io::Result<()> {
         self.state.update(|state| (state.point, state.staging) = (Some(point), staging))?;
+        *self.seed.lock() = None;
         *self.points.lock() = Points { newest: Some(point), durable: Some(point) };
         Ok(())
     }

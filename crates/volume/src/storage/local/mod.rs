@@ -24,6 +24,17 @@ const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
 #[derive(Debug)]
 pub struct LocalDirectory(pub PathBuf);
 
+impl LocalDirectory {
+    /// Whether the kernel keeps a page still while the device takes it. `None` if there is no telling.
+    pub fn has_stable_writes(&self) -> Option<bool> {
+        let device = rustix::fs::stat(&self.0).ok()?.st_dev;
+        let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+        // A partition has its disk's queue.
+        let read = |up| fs::read(format!("/sys/dev/block/{major}:{minor}/{up}queue/stable_writes"));
+        read("").or_else(|_| read("../")).ok().map(|setting| setting.starts_with(b"1"))
+    }
+}
+
 impl Directory for LocalDirectory {
     fn open(&self, name: &Path) -> io::Result<Option<Arc<dyn File>>> {
         // An imported image's path was checked with its links resolved. None may appear later.

@@ -1,0 +1,86 @@
+//! The receiver's side of a comparison: which of its blocks differ from the sender's.
+
+use std::io;
+use std::ops::Range;
+
+use tidewater_volume::{Edit, Replica, Runs, Volume, blocks_of, pieces};
+
+use crate::message::{HASH_BYTES, Key, hashes};
+
+const PIECE_BYTES: u64 = 1 << 20;
+const DIFFERING_RUNS_MAX: usize = 1 << 16;
+/// One block of what the image has wherever the seed is read.
+static HOLE: [u8; 4096] = [0; 4096];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Found {
+    InImage,
+    InSeed,
+    Nowhere,
+}
+
+/// Adds to `differing` the blocks of `bytes` that don't have `their` hashes, one for each block.
+pub(crate) fn by_hash(
+    replica: &Replica,
+    key: &Key,
+    bytes: Range<u64>,
+    their: &[u8],
+    differing: &mut Runs,
+) -> io::Result<()> {
+    let mut their = their.chunks(HASH_BYTES);
+    for piece in pieces(bytes, PIECE_BYTES) {
+        let seed = replica.read_seed(piece.clone());
+        let ours = seed.clone().map_or_else(|| replica.read(piece.clone()), Ok)?;
+        let find = |(block, theirs): (&[u8], &[u8])| {
+            let has_hash = |block| hashes(key, block).all(|ours| ours == theirs);
+            match seed {
+                None if has_hash(block) => Found::InImage,
+                Some(_) if has_hash(block) => Found::InSeed,
+                Some(_) if has_hash(&HOLE[..block.len()]) => Found::InImage,
+                _ => Found::Nowhere,
+            }
+        };
+        let found: Vec<_> = ours.chunks(HOLE.len()).zip(&mut their).map(find).collect();
+        let mut start = 0;
+        for run in found.chunk_by(PartialEq::eq) {
+            let end = ours.len().min(start + run.len() * HOLE.len());
+            let bytes = piece.start + start as u64..piece.start + end as u64;
+            match run[0] {
+                Found::InImage => {}
+                // Its hash vouches for it, so it is as good as if it had been sent.
+                Found::InSeed => replica.fill(bytes.start, vec![ours.slice(start..end)])?,
+                Found::Nowhere => add(differing, blocks_of(bytes)),
+            }
+            start = end;
+        }
+    }
+    Ok(())
+}
+
+/// Adds to `differing` the blocks of `bytes` that are not zeroes.
+pub(crate) fn with_zeroes(
+    volume: &Volume,
+    bytes: Range<u64>,
+    differing: &mut Runs,
+) -> io::Result<()> {
+    for data in volume.image().data_in(bytes) {
+        for piece in pieces(data?, PIECE_BYTES) {
+            let data = volume.replica().read(piece.clone())?;
+            for edit in Edit::sparse(piece.start, &data).filter(|it| !it.payload().is_empty()) {
+                add(differing, blocks_of(edit.bytes()));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Past the bound, runs are joined: calling more blocks different costs only time.
+fn add(runs: &mut Runs, run: Range<u64>) {
+    let is_full = runs.len() >= DIFFERING_RUNS_MAX;
+    match runs.last_mut() {
+        Some(last) if last.end == run.start || is_full => {
+            *last = last.start.min(run.start)..last.end.max(run.end);
+        }
+        _ => runs.push(run),
+    }
+}
