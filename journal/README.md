@@ -11,7 +11,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [tracking](tracking.md) | staged writes and exact intents; the rivals are in f142a75 |
 | [convergence](convergence.md) | mirror while it is free, then passes; hot regions last; how a link is shared, and its rate found |
 | [data-path](data-path.md) | direct or cached I/O, huge pages, io_uring, compression; the rivals are in f142a75 and 9c090a1 |
-| [standby](standby.md) | cutting and staging points |
+| [device](device.md) | copying yields to guests that wait on the same disk; direct I/O for guests is c8852cc |
+| [standby](standby.md) | cutting and staging points; one that was rolled back |
 | [rebuilding](rebuilding.md) | an owner's lost copy, from its sync standby |
 | [resize](resize.md) | growing a disk under its guests |
 | [nbd](nbd.md) | serving NBD |

@@ -96,6 +96,20 @@ A first trial with three files showed no difference, and nearly ended the search
 Twenty 2 TiB disks with every leaf dirty need 1,280 MiB of bitmaps, and the source peaked at 2,515. Each move could also hold a window of
 32 MiB and two batches of 16. Windows and batches now share 128 MiB each for a host.
 
-## Not tried
+## The trip back
 
-Direct I/O for guests, which would also rule out [a torn sector](../docs/reliability.md#a-torn-sector). Slowing the copy for a guest that waits on the same device: see the misses in [performance.md](../docs/performance.md).
+Timing it showed two faults. A disk that had been imported was sent back whole, since its stale copy is the operator's file and may not be taken over.
+And comparing ran at 350 MB/s, on one thread and through the cache, which on a fast link is slower than sending everything.
+
+| for an imported image | why not |
+| --- | --- |
+| take the file over | it is not ours to write |
+| copy it first | half an hour of silence for 2 TB, unless the file system can clone |
+| **read it during the comparison, and keep the blocks whose hashes match** | |
+
+| 2 GiB at 2.5 Gb/s, one run each | before | after |
+| --- | --- | --- |
+| back to an imported image | 7.4 s; 2,084 MiB sent | 5.9 s; 113 MiB, of which the guest wrote 104 |
+| back to a copy of Tidewater's own | 6.0 s; 113 MiB | 3.0 s; 85 MiB |
+
+The seed is held only in memory, so a destination that restarts midway is sent the rest.

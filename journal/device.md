@@ -1,0 +1,54 @@
+# Sharing a device with guests
+
+**The problem.** With a fast link, copying took all that the disk gave. A guest that flushed kept a tenth of its throughput, since each of its
+syncs queued behind tens of megabytes. `fio` alone showed that the test machine's device serves one request at a time, so no order of requests
+could help, and only copying less:
+
+| a direct copy beside it, MB/s | 0 | 100 | 300 | 600 | 800 |
+| --- | --- | --- | --- | --- | --- |
+| a writer that flushes every 128 KiB, MB/s | 500 | 382 | 260 | 97 | 52 |
+
+## What says that a guest suffers
+
+| signal | why not |
+| --- | --- |
+| its latency | any copying triples it, also for a guest that has time to spare |
+| its throughput | it falls whenever the guest has less to do |
+| the kernel's I/O priorities | they order only what waits in the scheduler, and a deep device takes everything at once |
+| **it waits for over half of its time, and does less than before the copying** | |
+
+Only the last was built. The agent judges each guest ten times a second, and a destination tells its senders. Bulk copy then backs off by a
+quarter and creeps up again. It keeps a quarter of its best rate, and at least 100 MB/s. Mirrored writes and a standby's catch-up never yield.
+
+One run each:
+
+| | before: time; the worst guest overall, and in its worst 2 s | after |
+| --- | --- | --- |
+| 8 GiB, 25 Gb/s, a guest that flushes 100 MB/s | 11 s; 0.10, 0.07 | 37 s; 0.59, 0.49 |
+| the same at 50 MB/s | | 23 s; 0.99, 0.91 |
+| `mixed`, on a slow day | 1.05; 0.74, 0.58 | 1.38; 1.00, 0.93 |
+| `mixed`, on a fast one | 1.05; 0.94, 0.89 | 1.07; 1.00, 0.94 |
+
+So guests are spared at the cost of time, which is the order that the brief gives them.
+
+## What went wrong
+
+- **Reacting to each slow moment** took `flushy` from 1.066 to 1.085, for guests that had made up their loss unaided. A guest may now fall 60 ms of
+  work behind first: 1.072.
+- **Not every loss is the copy's.** While its disk is tracked, a guest's flush takes two syncs. One with no rate of its own (`greedy`) keeps about 60%,
+  however slow the copy, and would have held it at a quarter for the whole move. After 2 s of that, the guest is only kept from losing a further fifth.
+  On `greedy`'s two small disks those seconds show: 1.42 against 1.16, for no gain.
+- **We blamed our write-back for a sequential guest's stalls** on a 20 GiB disk, and bounded its slices by what is dirty in them. That is kept, as a slice of a
+  2 TiB disk could hold 660 MB, but it cured nothing. Plain `fio` then showed the device itself falling from 1.2 GB/s to 330 MB/s after 17 GB of new data.
+- **The same gentleness at the destination** (bc7bf92) took `random`'s CPU from 6.0 to 7.8 s/GiB and helped no guest. That figure varies nearly as much
+  between runs, and no workload has guests on a destination, so this is weakly shown.
+- **Writing a range back so as to read it directly** (59436bd) changed neither time nor CPU by more than the noise. Clean, cold ranges are read directly.
+
+One slow moment also used to end eager mirroring for good, so that a sequential guest's writes were all read back later. It is now tried again.
+
+## Direct I/O for guests
+
+It would rule out [a torn sector](../docs/reliability.md#a-torn-sector), and keep a guest from running ahead in the cache. c8852cc has it, with a thread for each
+write, and a tracked disk's writes one after the other. `crowded` then left 11 of 20 disks after 60 s, with the worst guest at 0.64 and 25.7 CPU s/GiB.
+Batching would help, but not enough: the device takes 137,000 small writes a second at best, `crowded`'s guests ask for 51,000 of those beside 390 MB/s of
+larger ones, and the copy needs a third of its time. The cache merges what queued guests write, and that is what makes the room.
