@@ -112,4 +112,7 @@ And comparing ran at 350 MB/s, on one thread and through the cache, which on a f
 | back to an imported image | 7.4 s; 2,084 MiB sent | 5.9 s; 113 MiB, of which the guest wrote 104 |
 | back to a copy of Tidewater's own | 6.0 s; 113 MiB | 3.0 s; 85 MiB |
 
+The first version (a084647) wrote a sequential guest's data at the wrong offset if comparisons came between two of its writes. All 600 tests passed,
+since the simulation hands the receiver one frame at a time. A review found it, and a test now holds batches against single frames.
+
 The seed is held only in memory, so a destination that restarts midway is sent the rest.

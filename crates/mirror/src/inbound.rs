@@ -43,7 +43,7 @@ pub struct Inbound {
     has_committed: bool,
 }
 
-/// Adjacent data that has yet to be written.
+/// Adjacent data that has yet to be written. `parts` always add up to `bytes`.
 #[derive(Debug, Default)]
 struct Stretch {
     bytes: Range<u64>,
@@ -64,7 +64,8 @@ impl Stretch {
         if self.parts.is_empty() {
             return Ok(());
         }
-        replica.fill(self.bytes.start, std::mem::take(&mut self.parts))
+        let start = std::mem::replace(&mut self.bytes.start, self.bytes.end);
+        replica.fill(start, std::mem::take(&mut self.parts))
     }
 }
 

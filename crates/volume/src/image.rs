@@ -220,6 +220,13 @@ impl Image {
         written
     }
 
+    /// Like [`Image::check`], and also asks about write-back that no sync has yet heard of.
+    pub(crate) fn check_with_device(&self) -> io::Result<()> {
+        let nothing = self.size_bytes()..self.size_bytes() + 1;
+        self.file.await_write_back(nothing).inspect_err(|error| self.fail(error))?;
+        self.check()
+    }
+
     fn fail(&self, error: &io::Error) {
         let _ = self.failure.set(format!("syncing the image failed: {error}"));
         if let Some(state) = &self.state {

@@ -306,6 +306,7 @@ impl Fleet {
         let now = self.now();
         let old_job = before.and_then(|record| record.moving.as_ref());
         if let Some((record, job)) = after.and_then(|it| Some((it, it.moving.as_ref()?))) {
+            let old_job = old_job.filter(|old| old.id == job.id);
             let progress = self.progress.entry(job.id).or_insert(Progress::new(now));
             if old_job.is_none_or(|old| (old.admitted, &old.to) != (job.admitted, &job.to)) {
                 progress.is_heard |= old_job.is_none_or(|old| !old.admitted);

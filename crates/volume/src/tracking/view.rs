@@ -179,8 +179,8 @@ impl View {
             edits.push(Edit::zero(self.bytes(hole.clone())));
         }
         edits.extend(self.read_data(claim)?);
-        // After a failed sync, what was read may be older than what was written.
-        self.image.check().map(|()| edits)
+        // After a failed write-back, what was read may be older than what was written.
+        self.image.check_with_device().map(|()| edits)
     }
 
     fn read_data(&self, claim: &Claim) -> io::Result<Vec<Edit>> {
