@@ -37,6 +37,7 @@ So guests are spared at the cost of time, which is the order that the brief give
   work behind first: 1.072.
 - **Not every loss is the copy's.** While its disk is tracked, a guest's flush takes two syncs. One with no rate of its own (`greedy`) keeps about 60%,
   however slow the copy, and would have held it at a quarter for the whole move. After 2 s of that, the guest is only kept from losing a further fifth.
+  At first that was for good, and a slow start then left a guest at 0.87 through a whole move. It now lapses, after 4 s and then twice as long each time.
   On `greedy`'s two small disks those seconds show: 1.42 against 1.16, for no gain.
 - **We blamed our write-back for a sequential guest's stalls** on a 20 GiB disk, and bounded its slices by what is dirty in them. That is kept, as a slice of a
   2 TiB disk could hold 660 MB, but it cured nothing. Plain `fio` then showed the device itself falling from 1.2 GB/s to 330 MB/s after 17 GB of new data.

@@ -23,9 +23,11 @@ const ARREARS_MAX: f64 = 0.06;
 const HABIT_SECONDS: f64 = 0.7;
 const DOUBTED_HABIT_SECONDS: f64 = 300.0;
 /// By then copying is as slow as it gets, so what the guest still lacks has another cause, such as
-/// the tracking of its own writes. From then on it is to keep only `CONCESSION` of what it has.
+/// the tracking of its own writes. It is then to keep only `CONCESSION` of what it has.
 const HOPELESS_SECONDS: f64 = 2.0;
 const CONCESSION: f64 = 0.8;
+/// That cause may pass, so a concession lapses. Each lasts twice as long as the last.
+const FIRST_CONCESSION_SECONDS: f64 = 4.0;
 
 /// The rates are in requests a second.
 #[derive(Debug, Default)]
@@ -37,6 +39,14 @@ struct Guest {
     arrears: f64,
     /// How much longer it has lately been strained than not.
     strained_seconds: f64,
+    concession: Concession,
+}
+
+#[derive(Debug, Default)]
+struct Concession {
+    rate: f64,
+    seconds: f64,
+    seconds_left: f64,
 }
 
 pub(crate) async fn keep_watching(host: Arc<Host>) {
@@ -68,19 +78,28 @@ impl Guest {
         let is_waiting = activity.waited.saturating_sub(last.waited) > period.mul_f64(WAITING_MIN);
         let follow = |mean: f64, habit: f64| mean + (rate - mean) * (seconds / habit).min(1.0);
         self.recent = follow(self.recent, HABIT_SECONDS);
+        self.concession.seconds_left -= seconds;
+        if !is_copying {
+            self.concession = Concession::default();
+        }
         if !(is_waiting && is_copying) {
             (self.usual, self.arrears) = (follow(self.usual, HABIT_SECONDS), 0.0);
             self.strained_seconds = (self.strained_seconds - seconds).max(0.0);
             return false;
         }
         self.usual = follow(self.usual, DOUBTED_HABIT_SECONDS);
-        let lost = seconds * (KEPT_MIN - rate / self.usual.max(1.0));
+        let due =
+            if self.concession.seconds_left > 0.0 { self.concession.rate } else { self.usual };
+        let lost = seconds * (KEPT_MIN - rate / due.max(1.0));
         self.arrears = (self.arrears + lost).clamp(0.0, 2.0 * ARREARS_MAX);
         let is_strained = lost > 0.0 && self.arrears > ARREARS_MAX;
         self.strained_seconds =
             (self.strained_seconds + if is_strained { seconds } else { -seconds }).max(0.0);
         if self.strained_seconds >= HOPELESS_SECONDS {
-            (self.usual, self.strained_seconds) = (self.recent * CONCESSION, 0.0);
+            let seconds = (2.0 * self.concession.seconds).max(FIRST_CONCESSION_SECONDS);
+            self.concession =
+                Concession { rate: self.recent * CONCESSION, seconds, seconds_left: seconds };
+            self.strained_seconds = 0.0;
         }
         is_strained
     }
@@ -129,5 +148,12 @@ mod tests {
     fn a_loss_that_slowing_does_not_mend_is_accepted_but_starving_is_not() {
         let phases = [USUAL, (15, 60, 95, true), (15, 60, 95, true), (5, 10, 100, true)];
         assert_eq!(verdicts(phases), [false, true, false, true]);
+    }
+
+    #[test]
+    fn a_concession_lapses_and_the_next_lasts_longer() {
+        let slow = |periods| (periods, 60, 95, true);
+        let phases = [USUAL, slow(50), slow(25), slow(70), slow(35)];
+        assert_eq!(verdicts(phases), [false, false, true, false, true]);
     }
 }
