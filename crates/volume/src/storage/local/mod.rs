@@ -3,6 +3,7 @@
 mod cache;
 mod descriptors;
 mod file;
+mod huge;
 mod ring;
 
 use std::fs;
