@@ -37,8 +37,6 @@ pub enum Wish {
     Probe { from: CopyId },
     /// A copy that is being rebuilt has the standby fence `epoch`, and reads its point, as NBD.
     Fetch { from: CopyId, epoch: Epoch },
-    /// An experiment: this connection carries a share of the next stream's frames.
-    Lane { from: CopyId, epoch: Epoch, index: u8 },
 }
 
 /// One guest's connection to the host that forwards for it.

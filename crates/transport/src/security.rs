@@ -112,13 +112,7 @@ impl Security {
 
     /// Dials `address`, where under TLS only the host of that name may answer.
     pub async fn connect(&self, address: &str, host_name: &str) -> io::Result<Connection> {
-        let connection = if std::env::var("TIDEWATER_EXPERIMENT").is_ok_and(|it| it == "unpaced") {
-            let socket = tokio::net::TcpSocket::new_v4()?;
-            rustix::net::sockopt::set_tcp_congestion(&socket, "cubic")?;
-            in_time(socket.connect(address.parse().map_err(io::Error::other)?)).await?.into()
-        } else {
-            in_time(TcpStream::connect(address)).await?.into()
-        };
+        let connection = in_time(TcpStream::connect(address)).await?.into();
         self.secure(connection, Expected::Host(host_name.to_owned())).await
     }
 

@@ -7,25 +7,13 @@ use std::time::Instant;
 
 use tidewater_mirror::{Custodian, receive};
 use tidewater_ownership::{Action, Epoch, Event, MoveId, Record, Standing, Tally};
-use tidewater_transport::{Collector, Connection, Gathering, on_own_thread};
+use tidewater_transport::{Connection, Gathering, on_own_thread};
 use tidewater_volume::crash;
 use tokio::sync::oneshot;
 use tracing::Instrument;
 
 use super::state::{Copy, Intake};
 use crate::greeting::{Answer, answer};
-
-pub(crate) async fn take_lane(
-    copy: &Copy,
-    index: u8,
-    mut connection: Connection,
-) -> io::Result<()> {
-    let mut lanes = copy.lanes.lock().await;
-    answer(&mut connection, &Answer::Mirror).await?;
-    lanes.truncate(index.into());
-    lanes.push(connection);
-    Ok(())
-}
 
 /// Takes a stream from the owner that `record` names, in place of any other.
 pub(crate) async fn take_stream(
@@ -48,7 +36,6 @@ pub(crate) async fn take_stream(
     }
     copy.stop_intake().await;
 
-    let lanes = std::mem::take(&mut *copy.lanes.lock().await);
     let stop = copy.stopped.child_token();
     let (receiver, stopped) = (Receiver(Arc::clone(&copy)), stop.clone());
     let revoked = copy.context.security.revoked(connection.peer());
@@ -60,12 +47,7 @@ pub(crate) async fn take_stream(
                 () = revoked => {}
             }
         };
-        let result = if lanes.is_empty() {
-            receive(Gathering::new(connection), &receiver.0.volume, &receiver, stop).await
-        } else {
-            let both = tokio::io::join(Collector::new(lanes), connection);
-            receive(both, &receiver.0.volume, &receiver, stop).await
-        };
+        let result = receive(Gathering::new(connection), &receiver.0.volume, &receiver, stop).await;
         *receiver.0.heard_at.lock() = None;
         result
     });

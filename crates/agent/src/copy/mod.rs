@@ -16,7 +16,7 @@ mod state;
 mod status;
 
 pub(crate) use follower::{start, stop};
-pub(crate) use intake::{take_lane, take_stream};
+pub(crate) use intake::take_stream;
 pub(crate) use rebuild::lend_point;
 pub(crate) use state::{Copy, Tenure};
 pub(crate) use status::{Meters, verify};

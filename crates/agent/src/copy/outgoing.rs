@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidewater_mirror::{Error, Mirror, Purpose, Wishes};
 use tidewater_ownership::{CopyId, Event, Holder, Record, Role};
-use tidewater_transport::{Dealer, on_own_thread};
+use tidewater_transport::on_own_thread;
 use tidewater_volume::unblock;
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
@@ -118,18 +118,6 @@ impl Sender {
 
     async fn send(&self) -> Result<(), Error> {
         let Self { copy, to, .. } = self;
-        let experiment = std::env::var("TIDEWATER_EXPERIMENT").unwrap_or_default();
-        let mut lanes = Vec::new();
-        for index in
-            0..experiment.strip_prefix("lanes=").and_then(|it| it.parse().ok()).unwrap_or(0)
-        {
-            let wish = Wish::Lane { from: copy.id(), epoch: copy.volume.memory().won, index };
-            let (lane, Answer::Mirror) = dial(&copy.context, to, &copy.greeting(to, wish)).await?
-            else {
-                return Err(Error::Fenced);
-            };
-            lanes.push(lane);
-        }
         let wish = Wish::Mirror { from: copy.id(), epoch: copy.volume.memory().won };
         let greeting = copy.greeting(to, wish);
         let Some(dialled) = self.stop.run_until_cancelled(dial(&copy.context, to, &greeting)).await
@@ -138,23 +126,14 @@ impl Sender {
         };
         let (connection, Answer::Mirror) = dialled? else { return Err(Error::Fenced) };
         let (mirror, stop) = (Arc::clone(&self.mirror), self.stop.clone());
-        if experiment == "cubic" {
-            socket2::SockRef::from(&connection).set_tcp_congestion(b"cubic")?;
-        }
         let route = SocketRoute::new(&connection, copy.context.config.uplink.is_some());
         let revoked = copy.context.security.revoked(connection.peer());
         on_own_thread("send", connection, async move |connection| {
-            let send = async {
-                if lanes.is_empty() {
-                    return mirror.send(connection, &route).await;
-                }
-                mirror.send(tokio::io::join(connection, Dealer::new(lanes)), &route).await
-            };
             tokio::select! {
                 biased;
                 () = stop.cancelled() => Ok(()),
                 () = revoked => Err(Error::Peer("the peer's certificate was revoked".into())),
-                result = send => result,
+                result = mirror.send(connection, &route) => result,
             }
         })
         .await?

@@ -37,8 +37,6 @@ pub(crate) struct Copy {
 
     /// Changed only under `custody`.
     pub(super) intake: Mutex<Option<Intake>>,
-    /// Connections that wait for the next stream.
-    pub(super) lanes: tokio::sync::Mutex<Vec<tidewater_transport::Connection>>,
     /// When the last frame came, while a stream is open.
     pub(super) heard_at: Mutex<Option<Instant>>,
     pub(super) bytes_received: AtomicU64,
@@ -108,7 +106,6 @@ impl Copy {
             departure: None.into(),
             heir: None.into(),
             intake: None.into(),
-            lanes: Vec::new().into(),
             heard_at: None.into(),
             bytes_received: 0.into(),
         }

@@ -27,7 +27,6 @@ pub(super) enum Grant {
     Stream { copy: Arc<Copy>, record: Arc<Record>, epoch: Epoch },
     Forward { copy: Arc<Copy>, session: Session, attempt: u64 },
     Fetch { copy: Arc<Copy>, epoch: Epoch },
-    Lane { copy: Arc<Copy>, index: u8 },
 }
 
 impl Doorman {
@@ -75,7 +74,7 @@ impl Doorman {
                 let refusal = Answer::Forbidden("the record asks for no such rebuilding".into());
                 return is_due(&record).then_some(Grant::Fetch { copy, epoch }).ok_or(refusal);
             }
-            Wish::Mirror { from, epoch } | Wish::Lane { from, epoch, .. } => (from, epoch),
+            Wish::Mirror { from, epoch } => (from, epoch),
             Wish::Probe { from } => (from, Epoch::UNBORN),
         };
         let is_known = |record: &Record| is_owner(peer, from, record) && record.epoch >= epoch;
@@ -87,7 +86,6 @@ impl Doorman {
             _ if !is_owner => Answer::Forbidden("only the disk's owner may".into()),
             Wish::Probe { .. } => Answer::Probe(copy.volume.furthest_heard()),
             _ if !is_replica => Answer::Refused("the copy is no longer wanted".into()),
-            Wish::Lane { index, .. } => return Ok(Grant::Lane { copy, index }),
             _ => return Ok(Grant::Stream { copy, record, epoch }),
         })
     }
@@ -108,7 +106,7 @@ impl Doorman {
             Wish::Mirror { .. } | Wish::Fetch { .. } if !copy.volume.gate().is_refusing() => {
                 drop(copy.tenure.subscribe().wait_for(|tenure| *tenure != Tenure::Unknown).await);
             }
-            Wish::Mirror { .. } | Wish::Probe { .. } | Wish::Fetch { .. } | Wish::Lane { .. } => {}
+            Wish::Mirror { .. } | Wish::Probe { .. } | Wish::Fetch { .. } => {}
         }
         Ok((disk, copy))
     }

@@ -34,9 +34,6 @@ pub(crate) async fn serve(listener: Listener, host: Arc<Host>) {
                     Some((connection, Grant::Fetch { copy, epoch })) => {
                         copy::lend_point(copy, epoch, connection).await
                     }
-                    Some((connection, Grant::Lane { copy, index })) => {
-                        copy::take_lane(&copy, index, connection).await
-                    }
                     None => Ok(()),
                 }
             };
