@@ -77,7 +77,12 @@ pub(crate) async fn dial(
         .address_of(host)
         .ok_or_else(|| io::Error::other(format!("{host} has no address")))?;
     let dialled = async {
-        let mut connection = context.security.connect(&address, host.as_str()).await?;
+        let mut connection = match greeting.wish {
+            Wish::Mirror { .. } => {
+                context.security.connect_for_bulk(&address, host.as_str()).await?
+            }
+            _ => context.security.connect(&address, host.as_str()).await?,
+        };
         // What was not delivered when a connection is given up must never be.
         SockRef::from(&connection).set_linger(Some(Duration::ZERO))?;
         // The reason ends up in logs and reports.

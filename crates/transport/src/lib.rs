@@ -5,6 +5,7 @@
 //! [`Identity`]; what that identity may do is for the caller to decide.
 
 pub mod authority;
+mod bulk;
 mod connection;
 mod credentials;
 mod error;

@@ -12,6 +12,7 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::bulk;
 use crate::connection::Connection;
 use crate::credentials::Directory;
 use crate::error::Error;
@@ -113,6 +114,12 @@ impl Security {
     /// Dials `address`, where under TLS only the host of that name may answer.
     pub async fn connect(&self, address: &str, host_name: &str) -> io::Result<Connection> {
         let connection = in_time(TcpStream::connect(address)).await?.into();
+        self.secure(connection, Expected::Host(host_name.to_owned())).await
+    }
+
+    /// Like [`Security::connect`], for a stream that carries gigabytes.
+    pub async fn connect_for_bulk(&self, address: &str, host_name: &str) -> io::Result<Connection> {
+        let connection = in_time(bulk::connect(address)).await?.into();
         self.secure(connection, Expected::Host(host_name.to_owned())).await
     }
 

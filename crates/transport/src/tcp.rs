@@ -16,14 +16,7 @@ pub struct Outflow {
 
 impl Outflow {
     pub fn of(socket: BorrowedFd<'_>) -> io::Result<Self> {
-        // SAFETY: the struct is all integers, for which zeroes are valid.
-        let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
-        let mut length = length_of(&info);
-        let (descriptor, into) = (socket.as_raw_fd(), (&raw mut info).cast());
-        // SAFETY: the kernel writes at most `length` bytes, which is the size of `info`.
-        check(unsafe {
-            libc::getsockopt(descriptor, libc::SOL_TCP, libc::TCP_INFO, into, &raw mut length)
-        })?;
+        let info = info(socket)?;
         // Of what is under way, the shortest round trip accounts for only its share.
         let under_way = u64::from(info.tcpi_unacked) * u64::from(info.tcpi_snd_mss);
         let queueing = u64::from(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt));
@@ -36,6 +29,11 @@ impl Outflow {
     }
 }
 
+/// The shortest so far, the handshake's included.
+pub(crate) fn round_trip(socket: BorrowedFd<'_>) -> io::Result<Duration> {
+    Ok(Duration::from_micros(info(socket)?.tcpi_min_rtt.into()))
+}
+
 /// Has the socket count as readable only once it holds `bytes`, or is closed or full. If it holds
 /// that much already, whoever waits is woken now.
 pub(crate) fn wake_reader_at(socket: BorrowedFd<'_>, bytes: usize) -> io::Result<()> {
@@ -45,6 +43,18 @@ pub(crate) fn wake_reader_at(socket: BorrowedFd<'_>, bytes: usize) -> io::Result
     check(unsafe {
         libc::setsockopt(descriptor, libc::SOL_SOCKET, libc::SO_RCVLOWAT, from, length_of(&bytes))
     })
+}
+
+fn info(socket: BorrowedFd<'_>) -> io::Result<libc::tcp_info> {
+    // SAFETY: the struct is all integers, for which zeroes are valid.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut length = length_of(&info);
+    let (descriptor, into) = (socket.as_raw_fd(), (&raw mut info).cast());
+    // SAFETY: the kernel writes at most `length` bytes, which is the size of `info`.
+    check(unsafe {
+        libc::getsockopt(descriptor, libc::SOL_TCP, libc::TCP_INFO, into, &raw mut length)
+    })?;
+    Ok(info)
 }
 
 fn length_of<T>(option: &T) -> libc::socklen_t {

@@ -1,0 +1,93 @@
+//! Dialling for a stream that carries gigabytes.
+//!
+//! BBR sets a timer for each burst of packets, which can take half of the sending thread. What it
+//! buys is speed on long or lossy paths, so a short path does without. Reno stands in because every
+//! process may choose it, and on a short path CUBIC behaves like Reno anyway.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
+
+use crate::tcp;
+
+const PACED: &str = "bbr";
+const UNPACED: &str = "reno";
+const SHORT_ROUND_TRIP: Duration = Duration::from_micros(500);
+
+pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
+    let mut failure = io::Error::other("the name has no address");
+    for peer in lookup_host(address).await? {
+        let socket = if peer.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() };
+        match async { connect_socket(socket?, peer, SHORT_ROUND_TRIP).await }.await {
+            Ok(stream) => return Ok(stream),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
+
+/// A socket that has once had BBR is paced for good, so it starts without, and goes back to it.
+async fn connect_socket(
+    socket: TcpSocket,
+    peer: SocketAddr,
+    short_round_trip: Duration,
+) -> io::Result<TcpStream> {
+    let is_replaced = uses(&socket, PACED) && set_tcp_congestion(&socket, UNPACED).is_ok();
+    let stream = socket.connect(peer).await?;
+    let is_short = || tcp::round_trip(stream.as_fd()).is_ok_and(|time| time < short_round_trip);
+    // A route that names an algorithm has had its way by now, and keeps it.
+    if is_replaced && uses(&stream, UNPACED) && !is_short() {
+        // The stream works either way.
+        let _ = set_tcp_congestion(&stream, PACED);
+    }
+    Ok(stream)
+}
+
+fn uses(socket: impl AsFd, algorithm: &str) -> bool {
+    tcp_congestion(socket).is_ok_and(|name| name == algorithm)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// What a socket that starts with `algorithm` ends with. `None` if it can't have that here.
+    async fn outcome(algorithm: &str, short_round_trip: Duration) -> Option<String> {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpSocket::new_v4().unwrap();
+        set_tcp_congestion(&socket, algorithm).ok()?;
+        let stream = connect_socket(socket, listener.local_addr().unwrap(), short_round_trip).await;
+        Some(tcp_congestion(stream.unwrap()).unwrap())
+    }
+
+    #[tokio::test]
+    async fn only_bbr_is_replaced_and_only_on_a_short_path() {
+        let (all_are_short, none_is_short) = (Duration::MAX, Duration::ZERO);
+        for (before, short_round_trip, after) in [
+            ("bbr", all_are_short, "reno"),
+            ("bbr", none_is_short, "bbr"),
+            ("cubic", all_are_short, "cubic"),
+            ("reno", none_is_short, "reno"),
+        ] {
+            let outcome = outcome(before, short_round_trip).await;
+            assert!(outcome.as_ref().is_none_or(|it| it == after), "{before} became {outcome:?}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_name_is_resolved_and_a_refusal_is_reported() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        connect(&format!("localhost:{}", listener.local_addr().unwrap().port())).await.unwrap();
+
+        let deaf = TcpSocket::new_v4().unwrap();
+        deaf.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let refused = connect(&deaf.local_addr().unwrap().to_string()).await.unwrap_err();
+        assert_eq!(refused.kind(), io::ErrorKind::ConnectionRefused);
+    }
+}
