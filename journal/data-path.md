@@ -64,10 +64,64 @@ over a second for waking the receiver once a packet. Five changes were built tog
 - **Gathered reads** set the socket's low-water mark to the rest of the frame.
 - **The checksum on the reading threads** left the sender's copy to fetch the data into its own cache again.
 
+## When neither link nor disk is the limit
+
+**The problem.** On tmpfs one move reached 11 Gb/s, and `sparse` cost over 0.6 of QEMU's CPU. We guessed at the receiver's single write into fresh
+pages. That was half of it: mending it alone gained next to nothing, because a profile showed the sending thread to be as busy. Half of that
+thread's time was BBR, these machines' default, setting a timer for each burst of packets. Timers are dear in a virtual machine.
+
+All of this section ran on virtual machines of 8 cores, whose speed drifts, so compare only within a table's row or session. They give free
+memory back to their host, and using it again costs a second a GiB or more. So for `idle`, another process touched 5 GiB and freed it
+as each move began. Without that, the first row below read 8.4 s and 5.8 s. Cells are medians of three alternating runs: seconds; CPU seconds a GiB.
+
+| | before (a78e2b5) | with both changes (b434259, b4503b7) | QEMU, forceful |
+| --- | --- | --- | --- |
+| `idle`, 4 GiB on tmpfs | 3.17; 1.75 | **1.54; 1.19**, which is 22 Gb/s | |
+| with TLS | 2.50; 1.90 | 2.20; 1.58 | |
+| on a host with CUBIC, where only the huge pages differ | 2.52; 1.46 | 1.64; 1.25 | |
+| that with TLS | 2.32; 1.81 | 2.33; 1.73 | |
+| `sparse`, on ext4 | 1.88; 1.46 | 1.86; **1.19** | 2.71; 2.13 |
+
+**No pacing on a short path.** A stream that would get BBR uses Reno if its handshake took under 0.5 ms. It gains nothing on a host without BBR.
+
+- Switching after connecting got under half of the saving on `sparse`: the socket stays paced. So it starts with Reno, and goes back if the path is long.
+- CUBIC was tried first. But where BBR is the default, choosing it takes a capability that the service doesn't have.
+- The path is judged once for each connection. A route with `congctl bbr` keeps BBR.
+- We feared for guests on a full link. At half scale, `crowded` took 1.24 times its wire limit either way, and 1.20 against 1.19 with `--no-uplink`. Its worst
+  guest's worst 2 s was better in those two comparisons, and no better in two earlier ones; its p99 was up to 4 ms higher. One run each
+  of `flushy` and `standbys` showed no change in time, guests or lag.
+
+**Huge pages for an image on tmpfs.** This does nothing for any other file system. Gb/s into a new file, from a small test program:
+
+| threads | 1 | 4 |
+| --- | --- | --- |
+| `pwrite` | 15 | 17 |
+| `fallocate` first | 16 | 14 |
+| through a mapping | 6 | 16 |
+| `MADV_COLLAPSE` first (**kept**, with one thread) | 9, on memory that we think was cold; 75 with two | 86 |
+
+Only a hole that one write covers entirely gets a huge page, so holes stay holes. A frame is half of one, so a receiver that keeps up gets none.
+
+**What is left** of the 25 Gb/s: the sending thread is busy for 1.3 s of the move, in TCP and the checksum, and the writer for all of it.
+**The checksum** stays under TLS too. TLS does make it redundant on the wire, but it is about 5% of the CPU there, and not worth a second kind of frame.
+Sending without a copy was not tried; the copy and its pages were 6% of `sparse`'s profile.
+
 ## Several connections
 
-Not built for one move. A connection is the limit only with TLS on a fast link, and there the planner's second move uses what the first
-leaves. [performance.md](../docs/performance.md) compares one disk with two, which bounds what it could gain.
+92943bb deals the stream's bytes in turn to several connections, each with a thread at both ends, and puts them in order again
+(`TIDEWATER_EXPERIMENT=lanes=2`); f75bc15 removed it. `idle` on tmpfs as above, with huge pages:
+
+| connections | plain | TLS |
+| --- | --- | --- |
+| BBR: one | 2.80; 1.79 | 2.61; 1.89 |
+| two | 1.78; 1.74 | 1.91; 2.25 |
+| four | 1.84; 1.99 | 1.98; 2.50 |
+| CUBIC: one | 1.64; 1.25 | 2.33; 1.73 |
+| two | 1.70; 1.59 | 1.95; 2.17 |
+
+Most of what they gained was spreading BBR's timers over more threads. Without those, they win only under TLS and above 15 Gb/s: 16% of the time, for
+25% more CPU, part of which is this version's extra copy at each end. There the planner's second move already uses what the first leaves. Keeping them
+would also have meant teaching rate discovery about several sockets, and tying each connection to its stream. Paths that limit each flow were not tried.
 
 ## Guests that read
 
