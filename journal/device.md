@@ -45,6 +45,10 @@ So guests are spared at the cost of time, which is the order that the brief give
   between runs, and no workload has guests on a destination, so this is weakly shown.
 - **Writing a range back so as to read it directly** (59436bd) changed neither time nor CPU by more than the noise. Clean, cold ranges are read directly.
 
+**A guest that never flushes feels nothing until too late.** Under full-speed copying, a random writer's dirty pages outgrew our write-back, and the sync that
+ended it held the guest at 8% for 3 s. A background sync that has run for over 4.4 s now counts as strain. On 20 GiB at 100 MB/s, that took the worst 2 s from 0.08
+to 0.97, in one run each. An earlier run without it had 0.95, so the device's mood has a part in this.
+
 One slow moment also used to end eager mirroring for good, so that a sequential guest's writes were all read back later. It is now tried again.
 
 ## Direct I/O for guests

@@ -2,6 +2,7 @@
 //!
 //! Latency alone would say so all the time, and throughput alone whenever a guest has less to do.
 //! A guest is strained when it both spends its time waiting and gets less done than it used to.
+//! One whose writes pile up in the cache feels nothing yet, but would soon stall.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -62,7 +63,8 @@ pub(crate) async fn keep_watching(host: Arc<Host>) {
             let mut guest =
                 known.remove(&copy.id()).unwrap_or(Guest { last: activity, ..Guest::default() });
             is_active |= activity != guest.last;
-            is_strained |= guest.observe(activity, period, is_copying);
+            is_strained |=
+                guest.observe(activity, period, is_copying) || copy.volume.is_sync_overdue();
             guests.insert(copy.id(), guest);
         }
         host.context.device.set_strained(is_strained);

@@ -185,15 +185,17 @@ impl Image {
     /// Does most of a sync's writing, a slice at a time. A sync queues all of it at once, and every
     /// other guest's flush on the device then waits behind that.
     pub(crate) fn write_back_gently(&self) -> io::Result<()> {
-        let (whole, mut before) = (0..self.size_bytes(), u64::MAX);
+        let (whole, mut before, mut setbacks) = (0..self.size_bytes(), u64::MAX, 0);
         // Each round has what was written during the last.
         loop {
-            match self.file.dirty_bytes(whole.clone()) {
-                None => return self.write_back_in(BLIND_SLICES, whole),
-                Some(dirty) if dirty <= SLICE_DIRTY_BYTES || dirty > before / 2 => return Ok(()),
-                Some(dirty) => before = dirty,
+            let Some(dirty) = self.file.dirty_bytes(whole.clone()) else {
+                return self.write_back_in(BLIND_SLICES, whole);
+            };
+            setbacks += u32::from(dirty > std::mem::replace(&mut before, dirty) / 4 * 3);
+            if dirty <= SLICE_DIRTY_BYTES || setbacks == 2 {
+                return Ok(());
             }
-            self.write_back_in(before.div_ceil(SLICE_DIRTY_BYTES), whole.clone())?;
+            self.write_back_in(dirty.div_ceil(SLICE_DIRTY_BYTES), whole.clone())?;
         }
     }
 

@@ -193,6 +193,11 @@ impl Volume {
         }
     }
 
+    /// Whether writes that were acknowledged from the cache are piling up there.
+    pub fn is_sync_overdue(&self) -> bool {
+        self.tracker().is_some_and(|tracker| tracker.is_sync_overdue())
+    }
+
     /// Where this copy will be after a power cut, at the least.
     pub fn durable_position(&self) -> Position {
         self.state.get().position().max(self.replica.durable_position())

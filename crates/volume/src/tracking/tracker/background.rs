@@ -41,6 +41,11 @@ impl Tracker {
         }
     }
 
+    /// Whether the guest is running ahead of the device, in the cache.
+    pub(crate) fn is_sync_overdue(&self) -> bool {
+        self.front.lock().syncing_since.is_some_and(|since| since.elapsed() > 2 * SYNC_INTERVAL)
+    }
+
     fn keep_committing(&self) {
         loop {
             let mut front = self.front.lock();
@@ -89,6 +94,7 @@ impl Tracker {
                 return;
             }
             due = Instant::now() + SYNC_INTERVAL;
+            self.front.lock().syncing_since = Some(Instant::now());
             let gently = self.image.write_back_gently();
             if let Err(error) =
                 gently.and_then(|()| self.sync_image()).and_then(|()| self.record_sync())
@@ -96,6 +102,7 @@ impl Tracker {
                 tracing::warn!(%error, "cannot sync the image");
             }
             let mut front = self.front.lock();
+            front.syncing_since = None;
             if front.synced == Some(front.applied) {
                 front.has_syncer = false;
                 return;

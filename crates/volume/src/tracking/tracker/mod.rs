@@ -54,6 +54,8 @@ struct Front {
     fault: Option<(io::ErrorKind, String)>,
     hurried: bool,
     has_syncer: bool,
+    /// When the background sync that is running began.
+    syncing_since: Option<Instant>,
     halted: bool,
 }
 
@@ -137,6 +139,7 @@ impl Tracker {
             fault: None,
             hurried: false,
             has_syncer: false,
+            syncing_since: None,
             halted: false,
         };
         Ok(Arc::new(Self {
