@@ -58,7 +58,7 @@ over a second for waking the receiver once a packet. Five changes were built tog
 - **Buffers cut from huge pages** gave nearly all of the gain in time. We had added them to save a little CPU. A megabyte of small pages is
   256 segments, and this device takes 254 in a request, so the likely cause is that it now gets fewer and larger ones.
 - **Reads through io_uring** are waited for at once, so they add no depth. What they add is that ext4 drops the file's lock when the request is
-  submitted, which makes direct reads possible under a busy guest. They are used only where the cache has none of the range.
+  submitted, which makes direct reads possible under a busy guest. They are used only where the cache has little of the range, and nothing dirty.
 - **Writes through io_uring**, several at once, were what we expected to mend `sparse`. They gained nothing, and fio agreed: 1 MiB direct writes
   ran at 1.7 GB/s at depths 1 and 8. They also have a hazard, in that a killed agent's writes could land after its successor's.
 - **Gathered reads** set the socket's low-water mark to the rest of the frame.
@@ -98,9 +98,12 @@ as each move began. Without that, the first row below read 8.4 s and 5.8 s. Cell
 | `pwrite` | 15 | 17 |
 | `fallocate` first | 16 | 14 |
 | through a mapping | 6 | 16 |
-| `MADV_COLLAPSE` first (**kept**, with one thread) | 9, on memory that we think was cold; 75 with two | 86 |
+| `MADV_COLLAPSE` first (b434259, with one thread) | 9, on memory that we think was cold; 75 with two | 86 |
 
 Only a hole that one write covers entirely gets a huge page, so holes stay holes. A frame is half of one, so a receiver that keeps up gets none.
+
+**That was taken out again.** The figures above are with memory that had been touched beforehand. In the benchmark as it stands, on a virtual machine that
+hands free memory back to its host, the move took 11.1 s with huge pages and 2.2 s without. We think that each fresh one must first be fetched from the host.
 
 **What is left** of the 25 Gb/s: the sending thread is busy for 1.3 s of the move, in TCP and the checksum, and the writer for all of it.
 **The checksum** stays under TLS too. TLS does make it redundant on the wire, but it is about 5% of the CPU there, and not worth a second kind of frame.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 /// What direct I/O asks of addresses, offsets and lengths.
 pub(crate) const ALIGNMENT: usize = 4096;
-pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The allocator serves smaller buffers well enough.
 const POOLED_BYTES_MIN: usize = 64 << 10;
 const SPARE_BYTES_MAX: usize = 64 << 20;

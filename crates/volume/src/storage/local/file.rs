@@ -11,7 +11,7 @@ use rustix::fs::{Advice, FallocateFlags, SeekFrom};
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::descriptors::Descriptors;
-use super::{cache, huge, ring};
+use super::{cache, ring};
 use crate::edit::{pieces, within};
 use crate::storage::{File, data_in};
 
@@ -27,7 +27,6 @@ pub(super) struct LocalFile {
     /// Where the last read from the cache ended.
     read_until: AtomicU64,
     is_vast_on_ext4: OnceLock<bool>,
-    is_on_tmpfs: OnceLock<bool>,
 }
 
 fn write_all(file: &fs::File, parts: &[&[u8]], mut offset: u64) -> io::Result<()> {
@@ -50,7 +49,6 @@ impl LocalFile {
             open: Descriptors::new(file),
             read_until: 0.into(),
             is_vast_on_ext4: OnceLock::new(),
-            is_on_tmpfs: OnceLock::new(),
         }
     }
 
@@ -76,23 +74,6 @@ impl LocalFile {
                 bytes.start,
                 length,
             );
-        }
-    }
-
-    /// For `bytes` that are about to be written, if the file lives in memory.
-    fn allocate_huge_pages(&self, bytes: Range<u64>) {
-        let is_on_tmpfs = self.is_on_tmpfs.get_or_init(|| {
-            let system = rustix::fs::fstatfs(&self.open.plain);
-            system.is_ok_and(|system| system.f_type == libc::TMPFS_MAGIC)
-        });
-        let is_hole = |page: &Range<u64>| {
-            self.seek_data(page.start).is_ok_and(|data| data.is_none_or(|data| data >= page.end))
-        };
-        if *is_on_tmpfs {
-            // Only a hint: the write takes small pages for the rest, or finds the real error.
-            let _ = huge::pages_within(bytes)
-                .filter(is_hole)
-                .try_for_each(|page| huge::allocate(&self.open.plain, page.start));
         }
     }
 
@@ -155,8 +136,6 @@ impl File for LocalFile {
     }
 
     fn write_once(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
-        let length: u64 = parts.iter().map(|part| part.len() as u64).sum();
-        self.allocate_huge_pages(offset..offset + length);
         match self.open.direct(parts, offset).map(|direct| write_all(direct, parts, offset)) {
             // The device wants a coarser alignment.
             Some(Err(error)) if error.kind() == io::ErrorKind::InvalidInput => {

@@ -3,7 +3,6 @@
 mod cache;
 mod descriptors;
 mod file;
-mod huge;
 mod ring;
 
 use std::fs;
