@@ -70,7 +70,7 @@ over a second for waking the receiver once a packet. Five changes were built tog
 pages. That was half of it: mending it alone gained next to nothing, because a profile showed the sending thread to be as busy. Half of that
 thread's time was BBR, these machines' default, setting a timer for each burst of packets. Timers are dear in a virtual machine.
 
-All of this section ran on virtual machines of 8 cores, whose speed drifts, so compare only within a table's row or session. They give free
+All of this section ran on virtual machines of 8 cores, whose speed drifts, so compare only within a table's row. They give free
 memory back to their host, and using it again costs a second a GiB or more. So for `idle`, another process touched 5 GiB and freed it
 as each move began. Without that, the first row below read 8.4 s and 5.8 s. Cells are medians of three alternating runs: seconds; CPU seconds a GiB.
 
