@@ -15,39 +15,60 @@ pub struct Alert {
     pub message: String,
 }
 
+/// What an alert is about. Lists of alerts follow the order of these kinds, in which a cause
+/// comes before its effects.
+// Declare a new kind below everything that can cause it and above everything that it can cause,
+// and put it at the same place in `ALL`.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
 )]
 #[serde(rename_all = "snake_case")]
 pub enum AlertKind {
-    StandbyLag,
-    /// A standby that had a point has lost it.
-    StandbyReseeding,
-    StandbyError,
-    CopyQuarantined,
+    // Trouble with a whole host.
+    /// A certificate expires within 30 days. Once it has expired, its host appears to be down.
+    CertificateExpiry,
+    /// A host has stopped reporting.
+    HostDown,
+
+    // Trouble with the registry.
+    /// The registry was restored, and some disks are frozen until their hosts report.
+    RegistryFrozen,
+
+    // Trouble with one copy of a disk.
+    /// A copy that a disk needs is gone from its host, or cannot be read.
     CopyMissing,
+    /// A copy came back older than it was, and is not trusted.
+    CopyQuarantined,
     /// A restored registry names an owner that can never serve again.
     CopyStale,
+    /// The storage of an owner's or an incoming copy has failed.
     CopyError,
-    HostDown,
+
+    // What the trouble above does to standbys and moves.
+    /// A standby that had a point has lost it.
+    StandbyReseeding,
+    /// The stream to a standby keeps failing.
+    StandbyError,
+    /// A standby may be more than 5 seconds behind its owner.
+    StandbyLag,
+    /// A move's two hosts have had no contact for a minute.
     MoveStuck,
-    CertificateExpiry,
-    RegistryFrozen,
 }
 
 impl AlertKind {
-    pub const ALL: [Self; 11] = [
-        Self::StandbyLag,
-        Self::StandbyReseeding,
-        Self::StandbyError,
-        Self::CopyQuarantined,
+    /// Every kind, in the order in which alerts are listed.
+    pub const ALL: &[Self] = &[
+        Self::CertificateExpiry,
+        Self::HostDown,
+        Self::RegistryFrozen,
         Self::CopyMissing,
+        Self::CopyQuarantined,
         Self::CopyStale,
         Self::CopyError,
-        Self::HostDown,
+        Self::StandbyReseeding,
+        Self::StandbyError,
+        Self::StandbyLag,
         Self::MoveStuck,
-        Self::CertificateExpiry,
-        Self::RegistryFrozen,
     ];
 }
 
@@ -112,4 +133,17 @@ pub struct Status {
     pub standbys: u64,
     pub moves: u64,
     pub alerts: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use utoipa::PartialSchema;
+
+    use super::*;
+
+    #[test]
+    fn the_list_of_all_alert_kinds_matches_their_declaration() {
+        let schema = serde_json::to_value(AlertKind::schema()).unwrap();
+        assert_eq!(serde_json::to_value(AlertKind::ALL).unwrap(), schema["enum"]);
+    }
 }

@@ -60,6 +60,7 @@ pub(crate) struct Fleet {
     pub announced_up: BTreeSet<HostName>,
 }
 
+/// Identifies an alert. The kind comes first, so a sorted list has causes before their effects.
 pub(crate) type AlertKey = (AlertKind, Option<DiskName>, Option<HostName>);
 
 /// What outlasts a single report of a move.

@@ -33,7 +33,12 @@ fn fleet(cluster: &Cluster, scrape: &mut Scrape) {
         catalog.active_evacuations().count() as f64,
     );
     let kinds = cluster.fleet.alerts.values().map(|alert| alert.kind);
-    scrape.family("alerts", "Alerts that are firing", "kind", count(AlertKind::ALL, kinds));
+    scrape.family(
+        "alerts",
+        "Alerts that are firing",
+        "kind",
+        count(AlertKind::ALL.iter().copied(), kinds),
+    );
 }
 
 fn moves(cluster: &Cluster, scrape: &mut Scrape) {

@@ -13,6 +13,7 @@ on_both_registries! {
     events_tell_a_moves_story_and_admit_to_gaps,
     a_disk_that_is_rebuilt_in_place_is_not_said_to_have_moved,
     alerts_say_what_to_do_and_reach_the_metrics,
+    a_host_that_is_down_is_listed_before_the_alerts_that_it_causes,
 }
 
 fn repository() -> &'static Path {
@@ -81,6 +82,17 @@ async fn alerts_say_what_to_do_and_reach_the_metrics(cluster: Cluster) {
     assert!(metrics.contains("tidewater_alerts{kind=\"copy_quarantined\"} 1"), "{metrics}");
     assert!(metrics.contains("tidewater_standby_lag_seconds{disk=\"db\"}"), "{metrics}");
     promtool(&["check", "metrics"], &metrics);
+}
+
+async fn a_host_that_is_down_is_listed_before_the_alerts_that_it_causes(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    cluster.stop_until_down("ash").await;
+    until(async || cluster.alert(AlertKind::StandbyLag).await).await;
+
+    let alerts = cluster.client.alerts().await.unwrap();
+    let kinds: Vec<_> = alerts.iter().map(|alert| alert.kind).collect();
+    assert_eq!(kinds, [AlertKind::HostDown, AlertKind::StandbyLag]);
 }
 
 #[test]
