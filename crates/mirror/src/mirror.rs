@@ -77,17 +77,27 @@ pub struct Heir {
 /// The blocks that each of some peers is owed.
 pub type Debts = Vec<(Ledger, Runs)>;
 
+/// An order to a stream to say "go", made while the source's gate was closed and drained.
+///
+/// The order may wait in a queue for any length of time, so it names the epoch that it is for.
+#[derive(Clone, Debug)]
+pub struct Cutover {
+    /// The move that the handoff completes.
+    pub id: MoveId,
+    /// The epoch at which the gate was drained. The destination will ask for the next one.
+    pub from: Epoch,
+    /// What the move has cost so far.
+    pub tally: Tally,
+    /// What the disk's standbys still lack, for the new owner to carry on from.
+    pub standbys: Debts,
+}
+
 #[derive(Debug)]
 pub(crate) enum Command {
     Prepare(Epoch, oneshot::Sender<()>),
     /// Holds the guest back until little trails it, and then for as long as the receiver is kept.
     Squeeze(watch::Sender<bool>),
-    Go {
-        id: MoveId,
-        tally: Tally,
-        standbys: Debts,
-        verdict: oneshot::Sender<Record>,
-    },
+    Go(Cutover, oneshot::Sender<Record>),
     Verify(oneshot::Sender<Comparison>),
 }
 
@@ -213,6 +223,7 @@ impl Mirror {
     pub fn go(
         &self,
         id: MoveId,
+        from: Epoch,
         paused_for: Duration,
         bytes_before: u64,
         successor: Option<CopyId>,
@@ -223,11 +234,8 @@ impl Mirror {
         let tally =
             Tally { passes, bytes_sent: bytes_sent.saturating_sub(bytes_before), pause_micros };
         let (verdict, coming) = oneshot::channel();
-        self.commands
-            .lock()
-            .as_ref()?
-            .try_send(Command::Go { id, tally, standbys, verdict })
-            .ok()?;
+        let cutover = Cutover { id, from, tally, standbys };
+        self.commands.lock().as_ref()?.try_send(Command::Go(cutover, verdict)).ok()?;
         Some((heir, coming))
     }
 

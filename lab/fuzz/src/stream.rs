@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_mirror::wire::FrameWriter;
-use tidewater_mirror::{Content, Custodian, Error, Message, Outbound, Span, Welcome, receive};
+use tidewater_mirror::{
+    Content, Custodian, Cutover, Error, Message, Outbound, Span, Welcome, receive,
+};
 use tidewater_ownership::{Epoch, MoveId, Record, Tally};
 use tidewater_volume::{BLOCK_BYTES, Edit, Runs};
 
@@ -150,7 +152,13 @@ fn hear_replies(
             ReceiverStep::Prepare => outbound.prepare(Epoch(1)),
             ReceiverStep::Go => {
                 volume.commit()?;
-                outbound.go(now, 0, &PACE, (MoveId(1), Tally::default()), Vec::new())?;
+                let cutover = Cutover {
+                    id: MoveId(1),
+                    from: volume.memory().won,
+                    tally: Tally::default(),
+                    standbys: Vec::new(),
+                };
+                outbound.go(now, 0, &PACE, cutover)?;
             }
         }
         send(&mut outbound, now)?;

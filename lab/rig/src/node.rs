@@ -7,6 +7,7 @@ use std::{
     path::{Path, PathBuf},
     process::{Command, ExitStatus},
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -168,9 +169,29 @@ impl Node {
             return Ok(());
         }
         let mut command = self.place.command(&state.launch.program);
+        command.env("TIDEWATER_STALL_DIR", self.stall_dir());
         adjust(command.args(&state.launch.args).envs(state.launch.env.iter().cloned()));
         state.process = Some(self.sandbox.spawn(&self.name, &mut command)?);
         Ok(())
+    }
+
+    /// Makes the next thread that reaches `point` sleep for `duration`. `docs/crash-points.md`
+    /// lists the points. Only a binary that has crash points obeys this.
+    pub fn stall_at(&self, point: &str, duration: Duration) -> Result<()> {
+        let directory = self.stall_dir();
+        fs::create_dir_all(&directory)?;
+        let draft = directory.join("draft");
+        fs::write(&draft, duration.as_millis().to_string())?;
+        Ok(fs::rename(draft, directory.join(point))?)
+    }
+
+    /// Whether a stall that was asked for at `point` has yet to begin.
+    pub fn is_stall_pending(&self, point: &str) -> bool {
+        self.stall_dir().join(point).exists()
+    }
+
+    fn stall_dir(&self) -> PathBuf {
+        self.sandbox.path(&format!("{}.stalls", self.name))
     }
 
     /// `kill -9`, which keeps the page cache. Returns once the process is gone.

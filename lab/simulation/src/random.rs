@@ -39,6 +39,9 @@ enum Action {
     Verify,
     Freeze,
     Go,
+    OrderGo,
+    Obey,
+    GiveUp,
     Arm,
     Crash,
     Mend,
@@ -48,7 +51,7 @@ enum Action {
     Grow,
 }
 
-const WEIGHTS: [(Action, usize); 24] = [
+const WEIGHTS: [(Action, usize); 27] = [
     (Action::Write, 60),
     (Action::Flush, 6),
     (Action::Read, 2),
@@ -67,6 +70,9 @@ const WEIGHTS: [(Action, usize); 24] = [
     (Action::Verify, 1),
     (Action::Freeze, 6),
     (Action::Go, 6),
+    (Action::OrderGo, 3),
+    (Action::Obey, 6),
+    (Action::GiveUp, 6),
     (Action::Arm, 6),
     (Action::Crash, 2),
     (Action::Mend, 8),
@@ -226,6 +232,9 @@ impl World {
                 standby.freeze(&self.guest, any(&[16 << 10, u64::MAX]));
             }
             Action::Go => self.say_go(peer),
+            Action::OrderGo => self.order_go(peer),
+            Action::Obey => self.obey(peer),
+            Action::GiveUp => self.give_up(),
             Action::Arm => self.disk(host).arm(random_fault(), fastrand::u32(..any(&[8, 80]))),
             Action::Crash if fastrand::u8(..4) == 0 => self.stop_and_start(host),
             Action::Crash => self.crash(host, any(&[Fault::Kill, Fault::PowerCut])),

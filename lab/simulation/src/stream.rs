@@ -7,7 +7,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidewater_mirror::{Content, Error, Frame, Inbound, Item, Message, Outbound, Reply, Step};
+use tidewater_mirror::{
+    Content, Cutover, Error, Frame, Inbound, Item, Message, Outbound, Pace, Reply, Step,
+};
+use tidewater_ownership::Epoch;
 use tidewater_volume::{Checkpoint, Claim, Runs, Volume};
 
 #[derive(Debug)]
@@ -22,6 +25,10 @@ pub(crate) struct Stream {
     replies: VecDeque<Reply>,
     unsaved: Option<Checkpoint>,
     unsettled: Option<u64>,
+    /// Commands that the stream's thread has yet to take from its queue.
+    pub commands: VecDeque<Cutover>,
+    /// Whether "go" has been planned, after which the sender plans nothing more.
+    pub has_said_go: bool,
     pub is_verifying: bool,
     /// The bytes that have been sent as data or as hashes.
     pub copied: Runs,
@@ -47,6 +54,8 @@ impl Stream {
             replies: VecDeque::new(),
             unsaved: None,
             unsettled: None,
+            commands: VecDeque::new(),
+            has_said_go: false,
             is_verifying: false,
             copied: Runs::new(),
         })
@@ -92,9 +101,45 @@ impl Stream {
         !self.frames.is_empty()
     }
 
-    /// Applies the next frame, and says whether that was "go".
-    pub(crate) fn receive(&mut self) -> Result<bool, Error> {
-        let Some(Frame { message, payload }) = self.frames.pop_front() else { return Ok(false) };
+    /// Takes the oldest command. If the stream declines it, returns the epoch that it was for.
+    pub(crate) fn obey(&mut self, now: Instant, pace: &Pace) -> Result<Option<Epoch>, Error> {
+        let Some(cutover) = self.commands.pop_front() else { return Ok(None) };
+        let from = cutover.from;
+        if self.has_said_go {
+            return Ok(Some(from));
+        }
+        self.has_said_go = self.outbound.go(now, 0, pace, cutover)?;
+        Ok((!self.has_said_go).then_some(from))
+    }
+
+    /// Applies some of the frames of blocks that are next in line as one batch, as the real
+    /// receiver does with all that have arrived. Says whether there were any.
+    fn receive_blocks(&mut self) -> Result<bool, Error> {
+        let batch_frames_max = fastrand::usize(1..=9);
+        let mut batch = Vec::new();
+        while batch.len() < batch_frames_max
+            && let Some(Frame { message: Message::Blocks(spans), payload }) =
+                self.frames.pop_front_if(|frame| matches!(frame.message, Message::Blocks(_)))
+        {
+            batch.push((spans, payload.concat().into()));
+        }
+        if batch.is_empty() {
+            return Ok(false);
+        }
+        for differing in self.inbound.apply_blocks(batch)? {
+            let durable = self.replica.durable_position();
+            self.replies.push_back(Reply::Applied { differing, durable });
+        }
+        Ok(true)
+    }
+
+    /// Applies the next frame or batch of frames. If that was "go", returns the epoch that the
+    /// replica will name in its compare-and-swap.
+    pub(crate) fn receive(&mut self) -> Result<Option<Epoch>, Error> {
+        if self.receive_blocks()? {
+            return Ok(None);
+        }
+        let Some(Frame { message, payload }) = self.frames.pop_front() else { return Ok(None) };
         if matches!(message, Message::Go(_)) {
             self.unsaved = None;
         } else if self.inbound.is_barrier(&message) {
@@ -110,11 +155,11 @@ impl Stream {
                 }
             }
             Step::Prepare(_) => {}
-            Step::Go(_) => return Ok(true),
+            Step::Go(go) => return Ok(Some(go.checkpoint.position.epoch)),
         }
         let durable = self.replica.durable_position();
         self.replies.push_back(Reply::Applied { differing, durable });
-        Ok(false)
+        Ok(None)
     }
 
     pub(crate) fn save(&mut self) -> Result<(), Error> {

@@ -284,3 +284,17 @@ fn a_vast_disk_with_an_odd_tail_arrives_whole_at_its_power_of_two_edges() {
         }
     }
 }
+
+#[test]
+fn a_command_to_say_go_that_outlives_its_epoch_is_dropped() {
+    tell(|world| {
+        let source = world.volume(None).identity().copy;
+        world.converge(Destination);
+        world.order_go(Destination);
+        world.give_up();
+        fill(world);
+        world.converge(Destination);
+        assert_eq!(world.volume(None).identity().copy, source);
+        world.hand_over(Destination);
+    });
+}

@@ -172,7 +172,7 @@ impl Handoff {
         }
         let successor = record.is_promotion(job).then_some(job.successor);
         let (heir, verdict) =
-            mirror.go(self.id, closed_at.elapsed(), self.bytes_before, successor)?;
+            mirror.go(self.id, epoch, closed_at.elapsed(), self.bytes_before, successor)?;
         *copy.heir.lock() = heir;
         let mut news = copy.news.subscribe();
         let has_ended =

@@ -3,12 +3,12 @@
 use std::io;
 use std::time::{Duration, Instant};
 
-use tidewater_ownership::{Epoch, MoveId, Tally};
-use tidewater_volume::{Ledger, Runs};
+use tidewater_ownership::Epoch;
 
 use crate::checkpoints::RunUp;
 use crate::flight::Meaning;
 use crate::message::{Go, Message};
+use crate::mirror::Cutover;
 
 use super::{Outbound, Pace, Preparation};
 
@@ -46,15 +46,14 @@ impl Outbound {
         !self.is_prepared()
     }
 
-    /// Plans the last writes and "go", unless something is dirty. The gate must be drained, and
-    /// the stage committed. Says whether it did.
+    /// Plans the last writes and "go", and says whether it did. It does not if a block is dirty,
+    /// or if the source has given the handoff up and won a later epoch since `cutover` was made.
     pub fn go(
         &mut self,
         now: Instant,
         unix_millis: u64,
         pace: &Pace,
-        (id, tally): (MoveId, Tally),
-        standbys: Vec<(Ledger, Runs)>,
+        cutover: Cutover,
     ) -> io::Result<bool> {
         self.take_turn(now, unix_millis, pace, None, true)?;
         let backlog = self.view.backlog();
@@ -63,6 +62,12 @@ impl Outbound {
         }
         let checkpoint = self.checkpoint(&backlog, self.checkpoints.number());
         drop(backlog);
+        // The destination asks for the epoch after the checkpoint's. If that is not the epoch at
+        // which the gate was drained, it could win while the source is serving again.
+        if checkpoint.position.epoch != cutover.from {
+            return Ok(false);
+        }
+        let Cutover { id, tally, standbys, .. } = cutover;
         let go = Go { id, frames: self.flight.planned(), checkpoint, tally, standbys };
         self.plan(Message::Go(Box::new(go)).into(), Meaning::Nothing);
         Ok(true)

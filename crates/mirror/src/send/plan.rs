@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_volume::Buffer;
+use tidewater_volume::{Buffer, crash};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::budget::NAP_MAX;
@@ -110,17 +110,22 @@ impl<'a> Planner<'a> {
         outbound.reader().packer.set_wanted(budget.is_link_bound(now));
         match command {
             None => {}
+            // "Go" is a stream's last frame. A handoff that is tried again needs a new stream.
+            Some(_) if self.has_said_go => {}
             Some(Command::Prepare(epoch, done)) => {
+                crash::point("stream-before-prepare");
                 outbound.prepare(epoch);
                 self.prepared = Some((done, now + PATIENCE));
             }
             Some(Command::Squeeze(is_little)) => {
+                crash::point("stream-before-throttle");
                 let written = self.stream.mirror.volume.brake().written();
                 self.squeeze = Some(Squeeze { is_little, written, arrived: outbound.arrived() });
             }
             Some(Command::Verify(done)) => self.verified.push(done),
-            Some(Command::Go { id, tally, standbys, verdict }) => {
-                self.has_said_go = outbound.go(now, unix_millis, &pace, (id, tally), standbys)?;
+            Some(Command::Go(cutover, verdict)) => {
+                crash::point("stream-before-go");
+                self.has_said_go = outbound.go(now, unix_millis, &pace, cutover)?;
                 awaited.replace(self.has_said_go.then_some(verdict));
             }
         }

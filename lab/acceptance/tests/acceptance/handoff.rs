@@ -1,10 +1,12 @@
-//! Either side dies at each step of the handoff: one writer is left, and nothing is lost.
+//! Either side dies or stalls at each step of the handoff: one writer is left, and nothing is lost.
+
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Pattern};
 use tidewater_rig::{Cluster, MoveState, PATIENCE, wait_until};
 
-use crate::stage::Stage;
+use crate::stage::{Stage, story};
 
 const SOURCE: &str = "ash";
 const DESTINATION: &str = "birch";
@@ -65,4 +67,62 @@ crashes! {
     source_dies_before_go: SOURCE at "source-before-go", Some(SOURCE);
     source_dies_after_go: SOURCE at "source-after-go", None;
     source_dies_before_it_retires: SOURCE at "source-before-retire", Some(DESTINATION);
+}
+
+/// Longer than the source waits for the destination's answer, so that it takes the disk back.
+const STALL: Duration = Duration::from_secs(3);
+
+/// One thread of `victim` stalls at `point`, under a guest that flushes and must see no error.
+fn stalls_at(victim: &str, point: &str) -> Result<()> {
+    story(|cluster| {
+        let guest = cluster.small_disk("db", SOURCE)?;
+        let uri = cluster.node(SOURCE).follow_uri("db");
+        let mut writing = guest.start(&uri, Pattern::FlushHeavy)?;
+        let id = cluster.hold("db", DESTINATION)?.id;
+        cluster.node(victim).stall_at(point, STALL)?;
+
+        cluster.cli().move_complete(&id, &["--wait"])?;
+        ensure!(!cluster.node(victim).is_stall_pending(point), "no thread reached {point}");
+        writing.wait_for_more()?;
+        writing.stop()?;
+        cluster.ensure_owner("db", DESTINATION, &guest)
+    })
+}
+
+#[test]
+fn a_go_that_is_late_does_not_take_the_disk_from_a_source_that_serves_again() -> Result<()> {
+    story(|cluster| {
+        let guest = cluster.small_disk("db", SOURCE)?;
+        let source = cluster.node(SOURCE);
+        let mut writing = guest.start(&source.follow_uri("db"), Pattern::FlushHeavy)?;
+        let id = cluster.hold("db", DESTINATION)?.id;
+        source.stall_at("stream-before-go", STALL)?;
+        // If the late "go" were obeyed, the source would go on serving during this second stall.
+        cluster.node(DESTINATION).stall_at("destination-before-swap", STALL / 3)?;
+
+        cluster.cli().move_complete(&id, &["--wait"])?;
+        writing.wait_for_more()?;
+        writing.stop()?;
+        cluster.ensure_owner("db", DESTINATION, &guest)
+    })
+}
+
+#[test]
+fn the_stream_stalls_before_it_slows_the_guest() -> Result<()> {
+    stalls_at(SOURCE, "stream-before-throttle")
+}
+
+#[test]
+fn the_destination_stalls_before_its_sync() -> Result<()> {
+    stalls_at(DESTINATION, "destination-before-sync")
+}
+
+#[test]
+fn the_destination_stalls_before_its_swap() -> Result<()> {
+    stalls_at(DESTINATION, "destination-before-swap")
+}
+
+#[test]
+fn the_destination_stalls_after_its_swap() -> Result<()> {
+    stalls_at(DESTINATION, "destination-after-swap")
 }

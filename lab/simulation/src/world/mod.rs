@@ -142,7 +142,7 @@ impl World {
     /// Plans what is due. A claim that this makes waits to be read.
     pub fn turn(&mut self, peer: Peer) {
         let (now, pace) = (self.now, self.pace);
-        if self.handoff.is_none_or(|handoff| handoff.to != peer) {
+        if self.stream(peer).is_some_and(|stream| !stream.has_said_go) {
             self.on_stream(peer, |stream| Ok(stream.outbound.turn(now, 0, &pace)?));
         }
     }
@@ -155,6 +155,7 @@ impl World {
     pub fn exchange(&mut self, peer: Peer) {
         self.now += Duration::from_secs(1);
         let now = self.now;
+        self.obey(peer);
         self.verify(peer);
         self.turn(peer);
         self.read_claims(peer);
@@ -226,26 +227,31 @@ impl World {
 
     /// Applies the next frame. If that is "go", the peer may win the disk.
     pub(crate) fn receive(&mut self, peer: Peer) {
-        let is_go = self.on_stream(peer, Stream::receive) == Some(true);
+        let go_from = self.on_stream(peer, Stream::receive).flatten();
         let host = &mut self.peers[peer as usize];
         if host.disk.is_down() {
             return;
         }
         host.promised = host.promised.max(host.volume.replica().durable_position());
-        if is_go {
-            expect_equal(&host.image(), &self.guest.current, "the copies are identical at \"go\"");
-            if self.is_stormy && fastrand::u8(..4) == 0 {
-                self.disconnect(peer);
-            } else {
-                self.swap_roles();
-            }
+        let Some(from) = go_from else { return };
+        // The registry refuses a compare-and-swap from an epoch that has passed.
+        if from != self.epoch {
+            return self.disconnect(peer);
+        }
+        let is_gate_closed = self.handoff.is_some_and(|handoff| handoff.to == peer);
+        assert!(is_gate_closed, "a destination wins only while the source's gate is closed");
+        expect_equal(&host.image(), &self.guest.current, "the copies are identical at \"go\"");
+        if self.is_stormy && fastrand::u8(..4) == 0 {
+            self.disconnect(peer);
+        } else {
+            self.swap_roles();
         }
     }
 
     /// Takes the next step of a comparison, if one is under way.
     pub(crate) fn verify(&mut self, peer: Peer) {
         let (now, pace) = (self.now, self.pace);
-        if self.handoff.is_none() && self.stream(peer).is_some_and(|stream| stream.is_verifying) {
+        if self.stream(peer).is_some_and(|stream| stream.is_verifying && !stream.has_said_go) {
             self.on_stream(peer, |stream| {
                 if let Some(comparison) = stream.outbound.verify(now, 0, &pace)? {
                     assert_eq!(comparison.bytes_different, 0, "sound copies compare equal");

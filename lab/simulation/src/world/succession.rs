@@ -2,7 +2,7 @@
 
 use std::io;
 
-use tidewater_mirror::{Heir, bequest};
+use tidewater_mirror::{Cutover, Heir, bequest};
 use tidewater_ownership::{CopyId, Epoch, Memory, MoveId, Tally};
 use tidewater_volume::Volume;
 
@@ -29,21 +29,44 @@ fn take_over(volume: &Volume, epoch: Epoch) -> io::Result<()> {
 impl World {
     /// Closes the gate and says "go", if nothing is dirty.
     pub fn say_go(&mut self, to: Peer) {
+        self.order_go(to);
+        self.obey(to);
+    }
+
+    /// Closes the gate, and puts the command to say "go" in the stream's queue.
+    pub fn order_go(&mut self, to: Peer) {
         if self.handoff.is_some()
             || self.stream(to).is_none()
             || self.owner.volume.commit().is_err()
         {
             return;
         }
-        let (now, pace, successor) = (self.now, self.pace, new_copy());
+        let successor = new_copy();
         let destination = self.peers[to as usize].copy();
         let standby = (to == Peer::Standby).then_some(successor);
-        let (debts, heir) =
+        let (standbys, heir) =
             bequest(&self.owner.volume, destination, standby, 0).expect("a stream is tracked");
-        let job = (MoveId(1), Tally::default());
-        let said =
-            self.on_stream(to, |stream| Ok(stream.outbound.go(now, 0, &pace, job, debts)?));
-        self.handoff = (said == Some(true)).then_some(Handoff { to, successor, heir });
+        let cutover =
+            Cutover { id: MoveId(1), from: self.epoch, tally: Tally::default(), standbys };
+        self.always(to, |stream| stream.commands.push_back(cutover));
+        self.handoff = Some(Handoff { to, successor, heir });
+    }
+
+    /// Lets the stream's thread take one command. A handoff whose command is declined is given up.
+    pub(crate) fn obey(&mut self, peer: Peer) {
+        let now = self.now;
+        let pace = self.pace;
+        if self.on_stream(peer, |stream| stream.obey(now, &pace)).flatten() == Some(self.epoch) {
+            self.give_up();
+        }
+    }
+
+    /// The source stops waiting for the destination, wins the next epoch and serves again. Its
+    /// stream goes on, with whatever commands and frames are still on their way.
+    pub fn give_up(&mut self) {
+        if self.handoff.take().is_some() {
+            self.claim();
+        }
     }
 
     /// Hands the disk to `peer`. The old owner's image takes that peer's part.
