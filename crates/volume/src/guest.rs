@@ -5,8 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use bytes::Bytes;
 use tidewater_device::{Error, Extent, Reply, Request};
 
+use crate::buffer::Buffer;
 use crate::edit::{Edit, in_memory, pieces, within};
 use crate::extents::extents;
 use crate::storage::File;
@@ -59,7 +61,7 @@ impl Volume {
             }
             Request::Write { offset, data, .. } => {
                 for piece in pieces(offset..offset + data.len() as u64, PIECE_BYTES_MAX) {
-                    let data = data.slice(within(&piece, offset));
+                    let data = self.piece_of(&data, within(&piece, offset));
                     self.write(Edit::Data { offset: piece.start, data }).await?;
                 }
             }
@@ -115,8 +117,8 @@ impl Volume {
     }
 
     fn try_edit(&self, edit: &Edit) -> io::Result<Staged> {
-        // The lock is held over the write, so that tracking can't start in the middle of one.
-        let staged = match &*self.tracker.read() {
+        let _editing = self.editing.read();
+        let staged = match self.tracker() {
             Some(tracker) => tracker.stage(edit)?,
             None => self.image().apply(edit).map(|()| Staged::Yes)?,
         };
@@ -124,6 +126,19 @@ impl Volume {
             self.count_write(edit);
         }
         Ok(staged)
+    }
+
+    /// Returns the part of a guest's write that one edit carries.
+    ///
+    /// A tracked edit may wait in a mirror's queue, which counts only the edit's own bytes against
+    /// its limit. A slice would keep the whole request in memory, so the part is copied.
+    fn piece_of(&self, data: &Bytes, part: Range<usize>) -> Bytes {
+        if part.len() == data.len() || self.tracker().is_none() {
+            return data.slice(part);
+        }
+        let mut copy = Buffer::new(part.len());
+        copy.copy_from_slice(&data[part]);
+        copy.freeze()
     }
 
     async fn write(self: &Arc<Self>, edit: Edit) -> io::Result<()> {

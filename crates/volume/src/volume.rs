@@ -32,7 +32,10 @@ pub struct Volume {
     gate: Gate,
     lockstep: Lockstep,
     pub(crate) brake: Arc<Brake>,
-    pub(crate) tracker: RwLock<Option<Arc<Tracker>>>,
+    /// The lock is never held over I/O, because the agent's deciding thread takes it.
+    tracker: RwLock<Option<Arc<Tracker>>>,
+    /// Each edit holds this for reading, so that tracking cannot start or stop in the middle of one.
+    pub(crate) editing: RwLock<()>,
     /// Held while tracking starts or stops, and while the sequence advances without it.
     switching: Mutex<()>,
     opening: u64,
@@ -101,7 +104,11 @@ impl Volume {
             let message = format!("{image} is missing, or has been cut short");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         };
-        let kept = cache == Cache::Empty || cache == cache_of(&*directory, &identity);
+        let kept = match cache {
+            Cache::Empty => true,
+            Cache::Held(_) => cache == cache_of(&*directory, &identity),
+            Cache::Lost => false,
+        };
         if !kept {
             state.update(|state| state.cache = Cache::Lost)?;
             // Pages whose writing failed look clean. What is served must be what the device has.
@@ -115,6 +122,7 @@ impl Volume {
             opening: directory.salt()?,
             lost_writes: state.get().cache == Cache::Lost,
             tracker: RwLock::new(tracker),
+            editing: RwLock::new(()),
             identity,
             directory,
             state,
@@ -271,6 +279,7 @@ impl Volume {
             None => {
                 let tracker =
                     Tracker::create(&self.directory, &self.state, &self.image, &self.brake)?;
+                let _no_edits = self.editing.write();
                 self.tracker.write().insert(tracker).clone()
             }
         };
@@ -283,10 +292,10 @@ impl Volume {
         let Some(tracker) = self.tracker() else { return Ok(()) };
         if tracker.retain_views(kept)? == 0 {
             tracker.commit()?;
-            let mut current = self.tracker.write();
+            let no_edits = self.editing.write();
             tracker.stop()?;
-            *current = None;
-            drop(current);
+            *self.tracker.write() = None;
+            drop(no_edits);
             tracker.remove_files();
         }
         Ok(())

@@ -23,7 +23,7 @@ mod random;
 mod stream;
 mod world;
 
-pub use disk::{Disk, Fault};
+pub use disk::{Disk, Fault, interleaved};
 pub use host::new_identity;
 pub use random::{explore, explore_growth, seeds};
 pub use world::{Peer, World};

@@ -132,6 +132,9 @@ fn explore_with(more: &[Action]) {
     let mut world = World::new(sectors, garbage, limits);
     world.pace.frame_bytes = any(&[1, 4, 32]) * BLOCK_BYTES;
     world.is_stormy = true;
+    if fastrand::u8(..4) == 0 {
+        HOSTS.into_iter().for_each(|host| world.disk(host).hide_cache_identity());
+    }
 
     // Each history leaves some actions out and favours others, so that rare mixes come up.
     let weighted = |(action, weight): (Action, usize)| vec![action; weight * any(&[0, 1, 1, 1, 3])];

@@ -154,6 +154,20 @@ fn a_failed_sync_fails_every_later_flush_and_is_owned_up_to_after_a_kill() {
 }
 
 #[test]
+fn pages_whose_write_failed_are_not_served_where_the_kernel_cannot_identify_its_cache() {
+    tell(|world| {
+        world.disk(None).hide_cache_identity();
+        world.write(0..64);
+        world.disk(None).arm(Fault::Error, 0);
+        assert!(!world.flush());
+        world.crash(None, Fault::Kill);
+        // This flush promises that all the guest can read is durable.
+        assert!(world.flush());
+        world.crash(None, Fault::PowerCut);
+    });
+}
+
+#[test]
 fn a_power_cut_anywhere_in_recovery_leaves_a_flushed_batch_whole() {
     for operations in 0..60 {
         tell(|world| {

@@ -141,7 +141,7 @@ impl Copy {
             throttled: 0.0,
             is_yielding: gauges.is_yielding,
             peer_silent_seconds: now.saturating_duration_since(gauges.heard_at).as_secs_f64(),
-            dirty_map: view.map(|view| view.backlog().map(MAP_SLICES)).unwrap_or_default(),
+            dirty_map: view.map(|view| view.map(MAP_SLICES)).unwrap_or_default(),
             error: self.stream_error(to.copy, &gauges, status),
         })
     }

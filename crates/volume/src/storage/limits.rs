@@ -12,7 +12,8 @@ pub struct Limits {
     pub log_step_bytes: u64,
     /// The intent log may outgrow twice its snapshot by this much.
     pub log_slack_bytes: u64,
-    /// A snapshot is copied in slices of this many blocks, an eighth as many runs at a time.
+    /// Snapshots and checkpoints go into the intent log in slices of this many blocks. A record ends
+    /// once it has an eighth as many runs.
     pub slice_blocks: u64,
     /// A standby's unsynced points are made durable and folded once they weigh this much.
     pub unfolded_bytes: u64,

@@ -72,7 +72,10 @@ impl Writer {
 
     fn append_encoded(&mut self, value: &[u8], payload: &[u8]) -> io::Result<()> {
         let length = value.len() + payload.len();
-        assert!(length <= BODY_BYTES_MAX, "a record of {length} bytes could not be read back");
+        if length > BODY_BYTES_MAX {
+            let message = format!("a record of {length} bytes could not be read back");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
         let mut header = [0; HEADER_BYTES];
         let (fields, mut check) = header.split_at_mut(HEADER_BYTES - 4);
         let mut cursor = &mut *fields;

@@ -16,7 +16,7 @@ use tidewater_ownership::{CopyId, Position};
 
 use super::feed::Feed;
 use super::rewrites::Rewrites;
-use crate::edit::{BLOCK_BYTES, Edit, Runs, overlap};
+use crate::edit::{BLOCK_BYTES, Edit, Runs, overlap, pieces};
 use crate::storage::Limits;
 
 /// A guest that writes nothing during this many claims is taken to be idle.
@@ -78,6 +78,8 @@ pub struct Backlog {
     /// Present while writes are mirrored instead of marked.
     feed: Option<Feed>,
     feed_bytes_max: u64,
+    /// See [`Limits::slice_blocks`].
+    slice_blocks: u64,
     /// Claims that have been taken, and not yet read, or not yet compared by the peer.
     open_claims: usize,
     /// The last batch that is wholly in the image, and [`super::Brake::written`] up to it.
@@ -105,6 +107,7 @@ impl Backlog {
             cuts: VecDeque::new(),
             feed: None,
             feed_bytes_max: limits.feed_bytes,
+            slice_blocks: limits.slice_blocks,
             open_claims: 0,
             applied,
             begun: applied.0,
@@ -179,7 +182,7 @@ impl Backlog {
 
     /// How much of each of `slices` equal parts of the disk is left to send, from 0 to 255.
     /// It samples, so that it costs the same for any disk.
-    pub fn map(&self, slices: u64) -> Vec<u8> {
+    pub(crate) fn map(&self, slices: u64) -> Vec<u8> {
         let left = |slice: u64| {
             let blocks = self.blocks * slice / slices..self.blocks * (slice + 1) / slices;
             let sample = |index| blocks.start + (blocks.end - blocks.start) * index / 15;
@@ -318,21 +321,40 @@ impl Backlog {
         }
     }
 
-    /// The peer has made checkpoint `number` durable.
-    pub(crate) fn settle(&mut self, number: u64) -> Option<Settlement> {
+    /// The peer has made checkpoint `number` durable. Returns what must be added to the intent log,
+    /// which is nothing if there is no such checkpoint.
+    ///
+    /// One checkpoint can leave more runs owed than fit in a record, so they are returned in parts,
+    /// in the order of their blocks. A power cut may keep only the first few parts. Each part
+    /// therefore moves the horizon only over the blocks that it and those before it account for.
+    pub(crate) fn settle(&mut self, number: u64) -> Vec<Settlement> {
+        let old_horizon = self.ledger.horizon;
         let mut forget = RangeSet::default();
         while let Some(cut) = self.cuts.pop_front_if(|cut| cut.number <= number) {
             forget.extend(cut.blocks.iter());
             self.ledger.settled = cut.number;
             self.ledger.horizon = cut.frontier;
         }
-        let keep = forget.iter().flat_map(|run| self.owed_in(run)).collect();
-        let ledger = self.ledger;
-        (ledger.settled == number).then(|| Settlement {
-            ledger,
-            forget: forget.iter().collect(),
-            keep,
-        })
+        if self.ledger.settled != number {
+            return Vec::new();
+        }
+        let new_part =
+            || Settlement { ledger: self.ledger, forget: Runs::new(), keep: Runs::new() };
+        let mut parts = Vec::new();
+        let mut part = new_part();
+        for slice in forget.iter().flat_map(|run| pieces(run, self.slice_blocks)) {
+            if (part.forget.len() + part.keep.len()) as u64 > self.slice_blocks / 8 {
+                part.ledger.horizon = slice.start.max(old_horizon).min(self.ledger.horizon);
+                parts.push(std::mem::replace(&mut part, new_part()));
+            }
+            part.keep.extend(self.owed_in(slice.clone()));
+            match part.forget.last_mut() {
+                Some(last) if last.end == slice.start => last.end = slice.end,
+                _ => part.forget.push(slice),
+            }
+        }
+        parts.push(part);
+        parts
     }
 
     /// The runs in `blocks` that the peer may lack, apart from those past the frontier.

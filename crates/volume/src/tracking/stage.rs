@@ -48,15 +48,25 @@ impl Drop for Batch {
     }
 }
 
+/// The batches that are not in the image yet, as they are held in memory. It does no I/O.
 #[derive(Debug)]
 pub(crate) struct Stage {
-    files: [Arc<dyn File>; 2],
-    salt: u64,
-    writer: Writer,
     batch_bytes_max: u64,
     open: Batch,
+    /// How much of its file the open batch takes.
+    open_bytes: u64,
     /// Stays until it is in the image.
     sealed: Option<Arc<Batch>>,
+}
+
+/// The two files that hold the same batches as a [`Stage`], for recovery after a crash.
+#[derive(Debug)]
+pub(crate) struct StageFiles {
+    files: [Arc<dyn File>; 2],
+    salt: u64,
+    /// The batch that `writer` appends to.
+    sequence: u64,
+    writer: Writer,
 }
 
 impl Batch {
@@ -96,40 +106,63 @@ fn half(sequence: u64) -> usize {
     usize::from(sequence % 2 == 1)
 }
 
-impl Stage {
-    /// An empty stage, whose first batch follows `applied`.
+fn writer(files: &[Arc<dyn File>; 2], salt: u64, sequence: u64) -> Writer {
+    Writer::new(Arc::clone(&files[half(sequence)]), salt.wrapping_add(sequence))
+}
+
+impl StageFiles {
+    /// Makes empty files, whose first batch follows `applied`.
     pub(crate) fn create(directory: &dyn Directory, salt: u64, applied: u64) -> io::Result<Self> {
         let [even, odd] = STAGE_FILES.map(|name| directory.create(Path::new(name)));
         let files = [even?, odd?];
-        let writer = Self::writer(&files, salt, applied + 1);
-        let (open, batch_bytes_max) = (Batch::new(applied + 1), directory.limits().batch_bytes);
-        Ok(Self { files, salt, writer, batch_bytes_max, open, sealed: None })
+        let sequence = applied + 1;
+        Ok(Self { writer: writer(&files, salt, sequence), files, salt, sequence })
     }
 
-    fn writer(files: &[Arc<dyn File>; 2], salt: u64, sequence: u64) -> Writer {
-        Writer::new(Arc::clone(&files[half(sequence)]), salt.wrapping_add(sequence))
-    }
-
-    pub(crate) fn push(&mut self, edit: &Edit) -> io::Result<Staged> {
-        let is_memory_short = HELD_BYTES.load(Ordering::Relaxed) >= HELD_BYTES_MAX;
-        if self.writer.length() >= self.batch_bytes_max || (is_memory_short && self.is_filling()) {
-            return Ok(Staged::Full);
+    /// Adds `edit` to batch `sequence`, and returns how much of its file that batch now takes.
+    pub(crate) fn append(&mut self, sequence: u64, edit: &Edit) -> io::Result<u64> {
+        if sequence != self.sequence {
+            self.writer = writer(&self.files, self.salt, sequence);
+            self.sequence = sequence;
         }
         self.writer.append(&edit.bytes(), edit.payload())?;
-        self.open.push(edit.clone());
-        Ok(Staged::Yes)
+        Ok(self.writer.length())
+    }
+}
+
+impl Stage {
+    /// An empty stage, whose first batch follows `applied`.
+    pub(crate) fn new(applied: u64, batch_bytes_max: u64) -> Self {
+        Self { batch_bytes_max, open: Batch::new(applied + 1), open_bytes: 0, sealed: None }
+    }
+
+    /// The sequence of the batch that takes new edits.
+    pub(crate) fn open_sequence(&self) -> u64 {
+        self.open.sequence
+    }
+
+    /// Whether the open batch must be committed before it is given another edit.
+    pub(crate) fn is_full(&self) -> bool {
+        let is_memory_short = HELD_BYTES.load(Ordering::Relaxed) >= HELD_BYTES_MAX;
+        self.open_bytes >= self.batch_bytes_max || (is_memory_short && self.is_filling())
+    }
+
+    /// Adds an edit to the open batch. `open_bytes` is what [`StageFiles::append`] returned for it.
+    pub(crate) fn push(&mut self, edit: Edit, open_bytes: u64) {
+        self.open.push(edit);
+        self.open_bytes = open_bytes;
     }
 
     /// Whether the open batch should be committed now, so that the guest never finds it full.
     pub(crate) fn is_filling(&self) -> bool {
-        self.writer.length() >= self.batch_bytes_max / 16
+        self.open_bytes >= self.batch_bytes_max / 16
     }
 
     /// The oldest batch that is not in the image. It takes no more edits.
     pub(crate) fn seal(&mut self) -> Option<Arc<Batch>> {
         if self.sealed.is_none() && !self.open.edits.is_empty() {
             let next = self.open.sequence + 1;
-            self.writer = Self::writer(&self.files, self.salt, next);
+            self.open_bytes = 0;
             self.sealed = Some(Arc::new(std::mem::replace(&mut self.open, Batch::new(next))));
         }
         self.sealed.clone()

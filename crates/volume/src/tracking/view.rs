@@ -26,6 +26,8 @@ pub struct View {
     backlog: Mutex<Backlog>,
     /// The last extent of data that the first pass found, in blocks. Only a hint.
     extent: Mutex<Range<u64>>,
+    /// What [`View::map`] last returned.
+    last_map: Mutex<Vec<u8>>,
     changed: Notify,
 }
 
@@ -64,6 +66,7 @@ impl View {
             image: Arc::clone(image),
             backlog: backlog.into(),
             extent: Mutex::default(),
+            last_map: Mutex::default(),
             changed: Notify::new(),
         })
     }
@@ -72,8 +75,19 @@ impl View {
         self.peer
     }
 
+    /// A stream holds this lock while it looks for holes in the image, so taking it may wait for I/O.
     pub fn backlog(&self) -> MutexGuard<'_, Backlog> {
         self.backlog.lock()
+    }
+
+    /// How much of each of `slices` equal parts of the disk is left to send, from 0 to 255.
+    /// This never waits for the backlog's lock. While that is held, it repeats its last answer.
+    pub fn map(&self, slices: u64) -> Vec<u8> {
+        let mut last_map = self.last_map.lock();
+        if let Some(backlog) = self.backlog.try_lock() {
+            *last_map = backlog.map(slices);
+        }
+        last_map.clone()
     }
 
     /// For the one stream that serves the peer: waits for a batch to be applied.

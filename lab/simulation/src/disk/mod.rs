@@ -48,6 +48,7 @@ struct State {
     crash: Option<Fault>,
     is_full: bool,
     has_dropped_writes: bool,
+    hides_cache_identity: bool,
 }
 
 /// Points names at inodes or at nothing, all at once.
@@ -66,7 +67,7 @@ thread_local! {
 }
 
 /// Runs `other` before each storage operation of `work`, as another thread might.
-pub(crate) fn interleaved<T>(other: impl FnMut() + 'static, work: impl FnOnce() -> T) -> T {
+pub fn interleaved<T>(other: impl FnMut() + 'static, work: impl FnOnce() -> T) -> T {
     OTHER_THREAD.set(Some(Box::new(other)));
     let result = work();
     OTHER_THREAD.take();
@@ -118,6 +119,11 @@ impl Disk {
     /// Lets `operations` more succeed, and strikes the next.
     pub fn arm(&self, fault: Fault, operations: u32) {
         self.0.lock().armed = Some((fault, operations));
+    }
+
+    /// Behaves from now on like Linux before 6.8, which cannot tell whether a page cache was kept.
+    pub fn hide_cache_identity(&self) {
+        self.0.lock().hides_cache_identity = true;
     }
 
     /// Makes room, and calls off the fault that was to come.
@@ -263,7 +269,8 @@ impl Directory for Disk {
     }
 
     fn cache_identity(&self, _name: &Path) -> Option<u64> {
-        Some(self.0.lock().boots)
+        let state = self.0.lock();
+        (!state.hides_cache_identity).then_some(state.boots)
     }
 
     fn salt(&self) -> io::Result<u64> {

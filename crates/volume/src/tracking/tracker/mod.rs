@@ -16,7 +16,7 @@ use super::backlog::{Backlog, Ledger};
 use super::brake::Brake;
 use super::intents::{Entry, Intents, file_name};
 use super::recovery::{Recovered, recover};
-use super::stage::{Batch, STAGE_FILES, Stage, Staged};
+use super::stage::{Batch, STAGE_FILES, Stage, StageFiles, Staged};
 use super::view::View;
 use crate::crash;
 use crate::edit::{BLOCK_BYTES, Edit, Runs};
@@ -27,14 +27,16 @@ use crate::storage::{Directory, is_corrupt};
 /// With its log damaged, a copy can't know its sequence. It goes on from well past any it reached.
 const SEQUENCE_LEAP: u64 = 1 << 32;
 
-/// Locks are taken in the order `log`, a backlog, `front`.
+/// Locks are taken in the order `log`, a backlog, `stage_files`, `front`.
 #[derive(Debug)]
 pub struct Tracker {
     directory: Arc<dyn Directory>,
     state: Arc<StateFile>,
     image: Arc<Image>,
     brake: Arc<Brake>,
-    /// What guests touch. It is never held over a sync.
+    /// Held while an edit is staged, and while a batch is sealed, so that the two never overlap.
+    stage_files: Mutex<StageFiles>,
+    /// Never held over I/O, because guests' reads and the agent's deciding thread take it.
     front: Mutex<Front>,
     /// Held from sealing a batch until it is applied. Whoever has it sees the image between batches.
     log: Mutex<Log>,
@@ -127,12 +129,12 @@ impl Tracker {
             .map(|backlog| View::new(backlog, image))
             .collect();
         let stage_salt = directory.salt()?;
-        let stage = Stage::create(&**directory, stage_salt, sequence)?;
+        let stage_files = StageFiles::create(&**directory, stage_salt, sequence)?;
         let mut intents = Intents::new(directory, state, stage_salt);
         intents.rewrite(&views, sequence, is_synced)?;
         let synced = is_synced.then_some(sequence);
         let front = Front {
-            stage,
+            stage: Stage::new(sequence, directory.limits().batch_bytes),
             views,
             applied: sequence,
             synced,
@@ -147,6 +149,7 @@ impl Tracker {
             state: Arc::clone(state),
             image: Arc::clone(image),
             brake: Arc::clone(brake),
+            stage_files: stage_files.into(),
             front: front.into(),
             log: Mutex::new(Log { intents, logged: sequence, synced, weight }),
             commit_due: Condvar::new(),
@@ -195,11 +198,12 @@ impl Tracker {
         // A batch that is logged but not in the backlog would be forgotten with the rest.
         self.finish_batch(&mut log)?;
         let is_live = self.view(view.peer()).is_some_and(|live| Arc::ptr_eq(&live, view));
-        let Some(settlement) = view.backlog().settle(number).filter(|_| is_live) else {
+        let settlements = view.backlog().settle(number);
+        if settlements.is_empty() || !is_live {
             return Ok(());
-        };
+        }
         crash::point("checkpoint-before-settle");
-        self.record(&mut log, Entry::Settled(settlement))?;
+        self.record_all(&mut log, settlements.into_iter().map(Entry::Settled))?;
         crash::point("checkpoint-after-settle");
         Ok(())
     }
@@ -237,19 +241,26 @@ impl Tracker {
 
     pub(crate) fn stage(&self, edit: &Edit) -> io::Result<Staged> {
         self.image.check()?;
-        let mut front = self.front.lock();
+        let mut files = self.stage_files.lock();
+        let front = self.front.lock();
         if let Some((kind, message)) = &front.fault {
             return Err(io::Error::new(*kind, message.clone()));
         }
-        let was_idle = front.stage.waiting_since().is_none();
-        let staged = front.stage.push(edit)?;
-        if staged == Staged::Yes {
-            self.brake.count(edit.weight());
+        if front.stage.is_full() {
+            return Ok(Staged::Full);
         }
+        let sequence = front.stage.open_sequence();
+        drop(front);
+        let open_bytes = files.append(sequence, edit)?;
+
+        let mut front = self.front.lock();
+        let was_idle = front.stage.waiting_since().is_none();
+        front.stage.push(edit.clone(), open_bytes);
+        self.brake.count(edit.weight());
         if was_idle || front.stage.is_filling() {
             self.commit_due.notify_one();
         }
-        Ok(staged)
+        Ok(Staged::Yes)
     }
 
     /// The last batch applied, unless tracking has ended, and the edits since that touch `bytes`.
@@ -272,11 +283,7 @@ impl Tracker {
         let wanted = self.newest_sequence();
         while self.applied_sequence() < wanted {
             let mut log = self.log.lock();
-            let mut front = self.front.lock();
-            let Some(batch) = (front.applied < wanted).then(|| front.stage.seal()).flatten() else {
-                break;
-            };
-            drop(front);
+            let Some(batch) = self.seal_unless_applied(wanted) else { break };
             self.commit_batch(&mut log, &batch)?;
         }
         Ok(())
@@ -302,10 +309,18 @@ impl Tracker {
     }
 
     fn finish_batch(&self, log: &mut Log) -> io::Result<()> {
-        let mut front = self.front.lock();
-        let unfinished = (front.applied < log.logged).then(|| front.stage.seal()).flatten();
-        drop(front);
+        let unfinished = self.seal_unless_applied(log.logged);
         unfinished.map_or(Ok(()), |batch| self.commit_batch(log, &batch))
+    }
+
+    /// Returns the oldest batch that is not in the image, unless batch `wanted` already is.
+    /// The caller holds `log`, so no batch is applied meanwhile.
+    fn seal_unless_applied(&self, wanted: u64) -> Option<Arc<Batch>> {
+        if self.applied_sequence() >= wanted {
+            return None;
+        }
+        let _no_append = self.stage_files.lock();
+        self.front.lock().stage.seal()
     }
 
     fn commit_batch(&self, log: &mut Log, batch: &Batch) -> io::Result<()> {
@@ -345,6 +360,15 @@ impl Tracker {
     }
 
     fn record(&self, log: &mut Log, entry: Entry) -> io::Result<()> {
+        self.record_all(log, [entry])
+    }
+
+    /// Makes `entries` durable with one sync. A power cut before then may keep only the first few.
+    fn record_all(
+        &self,
+        log: &mut Log,
+        entries: impl IntoIterator<Item = Entry>,
+    ) -> io::Result<()> {
         let Front { applied, synced, halted, .. } = *self.front.lock();
         if halted {
             return Err(io::Error::other("change tracking has stopped"));
@@ -358,7 +382,7 @@ impl Tracker {
         }
         let news =
             synced.filter(|_| synced > log.synced).map(|sequence| Entry::Synced { sequence });
-        let entries: Vec<_> = news.into_iter().chain([entry]).collect();
+        let entries: Vec<_> = news.into_iter().chain(entries).collect();
         log.intents.record(&entries)?;
         log.synced = synced;
         Ok(())

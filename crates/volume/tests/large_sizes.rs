@@ -1,0 +1,65 @@
+//! What grows with the size of a disk, or of a request, must stay within its bounds.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_device::Request;
+use tidewater_ownership::{CopyId, DiskId};
+use tidewater_volume::storage::LocalDirectory;
+use tidewater_volume::{BLOCK_BYTES, Identity, Ledger, Runs, Volume};
+
+const PEER: CopyId = CopyId(2);
+const BLOCKS: u64 = (2 << 40) / BLOCK_BYTES;
+/// A run near the end of a 2 TiB disk takes ten bytes in the log, so these take more than 64 MiB.
+const SCATTERED_RUNS: u64 = 7_000_000;
+
+fn create(folder: &Path, blocks: u64) -> Arc<Volume> {
+    let name = "db".parse().unwrap();
+    let identity = Identity { disk: DiskId::nil(), name, copy: CopyId(1), image: "image".into() };
+    let directory = Arc::new(LocalDirectory(folder.into()));
+    Arc::new(Volume::create(directory, &identity, blocks * BLOCK_BYTES).unwrap())
+}
+
+#[test]
+fn a_checkpoint_that_leaves_millions_of_blocks_owed_is_stored_and_recovered() {
+    let folder = tempfile::tempdir().unwrap();
+    let volume = create(folder.path(), BLOCKS);
+    let tracker = volume.track(|tracker| Ok(Arc::clone(tracker))).unwrap();
+    tracker.sync_image().unwrap();
+    let view = tracker.reset_view(Ledger::new(PEER, 1, false), Runs::new()).unwrap();
+
+    // The first pass takes the whole empty disk as one hole, and the guest then writes behind it.
+    let mut backlog = view.backlog();
+    view.claim(&mut backlog, 1 << 20).unwrap();
+    backlog.cut(1);
+    for run in 1..=SCATTERED_RUNS {
+        backlog.mark(BLOCKS - 2 * run..BLOCKS - 2 * run + 1);
+    }
+    drop(backlog);
+    tracker.settle(&view, 1).unwrap();
+
+    let reopened = Volume::open(Arc::new(LocalDirectory(folder.path().into()))).unwrap().unwrap();
+    let view = reopened.tracker().unwrap().view(PEER).unwrap();
+    let backlog = view.backlog();
+    assert_eq!((backlog.ledger().settled, backlog.ledger().horizon), (1, BLOCKS));
+    assert_eq!(backlog.dirty_bytes(), SCATTERED_RUNS * BLOCK_BYTES);
+}
+
+#[tokio::test]
+async fn a_mirror_that_queues_part_of_a_large_write_does_not_keep_all_of_it_in_memory() {
+    let folder = tempfile::tempdir().unwrap();
+    let volume = create(folder.path(), (32 << 20) / BLOCK_BYTES);
+    volume.gate().open();
+    // The first pass has covered one megabyte, so only that much of the write is queued.
+    let ledger = Ledger { horizon: (1 << 20) / BLOCK_BYTES, ..Ledger::new(PEER, 1, false) };
+    let view = volume.track(|tracker| tracker.reset_view(ledger, Runs::new())).unwrap();
+    view.backlog().start_mirroring();
+
+    let data = Bytes::from(vec![1; 32 << 20]);
+    let write = Request::Write { offset: 0, data: data.clone(), fua: true };
+    volume.execute(write, std::future::pending()).await.unwrap();
+
+    assert!((1 << 20..2 << 20).contains(&view.backlog().fed_bytes()));
+    assert!(data.is_unique(), "the queue counts one megabyte, and holds on to 32");
+}
