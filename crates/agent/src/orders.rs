@@ -78,6 +78,7 @@ async fn run(host: Arc<Host>, id: u64, errand: Errand) {
     let result = match errand {
         Errand::Verify(disk) => verify(&host, disk).await,
         Errand::Fit { copy, size_bytes } => fit(&host, copy, size_bytes).await,
+        Errand::ForceStart(copy) => force_start(&host, copy),
     };
     host.errands.lock().entry(id).and_modify(|slot| *slot = Some(result));
     host.context.report_due.notify_one();
@@ -86,6 +87,12 @@ async fn run(host: Arc<Host>, id: u64, errand: Errand) {
 async fn verify(host: &Host, disk: DiskId) -> Result<Verified, String> {
     let owner = host.disk(disk).and_then(|disk| disk.copy(disk.news.record()?.owner.copy));
     copy::verify(owner.ok_or("the disk's owner is not on this host; try again")?).await
+}
+
+fn force_start(host: &Host, id: CopyId) -> Result<Verified, String> {
+    let copy = host.copies().into_iter().find(|copy| copy.id() == id);
+    let was_waiting = copy.is_some_and(|copy| copy.overrule_wait());
+    was_waiting.then(Verified::default).ok_or_else(|| "its owner is no longer waiting".to_owned())
 }
 
 async fn fit(host: &Host, id: CopyId, size_bytes: u64) -> Result<Verified, String> {

@@ -233,6 +233,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
         point_taken_at: None,
         unbroken_since: None,
         last_heard: disk.news.reign(),
+        waiting: None,
         error: Some(error.clone()),
     };
     disk.missing.lock().iter().map(report).collect()

@@ -12,6 +12,8 @@ use tidewater_ownership::{
     Tally,
 };
 
+use crate::OwnerWait;
+
 /// Agents and controllers that disagree on this refuse each other.
 pub const PROTOCOL_VERSION: u32 = 1;
 
@@ -133,6 +135,9 @@ pub struct CopyReport {
     /// which this copy has won. It too is for a restored registry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_heard: Option<Reign>,
+    /// Set while this copy is the owner, and must hear from another host before it serves.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waiting: Option<OwnerWait>,
     /// Why the copy can't do its part. For an unborn disk this is final: creation has failed.
     pub error: Option<String>,
 }
@@ -247,6 +252,8 @@ pub enum Errand {
     Verify(DiskId),
     /// Fails unless the host's file system allows this copy's image such a size.
     Fit { copy: CopyId, size_bytes: u64 },
+    /// For an owner that reports [`CopyReport::waiting`]: stop waiting, and serve.
+    ForceStart(CopyId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,6 +14,7 @@ mod rebuild;
 mod standby;
 mod state;
 mod status;
+mod waiting;
 
 pub(crate) use follower::{start, stop};
 pub(crate) use intake::take_stream;

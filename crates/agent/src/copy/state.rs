@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
+use super::waiting::PeerWait;
 use crate::context::{Context, News};
 use crate::greeting::{Greeting, Wish};
 use crate::tallies::Outset;
@@ -29,6 +30,8 @@ pub(crate) struct Copy {
     pub(super) stopped: CancellationToken,
     /// Why the copy can't do its part.
     pub error: Mutex<Option<String>>,
+    /// Set while this owner must hear from another host before it serves.
+    pub(super) waiting: Mutex<Option<PeerWait>>,
 
     pub(super) outgoing: Mutex<BTreeMap<CopyId, Outgoing>>,
     pub(super) departure: Mutex<Option<Departure>>,
@@ -102,6 +105,7 @@ impl Copy {
             tenure: watch::Sender::new(Tenure::Unknown),
             stopped: CancellationToken::new(),
             error: None.into(),
+            waiting: None.into(),
             outgoing: Mutex::default(),
             departure: None.into(),
             heir: None.into(),

@@ -64,6 +64,7 @@ impl Copy {
                 _ => None,
             },
             last_heard: self.news.reign().filter(|it| it.epoch != memory.won),
+            waiting: self.current_wait(),
             error: volume
                 .image()
                 .failure()

@@ -30,11 +30,32 @@ pub struct Disk {
     pub moving: Option<MoveId>,
     /// Whether the owner's latest report has it serving.
     pub serving: bool,
+    /// Set while the owner does not serve because it must first hear from another host.
+    #[serde(default)]
+    pub waiting: Option<OwnerWait>,
     pub allocated_bytes: u64,
     pub write_bytes_per_second: u64,
     /// Only in the answer to a recovery.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovered_from: Option<RecoveredFrom>,
+}
+
+/// Why a disk's owner does not serve yet. The wait ends when the hosts answer, or when an operator
+/// overrules it with `tidewater disk force-start`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OwnerWait {
+    /// The hosts that the owner must hear from.
+    #[schema(value_type = Vec<String>)]
+    pub hosts: Vec<HostName>,
+    /// Why it cannot serve safely without them, as a clause that can follow "because".
+    pub reason: String,
+}
+
+impl std::fmt::Display for OwnerWait {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let hosts: Vec<_> = self.hosts.iter().map(HostName::as_str).collect();
+        write!(formatter, "for {}, because {}", hosts.join(" and "), self.reason)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

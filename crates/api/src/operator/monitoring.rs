@@ -43,6 +43,8 @@ pub enum AlertKind {
     CopyStale,
     /// The storage of an owner's or an incoming copy has failed.
     CopyError,
+    /// An owner does not serve until it has heard from a host that may hold newer data.
+    OwnerWaiting,
 
     // What the trouble above does to standbys and moves.
     /// A standby that had a point has lost it.
@@ -65,6 +67,7 @@ impl AlertKind {
         Self::CopyQuarantined,
         Self::CopyStale,
         Self::CopyError,
+        Self::OwnerWaiting,
         Self::StandbyReseeding,
         Self::StandbyError,
         Self::StandbyLag,

@@ -51,6 +51,7 @@ impl Presence {
         copies.extend(report.copies.into_iter().map(|it| (it.copy, it)));
         let troubled = copies.values().filter(|copy| {
             copy.error.is_some()
+                || copy.waiting.is_some()
                 || matches!(copy.state, CopyState::Quarantined | CopyState::Missing)
         });
         Self {

@@ -9,6 +9,7 @@ mod destination;
 mod disks;
 mod errands;
 mod evacuations;
+mod force_start;
 mod gate;
 mod hosts;
 mod metrics;
@@ -56,6 +57,7 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
         .merge(removal::routes())
         .merge(racks::routes())
         .merge(disks::routes())
+        .merge(force_start::routes())
         .merge(creation::routes())
         .merge(recovery::routes())
         .merge(resizing::routes())

@@ -131,6 +131,14 @@ impl Cluster {
     fn check_copy(&self, host: &HostName, copy: &CopyReport, firing: &mut Firing) {
         let Some(record) = self.catalog.disks.get(&copy.disk) else { return };
         let disk = &record.name;
+        if let Some(wait) = self.owner_wait(record).filter(|_| record.owner.copy == copy.copy) {
+            let message = format!(
+                "{host} does not serve {disk}: it waits {wait}. Bring back what it waits for. If \
+                 that is gone for good, `tidewater disk force-start {disk}` serves the copy on \
+                 {host} as it is, which may lack flushed writes"
+            );
+            firing.about_disk(AlertKind::OwnerWaiting, record, host, message);
+        }
         let advice = match record.role(copy.copy) {
             Some(Role::Owner) => advice_for_lost_owner(record, copy.state),
             Some(Role::Standby) => {

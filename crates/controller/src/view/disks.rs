@@ -22,6 +22,7 @@ impl Cluster {
             attached: record.attached.clone(),
             moving: record.moving.as_ref().map(|job| job.id),
             serving: self.is_serving(record),
+            waiting: self.owner_wait(record).cloned(),
             allocated_bytes: owner.map_or(0, |copy| copy.allocated_bytes),
             write_bytes_per_second: owner.map_or(0, |copy| copy.write_bytes_per_second),
             recovered_from: None,

@@ -16,6 +16,7 @@ mod verdicts;
 
 pub(crate) use revise::{GIVE_UP_SECONDS, new_holder, new_move};
 pub(crate) use testimony::Credit;
+use tidewater_api::OwnerWait;
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_ownership::{DiskName, Holder, HostName, Position, Record};
 pub(crate) use verdicts::Verdict;
@@ -79,6 +80,12 @@ impl Cluster {
     pub(crate) fn is_serving(&self, record: &Record) -> bool {
         let state = self.copy_report(&record.owner).map(|copy| copy.state);
         self.is_up(&record.owner.host) && state == Some(CopyState::Serving)
+    }
+
+    /// What the disk's owner says that it is waiting for, unless that host has gone silent.
+    pub(crate) fn owner_wait(&self, record: &Record) -> Option<&OwnerWait> {
+        let wait = self.copy_report(&record.owner)?.waiting.as_ref();
+        wait.filter(|_| self.is_up(&record.owner.host))
     }
 
     /// Whether the owner can't serve, and won't by just waiting a moment.

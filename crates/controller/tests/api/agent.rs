@@ -294,6 +294,7 @@ fn new_copy(record: &Record, copy: CopyId, role: Role) -> CopyReport {
         bytes_received: 0,
         unbroken_since: None,
         last_heard: None,
+        waiting: None,
         point_taken_at: (role == Role::Standby)
             .then(|| jiff::Timestamp::now().as_millisecond().unsigned_abs()),
         error: None,

@@ -72,6 +72,9 @@ pub(crate) enum DiskCommand {
     Delete { disk: DiskName },
     /// Compare the copies that should be equal, and exit 1 if they differ
     Verify { disk: DiskName },
+    /// Have an owner that waits for another host serve without it. The disk may then lack
+    /// flushed writes which only that host holds
+    ForceStart { disk: DiskName },
     /// Make a new disk from the standby's last point, or from a stale copy
     Recover {
         disk: DiskName,
@@ -128,6 +131,7 @@ impl DiskCommand {
                 );
                 Ok(())
             }
+            Self::ForceStart { disk } => output.show(&client.force_start_disk(&disk).await?),
             Self::Recover { disk, new_name, from } => {
                 output.show(&client.recover_disk(&disk, &RecoverDisk { new_name, from }).await?)
             }

@@ -1,7 +1,7 @@
 //! Disks, their copies and their standbys.
 
 use tidewater_api::units::{show_seconds, show_size};
-use tidewater_api::{Disk, Standby, Verification};
+use tidewater_api::{Disk, OwnerWait, Standby, Verification};
 use tidewater_ownership::Mode;
 
 use super::layout::{Row, cells, fields, or_dash, table};
@@ -39,6 +39,7 @@ impl ForPeople for Disk {
             ("Disk", Some(format!("{}, {}", self.name, disk_state(self)))),
             ("Size", Some(format!("{size}, of which {used} is allocated"))),
             ("Owner", Some(format!("{}, at epoch {}", self.owner, self.epoch))),
+            ("Waiting", self.waiting.as_ref().map(|wait| waiting(self, wait))),
             ("Attach", Some(self.attach_uri.clone())),
             ("Sockets on", (!attached.is_empty()).then(|| attached.join(", "))),
             ("VM", self.vm.clone()),
@@ -56,10 +57,15 @@ impl ForPeople for Disk {
 
 fn disk_state(disk: &Disk) -> &'static str {
     match (disk.moving, disk.serving) {
+        _ if disk.waiting.is_some() => "waiting",
         (Some(_), _) => "moving",
         (None, true) => "serving",
         (None, false) => "not serving",
     }
+}
+
+fn waiting(disk: &Disk, wait: &OwnerWait) -> String {
+    format!("{wait}. `tidewater disk force-start {}` overrules this", disk.name)
 }
 
 fn standby(standby: &Standby) -> String {

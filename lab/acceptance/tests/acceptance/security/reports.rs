@@ -47,6 +47,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
 fn pretended_copy(record: &Record, disk: DiskId, copy: CopyId) -> CopyReport {
     CopyReport {
         last_heard: None,
+        waiting: None,
         disk,
         name: record.name.clone(),
         copy,

@@ -1,0 +1,66 @@
+//! An owner's wait for another host, which is reported and which an operator can overrule.
+//!
+//! Some owners cannot tell by themselves that it is safe to serve. Such an owner waits through
+//! [`Copy::wait_for_peers`]. The controller then raises the `owner_waiting` alert, and
+//! `tidewater disk force-start` ends the wait through [`Copy::overrule_wait`].
+
+use tidewater_api::OwnerWait;
+use tokio_util::sync::CancellationToken;
+
+use super::state::Copy;
+
+/// The wait that is under way. A copy has at most one at a time.
+#[derive(Debug)]
+pub(super) struct PeerWait {
+    shown: OwnerWait,
+    overruled: CancellationToken,
+}
+
+/// An operator has told the owner to serve without the hosts that it waited for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Overruled;
+
+/// Withdraws the report of a wait, also when the waiting task is cancelled.
+struct EndWaitOnDrop<'a>(&'a Copy);
+
+impl Drop for EndWaitOnDrop<'_> {
+    fn drop(&mut self) {
+        *self.0.waiting.lock() = None;
+        self.0.context.report_due.notify_one();
+    }
+}
+
+impl Copy {
+    /// Runs `until`, and reports `shown` to the controller for as long as that takes.
+    ///
+    /// An operator's word ends only this wait. A later wait, which may have another reason, needs
+    /// a word of its own.
+    #[allow(dead_code)]
+    pub(crate) async fn wait_for_peers<T>(
+        &self,
+        shown: OwnerWait,
+        until: impl Future<Output = T>,
+    ) -> Result<T, Overruled> {
+        tracing::warn!("not serving yet: waiting {shown}");
+        let overruled = CancellationToken::new();
+        *self.waiting.lock() = Some(PeerWait { shown, overruled: overruled.clone() });
+        let _end = EndWaitOnDrop(self);
+        self.context.report_due.notify_one();
+        overruled.run_until_cancelled(until).await.ok_or(Overruled)
+    }
+
+    /// What this copy is waiting for, if anything.
+    pub(super) fn current_wait(&self) -> Option<OwnerWait> {
+        self.waiting.lock().as_ref().map(|wait| wait.shown.clone())
+    }
+
+    /// Ends the wait that is under way, on an operator's word. Returns whether there was one.
+    pub(crate) fn overrule_wait(&self) -> bool {
+        let waiting = self.waiting.lock();
+        let Some(wait) = waiting.as_ref() else { return false };
+        let _span = self.span().entered();
+        tracing::warn!("an operator has overruled the wait {}", wait.shown);
+        wait.overruled.cancel();
+        true
+    }
+}

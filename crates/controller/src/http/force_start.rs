@@ -1,0 +1,52 @@
+//! Overruling an owner that waits for another host before it serves.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use tidewater_api::Disk;
+use tidewater_api::agent::Errand;
+use tidewater_ownership::DiskName;
+use utoipa_axum::routes;
+
+use super::errands::{Commission, Progress};
+use super::reply::{REPORT_PATIENCE, Reply, Routes, Shared};
+use crate::failure::Failure;
+use crate::view::Cluster;
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(force_start_disk))
+}
+
+/// Has an owner that waits for another host serve without it. The disk may then lack flushed writes
+/// which only that host holds. If so, that host's copy is kept when it returns.
+#[utoipa::path(post, path = "/v1/disks/{disk}/force-start", tag = "disks", params(("disk" = String, Path)),
+    responses((status = OK, body = Disk)))]
+async fn force_start_disk(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<Disk> {
+    controller.await_hosts().await;
+    let refuse = |why: &str| Failure::conflict(format!("cannot force {disk} to start: {why}"));
+    let waiting_owner = controller.read_current(|cluster| {
+        let record = cluster.record(&disk)?;
+        match cluster.owner_wait(record) {
+            Some(_) => Ok(record.owner.clone()),
+            None => Err(refuse(
+                "its owner is not waiting for another host. `tidewater alerts` says what else may \
+                 be wrong",
+            )),
+        }
+    });
+    let owner = waiting_owner.await?;
+    let errand = Commission::new(&controller, &owner.host, Errand::ForceStart(owner.copy))
+        .ok_or_else(|| refuse("its owner is busy with too many others. Try again later"))?;
+    let outcome = controller.until(|cluster| match errand.progress(cluster) {
+        Progress::Done(outcome) => Some(outcome.map_err(|why| refuse(&why))),
+        Progress::Running if cluster.is_up(&owner.host) => None,
+        Progress::Running | Progress::Forgotten => {
+            Some(Err(Failure::unavailable(format!("{} did not answer", owner.host))))
+        }
+    });
+    outcome.await?;
+    tracing::warn!(%disk, owner = %owner.host, "an operator has overruled an owner's wait");
+    let is_serving =
+        |cluster: &Cluster| cluster.record(&disk).is_ok_and(|record| cluster.is_serving(record));
+    controller.briefly(REPORT_PATIENCE, is_serving).await;
+    controller.read_current(|cluster| Ok(cluster.disk(cluster.record(&disk)?))).await.map(Json)
+}
