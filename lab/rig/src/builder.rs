@@ -8,7 +8,7 @@ use crate::{
     cli::Cli,
     cluster::Cluster,
     etcd::Seat,
-    file_system::FileSystem,
+    file_system::{FileSystem, MountOptions},
     network::Network,
     node::{Launch, Node, Role},
     sandbox::Sandbox,
@@ -65,6 +65,8 @@ pub struct Builder {
     egress_mbit: u64,
     are_agents_nice: bool,
     file_systems: Option<(FileSystem, u64)>,
+    has_faulty_devices: bool,
+    has_adjustable_clocks: bool,
     args: Vec<(Which, OsString)>,
     env: Vec<(Which, (String, String))>,
 }
@@ -82,6 +84,8 @@ impl Cluster {
             egress_mbit: 0,
             are_agents_nice: false,
             file_systems: None,
+            has_faulty_devices: false,
+            has_adjustable_clocks: false,
             args: Vec::new(),
             env: Vec::new(),
         }
@@ -132,6 +136,17 @@ impl Builder {
         Self { file_systems: Some((kind, size_bytes)), ..self.namespaces() }
     }
 
+    /// With `file_systems`, serves each agent's device through FUSE, so that it can be slow, fail,
+    /// or be snapshotted while in use.
+    pub fn faulty_devices(self) -> Self {
+        Self { has_faulty_devices: true, ..self }
+    }
+
+    /// Gives each agent and controller a wall clock of its own, for `Node::set_clock_offset`.
+    pub fn adjustable_clocks(self) -> Self {
+        Self { has_adjustable_clocks: true, ..self }
+    }
+
     /// Lowers the agents' priority, so that thousands of them leave the other nodes their CPU.
     pub fn nice_agents(self) -> Self {
         Self { are_agents_nice: true, ..self }
@@ -170,7 +185,22 @@ impl Builder {
 
         let add = |(name, role): (String, Role)| {
             let place = network.add(if role == Role::Agent { self.egress_mbit } else { 0 })?;
-            Node::new((&name, role), place, self.file_systems, network.clone(), sandbox.clone())
+            let is_faulty = self.has_faulty_devices && role == Role::Agent;
+            let file_system = self.file_systems.map(|(kind, size_bytes)| MountOptions {
+                kind,
+                size_bytes,
+                is_faulty,
+            });
+            // etcd is written in Go, which reads the clock without the C library.
+            let has_own_clock = self.has_adjustable_clocks && role != Role::Etcd;
+            Node::new(
+                (&name, role),
+                place,
+                file_system,
+                has_own_clock,
+                network.clone(),
+                sandbox.clone(),
+            )
         };
         let nodes: Vec<_> = (0..members)
             .map(|index| (format!("etcd-{index}"), Role::Etcd))

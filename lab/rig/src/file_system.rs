@@ -3,16 +3,21 @@
 use std::{
     fs::{self, File},
     io,
-    os::{fd::AsRawFd, unix::fs::MetadataExt},
+    os::fd::AsRawFd,
     path::{Path, PathBuf},
     process::Command,
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result};
-use rustix::ioctl::{Getter, Setter, ioctl};
+use parking_lot::Mutex;
+use rustix::{
+    ioctl::{Getter, Setter, ioctl},
+    mount::{UnmountFlags, unmount},
+};
 
-use crate::{image, process::Run, wait::wait_for};
+use crate::{device::Device, fuse, image, process::Run, wait::wait_for};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileSystem {
@@ -40,15 +45,28 @@ const GET_LOOP_STATUS: rustix::ioctl::Opcode = 0x4C05;
 const SET_LOOP_STATUS: rustix::ioctl::Opcode = 0x4C04;
 const OFFSET: usize = 3;
 
+/// The file system that a node is given.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct MountOptions {
+    pub(crate) kind: FileSystem,
+    pub(crate) size_bytes: u64,
+    /// Whether its device is served through FUSE, which lets it be slow or fail.
+    pub(crate) is_faulty: bool,
+}
+
 #[derive(Debug)]
 pub(crate) struct LoopMount {
+    device: Option<Arc<Device>>,
+    /// The loop device that was mounted last.
+    loop_device: Mutex<PathBuf>,
     kind: FileSystem,
     backing: PathBuf,
     mount_point: PathBuf,
 }
 
 impl LoopMount {
-    pub(crate) fn create(kind: FileSystem, size_bytes: u64, mount_point: &Path) -> Result<Self> {
+    pub(crate) fn create(options: MountOptions, mount_point: &Path) -> Result<Self> {
+        let MountOptions { kind, size_bytes, is_faulty } = options;
         let backing = mount_point.with_added_extension("device");
         File::create(&backing)?.set_len(size_bytes)?;
         let (program, options): (_, &[&str]) = match kind {
@@ -56,16 +74,21 @@ impl LoopMount {
             FileSystem::Xfs => ("mkfs.xfs", &["-q"]),
         };
         Command::new(program).args(options).arg(&backing).run()?;
-        let this = Self { kind, backing, mount_point: mount_point.into() };
+        let this = Self {
+            device: is_faulty.then(Arc::default),
+            loop_device: Mutex::default(),
+            kind,
+            backing,
+            mount_point: mount_point.into(),
+        };
         this.mount()?;
         Ok(this)
     }
 
     /// Always on a new device: the last one's dead superblock may be pinned by a mount namespace.
     pub(crate) fn mount(&self) -> Result<()> {
-        let device = wait_for("a free loop device", Duration::from_secs(10), || {
-            Command::new("losetup").args(["--find", "--show"]).arg(&self.backing).run()
-        })?;
+        let device = self.attach_loop_device()?;
+        *self.loop_device.lock() = device.trim().into();
         let options = match self.kind {
             FileSystem::Ext4 => ["-text4", "-onoinit_itable"],
             FileSystem::Xfs => ["-txfs", "-onouuid"],
@@ -77,28 +100,75 @@ impl LoopMount {
         mounted.map(drop)
     }
 
+    /// Returns the path of a new loop device that shows the backing file.
+    fn attach_loop_device(&self) -> Result<String> {
+        let attach = |file: &Path| {
+            wait_for("a free loop device", Duration::from_secs(10), || {
+                Command::new("losetup").args(["--find", "--show"]).arg(file).run()
+            })
+        };
+        let Some(device) = &self.device else { return attach(&self.backing) };
+        device.set_fault(None)?;
+        let served = self.backing.with_added_extension("fuse");
+        File::create(&served)?;
+        fuse::serve(&self.backing, &served, Arc::clone(device))?;
+        let attached = attach(&served);
+        // The loop device keeps the FUSE mount alive, so nothing is left to clean up after it.
+        unmount(&served, UnmountFlags::DETACH)?;
+        attached
+    }
+
+    /// The faults of the device.
+    pub(crate) fn device(&self) -> Result<&Device> {
+        self.device.as_deref().context("this needs `Builder::faulty_devices`")
+    }
+
+    /// Copies what the device holds at one instant. Its I/O waits meanwhile.
+    pub(crate) fn copy_device_to(&self, snapshot: &Path) -> Result<()> {
+        let _frozen = self.device()?.freeze();
+        Command::new("cp").arg("--sparse=always").arg(&self.backing).arg(snapshot).run().map(drop)
+    }
+
+    /// Overwrites the device, which must have been shut down.
+    pub(crate) fn replace_device_with(&self, snapshot: &Path) -> Result<()> {
+        Command::new("cp").arg("--sparse=always").arg(snapshot).arg(&self.backing).run().map(drop)
+    }
+
     /// From here on nothing more reaches the device.
     pub(crate) fn shut_down(&self, loss: PowerLoss) -> Result<()> {
         let how = match loss {
             PowerLoss::Total => FLUSH_NOTHING,
             PowerLoss::Partial { seed } => {
-                write_back_some(&self.mount_point, &mut fastrand::Rng::with_seed(seed))?;
+                let written =
+                    write_back_some(&self.mount_point, &mut fastrand::Rng::with_seed(seed));
+                match written.map_err(anyhow::Error::downcast::<io::Error>) {
+                    Ok(()) => {}
+                    Err(error) => self.unless_broken(Err(error?))?,
+                }
                 FLUSH_ONLY_THE_LOG
             }
         };
-        let root = File::open(&self.mount_point)?;
-        let device = root.metadata()?.dev();
-        // SAFETY: on ext4 and XFS this opcode reads one u32, and writes nothing.
-        unsafe { ioctl(&root, Setter::<SHUTDOWN, u32>::new(how)) }.context("cannot shut down")?;
-        self.sever(device).context("cannot sever the loop device")
+        let shut_down = File::open(&self.mount_point).and_then(|root| {
+            // SAFETY: on ext4 and XFS this opcode reads one u32, and writes nothing.
+            Ok(unsafe { ioctl(&root, Setter::<SHUTDOWN, u32>::new(how)) }?)
+        });
+        self.unless_broken(shut_down).context("cannot shut down")?;
+        self.sever().context("cannot sever the loop device")
+    }
+
+    /// A file system whose device has failed may already have shut itself down, or be unable to
+    /// write back. A power cut has nothing left to do to it then.
+    fn unless_broken(&self, result: io::Result<()>) -> io::Result<()> {
+        match result.as_ref().err().and_then(io::Error::raw_os_error) {
+            Some(libc::EIO | libc::EROFS) if self.device.is_some() => Ok(()),
+            _ => result,
+        }
     }
 
     /// Moves the device past the end of its file. A dead ext4 still writes its cached metadata
     /// when its last user lets go, which may be long after its successor was mounted.
-    fn sever(&self, device: u64) -> Result<()> {
-        let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
-        let entry = fs::canonicalize(format!("/sys/dev/block/{major}:{minor}"))?;
-        let device = File::open(Path::new("/dev").join(entry.file_name().context("no name")?))?;
+    fn sever(&self) -> Result<()> {
+        let device = File::open(&*self.loop_device.lock())?;
         // SAFETY: this opcode fills in one `loop_info64`, which has the size of a `LoopStatus`.
         let mut status = unsafe { ioctl(&device, Getter::<GET_LOOP_STATUS, LoopStatus>::new()) }?;
         status[OFFSET] = self.backing.metadata()?.len();

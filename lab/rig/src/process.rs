@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
-use crate::usage::Usage;
+use crate::{threads::has_ended, usage::Usage};
 
 pub trait Run {
     /// Runs to the end and returns stdout. A failure quotes the command and its stderr.
@@ -30,6 +30,8 @@ impl Run for Command {
 pub struct Process {
     child: Child,
     log: PathBuf,
+    /// Files to remove once the process has ended.
+    pub(crate) leftovers: Vec<PathBuf>,
 }
 
 impl Process {
@@ -38,7 +40,7 @@ impl Process {
         let file = File::options().create(true).append(true).open(log)?;
         command.stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file);
         let child = command.spawn().with_context(|| format!("cannot start {command:?}"))?;
-        Ok(Self { child, log: log.into() })
+        Ok(Self { child, log: log.into(), leftovers: Vec::new() })
     }
 
     pub fn id(&self) -> u32 {
@@ -55,6 +57,10 @@ impl Process {
 
     /// `None` while it runs.
     pub fn exit_status(&mut self) -> Result<Option<ExitStatus>> {
+        // An error means that it has been reaped, and then `try_wait` remembers its status.
+        if !has_ended(self.id().cast_signed()).unwrap_or(true) {
+            return Ok(None);
+        }
         Ok(self.child.try_wait()?)
     }
 
@@ -94,5 +100,9 @@ impl Drop for Process {
     fn drop(&mut self) {
         let _ = self.child.kill();
         let _ = self.child.wait();
+        for path in &self.leftovers {
+            // A process that ended in good order has removed them itself.
+            let _ = std::fs::remove_file(path);
+        }
     }
 }

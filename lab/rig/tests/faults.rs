@@ -5,11 +5,12 @@ use std::{
     net::{TcpListener, UdpSocket},
     os::unix::fs::FileExt,
     process::Command,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use tidewater_rig::{
-    Builder, Cluster, FileSystem, PATIENCE, PowerLoss, Role, Run, Store, have_root, image, wait_for,
+    Builder, Cluster, DeviceFault, FileSystem, Operation, PATIENCE, PowerLoss, Role, Run, Store,
+    have_root, image, wait_for, wait_until,
 };
 
 fn two_hosts() -> Builder {
@@ -129,4 +130,133 @@ fn etcd_keeps_its_quorum_without_one_member_and_nothing_outlives_the_cluster() {
     drop(cluster);
     assert!(!fs::exists(format!("/proc/{process_id}")).unwrap());
     assert!(!directory.exists());
+}
+
+/// Runs `story` on each kind of file system, with a node that has one synced file, `file`.
+fn on_faulty_devices(story: impl Fn(&tidewater_rig::Node, &std::path::Path, File)) {
+    if !have_root() {
+        return;
+    }
+    for kind in [FileSystem::Ext4, FileSystem::Xfs] {
+        println!("on {kind:?}");
+        let cluster = two_hosts().file_systems(kind, 512 << 20).faulty_devices().build().unwrap();
+        let ash = cluster.node("ash");
+        let path = ash.data_dir().join("file");
+        let file = File::create(&path).unwrap();
+        file.write_all_at(b"synced", 0).unwrap();
+        file.sync_all().unwrap();
+        File::open(ash.data_dir()).unwrap().sync_all().unwrap();
+        story(ash, &path, file);
+    }
+}
+
+#[test]
+fn reads_and_syncs_of_a_file_fail_until_its_device_is_repaired() {
+    on_faulty_devices(|ash, path, file| {
+        ash.break_device(DeviceFault::FailingIn(Operation::Write, vec![path.into()])).unwrap();
+        file.write_all_at(b"failed", 0).unwrap();
+        file.sync_data().unwrap_err();
+        assert!(ash.repair_device().unwrap() > 0);
+
+        ash.break_device(DeviceFault::FailingIn(Operation::Read, vec![path.into()])).unwrap();
+        wait_until("a read to fail", PATIENCE, || {
+            ash.drop_caches()?;
+            Ok(fs::read(path).is_err())
+        })
+        .unwrap();
+        ash.repair_device().unwrap();
+        assert_eq!(fs::read(path).unwrap(), b"synced");
+        file.write_all_at(b"mended", 0).unwrap();
+        file.sync_all().unwrap();
+    });
+}
+
+#[test]
+fn a_power_cut_brings_back_a_file_system_whose_flushes_failed() {
+    on_faulty_devices(|ash, path, file| {
+        let delay = Duration::from_millis(200);
+        ash.break_device(DeviceFault::Slow(Operation::Flush, delay)).unwrap();
+        let start = Instant::now();
+        file.write_all_at(b"slowly", 0).unwrap();
+        file.sync_data().unwrap();
+        assert!(start.elapsed() >= delay);
+
+        ash.break_device(DeviceFault::Failing(Operation::Flush)).unwrap();
+        file.write_all_at(b"failed", 8192).unwrap();
+        file.sync_all().unwrap_err();
+        ash.cut_power(PowerLoss::Partial { seed: 1 }).unwrap();
+        ash.restore_power().unwrap();
+        assert!(fs::read(path).unwrap().starts_with(b"slowly"));
+    });
+}
+
+#[test]
+fn a_snapshot_of_a_device_lacks_what_was_synced_after_it() {
+    on_faulty_devices(|ash, path, file| {
+        file.write_all_at(b"cached", 0).unwrap();
+        let snapshot = ash.snapshot_device().unwrap();
+        file.sync_all().unwrap();
+        ash.roll_back_device(&snapshot).unwrap();
+        ash.restore_power().unwrap();
+        assert_eq!(fs::read(path).unwrap(), b"synced");
+    });
+}
+
+#[test]
+fn a_full_file_system_refuses_new_blocks_until_it_is_freed() {
+    on_faulty_devices(|ash, _, file| {
+        let data = vec![1; 1 << 20];
+        ash.fill_file_system().unwrap();
+        let error = file.write_all_at(&data, 4096).unwrap_err();
+        assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
+        ash.free_file_system().unwrap();
+        file.write_all_at(&data, 4096).unwrap();
+    });
+}
+
+#[test]
+fn a_stopped_thread_runs_again_when_let_go_and_does_not_hold_up_a_kill() {
+    if !have_root() {
+        return;
+    }
+    let cluster = two_hosts().store(Store::Etcd { members: 1 }).build().unwrap();
+    let etcd = cluster.node("etcd-0");
+    etcd.start().unwrap();
+    wait_until("a second thread", PATIENCE, || Ok(etcd.threads()?.len() > 1)).unwrap();
+    let threads = etcd.threads().unwrap();
+    let is_stopped = |index: usize| -> anyhow::Result<bool> {
+        let status = fs::read_to_string(format!("/proc/{}/status", threads[index].id))?;
+        Ok(status.contains("tracing stop"))
+    };
+
+    let main_thread = threads[0].stop().unwrap();
+    wait_until("the stop", PATIENCE, || is_stopped(0)).unwrap();
+    assert!(etcd.is_running() && !is_stopped(1).unwrap());
+    drop(main_thread);
+    wait_until("the thread to run", PATIENCE, || Ok(!is_stopped(0)?)).unwrap();
+
+    let _second_thread = threads[1].stop().unwrap();
+    etcd.kill();
+}
+
+#[test]
+fn a_node_sees_the_wall_clock_that_it_is_given() {
+    let directory = tempfile::tempdir().unwrap();
+    let [script, program] = ["script", "program"].map(|name| directory.path().join(name));
+    let print_the_time = "$| = 1; print time, qq(\\n) until select undef, undef, undef, 0.1";
+    fs::write(&script, format!("#!/usr/bin/perl\n{print_the_time}")).unwrap();
+    // A file that this process wrote might still be open in a child of another test, and so busy.
+    Command::new("install").arg(&script).arg(&program).run().unwrap();
+    let cluster = Cluster::builder(program).hosts(["ash"]).adjustable_clocks().build().unwrap();
+    let ash = cluster.node("ash");
+    ash.start().unwrap();
+    for offset in [0, 86_400, -86_400] {
+        ash.set_clock_offset(offset).unwrap();
+        wait_until("the clock to jump", PATIENCE, || {
+            let shown: i64 = ash.log()?.lines().last().unwrap_or_default().parse()?;
+            let now = std::time::UNIX_EPOCH.elapsed()?.as_secs().cast_signed();
+            Ok((shown - now - offset).abs() < 60)
+        })
+        .unwrap();
+    }
 }

@@ -1,5 +1,7 @@
 //! One machine of a cluster: its process, directory and link, and what can go wrong with them.
 
+mod storage;
+
 use std::{
     ffi::OsString,
     fs,
@@ -14,12 +16,15 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rustix::fs::syncfs;
 
+pub use self::storage::DeviceSnapshot;
 use crate::{
-    file_system::{FileSystem, LoopMount, PowerLoss},
+    clock::WallClock,
+    file_system::{LoopMount, MountOptions, PowerLoss},
     network::Network,
     place::Place,
     process::{Process, Run},
     sandbox::Sandbox,
+    threads::Thread,
     usage::Usage,
 };
 
@@ -50,6 +55,7 @@ pub struct Node {
     place: Place,
     directory: PathBuf,
     mount: Option<LoopMount>,
+    clock: Option<WallClock>,
     // Declared before the sandbox, so that the process is gone before its directory.
     state: Mutex<State>,
     network: Arc<Network>,
@@ -67,16 +73,20 @@ impl Node {
     pub(crate) fn new(
         (name, role): (&str, Role),
         place: Place,
-        file_system: Option<(FileSystem, u64)>,
+        file_system: Option<MountOptions>,
+        has_own_clock: bool,
         network: Arc<Network>,
         sandbox: Arc<Sandbox>,
     ) -> Result<Self> {
         let directory = sandbox.path(name);
         fs::create_dir(&directory).with_context(|| format!("is {name} named twice?"))?;
-        let create = |(kind, size_bytes)| LoopMount::create(kind, size_bytes, &directory);
+        let create = |options| LoopMount::create(options, &directory);
         let mount = file_system.map(create).transpose()?;
+        let clock = has_own_clock
+            .then(|| WallClock::create(directory.with_added_extension("clock")))
+            .transpose()?;
         let (name, state) = (name.into(), Mutex::default());
-        let node = Self { name, role, place, directory, mount, state, network, sandbox };
+        let node = Self { name, role, place, directory, mount, clock, state, network, sandbox };
         fs::create_dir(node.data_dir())?;
         fs::create_dir(node.import_dir())?;
         node.settle()?;
@@ -154,6 +164,18 @@ impl Node {
         Usage::of(self.process_id().with_context(|| format!("{} is not running", self.name))?)
     }
 
+    /// The threads of its process, oldest first. `Thread::stop` stops one of them.
+    pub fn threads(&self) -> Result<Vec<Thread>> {
+        Thread::all_of(self.process_id().with_context(|| format!("{} is not running", self.name))?)
+    }
+
+    /// Sets its wall clock this far ahead of the true time, or behind it if negative. A running
+    /// process sees the jump within two seconds, and the offset outlasts restarts. The times in
+    /// its log jump too. Needs `Builder::adjustable_clocks`.
+    pub fn set_clock_offset(&self, seconds: i64) -> Result<()> {
+        self.clock.as_ref().context("this needs `Builder::adjustable_clocks`")?.set_offset(seconds)
+    }
+
     /// Starts it unless it runs, restoring power if need be. Doesn't wait for it to answer.
     pub fn start(&self) -> Result<()> {
         self.start_with(|_| {})
@@ -170,8 +192,12 @@ impl Node {
         }
         let mut command = self.place.command(&state.launch.program);
         command.env("TIDEWATER_STALL_DIR", self.stall_dir());
+        command.envs(self.clock.iter().flat_map(WallClock::environment));
         adjust(command.args(&state.launch.args).envs(state.launch.env.iter().cloned()));
-        state.process = Some(self.sandbox.spawn(&self.name, &mut command)?);
+        let process = state.process.insert(self.sandbox.spawn(&self.name, &mut command)?);
+        if self.clock.is_some() {
+            process.leftovers = WallClock::leftovers(process.id());
+        }
         Ok(())
     }
 
