@@ -152,7 +152,7 @@ impl Disk {
                 releasing.insert(id);
             }
         }
-        releasing.retain(|id| record.role(*id).is_some());
+        releasing.retain(|id| record.role(*id) == Some(Role::Discarded));
     }
 
     async fn provide(

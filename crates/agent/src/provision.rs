@@ -132,9 +132,8 @@ impl Shelf {
         } else {
             None
         };
-        if frozen.is_none()
-            && (source.memory().asked == Epoch::UNBORN || !source.gate().is_refusing())
-        {
+        // The image of a copy without a point is read as it is, so nothing may be writing to it.
+        if frozen.is_none() && !source.gate().is_refusing() {
             return Err(refuse("that copy has no point to recover from".into()));
         }
         source.commit()?;

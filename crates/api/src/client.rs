@@ -106,6 +106,11 @@ impl Client {
         self.send(Method::POST, &format!("/v1/disks/{disk}/recover"), request).await
     }
 
+    /// Deletes the copy of `disk` that is kept on `host`, with any writes that only it has.
+    pub async fn discard_copy(&self, disk: &DiskName, host: &HostName) -> Answer<()> {
+        self.bare(Method::DELETE, &format!("/v1/disks/{disk}/copies/{host}")).await
+    }
+
     pub async fn resize_disk(&self, disk: &DiskName, size_bytes: u64) -> Answer<Disk> {
         self.send(Method::PUT, &format!("/v1/disks/{disk}/size"), &ResizeDisk { size_bytes }).await
     }

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{CopyId, Epoch, HostName, MoveId, Position};
-use crate::record::{Holder, Mode, Move, Tally};
+use crate::record::{Holder, KeepReason, Mode, Move, Tally};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Change {
@@ -82,7 +82,23 @@ pub enum Change {
     Rebuild {
         copy: CopyId,
     },
+    /// Lets its host delete a retired copy. This is refused for a copy that is kept.
     Discard {
+        copy: CopyId,
+    },
+    /// Retires a copy that may hold flushed writes which the owner lacks, and keeps it until an
+    /// operator discards it. The record need not name the copy yet.
+    Keep {
+        holder: Holder,
+        /// The epoch of the copy's newest writes.
+        owned: Epoch,
+        reason: KeepReason,
+        /// If the copy has a part in the disk, a new copy with this id takes it, on the same host.
+        /// A replica is then seeded again. An owner is missing, so the disk is unavailable.
+        replacement: CopyId,
+    },
+    /// An operator's order to delete a copy that is kept.
+    DiscardKept {
         copy: CopyId,
     },
     Grow {

@@ -261,7 +261,10 @@ impl Custody {
             Some(Role::Owner | Role::Incoming | Role::Standby) => false,
             None => self.memory.won > Epoch::UNBORN && record.epoch > self.memory.won,
         };
-        if replaced && record.epoch >= self.memory.won && self.memory.standing != Standing::Stale {
+        // A record with a lower epoch may be old news. But one that keeps this copy has decided
+        // against it in full knowledge of its epoch.
+        let is_decided = record.epoch >= self.memory.won || record.keep_reason(self.copy).is_some();
+        if replaced && is_decided && self.memory.standing != Standing::Stale {
             self.stand_down(Standing::Stale)
         } else {
             Vec::new()

@@ -17,7 +17,8 @@ pub use continuity::{BadContinuity, Continuity};
 pub use custody::{Action, Custody, Event, Memory, Standing};
 pub use ids::{BadName, CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
 pub use record::{
-    Holder, Mode, Move, Origin, Outcome, Record, Reign, Retired, Role, Standby, Tally, UnixSeconds,
+    Holder, KeepReason, Mode, Move, Origin, Outcome, Record, Reign, Retired, Role, Standby, Tally,
+    UnixSeconds,
 };
 pub use refusal::Refusal;
 pub use rules::Applied;

@@ -144,6 +144,30 @@ pub struct Retired {
     pub since: UnixSeconds,
     /// The tombstone for this copy: its host may now delete it.
     pub discard: bool,
+    /// Set if the copy may hold flushed writes that the owner lacks. Such a copy does not expire,
+    /// and is not reused as a seed. Only an operator can discard it.
+    #[serde(default)]
+    pub kept: Option<KeepReason>,
+}
+
+impl Retired {
+    /// Whether the copy is still there, and may expire or be reused as a seed.
+    pub fn is_expendable(&self) -> bool {
+        !self.discard && self.kept.is_none()
+    }
+}
+
+/// Why a retired copy may hold flushed writes that the disk's owner lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum KeepReason {
+    /// An operator removed its host, while no other copy was known to have all of its writes.
+    HostRemoved,
+    /// The disk was deleted while its host was down.
+    DeletedWhileAway,
+    /// It won an epoch that a restored registry gave to another copy as well.
+    Diverged,
+    /// It is a replica that has got further than the owner, which was rolled back.
+    AheadOfOwner,
 }
 
 /// Who owned a disk at one epoch.
@@ -208,6 +232,16 @@ impl Record {
 
     pub fn role(&self, copy: CopyId) -> Option<Role> {
         self.copies().find(|(holder, _)| holder.copy == copy).map(|(_, role)| role)
+    }
+
+    /// The retired copies that only an operator may discard, each with the reason for that.
+    pub fn kept_copies(&self) -> impl Iterator<Item = (&Retired, KeepReason)> {
+        self.retired.iter().filter_map(|retired| Some((retired, retired.kept?)))
+    }
+
+    /// Why `copy` is kept until an operator discards it, if it is.
+    pub fn keep_reason(&self, copy: CopyId) -> Option<KeepReason> {
+        self.retired.iter().find(|retired| retired.holder.copy == copy)?.kept
     }
 
     pub fn reign(&self) -> Reign {

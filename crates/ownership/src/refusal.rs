@@ -13,6 +13,8 @@ pub enum Refusal {
     Epoch { expected: Epoch, now: Epoch },
     #[error("copy {0} does not have that part in the disk")]
     Copy(CopyId),
+    #[error("copy {0} may hold flushed writes that the owner lacks, so it is kept")]
+    Kept(CopyId),
     #[error("move {0} is under way; wait for it, or end it with `tidewater move abort {0}`")]
     Moving(MoveId),
     #[error("move {0} has ended")]

@@ -7,7 +7,7 @@ use common::{
     start_move, unborn_disk,
 };
 use tidewater_ownership::{
-    Change, CopyId, Epoch, Mode, Move, Outcome, Position, Record, Refusal, Role, Tally,
+    Change, CopyId, Epoch, KeepReason, Mode, Move, Outcome, Position, Record, Refusal, Role, Tally,
 };
 
 fn claim(copy: CopyId, from: u64, lost_writes: bool) -> Change {
@@ -242,4 +242,23 @@ fn a_record_survives_json() {
         after(&[add_standby(CEDAR, Mode::Sync), enrol(CEDAR, 1), start_move(FIRST, BIRCH)]);
     let text = serde_json::to_string(&record).unwrap();
     assert_eq!(serde_json::from_str::<Record>(&text).unwrap(), record);
+}
+
+#[test]
+fn a_kept_copy_outlasts_every_change_but_an_operators_discard() {
+    let apply = |record: Record, change: Change| record.apply(&change, 0).unwrap().record;
+    let keep = Change::Keep {
+        holder: holder(BIRCH),
+        owned: Epoch(1),
+        reason: KeepReason::AheadOfOwner,
+        replacement: CopyId(99),
+    };
+    let record = after(&[add_standby(BIRCH, Mode::Sync), keep]);
+    assert_eq!(record.role(CopyId(99)), Some(Role::Standby));
+    assert_eq!(refusal(&record, &Change::Discard { copy: BIRCH }), Refusal::Kept(BIRCH));
+
+    let deleted = apply(record, Change::Delete);
+    assert_eq!(deleted.role(BIRCH), Some(Role::Retired));
+    let discarded = apply(deleted, Change::DiscardKept { copy: BIRCH });
+    assert_eq!(discarded.role(BIRCH), Some(Role::Discarded));
 }

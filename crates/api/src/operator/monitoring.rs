@@ -45,6 +45,8 @@ pub enum AlertKind {
     CopyError,
     /// An owner does not serve until it has heard from a host that may hold newer data.
     OwnerWaiting,
+    /// A retired copy may hold flushed writes that no other copy has, and waits for an operator.
+    CopyKept,
 
     // What the trouble above does to standbys and moves.
     /// A standby that had a point has lost it.
@@ -68,6 +70,7 @@ impl AlertKind {
         Self::CopyStale,
         Self::CopyError,
         Self::OwnerWaiting,
+        Self::CopyKept,
         Self::StandbyReseeding,
         Self::StandbyError,
         Self::StandbyLag,

@@ -143,6 +143,9 @@ fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<E
     let Some(record) = cluster.catalog.disks.get(&copy.disk) else {
         return (won > Epoch::UNBORN).then(|| recreate(cluster, holder, copy));
     };
+    if record.keep_reason(copy.copy).is_some() {
+        return None;
+    }
     // Even a copy that no longer serves: its epoch proves that the recorded owner must not.
     if won > record.epoch && !record.deleted {
         // A stale copy only stands in until the true owner reports, and guests are dropped on what
@@ -184,7 +187,7 @@ fn retirement(cluster: &Cluster, holder: Holder, copy: &CopyReport, discard: boo
         copy.point_taken_at.is_some() && cluster.verdict(copy) == Some(Verdict::Unknown);
     let last = if may_be_promoted { copy.memory.asked } else { copy.memory.won };
     let owned = (last > Epoch::UNBORN).then_some(last);
-    Retired { holder, owned, since: clock::unix_seconds(), discard }
+    Retired { holder, owned, since: clock::unix_seconds(), discard, kept: None }
 }
 
 /// For a disk that was made after the backup.

@@ -71,7 +71,7 @@ fn expired_copies(cluster: &Cluster, config: &Config) -> Vec<Edit> {
     let now = clock::unix_seconds();
     let is_expired = |retired: &&Retired| {
         let keep = if retired.owned.is_some() { config.keep_stale } else { config.keep_abandoned };
-        !retired.discard && now.saturating_sub(retired.since) > keep.unsigned_abs().as_secs()
+        retired.is_expendable() && now.saturating_sub(retired.since) > keep.unsigned_abs().as_secs()
     };
     let discards = cluster.catalog.records(&cluster.catalog.index.retaining).filter_map(|record| {
         let copy = record.retired.iter().find(is_expired)?.holder.copy;

@@ -21,6 +21,7 @@ impl Doubt {
         let ahead = report.copies.iter().filter(|copy| {
             catalog.disks.get(&copy.disk).is_some_and(|record| {
                 copy.memory.won > record.epoch
+                    && record.keep_reason(copy.copy).is_none()
                     && record.copies().any(|(it, _)| it.copy == copy.copy && it.host == *host)
             })
         });

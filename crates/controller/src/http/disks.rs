@@ -4,7 +4,7 @@ use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use tidewater_api::agent::Errand;
 use tidewater_api::{Disk, DiskFilter, Page, Paging, Verification};
-use tidewater_ownership::{Change, DiskName, HostName, Record, Role};
+use tidewater_ownership::{DiskName, HostName, Record, Role};
 use utoipa_axum::routes;
 
 use super::errands::{Commission, Progress};
@@ -57,7 +57,8 @@ async fn show_disk(State(controller): Shared, Path(disk): Path<DiskName>) -> Rep
     controller.settled_disk(&disk).await.map(Json)
 }
 
-/// Deletes a disk and all its copies, except for an imported image. Answers with the disk as it was.
+/// Deletes a disk and its copies. An imported image stays, and so does a kept copy, such as the
+/// owner's if its host is down. Answers with the disk as it was.
 #[utoipa::path(delete, path = "/v1/disks/{disk}", tag = "disks", params(("disk" = String, Path)),
     responses((status = OK, body = Disk)))]
 async fn delete_disk(
@@ -65,16 +66,17 @@ async fn delete_disk(
     Extension(caller): Extension<Caller>,
     Path(disk): Path<DiskName>,
 ) -> Reply<Disk> {
+    controller.await_hosts().await;
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
-        Ok((cluster.revise(record, &[Change::Delete])?, cluster.disk(record)))
+        Ok((cluster.revise(record, &cluster.deletion(record))?, cluster.disk(record)))
     });
     let deleted = decision.await?;
     // Hosts that are up get a moment, so that the exports are gone when the answer comes.
     let is_released = |cluster: &Cluster| {
         let mut left =
             cluster.catalog.disks.get(&deleted.id).into_iter().flat_map(|it| it.copies());
-        left.all(|(holder, _)| !cluster.is_up(&holder.host))
+        left.all(|(holder, role)| role != Role::Discarded || !cluster.is_up(&holder.host))
     };
     controller.briefly(REPORT_PATIENCE, is_released).await;
     Ok(Json(deleted))

@@ -1,25 +1,25 @@
-//! Making a new, older disk from what is left of another.
+//! Making a new disk from what is left of another, and discarding a copy that was kept for that.
 
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use jiff::Timestamp;
 use tidewater_api::agent::CopyState;
 use tidewater_api::{CopyRole, Disk, RecoverDisk, RecoveredFrom};
-use tidewater_ownership::{DiskName, Holder, HostName, Origin, Record, Retired};
+use tidewater_ownership::{Change, DiskName, Holder, HostName, Origin, Record, Retired};
 use utoipa_axum::routes;
 
 use super::creation::{birth, conceive, insertion};
-use super::reply::{Reply, Routes, Shared};
+use super::reply::{REPORT_PATIENCE, Reply, Routes, Shared};
 use crate::clock;
 use crate::controller::Caller;
 use crate::failure::{Answer, Failure};
 use crate::view::{Cluster, new_holder};
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(recover_disk))
+    Routes::new().routes(routes!(recover_disk)).routes(routes!(discard_copy))
 }
 
-/// Makes a new disk from the standby's point, or from a stale or quarantined copy.
+/// Makes a new disk from the standby's point, or from a stale, quarantined or kept copy.
 #[utoipa::path(post, path = "/v1/disks/{disk}/recover", tag = "disks", params(("disk" = String, Path)),
     responses((status = OK, body = Disk)))]
 async fn recover_disk(
@@ -29,19 +29,55 @@ async fn recover_disk(
     Json(request): Json<RecoverDisk>,
 ) -> Reply<Disk> {
     controller.await_hosts().await;
+    // A host that has just returned may not have heard yet that its copy is retired.
+    let has_stood_down = |cluster: &Cluster| {
+        let kept = request.from.as_ref().and_then(|host| cluster.kept_copy(&disk, host));
+        let report = kept.and_then(|(_, retired)| cluster.copy_report(&retired.holder));
+        report.is_none_or(|copy| matches!(copy.state, CopyState::Stale | CopyState::Missing))
+    };
+    controller.briefly(REPORT_PATIENCE, has_stood_down).await;
     let decision = controller.decide(&caller, |cluster| {
-        let old = cluster.record(&disk)?;
-        let (source, from) = choose_source(cluster, old, request.from.as_ref())?;
+        let kept = request.from.as_ref().and_then(|host| cluster.kept_copy(&disk, host));
+        let (old, (source, from)) = match kept.filter(|(_, kept)| !cluster.is_missing(&kept.holder))
+        {
+            Some((old, kept)) => (old, described(&kept.holder, CopyRole::Stale, None)),
+            None => {
+                let old = cluster.record(&disk)?;
+                (old, choose_source(cluster, old, request.from.as_ref())?)
+            }
+        };
         cluster.expect_up(&source.host)?;
+        // A kept copy may have grown without the registry's knowledge.
+        let copy_bytes = cluster.copy_report(source).map_or(0, |copy| copy.size_bytes);
         let origin = Origin::Recovery { from: source.copy };
         let (name, owner) = (request.new_name.clone(), new_holder(&source.host));
-        let new = conceive(name, old.size_bytes, origin, owner, None)?;
+        let new = conceive(name, old.size_bytes.max(copy_bytes), origin, owner, None)?;
         // Rewriting the old record makes whoever is about to discard the source look again.
         Ok((insertion(cluster, &new)?.replace(&old.id, Some(old), &old.value), (new.id, from)))
     });
     let (id, from) = decision.await?;
     let disk = birth(&controller, id, &request.new_name).await?;
     Ok(Json(Disk { recovered_from: Some(from), ..disk }))
+}
+
+/// Deletes a copy that was kept because it may hold flushed writes that no other copy has. Its disk
+/// may have been deleted already.
+#[utoipa::path(delete, path = "/v1/disks/{disk}/copies/{host}", tag = "disks",
+    params(("disk" = String, Path), ("host" = String, Path)), responses((status = OK)))]
+async fn discard_copy(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path((disk, host)): Path<(DiskName, HostName)>,
+) -> Reply<()> {
+    let decision = controller.decide(&caller, |cluster| {
+        let (record, kept) = cluster.kept_copy(&disk, &host).ok_or_else(|| {
+            Failure::not_found(format!(
+                "no copy of {disk} is kept on {host}. `tidewater alerts` lists the kept copies"
+            ))
+        })?;
+        Ok((cluster.revise(record, &[Change::DiscardKept { copy: kept.holder.copy }])?, ()))
+    });
+    decision.await.map(Json)
 }
 
 /// The standby's point comes first. Any other copy must be asked for, by its host.

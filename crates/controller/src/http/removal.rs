@@ -10,7 +10,7 @@ use super::reply::{Reply, Routes, Shared};
 use crate::controller::{CONFLICTS_MAX, Caller};
 use crate::duties::distrust;
 use crate::failure::{Answer, Failure};
-use crate::store::{Edit, Heard, HostEntry, WitnessEntry};
+use crate::store::{Edit, Heard, HostEntry, Versioned, WitnessEntry};
 use crate::view::Cluster;
 
 pub(super) fn routes() -> Routes {
@@ -68,7 +68,13 @@ fn clearance(cluster: &Cluster, host: &HostName) -> Answer<Vec<Edit>> {
         let cleared = cluster.change(cluster.edit(), record, &[next_change(record, host)], None);
         cleared.map(|(edit, _)| edit).map_err(Failure::conflict)
     };
-    cluster.catalog.on_host(host).map(clear).collect()
+    let is_named = |record: &&Versioned<Record>| {
+        let mut copies = record.copies().map(|(holder, _)| holder);
+        record.attached.contains(host)
+            || copies
+                .any(|holder| holder.host == *host && record.keep_reason(holder.copy).is_none())
+    };
+    cluster.catalog.on_host(host).filter(is_named).map(clear).collect()
 }
 
 fn next_change(record: &Record, host: &HostName) -> Change {
@@ -78,7 +84,10 @@ fn next_change(record: &Record, host: &HostName) -> Change {
     if let Some(job) = record.moving.as_ref().filter(|job| job.to.host == *host) {
         return Change::Fail { id: job.id, reason: format!("{host} was removed") };
     }
-    match (record.retired.iter().find(|it| it.holder.host == *host), &record.standby) {
+    match (
+        record.retired.iter().find(|it| it.holder.host == *host && it.kept.is_none()),
+        &record.standby,
+    ) {
         (Some(retired), _) if retired.discard => Change::Release { copy: retired.holder.copy },
         (Some(retired), _) => Change::Discard { copy: retired.holder.copy },
         (None, Some(standby)) if standby.holder.host == *host => match &standby.replacement {

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use jiff::Timestamp;
 use tidewater_api::agent::{RegistryMark, Revocation};
 use tidewater_ownership::{
-    CopyId, DiskId, DiskName, Epoch, Holder, HostName, MoveId, Origin, Record, Role,
+    CopyId, DiskId, DiskName, Epoch, Holder, HostName, MoveId, Origin, Record, Retired, Role,
 };
 use tidewater_registry::Revision;
 
@@ -40,8 +40,10 @@ pub(crate) struct Index {
     pub moving: BTreeSet<DiskId>,
     pub protected: BTreeSet<DiskId>,
     pub rehoming: BTreeSet<DiskId>,
-    /// Disks with a retired copy that is not discarded yet.
+    /// Disks with a retired copy that is to expire, and is not discarded yet.
     pub retaining: BTreeSet<DiskId>,
+    /// Disks, deleted ones included, with a copy that only an operator may discard.
+    pub keeping: BTreeSet<DiskId>,
     pub history: BTreeSet<(Timestamp, MoveId)>,
     /// For each evacuation, each disk's latest move.
     pub evacuated: HashMap<String, BTreeMap<DiskId, (Timestamp, MoveId)>>,
@@ -245,7 +247,8 @@ impl Index {
             (&mut self.moving, record.moving.is_some()),
             (&mut self.protected, record.standby.is_some()),
             (&mut self.rehoming, record.standby_holders().count() > 1),
-            (&mut self.retaining, record.retired.iter().any(|retired| !retired.discard)),
+            (&mut self.retaining, record.retired.iter().any(Retired::is_expendable)),
+            (&mut self.keeping, record.kept_copies().next().is_some()),
         ];
         for (set, belongs) in sets {
             if belongs && present {

@@ -82,6 +82,7 @@ impl Cluster {
                 firing.about_disk(AlertKind::MoveStuck, record, to, message);
             }
         }
+        self.check_kept_copies(&mut firing);
         // One that has reported may be waiting for what a silent one knows.
         if let Some(first) = self.awaited_hosts().min_by_key(|host| self.testimony(host).is_some())
         {
@@ -109,6 +110,24 @@ impl Cluster {
             if let Some(standby) = &record.standby {
                 self.check_standby(record, &standby.holder, firing);
             }
+        }
+    }
+
+    fn check_kept_copies(&self, firing: &mut Firing) {
+        for (record, retired, reason) in self.kept_copies() {
+            if !self.has_kept_copy(&retired.holder) {
+                continue;
+            }
+            let disk = &record.name;
+            let host = &retired.holder.host;
+            let message = format!(
+                "the copy of {disk} on {host} may hold flushed writes that no other copy has, \
+                 because {}. Make a new disk of it with `tidewater disk recover {disk} --as NEW \
+                 --from {host}`. It is kept until you run `tidewater disk discard-copy {disk} \
+                 --host {host}`",
+                super::kept::explain(reason)
+            );
+            firing.about_disk(AlertKind::CopyKept, record, host, message);
         }
     }
 

@@ -51,6 +51,8 @@ impl Cluster {
                 _ => None,
             })
         });
+        let kept = record.keep_reason(holder.copy).map(super::kept::explain);
+        let problem = problem.or(kept.map(|why| format!("kept, because {why}")));
         Some(DiskCopy {
             host: holder.host.clone(),
             role,

@@ -5,6 +5,7 @@ mod disks;
 mod evacuations;
 mod grants;
 mod hosts;
+mod kept;
 mod moves;
 mod news;
 mod orders;

@@ -80,8 +80,12 @@ impl Cluster {
         for (new, _) in after.copies().filter(is_new) {
             // A cordon that lands first makes this conflict, so no evacuation overlooks the copy.
             edit = edit.expect(&new.host, Some(self.host_entry(&new.host)?));
-            // The new copy takes over these bytes as its seed.
-            let seeds = after.retired.iter().filter(|it| it.holder.host == new.host && !it.discard);
+            // The new copy takes over these bytes as its seed, unless they may be all that is left.
+            let seeds = after.retired.iter().filter(|retired| {
+                retired.holder.host == new.host
+                    && retired.is_expendable()
+                    && !self.may_lack_owner(record)
+            });
             changes.extend(seeds.map(|seed| Change::Discard { copy: seed.holder.copy }));
         }
         let (edit, after) = self.change(edit, record, &changes, reason).map_err(refuse)?;

@@ -63,9 +63,9 @@ impl Cluster {
 
     /// A disk by itself, with no evacuation's wishes.
     pub(crate) fn planner_disk(&self, record: &Record) -> Disk {
-        let kept = || record.retired.iter().filter(|retired| !retired.discard);
-        let seeds = kept().filter(|retired| retired.owned.is_some()).map(|it| &it.holder);
-        let abandoned = kept().filter(|retired| retired.owned.is_none());
+        let reusable = || record.retired.iter().filter(|retired| retired.is_expendable());
+        let seeds = reusable().filter(|retired| retired.owned.is_some()).map(|it| &it.holder);
+        let abandoned = reusable().filter(|retired| retired.owned.is_none());
         let (owner, standby) = (self.copy_report(&record.owner), record.standby.as_ref());
         let job = record.moving.as_ref().map(|job| Job {
             to: job.to.host.clone(),

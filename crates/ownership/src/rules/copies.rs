@@ -1,7 +1,10 @@
 //! A copy's life: there is room for it, it is retired, it is discarded, and its host releases it.
+//!
+//! A retired copy that may hold flushed writes which the owner lacks is *kept*. No change except an
+//! operator's [`crate::Change::DiscardKept`] discards it, not even the deletion of its disk.
 
 use crate::ids::{CopyId, Epoch};
-use crate::record::{Holder, Record, Retired, UnixSeconds};
+use crate::record::{Holder, KeepReason, Record, Retired, UnixSeconds};
 use crate::refusal::{Refusal, require};
 
 impl Record {
@@ -21,11 +24,74 @@ impl Record {
         owned: Option<Epoch>,
         since: UnixSeconds,
     ) -> &mut Retired {
-        self.retired.push_mut(Retired { holder, owned, since, discard: false })
+        self.retired.push_mut(Retired { holder, owned, since, discard: false, kept: None })
     }
 
     pub(super) fn retired_mut(&mut self, copy: CopyId) -> Result<&mut Retired, Refusal> {
         self.retired.iter_mut().find(|it| it.holder.copy == copy).ok_or(Refusal::Copy(copy))
+    }
+
+    pub(super) fn discard(&mut self, copy: CopyId) -> Result<(), Refusal> {
+        let retired = self.retired_mut(copy)?;
+        require(retired.kept.is_none(), Refusal::Kept(copy))?;
+        retired.discard = true;
+        Ok(())
+    }
+
+    /// This takes back a discard that the host has not confirmed. The host may have obeyed it
+    /// already, and then reports the copy as missing.
+    pub(super) fn keep(
+        &mut self,
+        holder: &Holder,
+        owned: Epoch,
+        reason: KeepReason,
+        replacement: CopyId,
+        now: UnixSeconds,
+    ) -> Result<(), Refusal> {
+        let is_elsewhere =
+            self.copies().any(|(named, _)| named.copy == holder.copy && named.host != holder.host);
+        require(!is_elsewhere, Refusal::Copy(holder.copy))?;
+        self.replace_copy(holder, replacement)?;
+        self.retired.retain(|retired| retired.holder != *holder);
+        self.retire(holder.clone(), Some(owned), now).kept = Some(reason);
+        Ok(())
+    }
+
+    /// Gives every part that `old` has in the disk to a new copy on the same host.
+    fn replace_copy(&mut self, old: &Holder, new: CopyId) -> Result<(), Refusal> {
+        require(self.role(new).is_none(), Refusal::Copy(new))?;
+        if self.owner == *old && !self.deleted {
+            // An agent would make the missing owner of an unborn disk, and serve it empty.
+            self.expect_born()?;
+            self.owner.copy = new;
+        }
+        if let Some(standby) = &mut self.standby {
+            if standby.holder == *old {
+                standby.holder.copy = new;
+                standby.in_sync_from = None;
+            }
+            if let Some(replacement) = standby.replacement.as_mut().filter(|holder| *holder == old)
+            {
+                replacement.copy = new;
+            }
+        }
+        if let Some(job) = &mut self.moving {
+            if job.to == *old {
+                job.to.copy = new;
+            }
+            if job.successor == old.copy {
+                job.successor = new;
+            }
+        }
+        self.rebuilding.take_if(|holder| holder == old);
+        Ok(())
+    }
+
+    pub(super) fn discard_kept(&mut self, copy: CopyId) -> Result<(), Refusal> {
+        let retired = self.retired_mut(copy)?;
+        require(retired.kept.take().is_some(), Refusal::Copy(copy))?;
+        retired.discard = true;
+        Ok(())
     }
 
     pub(super) fn release(&mut self, copy: CopyId) -> Result<(), Refusal> {

@@ -71,6 +71,7 @@ impl Record {
         now: UnixSeconds,
     ) -> Result<Option<(Move, Outcome)>, Refusal> {
         require(epoch > self.epoch, Refusal::Epoch { expected: epoch, now: self.epoch })?;
+        require(self.keep_reason(owner.copy).is_none(), Refusal::Kept(owner.copy))?;
         let mut ended = None;
         if self.owner != *owner {
             ended = match self.moving.take_if(|job| job.to == *owner) {

@@ -21,7 +21,11 @@ pub struct Applied {
 
 impl Record {
     pub fn apply(&self, change: &Change, now: UnixSeconds) -> Result<Applied, Refusal> {
-        require(!self.deleted || matches!(change, Change::Release { .. }), Refusal::Deleted)?;
+        let concerns_retired_copy = matches!(
+            change,
+            Change::Release { .. } | Change::Keep { .. } | Change::DiscardKept { .. }
+        );
+        require(!self.deleted || concerns_retired_copy, Refusal::Deleted)?;
         let mut record = self.clone();
         record.version += 1;
         let ended = record.change(change, now)?;
@@ -74,7 +78,11 @@ impl Record {
             Change::ReplaceStandby { with } => self.replace_standby(*with, now)?,
             Change::Rebuild { copy } => self.rebuild(*copy)?,
 
-            Change::Discard { copy } => self.retired_mut(*copy)?.discard = true,
+            Change::Discard { copy } => self.discard(*copy)?,
+            Change::Keep { holder, owned, reason, replacement } => {
+                self.keep(holder, *owned, *reason, *replacement, now)?
+            }
+            Change::DiscardKept { copy } => self.discard_kept(*copy)?,
             Change::Release { copy } => self.release(*copy)?,
 
             Change::Grow { size_bytes } => self.grow(*size_bytes)?,

@@ -81,9 +81,16 @@ pub(crate) enum DiskCommand {
         /// The new disk's name
         #[arg(long = "as", value_name = "NEW")]
         new_name: DiskName,
-        /// Use this host's stale or quarantined copy
+        /// Use this host's stale, quarantined or kept copy
         #[arg(long, value_name = "HOST")]
         from: Option<HostName>,
+    },
+    /// Delete a copy that was kept because it may hold writes that no other copy has
+    DiscardCopy {
+        disk: DiskName,
+        /// The host that the `copy_kept` alert names
+        #[arg(long)]
+        host: HostName,
     },
 }
 
@@ -132,6 +139,11 @@ impl DiskCommand {
                 Ok(())
             }
             Self::ForceStart { disk } => output.show(&client.force_start_disk(&disk).await?),
+            Self::DiscardCopy { disk, host } => {
+                client.discard_copy(&disk, &host).await?;
+                let text = format!("Discarded the copy of {disk} on {host}.");
+                output.answer(&serde_json::json!({ "disk": disk, "discarded_on": host }), text)
+            }
             Self::Recover { disk, new_name, from } => {
                 output.show(&client.recover_disk(&disk, &RecoverDisk { new_name, from }).await?)
             }

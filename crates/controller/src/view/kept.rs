@@ -1,0 +1,83 @@
+//! Copies that may hold flushed writes which their disk's owner lacks.
+//!
+//! Such a copy is *kept*: it serves nobody, raises an alert, can be recovered from, and is deleted
+//! only on an operator's order. Its disk's record lists it, even after the disk has been deleted.
+
+use tidewater_api::agent::CopyState;
+use tidewater_ownership::{Change, DiskName, Epoch, Holder, HostName, KeepReason, Record, Retired};
+
+use super::{Cluster, new_holder};
+use crate::store::Versioned;
+
+/// The change that keeps `holder`'s copy, whose newest writes are of the epoch `owned`.
+pub(crate) fn keep(holder: &Holder, owned: Epoch, reason: KeepReason) -> Change {
+    let replacement = new_holder(&holder.host).copy;
+    Change::Keep { holder: holder.clone(), owned, reason, replacement }
+}
+
+/// Why a copy is kept, as a clause that follows "because".
+pub(super) fn explain(reason: KeepReason) -> &'static str {
+    match reason {
+        KeepReason::HostRemoved => "its host was removed while it may have had the newest data",
+        KeepReason::DeletedWhileAway => "the disk was deleted while its host was down",
+        KeepReason::Diverged => "it served the disk without the knowledge of the restored registry",
+        KeepReason::AheadOfOwner => "it is newer than the owner's copy, which was rolled back",
+    }
+}
+
+impl Cluster {
+    /// Whether the owner's copy is out of reach or unusable, so that any other copy of the disk may
+    /// be the best that is left.
+    pub(crate) fn may_lack_owner(&self, record: &Record) -> bool {
+        let state = self.copy_report(&record.owner).map(|copy| copy.state);
+        self.is_owner_lost(record) || state == Some(CopyState::Stale)
+    }
+
+    /// The changes that delete a disk. An operator who deletes a disk on a dead host has given it
+    /// up for lost, and may want it if that host returns. So the newest copies on hosts that are
+    /// down are kept.
+    pub(crate) fn deletion(&self, record: &Record) -> Vec<Change> {
+        let standbys = record.standby_holders().filter(|_| self.may_lack_owner(record));
+        let newest = std::iter::once(&record.owner).chain(standbys);
+        let away = newest.filter(|holder| {
+            record.epoch > Epoch::UNBORN
+                && self.catalog.hosts.contains_key(&holder.host)
+                && !self.is_up(&holder.host)
+        });
+        let keeps = away.map(|holder| keep(holder, record.epoch, KeepReason::DeletedWhileAway));
+        std::iter::once(Change::Delete).chain(keeps).collect()
+    }
+
+    /// Every kept copy, with its disk's record and the reason why it is kept.
+    pub(crate) fn kept_copies(
+        &self,
+    ) -> impl Iterator<Item = (&Versioned<Record>, &Retired, KeepReason)> {
+        self.catalog.records(&self.catalog.index.keeping).flat_map(|record| {
+            record.kept_copies().map(move |(retired, reason)| (record, retired, reason))
+        })
+    }
+
+    /// The copy on `host` that is kept for a disk of this name, which may have been deleted. If
+    /// there are several, this is the newest that the host still has.
+    pub(crate) fn kept_copy(
+        &self,
+        disk: &DiskName,
+        host: &HostName,
+    ) -> Option<(&Versioned<Record>, &Retired)> {
+        self.kept_copies()
+            .filter(|(record, retired, _)| record.name == *disk && retired.holder.host == *host)
+            .map(|(record, retired, _)| (record, retired))
+            .max_by_key(|(record, retired)| {
+                (!self.is_missing(&retired.holder), record.id, retired.owned)
+            })
+    }
+
+    /// Whether the host of a kept copy still has it, as far as this leader can tell. A host that
+    /// was removed has none until it returns.
+    pub(super) fn has_kept_copy(&self, holder: &Holder) -> bool {
+        match self.presence(&holder.host) {
+            Some(_) => self.copy_report(holder).is_some() && !self.is_missing(holder),
+            None => self.catalog.hosts.contains_key(&holder.host),
+        }
+    }
+}
