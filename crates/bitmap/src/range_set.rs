@@ -21,6 +21,11 @@ impl RangeSet {
         self.count
     }
 
+    /// The number of separate ranges.
+    pub fn range_count(&self) -> usize {
+        self.end_by_start.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.count == 0
     }

@@ -72,6 +72,11 @@ impl Flight {
         self.planned
     }
 
+    /// How many frames the peer has applied in all.
+    pub(crate) fn applied(&self) -> u64 {
+        self.planned - self.entries.len() as u64
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }

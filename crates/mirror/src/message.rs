@@ -151,7 +151,11 @@ impl Blocks {
 
     pub(crate) fn push_hashes(&mut self, key: &Key, offset: u64, data: &[u8]) {
         let hashes: Vec<u8> = hashes(key, data).flatten().collect();
-        self.push_span(offset..offset + data.len() as u64, Content::Hashes, hashes.into());
+        self.expect_hashes(offset..offset + data.len() as u64, hashes.into());
+    }
+
+    pub(crate) fn expect_hashes(&mut self, bytes: Range<u64>, hashes: Bytes) {
+        self.push_span(bytes, Content::Hashes, hashes);
     }
 
     pub(crate) fn push_packed(&mut self, bytes: Range<u64>, packed: Bytes) {

@@ -1,5 +1,6 @@
 //! The owner's handle on one peer. It outlives the streams that serve it.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant, SystemTime};
@@ -12,7 +13,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use crate::link::Link;
 use crate::outbound::Rest;
 use crate::throttle::Throttle;
-use crate::verify::Comparison;
+use crate::verify::{Comparison, HashedStep};
 
 /// A standby that is owed more runs than "go" can carry is compared by hash after the move.
 const INHERITED_RUNS_MAX: usize = 1 << 18;
@@ -44,7 +45,8 @@ pub struct Status {
     pub is_mirroring: bool,
     /// The peer lacks nothing but the guest's latest writes.
     pub is_level: bool,
-    /// Disconnected, or silent for longer than a guest should wait for a sync standby.
+    /// Guests should stop waiting for this peer, if it is a sync standby. It is disconnected or
+    /// silent, or it answers but has left a guest's request unconfirmed for too long.
     pub is_lost: bool,
 }
 
@@ -99,6 +101,8 @@ pub(crate) enum Command {
     Squeeze(watch::Sender<bool>),
     Go(Cutover, oneshot::Sender<Record>),
     Verify(oneshot::Sender<Comparison>),
+    /// The read for a step of a verification has ended, on another thread.
+    Hashed(io::Result<HashedStep>),
 }
 
 #[derive(Debug)]

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewater_volume::{Claim, Edit, View};
+use tidewater_volume::{Claim, Edit, View, crash};
 
 use crate::message::{Blocks, Frame, Key};
 use crate::packing::Packer;
@@ -19,6 +19,7 @@ pub struct Reader {
 impl Reader {
     /// It blocks, and may run on any thread, in any order.
     pub fn read(&self, claim: &Claim) -> io::Result<Frame> {
+        crash::point("claim-before-read");
         let mut blocks = Blocks::default();
         for edit in self.view.read(claim)? {
             let Edit::Data { offset, data } = &edit else {

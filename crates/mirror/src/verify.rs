@@ -1,69 +1,239 @@
-//! Compares a peer with this copy, a step at a time, while the guest keeps writing.
+//! Compares a peer with this copy, a step at a time, while the guest writes and blocks are copied.
+//!
+//! A step reads and hashes part of the image on another thread, with no lock held. Its hashes get
+//! a place on the stream only afterwards, so a slow read delays nothing but the verification.
+//!
+//! The price is that blocks can change under a step. The stream therefore tells the step of every
+//! block that it plans to send while the step is open. Those blocks and the dirty ones are left
+//! out, since the peer is getting them anew. Every other block must be equal on both ends.
 
 use std::io;
+use std::ops::Range;
+use std::sync::Arc;
 
-use tidewater_volume::{BLOCK_BYTES, Image, Runs, View, blocks_of, bytes_of};
+use bytes::Bytes;
+use tidewater_bitmap::RangeSet;
+use tidewater_volume::{BLOCK_BYTES, Backlog, Runs, View, Volume, blocks_of, bytes_of, crash};
 
-use crate::message::{Blocks, Key};
+use crate::message::{Blocks, HASH_BYTES, Key, hashes};
 
-/// The guest's flushes wait while a step reads, so steps are short.
+/// The blocks of data in one step, which make 1 MiB. The peer applies nothing else while it reads
+/// them, and this much takes an SSD about a millisecond.
 const STEP_BLOCKS: u64 = 256;
+/// Keeps a step's frame small where the image is sparse or the dirty blocks are scattered.
 const STEP_SPANS_MAX: usize = 256;
+/// Bounds the memory of a step whose read hangs. At 75,000 writes a second it lasts for 50 ms.
+/// After that the step gives up the far end of its range, which a later step covers.
+const CHANGED_RUNS_MAX: usize = 4096;
 
+/// The result of a verification.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Comparison {
     pub bytes_compared: u64,
     pub bytes_different: u64,
 }
 
-#[derive(Debug, Default)]
-pub(crate) struct Verification {
-    next_block: u64,
-    /// The end of the data that `next_block` is in, if it is known to be in data.
+/// What the caller of [`crate::Outbound::verify`] must do next.
+#[derive(Debug)]
+pub enum VerifyAction {
+    /// Call again after the next reply, write or finished read.
+    Wait,
+    /// Run this on any thread, and give the result to [`crate::Outbound::hashed`].
+    Read(StepReader),
+    /// The verification has ended.
+    Finish(Comparison),
+}
+
+/// The reading and hashing for one step.
+#[derive(Debug)]
+pub struct StepReader {
+    volume: Arc<Volume>,
+    view: Arc<View>,
+    key: Key,
+    /// The step covers as much of the start of this range as its limits allow.
+    blocks: Range<u64>,
     data_end: u64,
-    pub unanswered: usize,
-    pub comparison: Comparison,
+}
+
+/// What a [`StepReader`] found in the image.
+#[derive(Debug)]
+pub struct HashedStep {
+    /// Adjacent runs of blocks, in order. Data has one hash for each block, and a hole has none.
+    spans: Vec<(Range<u64>, Option<Bytes>)>,
+    data_end: u64,
+    /// The newest batch of the guest's writes of which the read may have seen any part.
+    sequence: u64,
+}
+
+/// One verification, from the first block to where the first pass was when it began.
+#[derive(Debug)]
+pub(crate) struct Verification {
+    /// The blocks that no frame has covered yet.
+    remaining: Range<u64>,
+    /// The end of the extent of data that the last step stopped in. Finding it again can be slow.
+    data_end: u64,
+    step: Option<OpenStep>,
+    /// How many steps the peer has yet to answer.
+    unanswered: usize,
+    comparison: Comparison,
+}
+
+/// A step whose read has been ordered, and whose frame has not been planned.
+#[derive(Debug)]
+struct OpenStep {
+    /// `changed` is complete for these blocks, so the step may cover only these.
+    watched: Range<u64>,
+    changed: RangeSet,
+    /// The peer must have applied this many frames before the step is planned. They include the
+    /// claims that were open when the step began, whose blocks are not in `changed`.
+    frames_before: u64,
+    hashed: Option<HashedStep>,
+}
+
+impl StepReader {
+    /// Reads and hashes. It blocks.
+    pub fn run(mut self) -> io::Result<HashedStep> {
+        crash::point("verify-before-read");
+        let image = self.volume.image();
+        let size_bytes = image.size_bytes();
+        let mut spans = Vec::new();
+        let mut blocks_left = STEP_BLOCKS;
+        while !self.blocks.is_empty() && blocks_left > 0 && spans.len() < STEP_SPANS_MAX {
+            let Range { start, end } = self.blocks;
+            if start < self.data_end {
+                let run = start..self.data_end.min(start + blocks_left).min(end);
+                let data = image.read(bytes_of(run.clone(), size_bytes))?;
+                blocks_left -= run.end - run.start;
+                self.blocks.start = run.end;
+                spans.push((run, Some(hashes(&self.key, &data).flatten().collect())));
+                continue;
+            }
+            let data = image.data_in(bytes_of(start..end, size_bytes)).next().transpose()?;
+            let data = data.map_or(end..end, blocks_of);
+            if start < data.start {
+                spans.push((start..data.start, None));
+            }
+            self.blocks.start = data.start;
+            self.data_end = data.end;
+        }
+        let sequence = self.view.backlog().begun_sequence();
+        Ok(HashedStep { spans, data_end: self.data_end, sequence })
+    }
 }
 
 impl Verification {
-    /// The next step, unless all that should be equal has been covered. The image must be between
-    /// batches, and the stream level with it.
-    pub(crate) fn step(
+    /// Starts a verification of `blocks`, all of which the first pass must have reached.
+    pub(crate) fn new(blocks: Range<u64>) -> Self {
+        Self {
+            remaining: blocks,
+            data_end: 0,
+            step: None,
+            unanswered: 0,
+            comparison: Comparison::default(),
+        }
+    }
+
+    pub(crate) fn unanswered(&self) -> usize {
+        self.unanswered
+    }
+
+    /// The result, once every block has been covered and the peer has answered.
+    pub(crate) fn result(&self) -> Option<Comparison> {
+        (self.remaining.is_empty() && self.unanswered == 0).then_some(self.comparison)
+    }
+
+    /// Whether there are blocks left, and no step is open.
+    pub(crate) fn needs_step(&self) -> bool {
+        self.step.is_none() && !self.remaining.is_empty()
+    }
+
+    /// Opens the next step, which is planned only after the peer has applied `frames_before`.
+    pub(crate) fn open_step(
         &mut self,
-        view: &View,
-        image: &Image,
-        key: &Key,
-    ) -> io::Result<Option<Blocks>> {
-        let (size_bytes, end) = (image.size_bytes(), view.backlog().unswept().start);
-        let mut blocks = Blocks::default();
-        let mut blocks_left = STEP_BLOCKS;
-        while self.next_block < end && blocks_left > 0 && blocks.len() < STEP_SPANS_MAX {
-            let start = self.next_block;
-            let mut run = start..self.data_end.min(start + blocks_left).min(end);
-            let is_hole = run.is_empty();
-            if is_hole {
-                let data = image.data_in(bytes_of(start..end, size_bytes)).next().transpose()?;
-                let data = data.map_or(end..end, blocks_of);
-                if data.start == start {
-                    self.data_end = data.end;
-                    continue;
-                }
-                run = start..data.start;
-            }
-            // What is dirty is known to differ.
-            let dirty = view.backlog().next_dirty(run.clone()).unwrap_or(run.end..run.end);
-            self.next_block = dirty.end;
-            let bytes = bytes_of(start..dirty.start, size_bytes);
-            self.comparison.bytes_compared += bytes.end - bytes.start;
-            if is_hole && !bytes.is_empty() {
-                blocks.expect_zeroes(bytes);
-            } else if !bytes.is_empty() {
-                blocks_left -= dirty.start - start;
-                blocks.push_hashes(key, bytes.start, &image.read(bytes)?);
+        volume: &Arc<Volume>,
+        view: &Arc<View>,
+        key: Key,
+        frames_before: u64,
+    ) -> StepReader {
+        let blocks = self.remaining.clone();
+        self.step = Some(OpenStep {
+            watched: blocks.clone(),
+            changed: RangeSet::new(),
+            frames_before,
+            hashed: None,
+        });
+        let data_end = self.data_end;
+        StepReader { volume: Arc::clone(volume), view: Arc::clone(view), key, blocks, data_end }
+    }
+
+    /// Call for all blocks that the stream plans to send, whether they are mirrored or copied.
+    pub(crate) fn note_sent(&mut self, runs: impl Iterator<Item = Range<u64>>) {
+        let Some(OpenStep { watched, changed, .. }) = &mut self.step else { return };
+        for run in runs {
+            changed.insert(run.start.max(watched.start)..run.end.min(watched.end));
+            if changed.range_count() > CHANGED_RUNS_MAX {
+                let last = changed.iter().next_back().expect("the set is not empty");
+                watched.end = last.start;
+                changed.remove(last);
             }
         }
-        self.unanswered += usize::from(blocks.len() > 0);
-        Ok((blocks.len() > 0).then_some(blocks))
+    }
+
+    pub(crate) fn hashed(&mut self, hashed: HashedStep) {
+        if let Some(step) = &mut self.step {
+            step.hashed = Some(hashed);
+        }
+    }
+
+    /// Whether the open step can be planned. Every write that its read may have seen must have
+    /// reached the backlog, or the step would not know to leave that write's blocks out.
+    pub(crate) fn is_step_ready(&self, backlog: &Backlog, frames_applied: u64) -> bool {
+        self.step.as_ref().is_some_and(|step| {
+            frames_applied >= step.frames_before
+                && step.hashed.as_ref().is_some_and(|hashed| backlog.sequence() >= hashed.sequence)
+        })
+    }
+
+    /// Closes a step that is ready, and returns its frame unless all its blocks were left out.
+    /// The backlog's feed must have been planned since the step was found to be ready.
+    pub(crate) fn close_step(&mut self, backlog: &Backlog, size_bytes: u64) -> Option<Blocks> {
+        let OpenStep { watched, changed, hashed, .. } = self.step.take()?;
+        let hashed = hashed?;
+        let mut frame = Blocks::default();
+        for (span, hashes) in &hashed.spans {
+            let end = span.end.min(watched.end);
+            while (span.start..end).contains(&self.remaining.start) && frame.len() < STEP_SPANS_MAX
+            {
+                let start = self.remaining.start;
+                let skipped =
+                    [backlog.next_dirty(start..end), changed.overlapping(start..end).next()];
+                let skipped = skipped.into_iter().flatten().min_by_key(|run| run.start);
+                let skipped = skipped.unwrap_or(end..end);
+                self.remaining.start = skipped.end;
+                if start == skipped.start {
+                    continue;
+                }
+                let bytes = bytes_of(start..skipped.start, size_bytes);
+                self.comparison.bytes_compared += bytes.end - bytes.start;
+                let place = |block: u64| {
+                    usize::try_from(block - span.start).expect("a step is short") * HASH_BYTES
+                };
+                match hashes {
+                    Some(hashes) => {
+                        frame.expect_hashes(bytes, hashes.slice(place(start)..place(skipped.start)))
+                    }
+                    None => frame.expect_zeroes(bytes),
+                }
+            }
+        }
+        // A step that was cut short may have stopped in a hole before its last extent of data.
+        let is_in_last_extent = hashed
+            .spans
+            .last()
+            .is_some_and(|(span, hashes)| hashes.is_some() && span.start <= self.remaining.start);
+        self.data_end = if is_in_last_extent { hashed.data_end } else { 0 };
+        self.unanswered += usize::from(frame.len() > 0);
+        (frame.len() > 0).then_some(frame)
     }
 
     pub(crate) fn answered(&mut self, differing: &Runs) {

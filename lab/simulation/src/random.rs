@@ -67,7 +67,7 @@ const WEIGHTS: [(Action, usize); 27] = [
     (Action::Settle, 12),
     (Action::Exchange, 24),
     (Action::Retire, 4),
-    (Action::Verify, 1),
+    (Action::Verify, 4),
     (Action::Freeze, 6),
     (Action::Go, 6),
     (Action::OrderGo, 3),
@@ -225,7 +225,7 @@ impl World {
             Action::Exchange => self.exchange(peer),
             Action::Retire => drop(self.volume(Some(Peer::Standby)).replica().retire_segment()),
             Action::Verify => {
-                self.always(peer, |it| it.is_verifying |= it.outbound.is_level());
+                self.always(peer, |stream| stream.is_verifying = true);
                 self.verify(peer);
             }
             Action::Freeze => {
@@ -258,6 +258,11 @@ impl World {
 
     /// One small step of a stream. None needs the intent log.
     fn step(&mut self, peer: Peer) {
+        match fastrand::u8(..8) {
+            0 => self.hash_step(peer),
+            1 => self.verify(peer),
+            _ => {}
+        }
         let now = self.now;
         match fastrand::u8(..12) {
             0..2 => self.turn(peer),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tidewater_mirror::{
-    Content, Cutover, Error, Frame, Inbound, Item, Message, Outbound, Pace, Reply, Step,
+    Content, Cutover, Error, Frame, Inbound, Item, Message, Outbound, Pace, Reply, Step, StepReader,
 };
 use tidewater_ownership::Epoch;
 use tidewater_volume::{Checkpoint, Claim, Runs, Volume};
@@ -30,6 +30,8 @@ pub(crate) struct Stream {
     /// Whether "go" has been planned, after which the sender plans nothing more.
     pub has_said_go: bool,
     pub is_verifying: bool,
+    /// A step of the verification that waits to be read.
+    pub unhashed: Option<StepReader>,
     /// The bytes that have been sent as data or as hashes.
     pub copied: Runs,
 }
@@ -57,6 +59,7 @@ impl Stream {
             commands: VecDeque::new(),
             has_said_go: false,
             is_verifying: false,
+            unhashed: None,
             copied: Runs::new(),
         })
     }

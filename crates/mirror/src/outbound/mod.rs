@@ -7,6 +7,7 @@
 mod handoff;
 mod rest;
 mod turn;
+mod verify;
 
 use std::collections::VecDeque;
 use std::io;
@@ -25,7 +26,8 @@ use crate::flight::{Flight, Meaning, bytes_in};
 use crate::message::{Frame, Key, Message, Welcome};
 use crate::packing::Packer;
 use crate::reader::Reader;
-use crate::verify::{Comparison, Verification};
+use crate::sync_wait::SyncWait;
+use crate::verify::Verification;
 
 /// A peer that is silent for this long no longer holds the guest back.
 const STALL: Duration = Duration::from_millis(600);
@@ -107,6 +109,7 @@ struct Points {
     has_committed: bool,
     /// The standby durably has all that was acknowledged before this.
     as_of: Option<Instant>,
+    sync_wait: SyncWait,
 }
 
 impl Outbound {
@@ -230,7 +233,7 @@ impl Outbound {
     /// Whether a turn would copy, if the link let it.
     pub fn wants_to_copy(&self) -> bool {
         let has_room = self.flight.has_room() && self.checkpoints.may_copy();
-        has_room && self.verification.is_none() && self.view.backlog().has_bulk()
+        has_room && self.view.backlog().has_bulk()
     }
 
     /// Whether the peer lacks nothing but the guest's latest writes, and those are on their way.
@@ -245,6 +248,11 @@ impl Outbound {
             && !backlog.has_open_claims()
             && has_point
             && !self.is_stalled
+    }
+
+    /// Whether guests have waited too long for this standby, however promptly it answers.
+    pub fn is_sync_wait_overdue(&self) -> bool {
+        self.standby.as_ref().is_some_and(|points| points.sync_wait.is_overdue())
     }
 
     /// The standby durably has all that was acknowledged before this.
@@ -302,6 +310,7 @@ impl Outbound {
             (Meaning::Comparison, _, Some(verification)) => verification.answered(differing),
             (Meaning::Point { progress, as_of }, Some(points), _) => {
                 points.has_committed = true;
+                points.sync_wait.confirm(progress);
                 points.as_of = points.as_of.max(as_of);
                 self.volume.lockstep().confirm(self.view.peer(), progress);
             }
@@ -314,32 +323,6 @@ impl Outbound {
     /// The peer has made checkpoint `number` durable. The caller then has the tracker settle it.
     pub fn saved(&mut self, number: u64) {
         self.checkpoints.saved(number);
-    }
-
-    /// Plans the next step of a comparison with the peer, starting one if need be. Copying waits
-    /// until the result has been returned.
-    pub fn verify(
-        &mut self,
-        now: Instant,
-        unix_millis: u64,
-        pace: &Pace,
-    ) -> io::Result<Option<Comparison>> {
-        let unanswered = self.verification.get_or_insert_default().unanswered;
-        if unanswered > 2 || !self.flight.has_room() || self.view.backlog().has_open_claims() {
-            return Ok(None);
-        }
-        Arc::clone(&self.tracker).between_batches(|| {
-            self.take_turn(now, unix_millis, pace, None, true)?;
-            let verification = self.verification.get_or_insert_default();
-            match verification.step(&self.view, self.volume.image(), &self.reader.key)? {
-                Some(blocks) => self.plan(blocks.into(), Meaning::Comparison),
-                None if unanswered == 0 => {
-                    return Ok(self.verification.take().map(|it| it.comparison));
-                }
-                None => {}
-            }
-            Ok(None)
-        })
     }
 
     fn checkpoint(&self, backlog: &Backlog, number: u64) -> Checkpoint {

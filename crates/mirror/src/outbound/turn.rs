@@ -17,6 +17,10 @@ impl Outbound {
     /// copying.
     pub fn turn(&mut self, now: Instant, unix_millis: u64, pace: &Pace) -> io::Result<u64> {
         self.choose_mode(now, pace);
+        if let Some(points) = &mut self.standby {
+            let wanted = self.volume.lockstep().wanted(self.view.peer());
+            points.sync_wait.observe(wanted, points.is_catching_up, now);
+        }
         if self.is_time_to_sync(now, pace) {
             return self.take_turn(now, unix_millis, pace, None, true);
         }
@@ -103,6 +107,9 @@ impl Outbound {
             if !claim.compare {
                 claimed += bytes;
             }
+            if let Some(verification) = &mut self.verification {
+                verification.note_sent(claim.runs());
+            }
             self.checkpoints.count_copied(bytes);
             self.flight.plan(bytes, Meaning::Claim);
             self.items.push_back(Item::Unread(claim));
@@ -110,16 +117,15 @@ impl Outbound {
         if is_whole {
             self.plan_point(backlog, now, unix_millis, as_of, is_forced);
         }
-        self.plan_checkpoint(
-            backlog,
-            now,
-            is_forced && self.verification.is_none() && !self.is_prepared(),
-        );
+        self.plan_checkpoint(backlog, now, is_forced && !self.is_prepared());
         Ok(claimed)
     }
 
     fn plan_feed(&mut self, backlog: &mut Backlog, frame_bytes: u64) -> u64 {
         let edits = backlog.take_feed();
+        if let Some(verification) = &mut self.verification {
+            verification.note_sent(edits.iter().map(Edit::blocks));
+        }
         let total: u64 = edits.iter().map(Edit::weight).sum();
         let applied = backlog.applied_weight();
         if edits.is_empty() && self.arrived_weight == self.planned_weight {

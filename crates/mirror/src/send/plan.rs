@@ -13,7 +13,7 @@ use super::{Queued, SILENCE_MAX, Stream};
 use crate::checkpoints::{BUSY_SYNC, PATIENCE};
 use crate::mirror::{Command, Purpose, Status, unix_millis};
 use crate::outbound::{Error, Item, Outbound, Pace};
-use crate::verify::Comparison;
+use crate::verify::{Comparison, VerifyAction};
 
 /// Guests stop waiting for a sync standby that is silent for this long.
 const LOST_AFTER: Duration = Duration::from_millis(1500);
@@ -123,6 +123,7 @@ impl<'a> Planner<'a> {
                 self.squeeze = Some(Squeeze { is_little, written, arrived: outbound.arrived() });
             }
             Some(Command::Verify(done)) => self.verified.push(done),
+            Some(Command::Hashed(step)) => outbound.hashed(step?),
             Some(Command::Go(cutover, verdict)) => {
                 crash::point("stream-before-go");
                 self.has_said_go = outbound.go(now, unix_millis, &pace, cutover)?;
@@ -130,12 +131,9 @@ impl<'a> Planner<'a> {
             }
         }
         if !self.has_said_go {
-            if !self.verified.is_empty()
-                && let Some(comparison) = outbound.verify(now, unix_millis, &pace)?
-            {
-                for done in self.verified.drain(..) {
-                    let _ = done.send(comparison);
-                }
+            // A step that went just ahead of "go" would add the peer's read to the guest's pause.
+            if !self.verified.is_empty() && self.prepared.is_none() && self.squeeze.is_none() {
+                self.advance_verification(outbound.verify(now, unix_millis, &pace)?);
             }
             budget.charge_claim(outbound.turn(now, unix_millis, &pace)?, now);
         }
@@ -161,6 +159,25 @@ impl<'a> Planner<'a> {
         } else {
             outbound.deadline(now)
         })
+    }
+
+    fn advance_verification(&mut self, action: VerifyAction) {
+        match action {
+            VerifyAction::Wait => {}
+            VerifyAction::Read(reader) => {
+                let commands = self.stream.mirror.commands.lock().clone();
+                let commands = commands.expect("the planner is running");
+                // Sending fails only if the stream has ended, and the verification with it.
+                tokio::task::spawn_blocking(move || {
+                    commands.blocking_send(Command::Hashed(reader.run())).is_ok()
+                });
+            }
+            VerifyAction::Finish(comparison) => {
+                for done in self.verified.drain(..) {
+                    let _ = done.send(comparison);
+                }
+            }
+        }
     }
 
     /// Queues what was planned for the writer, and starts reading what was claimed.
@@ -220,7 +237,7 @@ impl<'a> Planner<'a> {
         if let Some(rest) = outbound.rest() {
             *mirror.rest.lock() = Some(rest);
         }
-        let is_lost = outbound.silence(now) >= LOST_AFTER;
+        let is_lost = outbound.silence(now) >= LOST_AFTER || outbound.is_sync_wait_overdue();
         let status =
             Status { is_connected: true, is_mirroring, is_level: outbound.is_level(), is_lost };
         mirror.status.send_if_modified(|old| std::mem::replace(old, status) != status);

@@ -170,6 +170,12 @@ impl Backlog {
         self.applied.0
     }
 
+    /// The last batch of which anything may be in the image. It is one ahead of
+    /// [`Backlog::sequence`] while that batch is being applied.
+    pub fn begun_sequence(&self) -> u64 {
+        self.begun
+    }
+
     /// How much of [`super::Brake::written`] has been applied.
     pub fn applied_weight(&self) -> u64 {
         self.applied.1

@@ -54,6 +54,11 @@ enum Next {
 }
 
 impl Claim {
+    /// All the blocks that the claim's frame will carry, as data or as holes.
+    pub fn runs(&self) -> impl Iterator<Item = Range<u64>> {
+        self.holes.iter().chain(&self.data).cloned()
+    }
+
     pub fn data_bytes(&self) -> u64 {
         self.data.iter().map(|run| (run.end - run.start) * BLOCK_BYTES).sum()
     }

@@ -38,4 +38,5 @@ mod security;
 mod stage;
 mod standbys;
 mod tallies;
+mod verifying;
 mod versions;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use tidewater_device::{Reply, Request, SECTOR_BYTES};
-use tidewater_mirror::{Error, Pace};
+use tidewater_mirror::{Error, Pace, VerifyAction};
 use tidewater_ownership::{CopyId, Epoch, Position};
 use tidewater_volume::storage::{Directory, Limits};
 use tidewater_volume::{BLOCK_BYTES, Edit, Runs, Volume};
@@ -156,6 +156,7 @@ impl World {
         self.now += Duration::from_secs(1);
         let now = self.now;
         self.obey(peer);
+        self.hash_step(peer);
         self.verify(peer);
         self.turn(peer);
         self.read_claims(peer);
@@ -253,13 +254,27 @@ impl World {
         let (now, pace) = (self.now, self.pace);
         if self.stream(peer).is_some_and(|stream| stream.is_verifying && !stream.has_said_go) {
             self.on_stream(peer, |stream| {
-                if let Some(comparison) = stream.outbound.verify(now, 0, &pace)? {
-                    assert_eq!(comparison.bytes_different, 0, "sound copies compare equal");
-                    stream.is_verifying = false;
+                match stream.outbound.verify(now, 0, &pace)? {
+                    VerifyAction::Wait => {}
+                    VerifyAction::Read(reader) => stream.unhashed = Some(reader),
+                    VerifyAction::Finish(comparison) => {
+                        assert_eq!(comparison.bytes_different, 0, "sound copies compare equal");
+                        stream.is_verifying = false;
+                    }
                 }
                 Ok(())
             });
         }
+    }
+
+    /// Reads and hashes the step of a comparison that waits for that, if there is one.
+    pub(crate) fn hash_step(&mut self, peer: Peer) {
+        self.on_stream(peer, |stream| {
+            if let Some(reader) = stream.unhashed.take() {
+                stream.outbound.hashed(reader.run()?);
+            }
+            Ok(())
+        });
     }
 
     /// Takes a step of a stream whose hosts are both up. An error ends the stream.

@@ -208,13 +208,6 @@ impl Tracker {
         Ok(())
     }
 
-    /// Runs `look` while the image is between batches, and stays so.
-    pub fn between_batches<T>(&self, look: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-        let mut log = self.log.lock();
-        self.finish_batch(&mut log)?;
-        look()
-    }
-
     /// The disk's position once `sequence` has been applied.
     pub fn position(&self, sequence: u64) -> Position {
         Position { epoch: self.state.get().memory.won, sequence }

@@ -1,0 +1,77 @@
+//! The stream's part in a verification: when a step is read, and when its hashes are sent.
+
+use std::io;
+use std::time::Instant;
+
+use super::{Outbound, Pace};
+use crate::flight::Meaning;
+use crate::verify::{HashedStep, Verification, VerifyAction};
+
+/// Three steps keep the peer's disk busy across a round trip. A guest that waits for a sync standby
+/// also waits for the steps ahead of its request, so then there is only one.
+const UNANSWERED_STEPS_MAX: usize = 3;
+
+impl Outbound {
+    /// Advances the comparison with the peer, and starts one if none is under way. It reads
+    /// nothing itself. Blocks that are found to differ become dirty, and are copied meanwhile.
+    pub fn verify(
+        &mut self,
+        now: Instant,
+        unix_millis: u64,
+        pace: &Pace,
+    ) -> io::Result<VerifyAction> {
+        if self.verification.is_none() {
+            self.verification = Some(Verification::new(0..self.view.backlog().unswept().start));
+        }
+        // The syncs before a handoff go first. A step would add a checkpoint to each round.
+        if !self.is_prepared() || !self.flight.has_room() {
+            return Ok(VerifyAction::Wait);
+        }
+        if self.may_plan_step() {
+            // This brings the stream level with the image, and a standby to a point it can read.
+            self.take_turn(now, unix_millis, pace, None, true)?;
+            let size_bytes = self.volume.size_bytes();
+            let frame = (self.verification.as_mut())
+                .and_then(|verification| verification.close_step(&self.view.backlog(), size_bytes));
+            if let Some(frame) = frame {
+                self.plan(frame.into(), Meaning::Comparison);
+            }
+        }
+        if let Some(comparison) = self.verification.as_ref().and_then(Verification::result) {
+            self.verification = None;
+            return Ok(VerifyAction::Finish(comparison));
+        }
+        let needs_step = self.verification.as_ref().is_some_and(Verification::needs_step);
+        if needs_step && self.view.backlog().fed_bytes() > 0 {
+            // Writes that are sent before the step opens are compared like any other block.
+            self.take_turn(now, unix_millis, pace, None, false)?;
+        }
+        let has_open_claims = self.view.backlog().has_open_claims();
+        let frames_before = if has_open_claims { self.flight.planned() } else { 0 };
+        Ok(match self.verification.as_mut().filter(|_| needs_step) {
+            Some(verification) => VerifyAction::Read(verification.open_step(
+                &self.volume,
+                &self.view,
+                self.reader.key,
+                frames_before,
+            )),
+            None => VerifyAction::Wait,
+        })
+    }
+
+    /// Takes the result of the read that [`Outbound::verify`] last asked for.
+    pub fn hashed(&mut self, step: HashedStep) {
+        if let Some(verification) = &mut self.verification {
+            verification.hashed(step);
+        }
+    }
+
+    fn may_plan_step(&self) -> bool {
+        let is_awaited = self.volume.lockstep().standby() == Some(self.view.peer());
+        let unanswered_max = if is_awaited { 1 } else { UNANSWERED_STEPS_MAX };
+        self.verification.as_ref().is_some_and(|verification| {
+            verification.unanswered() < unanswered_max
+                && verification.is_step_ready(&self.view.backlog(), self.flight.applied())
+        })
+    }
+}

@@ -1,0 +1,98 @@
+//! Bounds how long guests wait for a sync standby that keeps answering.
+//!
+//! This module only decides that a wait has been too long. The guests go on waiting until the
+//! owner has won the compare-and-swap that records the standby as out of sync, so no promise rests
+//! on these timeouts.
+
+use std::time::{Duration, Instant};
+
+use tidewater_volume::Progress;
+
+/// A standby that is catching up confirms nothing until it has all that it lacks. This is long
+/// enough to resend a few damaged blocks with the syncs around them, and close to the 1.5 s that a
+/// silent standby gets.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+/// A standby that is only behind a slow link is worth more patience, since slowing the guest is
+/// what its operator asked for. A wait can last for twice this, which is still under the 30 s after
+/// which a Linux guest gives a request up.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Times the guests' waits from the stream's side, so that a guest's request reads no clock.
+///
+/// It follows one wait at a time, and takes the newest when that one ends. A wait that began just
+/// after the followed one is therefore found overdue after at most twice the timeout.
+#[derive(Debug, Default)]
+pub(crate) struct SyncWait {
+    confirmed: Progress,
+    /// What guests were waiting for, and when that was first seen.
+    followed: Option<(Progress, Instant)>,
+    is_overdue: bool,
+}
+
+impl SyncWait {
+    /// The standby has applied a point.
+    pub(crate) fn confirm(&mut self, progress: Progress) {
+        self.confirmed = self.confirmed.join(progress);
+    }
+
+    /// Takes in what guests want of the standby, which is `None` unless they wait for it.
+    pub(crate) fn observe(&mut self, wanted: Option<Progress>, is_catching_up: bool, now: Instant) {
+        let has_ended = |(followed, _): &mut (Progress, Instant)| match wanted {
+            Some(_) => self.confirmed.covers(*followed),
+            // The guests were released. The standby counts again once it has what they wanted.
+            None => !is_catching_up && self.confirmed.received >= followed.received,
+        };
+        if self.followed.take_if(has_ended).is_some() {
+            self.is_overdue = false;
+        }
+        if let Some(wanted) = wanted.filter(|wanted| !self.confirmed.covers(*wanted)) {
+            let (_, since) = *self.followed.get_or_insert((wanted, now));
+            let timeout = if is_catching_up { CATCH_UP_TIMEOUT } else { CONFIRMATION_TIMEOUT };
+            self.is_overdue |= now >= since + timeout;
+        }
+    }
+
+    /// Whether guests have waited too long, and the standby still lacks what they waited for.
+    pub(crate) fn is_overdue(&self) -> bool {
+        self.is_overdue
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn up_to(number: u64) -> Progress {
+        Progress { received: number, durable: number, ticket: number }
+    }
+
+    #[test]
+    fn guests_that_always_wait_but_never_for_long_are_not_overdue() {
+        let mut wait = SyncWait::default();
+        let start = Instant::now();
+        for second in 1..100 {
+            wait.confirm(up_to(second - 1));
+            wait.observe(Some(up_to(second)), true, start + Duration::from_secs(second));
+            assert!(!wait.is_overdue());
+        }
+    }
+
+    #[test]
+    fn a_slow_link_gets_longer_than_a_catch_up_and_stays_overdue_until_it_has_delivered() {
+        let mut wait = SyncWait::default();
+        let start = Instant::now();
+        wait.observe(Some(up_to(5)), false, start);
+        wait.observe(Some(up_to(6)), false, start + CATCH_UP_TIMEOUT);
+        assert!(!wait.is_overdue());
+        let later = start + CONFIRMATION_TIMEOUT;
+        wait.observe(Some(up_to(6)), false, later);
+        assert!(wait.is_overdue());
+
+        wait.confirm(Progress { ticket: 0, ..up_to(4) });
+        wait.observe(None, false, later);
+        assert!(wait.is_overdue());
+        wait.confirm(Progress { ticket: 0, ..up_to(5) });
+        wait.observe(None, false, later);
+        assert!(!wait.is_overdue());
+    }
+}

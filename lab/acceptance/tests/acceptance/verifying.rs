@@ -1,0 +1,81 @@
+//! `disk verify` beside the guest and the stream that it shares.
+
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tidewater_acceptance::{Connection, Pattern};
+use tidewater_rig::{Cluster, PATIENCE, StandbyState, wait_until};
+
+use crate::stage::{Stage, finish, story};
+
+/// Outlasts every test, so whatever waits for the stalled thread fails the test.
+const FOR_GOOD: Duration = Duration::from_secs(3600);
+
+fn add_sync_standby(cluster: &Cluster) -> Result<()> {
+    cluster.operate("standby add db --to birch --sync")?;
+    cluster.cli().wait_for_standby("db", StandbyState::Current).map(drop)
+}
+
+#[test]
+fn a_damaged_block_on_a_sync_standby_is_found_and_repaired_under_a_guest() -> Result<()> {
+    story(|cluster| {
+        let guest = cluster.small_disk("db", "ash")?;
+        add_sync_standby(cluster)?;
+        let mut writing = guest.start(&cluster.node("ash").copy_uri("db"), Pattern::Overlapping)?;
+        // The guest never writes this block.
+        let image = std::fs::File::options().write(true).open(cluster.image("db", "birch")?)?;
+        image.write_all_at(&[1], 1 << 20)?;
+
+        assert_eq!(finish(cluster.begin("disk verify db")?)?.0, Some(1));
+        writing.wait_for_more()?;
+        cluster.cli().disk_verify("db")?;
+        writing.stop()
+    })
+}
+
+#[test]
+fn a_verification_whose_read_hangs_holds_up_neither_the_guest_nor_a_promotion() -> Result<()> {
+    story(|cluster| {
+        let guest = cluster.small_disk("db", "ash")?;
+        add_sync_standby(cluster)?;
+        let owner = cluster.node("ash");
+        owner.stall_at("verify-before-read", FOR_GOOD)?;
+        let mut verification = cluster.begin("disk verify db")?;
+        wait_until("the read to hang", PATIENCE, || {
+            Ok(!owner.is_stall_pending("verify-before-read"))
+        })?;
+
+        guest.start(&owner.copy_uri("db"), Pattern::FlushHeavy)?.stop()?;
+        ensure!(verification.try_wait()?.is_none(), "the verification ended without its read");
+        cluster.cli().standby_promote("db")?;
+        verification.kill()?;
+        verification.wait()?;
+        cluster.ensure_owner("db", "birch", &guest)
+    })
+}
+
+#[test]
+fn a_guest_stops_waiting_for_a_sync_standby_that_answers_but_cannot_catch_up() -> Result<()> {
+    story(|cluster| {
+        cluster.small_disk("db", "ash")?;
+        add_sync_standby(cluster)?;
+        let epoch = cluster.cli().disk("db")?.epoch;
+        let owner = cluster.node("ash");
+        let image = std::fs::File::options().write(true).open(cluster.image("db", "birch")?)?;
+        image.write_all_at(&[1], 1 << 20)?;
+        owner.stall_at("claim-before-read", FOR_GOOD)?;
+        let mut verification = cluster.begin("disk verify db")?;
+        wait_until("the repair to hang", PATIENCE, || {
+            Ok(!owner.is_stall_pending("claim-before-read"))
+        })?;
+
+        Connection::open(&owner.copy_uri("db"))?.write(0, &[7; 4096])?;
+        ensure!(cluster.cli().disk("db")?.epoch > epoch, "the owner went on without a new epoch");
+        verification.kill()?;
+        verification.wait()?;
+        owner.kill();
+        wait_until("ash to be down", PATIENCE, || Ok(!cluster.cli().hosts()?[0].up))?;
+        cluster.refusal("standby promote db").map(drop)
+    })
+}

@@ -1,0 +1,142 @@
+//! A guest that waits for a sync standby, while that standby is verified or catching up.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::FutureExt;
+use tidewater_mirror::{Inbound, Item, Outbound, Pace, Step, VerifyAction};
+use tidewater_ownership::CopyId;
+use tidewater_simulation::{Disk, new_identity};
+use tidewater_volume::{BLOCK_BYTES, Edit, Runs, Volume};
+
+const STANDBY: CopyId = CopyId(2);
+const MIB: u64 = 1 << 20;
+const DISK_BYTES: u64 = 8 * MIB;
+
+struct Pair {
+    owner: Arc<Volume>,
+    standby: Arc<Volume>,
+    outbound: Outbound,
+    inbound: Inbound,
+    pace: Pace,
+    now: Instant,
+}
+
+impl Pair {
+    /// A full disk whose guests wait for a standby. The standby's first block is damaged.
+    fn with_damaged_standby() -> Self {
+        let copy = |id| {
+            Arc::new(
+                Volume::create(Arc::new(Disk::default()), &new_identity(id), DISK_BYTES).unwrap(),
+            )
+        };
+        let owner = copy(CopyId(1));
+        let standby = copy(STANDBY);
+        for offset in (0..DISK_BYTES).step_by(1 << 20) {
+            owner.edit(&Edit::Data { offset, data: vec![1; 1 << 20].into() }).unwrap();
+        }
+        let now = Instant::now();
+        let (inbound, welcome) = Inbound::open(&standby, 0).unwrap();
+        let outbound = Outbound::open(&owner, STANDBY, true, &welcome, now).unwrap();
+        let pace =
+            Pace { frame_bytes: MIB, may_copy: true, bytes_per_second: None, other_moves: 0 };
+        let mut pair = Self { owner, standby, outbound, inbound, pace, now };
+        while !pair.outbound.is_level() {
+            pair.exchange();
+        }
+        pair.standby.edit(&Edit::Data { offset: 0, data: vec![2; 512].into() }).unwrap();
+        pair.owner.lockstep().engage(STANDBY);
+        pair
+    }
+
+    /// Lets a tenth of a second pass, in which the standby applies and answers all that is due.
+    fn exchange(&mut self) {
+        self.now += Duration::from_millis(100);
+        self.outbound.turn(self.now, 0, &self.pace).unwrap();
+        while let Some(item) = self.outbound.next_item() {
+            let frame = match item {
+                Item::Ready(frame) => frame,
+                Item::Unread(claim) => self.outbound.reader().read(&claim).unwrap(),
+            };
+            self.outbound.sending(self.now);
+            let mut differing = Runs::new();
+            match self.inbound.apply(frame.message, frame.payload.concat().into()).unwrap() {
+                Step::Done { differing: found } => differing = found,
+                Step::Save(checkpoint) => self.outbound.saved(checkpoint.number),
+                other => unreachable!("{other:?} belongs to a handoff"),
+            }
+            self.outbound.applied(&differing, self.now).unwrap();
+        }
+    }
+
+    fn verify(&mut self) -> VerifyAction {
+        self.outbound.verify(self.now, 0, &self.pace).unwrap()
+    }
+
+    /// Verifies until the damaged block has been found, and no further.
+    fn find_damage(&mut self) {
+        while self.outbound.bytes_remaining() == 0 {
+            if let VerifyAction::Read(reader) = self.verify() {
+                self.outbound.hashed(reader.run().unwrap());
+            }
+            self.exchange();
+        }
+    }
+}
+
+#[test]
+fn a_block_that_differs_is_repaired_while_the_verification_is_still_under_way() {
+    let mut pair = Pair::with_damaged_standby();
+    pair.find_damage();
+    let owner = Arc::clone(&pair.owner);
+    let mut request = pin!(owner.wait_for_standby(true));
+    assert!(request.as_mut().now_or_never().is_none());
+
+    (0..3).for_each(|_| pair.exchange());
+    assert!(request.now_or_never().is_some(), "the guest still waits");
+    assert!(!pair.outbound.is_sync_wait_overdue());
+}
+
+#[test]
+fn a_wait_for_a_standby_that_cannot_catch_up_becomes_overdue_but_is_not_answered() {
+    let mut pair = Pair::with_damaged_standby();
+    pair.pace.may_copy = false;
+    pair.find_damage();
+    (0..50).for_each(|_| pair.exchange());
+    assert!(!pair.outbound.is_sync_wait_overdue(), "no guest is waiting yet");
+
+    let owner = Arc::clone(&pair.owner);
+    let mut request = pin!(owner.wait_for_standby(true));
+    assert!(request.as_mut().now_or_never().is_none());
+    (0..25).for_each(|_| pair.exchange());
+    assert_eq!(pair.outbound.silence(pair.now), Duration::ZERO);
+    assert!(pair.outbound.is_sync_wait_overdue());
+    assert!(request.as_mut().now_or_never().is_none(), "only a won epoch may release the guest");
+
+    pair.owner.lockstep().release();
+    pair.pace.may_copy = true;
+    (0..4).for_each(|_| pair.exchange());
+    assert!(pair.outbound.is_level() && !pair.outbound.is_sync_wait_overdue());
+}
+
+#[test]
+fn a_verification_leaves_out_only_the_blocks_that_were_written_during_their_step() {
+    let mut pair = Pair::with_damaged_standby();
+    let mut offset = BLOCK_BYTES;
+    let comparison = loop {
+        match pair.verify() {
+            VerifyAction::Wait => {}
+            VerifyAction::Read(reader) => {
+                pair.outbound.hashed(reader.run().unwrap());
+                pair.owner.edit(&Edit::Data { offset, data: vec![3; 512].into() }).unwrap();
+                pair.owner.commit().unwrap();
+                offset += MIB;
+            }
+            VerifyAction::Finish(comparison) => break comparison,
+        }
+        pair.exchange();
+    };
+    assert_eq!(comparison.bytes_different, BLOCK_BYTES);
+    assert_eq!(comparison.bytes_compared, DISK_BYTES - DISK_BYTES / MIB * BLOCK_BYTES);
+}
