@@ -157,10 +157,11 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             // A guest may be waiting for a point, unless it ends a catch-up.
             let is_quick = match message {
                 Message::Point { .. } => !std::mem::take(&mut is_catching_up),
-                Message::Ping | Message::Checkpoint(_) | Message::Prepare(_) | Message::Go(_) => {
-                    true
+                Message::Ping | Message::Checkpoint(_) | Message::Prepare(_) => true,
+                // The sync at "go" may be slow, and the sender must not take that for silence.
+                Message::Start { .. } | Message::Blocks(_) | Message::CatchUp | Message::Go(_) => {
+                    false
                 }
-                Message::Start { .. } | Message::Blocks(_) | Message::CatchUp => false,
             };
             is_catching_up |= matches!(message, Message::CatchUp);
             let apply =

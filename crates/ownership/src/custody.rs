@@ -63,8 +63,11 @@ pub enum Event {
     StandbyCaughtUp { standby: CopyId, at: Position },
     /// Owner: guests must not wait for the standby any longer.
     StandbyLost,
-    /// Standby: the record asks for a promotion, this copy is current, and the owner is silent.
-    OwnerSilent { from: Epoch, id: MoveId },
+    /// Standby: the record asks for a promotion, and the owner is silent or slow to hand over.
+    OwnerSilent { from: Epoch },
+    /// Standby: it has fenced `from`, made all that it holds durable, and is still current.
+    /// Only now is it known whether a failed sync has dropped writes that it had acknowledged.
+    OwnerFenced { from: Epoch, id: MoveId, lost_writes: bool },
     /// Rebuilt copy: it durably equals the point that the standby had once it had fenced this epoch.
     Rebuilt(Epoch),
 }
@@ -190,13 +193,18 @@ impl Custody {
             (Gate::Open, Event::StandbyLost) if !self.is_asking_for_epoch() => {
                 self.claim(self.memory.won)
             }
-            (Gate::Closed, Event::OwnerSilent { from, id })
-                if idle && self.memory.won == Epoch::UNBORN =>
+            (Gate::Closed, Event::OwnerSilent { from })
+                if idle && self.memory.won == Epoch::UNBORN && self.memory.fence <= from =>
             {
-                self.memory.fence = self.memory.fence.max(from.next());
+                self.memory.fence = from.next();
                 self.memory.asked = self.memory.asked.max(from.next());
-                let seize = Change::Seize { copy, from, id, lost_writes: self.lost_writes };
-                [vec![Action::Remember(self.memory)], self.ask(seize)].concat()
+                vec![Action::Remember(self.memory)]
+            }
+            (Gate::Closed, Event::OwnerFenced { from, id, lost_writes })
+                if idle && self.memory.won == Epoch::UNBORN && self.memory.fence > from =>
+            {
+                self.lost_writes |= lost_writes;
+                self.ask(Change::Seize { copy, from, id, lost_writes: self.lost_writes })
             }
 
             (Gate::Closed, Event::Rebuilt(from)) if self.accepts_stream(from) => {
@@ -215,6 +223,7 @@ impl Custody {
                 | Event::StandbyCaughtUp { .. }
                 | Event::StandbyLost
                 | Event::OwnerSilent { .. }
+                | Event::OwnerFenced { .. }
                 | Event::Rebuilt(_),
             ) => Vec::new(),
         }

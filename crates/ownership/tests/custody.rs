@@ -1,8 +1,8 @@
 //! Corners of one copy's state machine that the model reaches late, or not at all.
 
 use tidewater_ownership::{
-    Action, Change, CopyId, Custody, DiskId, Epoch, Event, Holder, Memory, Origin, Position,
-    Record, Standing,
+    Action, Change, CopyId, Custody, DiskId, Epoch, Event, Holder, Memory, MoveId, Origin,
+    Position, Record, Standing,
 };
 
 const OWNER: CopyId = CopyId(1);
@@ -88,4 +88,16 @@ fn an_epoch_that_a_copy_never_asked_for_proves_a_rollback() {
     let mut custody = restarted(false);
     assert_eq!(custody.step(Event::Saw(record(2)))[0], Action::Refuse);
     assert_eq!(custody.memory().standing, Standing::Quarantined);
+}
+
+#[test]
+fn a_standby_admits_the_writes_that_it_finds_lost_while_it_fences_the_owner() {
+    let from = Epoch(1);
+    let fenced = Event::OwnerFenced { from, id: MoveId(1), lost_writes: true };
+    let mut custody = Custody::new(CopyId(2), 512, Memory::default(), false);
+    assert_eq!(custody.step(fenced.clone()), [], "the fence comes first");
+
+    let actions = custody.step(Event::OwnerSilent { from });
+    assert!(matches!(actions[..], [Action::Remember(Memory { fence: Epoch(2), .. })]));
+    assert!(matches!(swap(custody.step(fenced)), Change::Seize { lost_writes: true, .. }));
 }

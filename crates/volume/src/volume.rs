@@ -183,9 +183,10 @@ impl Volume {
         self.state.get().memory
     }
 
-    /// Whether acknowledged, unflushed writes may have been lost before this copy was opened.
+    /// Whether acknowledged, unflushed writes may have been lost, before this copy was opened or
+    /// through a failed sync since.
     pub fn lost_writes(&self) -> bool {
-        self.lost_writes
+        self.lost_writes || self.state.get().cache == Cache::Lost
     }
 
     pub fn activity(&self) -> Activity {

@@ -1,6 +1,7 @@
 //! Histories that broke other block mirrors, or this one. The world checks each step's promises.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use tidewater_mirror::{Inbound, Item, Outbound, Pace, Step};
@@ -311,4 +312,28 @@ fn a_command_to_say_go_that_outlives_its_epoch_is_dropped() {
         assert_eq!(world.volume(None).identity().copy, source);
         world.hand_over(Destination);
     });
+}
+
+#[test]
+fn a_standby_whose_journal_fails_to_sync_admits_it_if_an_acknowledged_point_is_gone() {
+    let losses = AtomicUsize::new(0);
+    tell(|world| {
+        world.converge(Standby);
+        let standby = Arc::clone(world.volume(Some(Standby)));
+        let replica = standby.replica();
+        let mut point = replica.point().expect("the standby has been seeded");
+        point.position.sequence += 1;
+        replica.apply(Edit::Data { offset: 0, data: vec![7; 4096].into() }).expect("it is sound");
+        replica.commit(point, false).expect("the disk is sound");
+        assert!(!standby.lost_writes());
+
+        world.disk(Some(Standby)).arm(Fault::Error, 0);
+        assert!(replica.commit(point, true).is_err());
+        replica.settle().expect("the disk is sound again");
+        if replica.point() != Some(point) {
+            assert!(standby.lost_writes(), "a promotion would hide the loss");
+            losses.fetch_add(1, Ordering::Relaxed);
+        }
+    });
+    assert!(losses.into_inner() > 0, "no failed sync dropped the point");
 }

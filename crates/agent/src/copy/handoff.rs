@@ -15,8 +15,30 @@ use crate::context::Backoff;
 
 /// How long the gate may be closed before "go": at first, and after that has often been too short.
 const DRAIN_PATIENCE: Range<Duration> = Duration::from_millis(350)..Duration::from_secs(12);
-/// How long after "go" the source waits before it asks for the disk back.
-const VERDICT_PATIENCE: Duration = Duration::from_millis(2200);
+/// How long after "go" the source waits before it asks for the disk back: at first, and after that
+/// has often been too short.
+const VERDICT_PATIENCE: Range<Duration> = Duration::from_millis(2200)..Duration::from_secs(20);
+
+/// Why one attempt at a handoff ended with the disk still at its source.
+#[derive(Debug, thiserror::Error)]
+enum HandoffAbort {
+    #[error("the source cannot reach a controller: {0}")]
+    NoController(String),
+    #[error("the source cannot store the destination's name: {0}")]
+    SaveTarget(std::io::Error),
+    #[error("the stream to the destination ended or fell behind")]
+    StreamEnded,
+    #[error("the move or the disk's epoch changed")]
+    Superseded,
+    #[error("the source's own disk did not finish the guest's writes within {0:?}")]
+    DrainTimedOut(Duration),
+    #[error("the source cannot write the guest's last writes to its image: {0}")]
+    Drain(std::io::Error),
+    #[error("the destination did not take the disk within {0:?}")]
+    CommitTimedOut(Duration),
+    #[error("the destination could not take the disk")]
+    CommitRefused,
+}
 
 /// Starts on the record's move, if that is new.
 pub(super) fn align(copy: &Arc<Copy>, record: &Record) {
@@ -40,9 +62,17 @@ pub(super) fn align(copy: &Arc<Copy>, record: &Record) {
         mirror: Arc::clone(&mirror),
         bytes_before,
         drain_patience: DRAIN_PATIENCE.start,
+        verdict_timeouts: 0,
     };
-    *departure =
-        Some(Departure { id, to, mirror, bytes_before, is_switching: false, handed_over: None });
+    *departure = Some(Departure {
+        id,
+        to,
+        mirror,
+        bytes_before,
+        is_switching: false,
+        handed_over: None,
+        error: None,
+    });
     copy.spawn(handoff.run().instrument(tracing::info_span!("move", %id)));
 }
 
@@ -66,6 +96,7 @@ struct Handoff {
     mirror: Arc<Mirror>,
     bytes_before: u64,
     drain_patience: Duration,
+    verdict_timeouts: u32,
 }
 
 impl Handoff {
@@ -75,7 +106,11 @@ impl Handoff {
         while let Some(job) = self.job() {
             self.copy.context.report_due.notify_one();
             if status.borrow_and_update().is_level && !job.held {
-                self.attempt().await;
+                if let Err(reason) = self.attempt().await {
+                    tracing::warn!(%reason, "the handoff was given up");
+                    let error = format!("the last handoff was given up, because {reason}");
+                    self.update(|departure| departure.error = Some(error));
+                }
                 backoff.pause().await;
                 continue;
             }
@@ -93,36 +128,41 @@ impl Handoff {
         (is_ours && !self.copy.volume.gate().is_refusing()).then_some(job)
     }
 
-    async fn attempt(&mut self) -> Option<()> {
+    async fn attempt(&mut self) -> Result<(), HandoffAbort> {
         let (copy, mirror) = (&Arc::clone(&self.copy), Arc::clone(&self.mirror));
         // All that can be done while the guest runs is done first. Both ends check that they can
         // reach a controller, since a closed gate opens only through one.
         let epoch = copy.volume.memory().won;
-        copy.news.learn(copy.context.locate(&copy.volume.identity().name).await.ok()?);
-        let (volume, rival) = (Arc::clone(&copy.volume), self.job()?.to.host);
+        let located = copy.context.locate(&copy.volume.identity().name).await;
+        copy.news.learn(located.map_err(|error| HandoffAbort::NoController(error.to_string()))?);
+        let (volume, rival) =
+            (Arc::clone(&copy.volume), self.job().ok_or(HandoffAbort::Superseded)?.to.host);
         let noted = unblock(move || volume.note_rival(rival));
         let (noted, prepared) = tokio::join!(noted, mirror.prepare(epoch));
-        noted.ok().and(prepared)?;
-        let (job, record) = (self.job()?, copy.news.record()?);
+        noted.map_err(HandoffAbort::SaveTarget)?;
+        prepared.ok_or(HandoffAbort::StreamEnded)?;
+        let (job, record) = self.job().zip(copy.news.record()).ok_or(HandoffAbort::Superseded)?;
 
         let mut status = mirror.status();
         let squeezed = tokio::select! {
-            squeezed = mirror.squeeze() => squeezed?,
-            () = async { drop(status.wait_for(|status| !status.is_level).await) } => return None,
+            squeezed = mirror.squeeze() => squeezed.ok_or(HandoffAbort::StreamEnded)?,
+            () = async { drop(status.wait_for(|status| !status.is_level).await) } => {
+                return Err(HandoffAbort::StreamEnded);
+            }
         };
         crash::point("source-before-drain");
         if copy.volume.memory().won != epoch
             || !copy.handle(Event::Switch).await.contains(&Action::Drain)
         {
-            return None;
+            return Err(HandoffAbort::Superseded);
         }
         // From here the gate is closed, and every way out ends in a verdict or in giving up.
         let closed_at = Instant::now();
         self.update(|departure| departure.is_switching = true);
         let verdict = self.switch(&record, &job, epoch, closed_at, squeezed).await;
-        if let Some(record) = verdict {
+        if let Ok(record) = &verdict {
             copy.news.overhear(record.clone());
-            copy.handle(Event::Saw(record)).await;
+            copy.handle(Event::Saw(record.clone())).await;
         }
         copy.handle(Event::GaveUp).await;
         let is_back = copy.volume.gate().decided().await;
@@ -140,7 +180,7 @@ impl Handoff {
         });
         // Whoever waits for the move is held back until the controller has this tally.
         copy.context.report_due.notify_one();
-        Some(())
+        if is_back { Err(verdict.err().unwrap_or(HandoffAbort::Superseded)) } else { Ok(()) }
     }
 
     async fn switch(
@@ -150,7 +190,7 @@ impl Handoff {
         epoch: Epoch,
         closed_at: Instant,
         squeezed: impl Sized,
-    ) -> Option<Record> {
+    ) -> Result<Record, HandoffAbort> {
         let (copy, mirror) = (&Arc::clone(&self.copy), Arc::clone(&self.mirror));
         let volume = Arc::clone(&copy.volume);
         let drained = async {
@@ -159,30 +199,43 @@ impl Handoff {
         };
         let Ok(committed) = timeout(self.drain_patience, drained).await else {
             // It is this host's own disk that is slow, and the guest waits for that in any case.
-            self.drain_patience = DRAIN_PATIENCE.end.min(2 * self.drain_patience);
-            return None;
+            let waited = self.drain_patience;
+            self.drain_patience = DRAIN_PATIENCE.end.min(2 * waited);
+            return Err(HandoffAbort::DrainTimedOut(waited));
         };
-        committed.ok()?;
+        committed.map_err(HandoffAbort::Drain)?;
         drop(squeezed);
         crash::point("source-before-go");
         if !mirror.status().borrow().is_level
             || !copy.handle(Event::Drained).await.contains(&Action::SayGo(epoch))
         {
-            return None;
+            return Err(HandoffAbort::StreamEnded);
         }
         let successor = record.is_promotion(job).then_some(job.successor);
-        let (heir, verdict) =
-            mirror.go(self.id, epoch, closed_at.elapsed(), self.bytes_before, successor)?;
+        let (heir, verdict) = mirror
+            .go(self.id, epoch, closed_at.elapsed(), self.bytes_before, successor)
+            .ok_or(HandoffAbort::StreamEnded)?;
         *copy.heir.lock() = heir;
         let mut news = copy.news.subscribe();
         let has_ended =
             news.wait_for(|news| news.as_ref().is_some_and(|it| it.record.moving.is_none()));
+        // One timeout may be a passing stall. From the second on, the destination is taken to be slow.
+        let factor = 2_u32.saturating_pow(self.verdict_timeouts.saturating_sub(1));
+        let patience = VERDICT_PATIENCE.start.saturating_mul(factor).min(VERDICT_PATIENCE.end);
         tokio::select! {
             biased;
-            verdict = timeout(VERDICT_PATIENCE, verdict) => {
-                believe(&verdict.ok()?.ok()?, &*copy.news.record()?, job, epoch)
+            verdict = timeout(patience, verdict) => {
+                let Ok(verdict) = verdict else {
+                    self.verdict_timeouts += 1;
+                    return Err(HandoffAbort::CommitTimedOut(patience));
+                };
+                let verdict = verdict.map_err(|_| HandoffAbort::StreamEnded)?;
+                let known = copy.news.record().ok_or(HandoffAbort::Superseded)?;
+                believe(&verdict, &known, job, epoch).ok_or(HandoffAbort::CommitRefused)
             }
-            () = async { drop(has_ended.await) } => copy.news.record().map(Arc::unwrap_or_clone),
+            () = async { drop(has_ended.await) } => {
+                copy.news.record().map(Arc::unwrap_or_clone).ok_or(HandoffAbort::Superseded)
+            }
         }
     }
 

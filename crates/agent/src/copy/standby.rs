@@ -90,7 +90,12 @@ pub(super) async fn seize_if_asked(copy: Arc<Copy>) {
             let volume = Arc::clone(&copy.volume);
             if unblock(move || volume.track_only(&[])).await.is_ok() {
                 tracing::warn!(epoch = %from, "the owner is silent; fencing it");
-                copy.handle(Event::OwnerSilent { from, id }).await;
+                copy.handle(Event::OwnerSilent { from }).await;
+                // Fencing reads the journal again, and may find that points are gone.
+                if is_current(&copy) {
+                    let lost_writes = copy.volume.lost_writes();
+                    copy.handle(Event::OwnerFenced { from, id, lost_writes }).await;
+                }
             }
         }
         sleep(TICK).await;

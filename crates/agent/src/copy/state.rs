@@ -79,6 +79,8 @@ pub(super) struct Departure {
     pub bytes_before: u64,
     pub is_switching: bool,
     pub handed_over: Option<(Instant, Tally)>,
+    /// Why the last attempt at a handoff was given up.
+    pub error: Option<String>,
 }
 
 /// The stream that is writing to this replica.

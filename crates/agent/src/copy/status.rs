@@ -108,7 +108,8 @@ impl Copy {
         meters: &mut Meters,
         now: Instant,
     ) -> Option<MoveReport> {
-        let Departure { id, to, mirror, bytes_before, is_switching, handed_over } = departure;
+        let Departure { id, to, mirror, bytes_before, is_switching, handed_over, error } =
+            departure;
         let (gauges, status) = (mirror.gauges(), *mirror.status().borrow());
         let is_held = self.news.record()?.moving.as_ref().is_some_and(|job| job.held);
         let bytes_sent = gauges.bytes_sent.saturating_sub(*bytes_before);
@@ -143,7 +144,7 @@ impl Copy {
             is_yielding: gauges.is_yielding,
             peer_silent_seconds: now.saturating_duration_since(gauges.heard_at).as_secs_f64(),
             dirty_map: view.map(|view| view.map(MAP_SLICES)).unwrap_or_default(),
-            error: self.stream_error(to.copy, &gauges, status),
+            error: self.stream_error(to.copy, &gauges, status).or_else(|| error.clone()),
         })
     }
 

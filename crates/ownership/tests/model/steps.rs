@@ -56,7 +56,8 @@ pub(crate) enum News {
     GaveUp,
     StandbyCaughtUp(CopyId, Epoch),
     StandbyLost,
-    OwnerSilent(Epoch, MoveId),
+    OwnerSilent(Epoch),
+    OwnerFenced(Epoch, MoveId),
     Rebuilt(Epoch),
 }
 
@@ -80,7 +81,8 @@ impl World {
                 Event::StandbyCaughtUp { standby, at: Position { epoch, sequence: 0 } }
             }
             News::StandbyLost => Event::StandbyLost,
-            News::OwnerSilent(from, id) => Event::OwnerSilent { from, id },
+            News::OwnerSilent(from) => Event::OwnerSilent { from },
+            News::OwnerFenced(from, id) => Event::OwnerFenced { from, id, lost_writes: false },
             News::Rebuilt(from) => Event::Rebuilt(from),
         }
     }
@@ -147,7 +149,8 @@ impl World {
                 && record.standby.as_ref().is_some_and(|it| it.in_sync_from.is_some())
                 && !self.is_behind_witness(scenario, copy)
             {
-                news.push(News::OwnerSilent(record.epoch, job.id));
+                news.push(News::OwnerSilent(record.epoch));
+                news.push(News::OwnerFenced(record.epoch, job.id));
             }
         }
         steps.extend(news.into_iter().map(|news| Step::Tell(copy, news)));

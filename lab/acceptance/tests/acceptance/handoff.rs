@@ -126,3 +126,27 @@ fn the_destination_stalls_before_its_swap() -> Result<()> {
 fn the_destination_stalls_after_its_swap() -> Result<()> {
     stalls_at(DESTINATION, "destination-after-swap")
 }
+
+#[test]
+fn a_destination_whose_sync_is_always_slow_is_reported_and_then_waited_for() -> Result<()> {
+    story(|cluster| {
+        let guest = cluster.small_disk("db", SOURCE)?;
+        let id = cluster.hold("db", DESTINATION)?.id;
+        let slow_down = || cluster.node(DESTINATION).stall_at("destination-before-sync", STALL);
+        slow_down()?;
+        cluster.cli().move_complete(&id, &[])?;
+
+        let mut errors = Vec::new();
+        wait_until("the move to complete", PATIENCE, || {
+            slow_down()?;
+            let job = cluster.cli().move_show(&id)?;
+            errors.extend(job.error);
+            Ok(job.state == MoveState::Completed)
+        })?;
+        let is_explained =
+            errors.iter().any(|error| error.contains("did not take the disk within"));
+        ensure!(is_explained, "the move never said why it was tried again: {errors:?}");
+        ensure!(cluster.cli().move_show(&id)?.error.is_none(), "a completed move has an error");
+        cluster.ensure_owner("db", DESTINATION, &guest)
+    })
+}
