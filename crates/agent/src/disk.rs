@@ -197,7 +197,9 @@ impl Disk {
         let source = if let Origin::Recovery { from } = record.origin { find(from) } else { None };
         unblock(move || match (&record.origin, source) {
             (Origin::Zeroes, _) => shelf.create_empty(&record, id),
-            (Origin::Import { path, .. }, _) => shelf.import(&record, id, path),
+            (Origin::Import { path, is_declared_raw, .. }, _) => {
+                shelf.import(&record, id, path, *is_declared_raw)
+            }
             (Origin::Recovery { .. }, Some(source)) => shelf.recover(&record, id, &source.volume),
             (Origin::Recovery { .. }, None) => {
                 Err(io::Error::other("the copy to recover from is gone"))

@@ -12,6 +12,7 @@ mod frozen;
 pub mod greeting;
 mod guests;
 mod host;
+mod import;
 mod meter;
 mod metrics;
 mod orders;

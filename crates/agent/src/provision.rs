@@ -1,19 +1,19 @@
 //! Makes, opens and deletes the directories of copies. Everything here blocks.
 
 use std::io::{Seek, SeekFrom};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
 use tidewater_api::agent::{IMAGE_FILE, copy_directory};
-use tidewater_device::{DISK_BYTES_MAX, SECTOR_BYTES};
 use tidewater_mirror::Heir;
 use tidewater_ownership::{CopyId, Epoch, Record};
 use tidewater_volume::storage::{Directory, LocalDirectory};
 use tidewater_volume::{Edit, Identity, Volume, pieces};
 
 use crate::context::Context;
+use crate::import::ImportPolicy;
 
 /// The copies' directories under one `--data`.
 #[derive(Clone, Debug)]
@@ -77,47 +77,25 @@ impl Shelf {
     }
 
     /// Adopts an operator's image in place.
-    pub(crate) fn import(&self, record: &Record, copy: CopyId, path: &Path) -> io::Result<Volume> {
-        let (config, shown) = (&self.0.config, path.display());
-        let image = fs::canonicalize(path);
-        let is_anywhere = !self.0.security.is_tls();
-        let allowed =
-            config.allow_import.iter().filter_map(|directory| fs::canonicalize(directory).ok());
-        let is_under = |directory: PathBuf| image.as_deref().unwrap_or(path).starts_with(directory);
-        if !is_anywhere && !allowed.into_iter().any(is_under) {
-            return Err(refuse(format!(
-                "{shown} is outside the directories that {} may import from; start its agent with \
-                 --allow-import DIR",
-                config.name
-            )));
-        }
-        let image = image.map_err(|error| {
-            refuse(format!("cannot import {shown} on {}: {error}", config.name))
+    pub(crate) fn import(
+        &self,
+        record: &Record,
+        copy: CopyId,
+        path: &Path,
+        is_declared_raw: bool,
+    ) -> io::Result<Volume> {
+        let config = &self.0.config;
+        let policy = ImportPolicy {
+            allowed: self.0.security.is_tls().then_some(&config.allow_import),
+            own_copies: &Self::root(&config.data),
+            copies: &self.list()?,
+        };
+        let image = policy.check(path, is_declared_raw).map_err(|error| {
+            refuse(format!("cannot import {} on {}: {error}", path.display(), config.name))
         })?;
-        let file = fs::symlink_metadata(&image)?;
-        if !file.is_file() || image.starts_with(Self::root(&config.data)) {
-            return Err(refuse(format!(
-                "{shown} must be a regular file, and none of the agent's own"
-            )));
-        }
-        if file.len() == 0
-            || !file.len().is_multiple_of(SECTOR_BYTES)
-            || file.len() > DISK_BYTES_MAX
-        {
-            let bytes = file.len();
-            return Err(refuse(format!(
-                "{shown} has {bytes} bytes; a disk has a multiple of 512, from 512 to 64T"
-            )));
-        }
-        let is_same = |other: &fs::Metadata| (other.dev(), other.ino()) == (file.dev(), file.ino());
-        let imported = self.list()?.into_iter().filter(|other| other.image.is_absolute());
-        if let Some(other) =
-            imported.into_iter().find(|it| fs::metadata(&it.image).is_ok_and(|it| is_same(&it)))
-        {
-            return Err(refuse(format!("{shown} already holds a copy of disk {}", other.name)));
-        }
-        let identity = Identity { disk: record.id, name: record.name.clone(), copy, image };
-        Volume::create(Arc::new(self.clear(copy)?), &identity, file.len())
+        let identity =
+            Identity { disk: record.id, name: record.name.clone(), copy, image: image.path };
+        Volume::create(Arc::new(self.clear(copy)?), &identity, image.size_bytes)
     }
 
     /// A new disk with the bytes of `source`: a standby's point, or a former owner's image.

@@ -54,6 +54,9 @@ pub enum Origin {
     Import {
         copy: CopyId,
         path: PathBuf,
+        /// The operator has said that the file is raw, even if it looks like another format.
+        #[serde(default)]
+        is_declared_raw: bool,
     },
     /// A standby's point or a stale copy of another disk, on the same host.
     Recovery {
@@ -269,7 +272,7 @@ impl Record {
     /// The image's path, if `copy` adopted a file of the operator's.
     pub fn imported_path(&self, copy: CopyId) -> Option<&PathBuf> {
         match &self.origin {
-            Origin::Import { copy: adopter, path } if *adopter == copy => Some(path),
+            Origin::Import { copy: adopter, path, .. } if *adopter == copy => Some(path),
             _ => None,
         }
     }

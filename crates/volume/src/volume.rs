@@ -15,7 +15,7 @@ use crate::image::Image;
 use crate::lockstep::Lockstep;
 use crate::replica::Replica;
 use crate::state::{Cache, Identity, State, StateFile};
-use crate::storage::{Directory, Slot};
+use crate::storage::{Directory, File, Slot};
 use crate::tracking::{Brake, Tracker};
 use crate::waits::Waits;
 
@@ -68,7 +68,7 @@ impl Volume {
         identity: &Identity,
         size_bytes: u64,
     ) -> io::Result<Self> {
-        let image = match directory.open(&identity.image)? {
+        let image = match open_image(&*directory, identity)? {
             Some(image) => image,
             None if identity.image.is_relative() => directory.create(&identity.image)?,
             None => return Err(io::ErrorKind::NotFound.into()),
@@ -97,7 +97,7 @@ impl Volume {
         directory.sync()?;
         let state = Arc::new(StateFile::open(&*directory)?);
         let State { size_bytes, cache, .. } = state.get();
-        let file = directory.open(&identity.image)?;
+        let file = open_image(&*directory, &identity)?;
         let Some(file) = file.filter(|file| file.length().is_ok_and(|bytes| bytes >= size_bytes))
         else {
             let image = identity.image.display();
@@ -364,4 +364,16 @@ fn cache_of(directory: &dyn Directory, identity: &Identity) -> Cache {
     let image = directory.cache_identity(&identity.image);
     let stage = directory.cache_identity(Path::new(IDENTITY_FILE));
     image.zip(stage).map_or(Cache::Lost, |(image, stage)| Cache::Held(image ^ stage.rotate_left(1)))
+}
+
+/// Opens a copy's image. An imported image is also locked, because other programs know its path.
+fn open_image(directory: &dyn Directory, identity: &Identity) -> io::Result<Option<Arc<dyn File>>> {
+    let Some(file) = directory.open(&identity.image)? else { return Ok(None) };
+    if identity.image.is_absolute() {
+        file.lock_for(identity.copy).map_err(|error| {
+            let image = identity.image.display();
+            io::Error::new(error.kind(), format!("cannot lock {image}: {error}"))
+        })?;
+    }
+    Ok(Some(file))
 }

@@ -192,6 +192,9 @@ pub struct ImportDisk {
     #[schema(value_type = String)]
     pub host: HostName,
     pub vm: Option<String>,
+    /// Takes the file as raw, even if it looks like qcow2 or another image format.
+    #[serde(default)]
+    pub is_declared_raw: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

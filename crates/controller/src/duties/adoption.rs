@@ -193,7 +193,7 @@ fn retirement(cluster: &Cluster, holder: Holder, copy: &CopyReport, discard: boo
 /// For a disk that was made after the backup.
 fn recreate(cluster: &Cluster, owner: Holder, copy: &CopyReport) -> Edit {
     let origin = match copy.imported_path.clone() {
-        Some(path) => Origin::Import { copy: copy.copy, path },
+        Some(path) => Origin::Import { copy: copy.copy, path, is_declared_raw: false },
         None => Origin::Zeroes,
     };
     let mut record = Record::new(copy.disk, copy.name.clone(), copy.size_bytes, origin, owner);

@@ -43,12 +43,13 @@ async fn import_disk(
     Extension(caller): Extension<Caller>,
     Json(request): Json<ImportDisk>,
 ) -> Reply<Disk> {
-    let ImportDisk { name, path, host, vm } = request;
+    let ImportDisk { name, path, host, vm, is_declared_raw } = request;
     if !path.is_absolute() || path.as_os_str().len() > PATH_BYTES_MAX {
         return Err(Failure::invalid(format!("give the image's absolute path on {host}")));
     }
     let owner = new_holder(&host);
-    let record = conceive(name, 0, Origin::Import { copy: owner.copy, path }, owner, vm)?;
+    let origin = Origin::Import { copy: owner.copy, path, is_declared_raw };
+    let record = conceive(name, 0, origin, owner, vm)?;
     bear(&controller, &caller, &record).await.map(Json)
 }
 

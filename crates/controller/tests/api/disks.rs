@@ -59,8 +59,13 @@ async fn a_disk_that_its_host_cannot_make_leaves_no_trace(cluster: Cluster) {
     cluster.agents["ash"].script(|report| {
         report.copies.iter_mut().for_each(|copy| copy.error = Some("no such file".to_owned()));
     });
-    let import =
-        ImportDisk { name: name("db"), path: "/images/db".into(), host: name("ash"), vm: None };
+    let import = ImportDisk {
+        name: name("db"),
+        path: "/images/db".into(),
+        host: name("ash"),
+        vm: None,
+        is_declared_raw: false,
+    };
     assert_refused(cluster.client.import_disk(&import).await, "no such file");
     assert_eq!(cluster.client.disks(&DiskFilter::default()).await.unwrap(), []);
 }

@@ -27,6 +27,10 @@ pub(crate) enum DiskCommand {
         /// The image, under one of that agent's --allow-import directories
         #[arg(long, value_name = "FILE")]
         path: PathBuf,
+        /// Declare that the file is raw, even if it looks like qcow2 or another format. Use this
+        /// when a guest has written such a header to its own disk
+        #[arg(long, value_parser = ["raw"])]
+        format: Option<String>,
         #[command(flatten)]
         home: Home,
     },
@@ -111,8 +115,14 @@ impl DiskCommand {
                 let request = CreateDisk { name: disk, size_bytes: size, host, vm };
                 output.show(&client.create_disk(&request).await?)
             }
-            Self::Import { disk, path, home: Home { host, vm } } => {
-                let request = ImportDisk { name: disk, path: path::absolute(path)?, host, vm };
+            Self::Import { disk, path, format, home: Home { host, vm } } => {
+                let request = ImportDisk {
+                    name: disk,
+                    path: path::absolute(path)?,
+                    host,
+                    vm,
+                    is_declared_raw: format.is_some(),
+                };
                 output.show(&client.import_disk(&request).await?)
             }
             Self::Show { disk } => output.show(&client.disk(&disk).await?),

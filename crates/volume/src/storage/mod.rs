@@ -14,8 +14,10 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
+use tidewater_ownership::CopyId;
+
 pub use limits::Limits;
-pub use local::LocalDirectory;
+pub use local::{ImportedFile, LocalDirectory, OtherUsers};
 pub use records::{Reader, Writer};
 pub use slot::Slot;
 
@@ -81,6 +83,12 @@ pub trait File: Debug + Send + Sync {
     /// Call once `data` has been written. If the device was taking those bytes meanwhile, it may
     /// have half a sector of them, so they are made durable. An error is a sync's.
     fn mend(&self, _data: &[u8], _offset: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Keeps QEMU, and every copy but `copy`, from writing to an imported image for as long as this
+    /// file is open. Fails with `ResourceBusy` if one of them is using the image already.
+    fn lock_for(&self, _copy: CopyId) -> io::Result<()> {
         Ok(())
     }
 

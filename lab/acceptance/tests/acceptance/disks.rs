@@ -21,6 +21,7 @@ fn an_image_is_imported_in_place_and_outlives_its_disk(cluster: &Cluster) -> Res
     let file = File::create(&path)?;
     file.set_len(GIB + 512)?;
     file.write_all_at(&[7; 1024], GIB - 512)?;
+    drop(file);
 
     let disk = cluster.cli().disk_import("db", &path, "ash")?;
     assert_eq!((disk.size_bytes, &disk.copies[0].path), (GIB + 512, &path));

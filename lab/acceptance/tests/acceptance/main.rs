@@ -28,6 +28,7 @@ mod full_disks;
 mod handoff;
 mod holding;
 mod hosts;
+mod imports;
 mod monitoring;
 mod moves;
 mod old_disks;

@@ -9,9 +9,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::fs::{Advice, FallocateFlags, SeekFrom};
 use rustix::io::{Errno, ReadWriteFlags};
+use tidewater_ownership::CopyId;
 
 use super::descriptors::Descriptors;
-use super::{cache, ring};
+use super::{cache, imported, ring};
 use crate::edit::{pieces, within};
 use crate::storage::{File, data_in};
 
@@ -218,6 +219,10 @@ impl File for LocalFile {
         let written =
             rustix::io::pwritev2(file, &[IoSlice::new(data)], offset, ReadWriteFlags::DSYNC)?;
         if written == data.len() { Ok(()) } else { file.sync_data() }
+    }
+
+    fn lock_for(&self, copy: CopyId) -> io::Result<()> {
+        imported::lock(&self.open.plain, copy)
     }
 
     fn prefetch(&self, bytes: Range<u64>) {

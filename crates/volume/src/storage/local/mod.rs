@@ -3,6 +3,7 @@
 mod cache;
 mod descriptors;
 mod file;
+mod imported;
 mod ring;
 
 use std::fs;
@@ -12,10 +13,10 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags};
-use rustix::io::Errno;
+use rustix::fs::{AtFlags, StatxFlags};
 
 use self::file::LocalFile;
+pub use self::imported::{ImportedFile, OtherUsers};
 use super::{Directory, File};
 
 /// `STATX_MNT_ID_UNIQUE`: a mount's number, never reused until the next boot. Linux 6.8 has it.
@@ -37,15 +38,15 @@ impl LocalDirectory {
 
 impl Directory for LocalDirectory {
     fn open(&self, name: &Path) -> io::Result<Option<Arc<dyn File>>> {
-        // An imported image's path was checked with its links resolved. None may appear later.
-        let resolve =
-            if name.is_absolute() { ResolveFlags::NO_SYMLINKS } else { ResolveFlags::empty() };
-        let flags = OFlags::RDWR | OFlags::CLOEXEC;
-        match rustix::fs::openat2(rustix::fs::CWD, self.0.join(name), flags, Mode::empty(), resolve)
-        {
-            Ok(file) => Ok(Some(Arc::new(LocalFile::new(file.into())))),
-            Err(Errno::NOENT) => Ok(None),
-            Err(error) => Err(error.into()),
+        let opened = if name.is_absolute() {
+            ImportedFile::open(name).map(ImportedFile::into_file)
+        } else {
+            fs::File::options().read(true).write(true).open(self.0.join(name))
+        };
+        match opened {
+            Ok(file) => Ok(Some(Arc::new(LocalFile::new(file)))),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error),
         }
     }
 

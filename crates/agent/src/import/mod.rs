@@ -1,0 +1,141 @@
+//! Decides whether a file may become a disk's image. Everything here blocks.
+
+mod format;
+
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+use tidewater_device::{DISK_BYTES_MAX, SECTOR_BYTES};
+use tidewater_ownership::DiskName;
+use tidewater_volume::Identity;
+use tidewater_volume::storage::{ImportedFile, OtherUsers};
+
+/// How long another program is given to close the file. A script that has just stopped a VM or
+/// deleted a disk imports the file at once, and closing takes milliseconds.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Why a file may not be imported. Each message is written to follow the file's name.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ImportError {
+    #[error(
+        "it is outside the directories that the host may import from; start its agent with \
+         --allow-import DIR"
+    )]
+    NotAllowed,
+    #[error("it must be a regular file, and none of the agent's own")]
+    NotAnImage,
+    #[error("it already holds a copy of disk {0}")]
+    AlreadyImported(DiskName),
+    #[error(
+        "it looks like a {0} image, and only raw images can be imported. Convert it with \
+         `qemu-img convert -f {0} -O raw`. If it is a raw image whose guest wrote that header, \
+         do not convert it: import it with --format raw"
+    )]
+    NotRaw(&'static str),
+    #[error("it has {0} bytes; a disk has a multiple of 512, from 512 to 64T")]
+    BadSize(u64),
+    #[error(
+        "it is in use: another process has it open. Shut down the VM or the program that uses it \
+         (`fuser -v FILE` names it), and try again"
+    )]
+    InUse,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// What a host knows that bears on an import.
+#[derive(Debug)]
+pub(crate) struct ImportPolicy<'a> {
+    /// The directories that images may come from. `None` allows every directory.
+    pub allowed: Option<&'a [PathBuf]>,
+    /// The directory of the agent's own copies.
+    pub own_copies: &'a Path,
+    /// The copies that this host has already.
+    pub copies: &'a [Identity],
+}
+
+/// A file that may be imported.
+#[derive(Debug)]
+pub(crate) struct CheckedImage {
+    /// The file's absolute path, with every symbolic link resolved.
+    pub path: PathBuf,
+    pub size_bytes: u64,
+}
+
+impl ImportPolicy<'_> {
+    /// Checks the file at `path`, and changes nothing in it. If the operator has declared that the
+    /// file is raw, its contents are not examined.
+    pub(crate) fn check(
+        &self,
+        path: &Path,
+        is_declared_raw: bool,
+    ) -> Result<CheckedImage, ImportError> {
+        let resolved = fs::canonicalize(path);
+        // This comes first, so that the answer does not tell which files exist elsewhere.
+        if !self.allows(resolved.as_deref().unwrap_or(path)) {
+            return Err(ImportError::NotAllowed);
+        }
+        let path = resolved?;
+        if !fs::symlink_metadata(&path)?.is_file() || path.starts_with(self.own_copies) {
+            return Err(ImportError::NotAnImage);
+        }
+        let image = ImportedFile::open(&path)?;
+        let metadata = image.file().metadata()?;
+        if let Some(copy) = self.copy_in(&metadata) {
+            return Err(ImportError::AlreadyImported(copy.name.clone()));
+        }
+        wait_until_unused(&image, &path)?;
+        let size_bytes = image.file().metadata()?.len();
+        if !is_declared_raw && let Some(format) = detect_format(image.file(), size_bytes)? {
+            return Err(ImportError::NotRaw(format));
+        }
+        if !(1..=DISK_BYTES_MAX).contains(&size_bytes) || !size_bytes.is_multiple_of(SECTOR_BYTES) {
+            return Err(ImportError::BadSize(size_bytes));
+        }
+        Ok(CheckedImage { path, size_bytes })
+    }
+
+    fn allows(&self, path: &Path) -> bool {
+        let contains_it =
+            |directory| fs::canonicalize(directory).is_ok_and(|found| path.starts_with(found));
+        self.allowed.is_none_or(|directories| directories.iter().any(contains_it))
+    }
+
+    /// Finds the copy whose imported image is this file, under any of the file's names.
+    fn copy_in(&self, file: &fs::Metadata) -> Option<&Identity> {
+        let is_same = |other: fs::Metadata| other.dev() == file.dev() && other.ino() == file.ino();
+        let mut imported = self.copies.iter().filter(|copy| copy.image.is_absolute());
+        imported.find(|copy| fs::metadata(&copy.image).is_ok_and(is_same))
+    }
+}
+
+fn wait_until_unused(image: &ImportedFile, path: &Path) -> Result<(), ImportError> {
+    let deadline = Instant::now() + CLOSE_TIMEOUT;
+    loop {
+        match image.other_users()? {
+            OtherUsers::None => return Ok(()),
+            OtherUsers::Unknown => {
+                tracing::warn!(
+                    path = %path.display(),
+                    "QEMU is not using this image, but the agent cannot tell whether another \
+                     program has it open. It can only for a local file that its own user owns"
+                );
+                return Ok(());
+            }
+            OtherUsers::Some if Instant::now() >= deadline => return Err(ImportError::InUse),
+            OtherUsers::Some => thread::sleep(CLOSE_POLL_INTERVAL),
+        }
+    }
+}
+
+fn detect_format(file: &fs::File, size_bytes: u64) -> io::Result<Option<&'static str>> {
+    let probe_bytes = size_bytes.min(format::PROBE_BYTES);
+    let mut head = vec![0; usize::try_from(probe_bytes).map_err(io::Error::other)?];
+    let mut tail = head.clone();
+    file.read_exact_at(&mut head, 0)?;
+    file.read_exact_at(&mut tail, size_bytes - probe_bytes)?;
+    Ok(format::detect(&head, &tail))
+}

@@ -1,0 +1,204 @@
+//! Opens and locks an imported image, which is a file that other programs can reach too.
+//!
+//! The locks follow QEMU's convention, so that QEMU and Tidewater keep out of each other's way.
+//! QEMU takes shared open-file-description locks on single bytes of an image. Byte `100 + N` says
+//! that the holder uses permission `N`, and byte `200 + N` says that the holder lets nobody else
+//! use it. Each program first takes its own locks and then looks for conflicting ones, so two
+//! programs that start at the same moment cannot both succeed.
+
+use std::fs;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::path::{Component, Path};
+
+use rustix::fs::{CWD, Mode, OFlags, openat};
+use tidewater_ownership::CopyId;
+
+// These numbers are from QEMU's block/file-posix.c and its `BLK_PERM_*` flags.
+const USES: i64 = 100;
+const FORBIDS: i64 = 200;
+const READ: i64 = 0;
+const WRITE: i64 = 1;
+const RESIZE: i64 = 3;
+
+/// Each copy locks one byte of this range, which its id selects. A copy that is opened again
+/// therefore does not conflict with itself, while a different copy of the same file does.
+const COPY_BYTES: Range<i64> = 1 << 60..1 << 61;
+
+/// The `fcntl` command that selects the signal for a lease. The `libc` crate lacks it.
+const F_SETSIG: libc::c_int = 10;
+/// NFS, CIFS and SMB2 refuse leases for reasons of their own, whether or not the file is open.
+const NETWORK_FILE_SYSTEMS: [i64; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
+
+/// An imported image, open for reading and writing.
+#[derive(Debug)]
+pub struct ImportedFile(fs::File);
+
+/// What the kernel can tell about other programs that have a file open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OtherUsers {
+    /// Nothing else has the file open.
+    None,
+    /// Another descriptor for the file is open, or a program holds a lock on it.
+    Some,
+    /// Nobody holds a lock, but the kernel does not say whether the file is open. It answers only
+    /// the file's owner, and only on a local file system.
+    Unknown,
+}
+
+impl ImportedFile {
+    /// Opens an absolute path, and fails if any part of it is a symbolic link. The path was checked
+    /// against `--allow-import` with its links resolved, so a link that appears later is an attack.
+    ///
+    /// The path is opened one component at a time. `openat2` could do this in one call, but
+    /// systemd's `RestrictSUIDSGID` and some container runtimes block that system call.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let is_resolved = |part| matches!(part, Component::RootDir | Component::Normal(_));
+        let (true, Some(parent), Some(name)) = (
+            path.is_absolute() && path.components().all(is_resolved),
+            path.parent(),
+            path.file_name(),
+        ) else {
+            let message = format!("{} is not a resolved path of a file", path.display());
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        };
+        let no_links = OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let directory_flags = no_links | OFlags::PATH | OFlags::DIRECTORY;
+        let mut directory = openat(CWD, "/", directory_flags, Mode::empty())?;
+        for part in parent.iter().skip(1) {
+            directory = openat(&directory, part, directory_flags, Mode::empty())?;
+        }
+        Ok(Self(openat(&directory, name, no_links | OFlags::RDWR, Mode::empty())?.into()))
+    }
+
+    /// The open file.
+    pub fn file(&self) -> &fs::File {
+        &self.0
+    }
+
+    pub(super) fn into_file(self) -> fs::File {
+        self.0
+    }
+
+    /// Finds out whether anything else has the file open, for reading or for writing.
+    pub fn other_users(&self) -> io::Result<OtherUsers> {
+        if is_locked_by_another(&self.0, 0..i64::MAX)? {
+            return Ok(OtherUsers::Some);
+        }
+        if NETWORK_FILE_SYSTEMS.contains(&rustix::fs::fstatfs(&self.0)?.f_type) {
+            return Ok(OtherUsers::Unknown);
+        }
+        // The kernel grants a write lease only on a file that nothing else has open. If a program
+        // opens the file during the lease, the holder gets a signal. The default, SIGIO, would end
+        // this process, whereas SIGURG is ignored.
+        fcntl(&self.0, F_SETSIG, libc::SIGURG)?;
+        match fcntl(&self.0, libc::F_SETLEASE, libc::F_WRLCK) {
+            Ok(()) => fcntl(&self.0, libc::F_SETLEASE, libc::F_UNLCK).map(|()| OtherUsers::None),
+            Err(error) => match error.raw_os_error() {
+                Some(libc::EAGAIN) => Ok(OtherUsers::Some),
+                Some(libc::EACCES | libc::EINVAL) => Ok(OtherUsers::Unknown),
+                _ => Err(error),
+            },
+        }
+    }
+}
+
+/// Keeps QEMU and other copies from writing to `file` until it is closed, and fails if one of them
+/// is writing already.
+///
+/// The locks do not announce that Tidewater itself writes. If they did, `qemu-img compare` and
+/// other read-only tools would refuse to open the image.
+pub(super) fn lock(file: &fs::File, copy: CopyId) -> io::Result<()> {
+    let own_byte = COPY_BYTES.start + copy.0.cast_signed().rem_euclid(COPY_BYTES.start);
+    let busy = |user: &str| io::Error::new(io::ErrorKind::ResourceBusy, user);
+    for byte in [USES + READ, FORBIDS + WRITE, FORBIDS + RESIZE, own_byte] {
+        match byte_lock(file, libc::F_OFD_SETLK, libc::F_RDLCK, byte..byte + 1) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                return Err(busy("another program has locked it"));
+            }
+            locked => locked?,
+        };
+    }
+    for byte in [USES + WRITE, USES + RESIZE] {
+        if is_locked_by_another(file, byte..byte + 1)? {
+            return Err(busy("QEMU has it open for writing"));
+        }
+    }
+    for bytes in [COPY_BYTES.start..own_byte, own_byte + 1..COPY_BYTES.end] {
+        if !bytes.is_empty() && is_locked_by_another(file, bytes)? {
+            return Err(busy("it is the image of another Tidewater disk"));
+        }
+    }
+    Ok(())
+}
+
+fn is_locked_by_another(file: &fs::File, bytes: Range<i64>) -> io::Result<bool> {
+    let conflict = byte_lock(file, libc::F_OFD_GETLK, libc::F_WRLCK, bytes)?;
+    Ok(libc::c_int::from(conflict.l_type) != libc::F_UNLCK)
+}
+
+/// Runs one of the `F_OFD_*` commands, and returns the lock as the kernel left it.
+fn byte_lock(
+    file: &fs::File,
+    command: libc::c_int,
+    kind: libc::c_int,
+    bytes: Range<i64>,
+) -> io::Result<libc::flock> {
+    let mut lock = libc::flock {
+        l_type: kind.try_into().map_err(io::Error::other)?,
+        l_whence: 0,
+        l_start: bytes.start,
+        l_len: bytes.end - bytes.start,
+        l_pid: 0,
+    };
+    // SAFETY: the descriptor is open, and these commands read and write only the one `flock`.
+    match unsafe { libc::fcntl(file.as_raw_fd(), command, &raw mut lock) } {
+        -1 => Err(io::Error::last_os_error()),
+        _ => Ok(lock),
+    }
+}
+
+/// Runs an `fcntl` command whose argument is an integer.
+fn fcntl(file: &fs::File, command: libc::c_int, argument: libc::c_int) -> io::Result<()> {
+    // SAFETY: the descriptor is open, and the callers' commands touch no memory of this process.
+    match unsafe { libc::fcntl(file.as_raw_fd(), command, argument) } {
+        -1 => Err(io::Error::last_os_error()),
+        _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    #[test]
+    fn no_part_of_the_path_may_be_a_link() -> io::Result<()> {
+        let temporary = tempfile::tempdir()?;
+        let root = temporary.path().canonicalize()?;
+        fs::create_dir(root.join("images"))?;
+        fs::write(root.join("images/db"), [0; 512])?;
+        symlink("images", root.join("linked"))?;
+        symlink("db", root.join("images/link"))?;
+
+        ImportedFile::open(&root.join("images/db"))?;
+        for path in ["linked/db", "images/link", "images/../images/db"] {
+            assert!(ImportedFile::open(&root.join(path)).is_err(), "{path} was opened");
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_copy_may_lock_its_image_again_but_another_copy_may_not() -> io::Result<()> {
+        let image = tempfile::NamedTempFile::new()?;
+        let first = image.reopen()?;
+        lock(&first, CopyId(u64::MAX))?;
+        lock(&image.reopen()?, CopyId(u64::MAX))?;
+
+        let refusal = lock(&image.reopen()?, CopyId(0)).unwrap_err();
+        assert_eq!(refusal.kind(), io::ErrorKind::ResourceBusy);
+        Ok(())
+    }
+}
