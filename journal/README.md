@@ -24,3 +24,4 @@ One file for each key decision: the problem, the options with their numbers, and
 | [scale](scale.md) | what gave way on the road to 2,000 hosts |
 | [tls](tls.md) | identity |
 | [authorization](authorization.md) | what one host may make another do |
+| [import](import.md) | what `disk import` refuses, and the locks that keep QEMU out |

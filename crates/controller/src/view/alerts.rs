@@ -172,7 +172,10 @@ impl Cluster {
             (CopyState::Quarantined, _) => {
                 (AlertKind::CopyQuarantined, "came back older than it was".to_owned())
             }
-            (CopyState::Missing, _) => (AlertKind::CopyMissing, "is missing".to_owned()),
+            (CopyState::Missing, Some(error)) => {
+                (AlertKind::CopyMissing, format!("is missing or cannot be opened ({error})"))
+            }
+            (CopyState::Missing, None) => (AlertKind::CopyMissing, "is missing".to_owned()),
             // Without an error it has just handed over, and the mirror is a moment behind.
             (CopyState::Stale, Some(_)) if record.owner.copy == copy.copy => {
                 // Just after a restore, the copy that took over has had no time to report.
