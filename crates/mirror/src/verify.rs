@@ -185,11 +185,12 @@ impl Verification {
         }
     }
 
-    /// Whether the open step can be planned. Every write that its read may have seen must have
-    /// reached the backlog, or the step would not know to leave that write's blocks out.
+    /// Whether the open step can be planned. Every write that its read or a claim's read may have
+    /// seen must have reached the backlog, or the step would not know to leave those blocks out.
     pub(crate) fn is_step_ready(&self, backlog: &Backlog, frames_applied: u64) -> bool {
         self.step.as_ref().is_some_and(|step| {
             frames_applied >= step.frames_before
+                && !backlog.has_copied_unrecorded_writes()
                 && step.hashed.as_ref().is_some_and(|hashed| backlog.sequence() >= hashed.sequence)
         })
     }

@@ -1,13 +1,15 @@
 //! A guest that waits for a sync standby, while that standby is verified or catching up.
 
+use std::cell::RefCell;
 use std::pin::pin;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
-use tidewater_mirror::{Inbound, Item, Outbound, Pace, Step, VerifyAction};
+use tidewater_mirror::{Comparison, Inbound, Item, Outbound, Pace, Step, VerifyAction};
 use tidewater_ownership::CopyId;
-use tidewater_simulation::{Disk, new_identity};
+use tidewater_simulation::{Disk, interleaved, new_identity};
 use tidewater_volume::{BLOCK_BYTES, Edit, Runs, Volume};
 
 const STANDBY: CopyId = CopyId(2);
@@ -74,12 +76,20 @@ impl Pair {
         self.outbound.verify(self.now, 0, &self.pace).unwrap()
     }
 
+    /// Does what the verification asks for, and returns its result once it has ended.
+    fn advance_verification(&mut self) -> Option<Comparison> {
+        match self.verify() {
+            VerifyAction::Wait => {}
+            VerifyAction::Read(reader) => self.outbound.hashed(reader.run().unwrap()),
+            VerifyAction::Finish(comparison) => return Some(comparison),
+        }
+        None
+    }
+
     /// Verifies until the damaged block has been found, and no further.
     fn find_damage(&mut self) {
         while self.outbound.bytes_remaining() == 0 {
-            if let VerifyAction::Read(reader) = self.verify() {
-                self.outbound.hashed(reader.run().unwrap());
-            }
+            self.advance_verification();
             self.exchange();
         }
     }
@@ -139,4 +149,38 @@ fn a_verification_leaves_out_only_the_blocks_that_were_written_during_their_step
     };
     assert_eq!(comparison.bytes_different, BLOCK_BYTES);
     assert_eq!(comparison.bytes_compared, DISK_BYTES - DISK_BYTES / MIB * BLOCK_BYTES);
+}
+
+#[test]
+fn a_block_that_was_copied_in_the_middle_of_a_batch_is_not_reported_as_different() {
+    let mut pair = Pair::with_damaged_standby();
+    pair.outbound.view().backlog().mark(0..1);
+    pair.outbound.turn(pair.now, 0, &pair.pace).unwrap();
+    let VerifyAction::Read(reader) = pair.verify() else { panic!("no step was opened") };
+    pair.outbound.hashed(reader.run().unwrap());
+    let owner = Arc::clone(&pair.owner);
+    for offset in [0, MIB] {
+        owner.edit(&Edit::Data { offset, data: vec![3; 512].into() }).unwrap();
+    }
+
+    // The claim is read and applied after the batch's first write has reached the image.
+    let pair = Rc::new(RefCell::new(pair));
+    let shared = Rc::clone(&pair);
+    let stream = move || {
+        let pair = &mut *shared.borrow_mut();
+        if pair.owner.image().read(0..1).unwrap() == [3] {
+            pair.exchange();
+            pair.advance_verification();
+        }
+    };
+    interleaved(stream, || owner.commit()).unwrap();
+
+    let pair = &mut *pair.borrow_mut();
+    let comparison = loop {
+        if let Some(comparison) = pair.advance_verification() {
+            break comparison;
+        }
+        pair.exchange();
+    };
+    assert_eq!(comparison.bytes_different, 0);
 }

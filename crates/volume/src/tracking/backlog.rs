@@ -183,7 +183,12 @@ impl Backlog {
 
     /// Whether the stream, with the feed added to it, equals the disk at [`Backlog::sequence`].
     pub fn is_whole(&self) -> bool {
-        !self.has_bulk() && self.open_claims == 0 && self.read <= self.applied.0
+        !self.has_bulk() && self.open_claims == 0 && !self.has_copied_unrecorded_writes()
+    }
+
+    /// Whether a closed claim may have read part of a batch that has yet to be recorded here.
+    pub fn has_copied_unrecorded_writes(&self) -> bool {
+        self.read > self.applied.0
     }
 
     /// How much of each of `slices` equal parts of the disk is left to send, from 0 to 255.
