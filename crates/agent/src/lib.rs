@@ -13,6 +13,7 @@ pub mod greeting;
 mod guests;
 mod host;
 mod import;
+mod lag_bounds;
 mod meter;
 mod metrics;
 mod orders;

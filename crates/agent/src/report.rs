@@ -17,6 +17,7 @@ use tokio::time::{sleep_until, timeout};
 use crate::copy::Meters;
 use crate::disk::Disk;
 use crate::host::Host;
+use crate::lag_bounds::LagBounds;
 use crate::meter::Meter;
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -39,6 +40,7 @@ pub(crate) struct Reporter {
     told: Option<HashMap<CopyId, CopyReport>>,
     meters: HashMap<CopyId, Meters>,
     forwarded: Meter,
+    lag_bounds: LagBounds,
 }
 
 /// Reports for ever, unless the cluster turns this agent away before it has taken a report.
@@ -60,6 +62,7 @@ pub(crate) async fn keep_reporting(
         let mut report = reporter.measure();
         let (mut interval, copies) = (interval(&report), reporter.abridge(&mut report));
         store_seen(report.seen);
+        let sent_at = Instant::now();
         match context.client.report(context.name(), &report).await {
             Ok(receipt) => {
                 if std::mem::take(&mut is_failing) || reporter.receipt.is_none() {
@@ -67,6 +70,7 @@ pub(crate) async fn keep_reporting(
                 }
                 *context.reports_to.lock() = receipt.generation;
                 reporter.receipt = Some((receipt.stamp, Instant::now()));
+                reporter.lag_bounds.remember(receipt.lag_bounds, sent_at);
                 if receipt.wants_every_copy {
                     continue;
                 }
@@ -141,6 +145,7 @@ impl Reporter {
             told: None,
             meters: HashMap::new(),
             forwarded: Meter::default(),
+            lag_bounds: LagBounds::default(),
         }
     }
 
@@ -194,6 +199,7 @@ impl Reporter {
             moves: Vec::new(),
             tallies: context.tallies.stored(),
             standbys: Vec::new(),
+            lag_bounds: self.lag_bounds.at(now),
             errands: host.errands.lock().iter().filter_map(ended).collect(),
         };
         let mut old_meters = std::mem::take(&mut self.meters);
@@ -209,6 +215,7 @@ impl Reporter {
             }
             report.copies.extend(missing(&disk));
         }
+        self.lag_bounds.retain(&report.copies);
         report
     }
 }

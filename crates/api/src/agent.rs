@@ -72,6 +72,9 @@ pub struct Report {
     pub tallies: BTreeMap<MoveId, Tally>,
     /// The standbys of the disks that this host owns.
     pub standbys: Vec<StandbyReport>,
+    /// For each standby on this host, the last [`Receipt::lag_bounds`] plus the time since then.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub lag_bounds: BTreeMap<CopyId, LagBound>,
     /// Repeated for as long as the orders list the errand.
     pub errands: Vec<(u64, Result<Verified, String>)>,
 }
@@ -101,6 +104,21 @@ pub struct Receipt {
     /// The counts that this host should keep for the next leader, in place of those that it has.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub tallies: BTreeMap<MoveId, Tally>,
+    /// The lag of the standbys on this host, as their owners have reported it. The host keeps
+    /// these for a later leader, which may not be able to reach those owners.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub lag_bounds: BTreeMap<CopyId, LagBound>,
+}
+
+/// An upper bound on a standby's lag, and the state of the standby for which it was measured.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LagBound {
+    /// The lag at the time of the message that carries this bound.
+    pub seconds: f64,
+    /// As in [`StandbyReport::opening`].
+    pub opening: u64,
+    /// As in [`StandbyReport::durable`].
+    pub durable: Position,
 }
 
 /// One for each copy on the host, and one for each that the orders expect and the host lacks.
@@ -127,7 +145,8 @@ pub struct CopyReport {
     /// For an incoming copy: how much its move's source had sent, up to the last frame that came.
     #[serde(default)]
     pub bytes_received: u64,
-    /// A standby's newest point, as milliseconds of Unix time on the owner's clock.
+    /// A standby's newest point, as milliseconds of Unix time on the owner's clock. The time is a
+    /// label for people, and is never used to work out a lag.
     pub point_taken_at: Option<u64>,
     /// As the record had it when this copy last opened. Only a restored registry needs telling.
     pub unbroken_since: Option<Epoch>,
@@ -198,7 +217,8 @@ pub struct StandbyReport {
     pub seeded: Option<bool>,
     /// Connected, with no backlog. A sync standby is current only if the record lists it too.
     pub caught_up: bool,
-    /// At the time of the report. `None` until this owner has had a point acknowledged.
+    /// At the time of the report. `None` until this owner has had a point acknowledged, and again
+    /// when it finds that the standby was rolled back.
     pub lag_seconds: Option<f64>,
     /// What the standby has said it holds durably: the owner is its witness too.
     pub durable: Position,

@@ -13,7 +13,7 @@ export async function refreshDisks() {
   show(
     "disks",
     heading("Disks", next && `The first ${DISKS_SHOWN}. Type a name or pick a host to find others.`),
-    items.length ? table(["Name", "Owner", "State", "Standby", ">Size", ">Allocated", ">Writing", "Attach at"], items.map(row)) : empty(nothing),
+    items.length ? table(["Name", "Owner", "State", "Standby", "Promotable", ">Size", ">Allocated", ">Writing", "Attach at"], items.map(row)) : empty(nothing),
   );
 }
 
@@ -26,6 +26,7 @@ function row(disk) {
     el("td.name", disk.owner),
     el("td", { title: problems.join("\n") }, state, problems.length > 0 && badge("has a problem", "bad")),
     el("td.name", disk.standby ? `${disk.standby.host}, ${disk.standby.state}` : el("span.muted", "none")),
+    el("td.text", disk.standby && (disk.standby.can_promote ? "yes" : `no: ${disk.standby.promotion_obstacle}`)),
     el("td.number", size(disk.size_bytes)),
     el("td.number", size(disk.allocated_bytes)),
     el("td.number", rate(disk.write_bytes_per_second)),

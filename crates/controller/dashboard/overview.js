@@ -85,14 +85,15 @@ export async function refreshStandbys() {
       el("td.name", { title: disk }, disk),
       el("td.name.muted", { title: standby.error ?? "" }, standby.host, standby.mode === "sync" && " (sync)"),
       el("td.grow", isSeeding ? `seeding, ${size(standby.bytes_remaining)} to go` : bar(standby.lag_seconds / LAG_SCALE_SECONDS, tone, el("rect.limit", limit))),
-      el("td.number", !isSeeding && duration(standby.lag_seconds)),
+      el("td.number", !isSeeding && (standby.lag_is_known ? duration(standby.lag_seconds) : "unknown")),
+      el("td", { title: standby.promotion_obstacle ?? "" }, standby.can_promote ? badge("yes", "good") : badge("no", "warn")),
     );
   };
   show(
     "standbys",
     heading("Standby lag", worst.length > 0 && `${number(current)} current · ${number(behind)} behind · ${number(seeding)} seeding`),
     worst.length
-      ? table(["Worst first", "Kept on", `The mark is ${LAG_ALERT_SECONDS} s`, ">Lag"], worst.map(row))
+      ? table(["Worst first", "Kept on", `The mark is ${LAG_ALERT_SECONDS} s`, ">Lag", "Promotable"], worst.map(row))
       : empty("No disk has a standby. Give one a standby with `tidewater standby add DISK`."),
   );
 }

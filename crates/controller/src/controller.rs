@@ -244,11 +244,10 @@ impl Controller {
     pub(crate) async fn await_figures(&self) {
         self.await_reports(|cluster| {
             let busy = cluster.catalog.index.moving.iter().chain(&cluster.catalog.index.protected);
-            cluster.catalog.records(busy).all(|record| {
-                let owner = cluster.presence(&record.owner.host);
-                owner.is_some_and(|owner| owner.measured_since(cluster.fleet.listening_since))
-                    && cluster.has_heard_of_move(record)
-            })
+            cluster
+                .catalog
+                .records(busy)
+                .all(|record| cluster.has_heard_of_lag(record) && cluster.has_heard_of_move(record))
         })
         .await;
     }

@@ -92,8 +92,18 @@ pub struct Standby {
     #[schema(value_type = String)]
     pub mode: Mode,
     pub state: StandbyState,
-    /// An upper bound on the age of the oldest acknowledged write that it lacks.
+    /// An upper bound on the age of the oldest acknowledged write that it lacks. If no bound was
+    /// measured, this is a billion or more. A standby that is seeding for the first time has no
+    /// point to measure, and shows how long it has been seeding instead.
     pub lag_seconds: f64,
+    /// Whether `lag_seconds` was measured.
+    #[serde(default)]
+    pub lag_is_known: bool,
+    /// Whether `standby promote` would be accepted, going by the hosts' latest reports.
+    #[serde(default)]
+    pub can_promote: bool,
+    /// Why it cannot be promoted now.
+    pub promotion_obstacle: Option<String>,
     pub bytes_remaining: u64,
     pub bytes_per_second: u64,
     /// Where its replacement is being seeded.
@@ -132,9 +142,10 @@ pub struct RecoveredFrom {
     #[schema(value_type = String)]
     pub host: HostName,
     pub role: CopyRole,
-    /// When the old disk had these contents.
+    /// When the old disk had these contents, by the wall clock of its owner or of a controller.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub point_taken_at: Option<Timestamp>,
+    /// The old disk had these contents at most this long ago. Only a standby's age is measured.
     pub age_seconds: Option<f64>,
 }
 

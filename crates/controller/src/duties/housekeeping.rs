@@ -1,5 +1,6 @@
 //! What can wait a while: final tallies, witnessed positions, and retention.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use jiff::SignedDuration;
@@ -30,10 +31,18 @@ pub(super) async fn run(controller: &Controller) {
         forget_ended_moves(&mut controller.cluster.write());
         let edits = controller.read(|cluster| {
             let mut edits = cluster.final_tallies();
+            // The next leader tells from the registry whether a standby that is down has a point.
+            let protected = cluster.catalog.records(&cluster.catalog.index.protected);
+            let newly_seeded: HashSet<_> = protected
+                .flat_map(|record| record.standby_holders())
+                .filter(|standby| cluster.has_unrecorded_point(standby))
+                .map(|standby| &standby.host)
+                .collect();
             // A few hosts in each tick, so that the registry sees no bursts.
             // One that has fallen silent can't wait, since it won't tell the next leader itself.
             let is_due = |&(index, host): &(usize, &HostName)| {
                 index % TICKS_PER_WITNESS == tick % TICKS_PER_WITNESS
+                    || newly_seeded.contains(host)
                     || cluster.presence(host).is_some_and(|it| !it.is_fresh(cluster.fleet.now()))
             };
             let due = cluster.catalog.hosts.keys().enumerate().filter(is_due);

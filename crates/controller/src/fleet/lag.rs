@@ -4,7 +4,11 @@
 //! but a moment, before which the standby has every acknowledged write. Silence then makes the
 //! lag grow by itself. And the moment holds only of the copy that was measured: an owner goes on
 //! repeating its figure for a while after the standby has come back with an older disk.
+//!
+//! Only monotonic clocks are used. Where they give no bound, the lag is unknown: a wall clock may
+//! be wrong by any amount, so it is never used to fill the gap.
 
+use tidewater_api::agent::LagBound;
 use tidewater_ownership::Position;
 
 use super::presence::Seconds;
@@ -27,7 +31,16 @@ struct Figure {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Lag {
+    /// The best that an owner has reported to this leader.
     figure: Option<Figure>,
+    /// What an earlier leader knew, as the standby's host has kept it.
+    relayed: Option<Figure>,
+    /// Where the standby last told its owner that it stands.
+    told_owner: Option<Footing>,
+    /// When the standby was added, or else when this leader took office.
+    pub since: Seconds,
+    /// When this leader first heard that the standby has finished seeding.
+    pub seeded_at: Option<Seconds>,
     /// Whether it is known to have had a point, or known never to have had one.
     pub had_point: Option<bool>,
     /// When its owner last found it caught up, and so with a point.
@@ -44,12 +57,34 @@ impl Footing {
 }
 
 impl Lag {
-    pub(super) const NEW: Self =
-        Self { figure: None, had_point: Some(false), caught_up_at: None, inherited_at: None };
+    /// For a standby that has just been added.
+    pub(super) fn new(now: Seconds) -> Self {
+        Self { since: now, had_point: Some(false), ..Self::default() }
+    }
 
     /// For a former owner that becomes the standby: it has all that the old standby had.
     pub(super) fn inherited(self, now: Seconds) -> Self {
-        Self { figure: self.figure, inherited_at: Some(now), ..Self::NEW }
+        Self { figure: self.figure.or(self.relayed), inherited_at: Some(now), ..Self::new(now) }
+    }
+
+    /// The owner reports that the standby has a point, and stands at `footing`.
+    pub(super) fn observe_footing(&mut self, footing: Footing, now: Seconds) {
+        self.told_owner = Some(footing);
+        if self.had_point == Some(false) {
+            self.seeded_at.get_or_insert(now);
+        }
+    }
+
+    /// The standby's host repeats `bound` in a report that was measured at `measured` or later.
+    pub(super) fn observe_relayed(&mut self, measured: Seconds, bound: LagBound) {
+        let of = Footing { opening: bound.opening, durable: bound.durable };
+        self.relayed = Some(Figure { complete_until: measured - bound.seconds.max(0.0), of });
+    }
+
+    /// The owner's figure, for the standby's host to keep.
+    pub(super) fn to_relay(self, now: Seconds) -> Option<LagBound> {
+        let Figure { complete_until, of } = self.figure?;
+        Some(LagBound { seconds: now - complete_until, opening: of.opening, durable: of.durable })
     }
 
     /// The owner measured `lag_seconds` at `measured` or later.
@@ -62,9 +97,13 @@ impl Lag {
         }
     }
 
-    /// `own` is the standby's latest word to the leader, if there is any.
+    /// The lag at `now`, or `None` if no measurement holds for the standby as it is now. `own` is
+    /// the standby's latest word to the leader, if there is any.
     pub(crate) fn seconds(&self, now: Seconds, own: Option<Footing>) -> Option<f64> {
-        let figure = self.figure.filter(|figure| own.is_none_or(|own| own.bears_out(figure.of)))?;
+        let holds = |figure: &Figure| {
+            own.iter().chain(&self.told_owner).all(|footing| footing.bears_out(figure.of))
+        };
+        let figure = self.figure.filter(holds).or(self.relayed.filter(holds))?;
         Some((now - figure.complete_until).max(0.0))
     }
 }
@@ -79,7 +118,7 @@ mod tests {
 
     #[test]
     fn lag_includes_the_age_of_the_report_and_grows_in_silence() {
-        let mut lag = Lag::NEW;
+        let mut lag = Lag::new(0.0);
         assert_eq!(lag.seconds(10.0, None), None);
         lag.observe(10.0, 0.5, at(1, 9));
         assert_eq!(lag.seconds(10.25, Some(at(1, 8))), Some(0.75));
@@ -88,7 +127,7 @@ mod tests {
 
     #[test]
     fn a_vaguer_report_takes_nothing_back() {
-        let mut lag = Lag::NEW;
+        let mut lag = Lag::new(0.0);
         lag.observe(10.0, 0.0, at(1, 9));
         lag.observe(11.0, 8.0, at(1, 9));
         assert_eq!(lag.seconds(11.0, None), Some(1.0));
@@ -96,7 +135,7 @@ mod tests {
 
     #[test]
     fn a_figure_holds_through_a_restart_of_the_standby_but_not_through_a_rollback() {
-        let mut lag = Lag::NEW;
+        let mut lag = Lag::new(0.0);
         lag.observe(10.0, 0.0, at(1, 9));
         assert_eq!(lag.seconds(11.0, Some(at(2, 9))), Some(1.0));
         assert_eq!(lag.seconds(11.0, Some(at(2, 4))), None);
@@ -104,9 +143,29 @@ mod tests {
 
     #[test]
     fn an_owner_that_finds_its_standby_rolled_back_takes_its_figure_back() {
-        let mut lag = Lag::NEW;
+        let mut lag = Lag::new(0.0);
         lag.observe(10.0, 0.0, at(1, 9));
         lag.observe(11.0, 8.0, at(2, 4));
         assert_eq!(lag.seconds(11.0, Some(at(2, 4))), Some(8.0));
+    }
+
+    #[test]
+    fn a_rollback_that_only_the_owner_has_seen_makes_the_lag_unknown() {
+        let mut lag = Lag::new(0.0);
+        lag.observe(10.0, 0.0, at(1, 9));
+        lag.observe_footing(at(2, 4), 11.0);
+        assert_eq!(lag.seconds(11.0, Some(at(1, 9))), None);
+    }
+
+    #[test]
+    fn a_relayed_figure_stands_in_for_the_owners_but_does_not_survive_a_rollback() {
+        let mut earlier = Lag::new(0.0);
+        earlier.observe(100.0, 0.5, at(1, 9));
+        let bound = earlier.to_relay(101.0).unwrap();
+
+        let mut lag = Lag::default();
+        lag.observe_relayed(2.0, LagBound { seconds: bound.seconds + 10.0, ..bound });
+        assert_eq!(lag.seconds(3.0, Some(at(1, 9))), Some(12.5));
+        assert_eq!(lag.seconds(3.0, Some(at(2, 4))), None);
     }
 }

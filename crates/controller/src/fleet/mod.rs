@@ -15,7 +15,9 @@ use jiff::SignedDuration;
 pub(crate) use lag::{Footing, LAG_SECONDS_MAX, Lag};
 pub(crate) use presence::{FRESH_SECONDS, Presence, Seconds, UP_SECONDS};
 pub(crate) use tallies::Tallies;
-use tidewater_api::agent::{CopyReport, CopyState, Errand, Phase, Report, Stamp, Verified};
+use tidewater_api::agent::{
+    CopyReport, CopyState, Errand, LagBound, Phase, Report, Stamp, Verified,
+};
 use tidewater_api::{Alert, AlertKind, MoveState};
 use tidewater_ownership::{
     CopyId, DiskId, DiskName, HostName, MoveId, Position, Record, Role, Tally,
@@ -208,11 +210,13 @@ impl Fleet {
             self.tallies.recover(catalog, host, &stored, now);
         }
         self.hear_copies(catalog, host, &report.copies);
+        let lag_bounds = std::mem::take(&mut report.lag_bounds);
         let presence = Presence::new(report, now, measured, self.hosts.remove(host));
         let stillborn = presence.troubled.iter().any(|copy| {
             presence.copies.get(copy).is_some_and(|it| catalog.index.unborn.contains(&it.disk))
         });
         self.hear_standbys(catalog, host, &presence);
+        self.hear_lag_bounds(catalog, host, &presence, lag_bounds);
         self.hear_moves(catalog, host, &presence);
         self.hosts.insert(host.clone(), presence);
         let is_down = |host: &_| is_known_down(self.hosts.get(host), self.listening_since, now);
@@ -227,8 +231,12 @@ impl Fleet {
             match part.map(|(_, role)| role) {
                 Some(Role::Standby) => {
                     if has_point(report) {
-                        self.lags.entry(report.copy).or_default().had_point = Some(true);
-                        self.seeding.remove(&report.copy);
+                        let now = self.now();
+                        let lag = self.lags.entry(report.copy).or_default();
+                        lag.had_point = Some(true);
+                        if self.seeding.remove(&report.copy).is_some() {
+                            lag.seeded_at = Some(now);
+                        }
                         self.witness(report.copy, report.durable);
                     } else {
                         self.seeding.insert(report.copy, report.disk);
@@ -263,14 +271,42 @@ impl Fleet {
                 continue;
             }
             self.witness(report.copy, report.durable);
-            if report.caught_up && presence.measured.is_some() {
-                self.lags.entry(report.copy).or_default().caught_up_at = presence.measured;
+            let lag = self.lags.entry(report.copy).or_default();
+            let footing = Footing { opening: report.opening, durable: report.durable };
+            lag.observe_footing(footing, presence.received);
+            let Some(measured) = presence.measured else { continue };
+            if report.caught_up {
+                lag.caught_up_at = Some(measured);
             }
-            if let (Some(measured), Some(lag_seconds)) = (presence.measured, report.lag_seconds) {
-                let of = Footing { opening: report.opening, durable: report.durable };
-                self.lags.entry(report.copy).or_default().observe(measured, lag_seconds, of);
+            if let Some(lag_seconds) = report.lag_seconds {
+                lag.observe(measured, lag_seconds, footing);
             }
         }
+    }
+
+    /// Takes in the lags that `host` has kept for the standbys that it holds.
+    fn hear_lag_bounds(
+        &mut self,
+        catalog: &Catalog,
+        host: &HostName,
+        presence: &Presence,
+        bounds: BTreeMap<CopyId, LagBound>,
+    ) {
+        let Some(measured) = presence.measured else { return };
+        for (copy, bound) in bounds {
+            let record = presence.copies.get(&copy).and_then(|own| catalog.disks.get(&own.disk));
+            let mut standbys = record.into_iter().flat_map(|record| record.standby_holders());
+            if standbys.any(|holder| holder.copy == copy && holder.host == *host) {
+                self.lags.entry(copy).or_default().observe_relayed(measured, bound);
+            }
+        }
+    }
+
+    /// The lags that `host` should keep for the next leader.
+    pub(crate) fn lag_bounds(&self, host: &HostName) -> BTreeMap<CopyId, LagBound> {
+        let now = self.now();
+        let copies = self.hosts.get(host).into_iter().flat_map(|presence| presence.copies.keys());
+        copies.filter_map(|copy| Some((*copy, self.lags.get(copy)?.to_relay(now)?))).collect()
     }
 
     fn hear_moves(&mut self, catalog: &Catalog, host: &HostName, presence: &Presence) {
@@ -320,7 +356,7 @@ impl Fleet {
                 self.seeding.extend(after.map(|record| (holder.copy, record.id)));
                 let promoted = old_job.filter(|job| job.successor == holder.copy);
                 let old = promoted.and_then(|job| self.lags.get(&job.to.copy));
-                self.lags.insert(holder.copy, old.map_or(Lag::NEW, |old| old.inherited(now)));
+                self.lags.insert(holder.copy, old.map_or(Lag::new(now), |old| old.inherited(now)));
             }
         }
         for (holder, _) in before.into_iter().flat_map(Record::copies) {

@@ -1,8 +1,9 @@
 //! Metrics, worked out afresh for each scrape. The number of series does not grow with the fleet.
 
 use tidewater_api::metrics::{Scrape, count};
-use tidewater_api::{AlertKind, MoveState, StandbyState, Standbys};
+use tidewater_api::{AlertKind, DiskStandby, MoveState, StandbyState, Standbys};
 
+use crate::fleet::UP_SECONDS;
 use crate::view::Cluster;
 
 pub(super) fn render(cluster: &Cluster) -> String {
@@ -83,7 +84,11 @@ fn standbys(cluster: &Cluster, scrape: &mut Scrape) {
         "state",
         states.map(|(state, count)| (state, count as f64)),
     );
-    let seeded = worst.into_iter().filter(|it| it.standby.state != Seeding);
+    // A new leader knows no lag until the hosts have had time to report.
+    let has_listened = cluster.seconds_listening() >= UP_SECONDS;
+    let seeded = worst.into_iter().filter(|DiskStandby { standby, .. }| {
+        standby.state != Seeding && (standby.lag_is_known || has_listened)
+    });
     let worst = seeded.map(|it| (it.disk, it.standby.lag_seconds));
     scrape.family(
         "standby_lag_seconds",

@@ -89,7 +89,9 @@ fn choose_source<'a>(
     let standby = record.standby.as_ref().map(|it| &it.holder);
     let standby = standby.filter(|it| from.is_none_or(|from| it.host == *from));
     if let Some(standby) = standby.filter(|it| cluster.is_seeded(record, it)) {
-        return Ok(described(standby, CopyRole::Standby, cluster.point_taken_at(standby)));
+        let (_, from) = described(standby, CopyRole::Standby, cluster.point_taken_at(standby));
+        let age_seconds = cluster.measured_lag(record, standby);
+        return Ok((standby, RecoveredFrom { age_seconds, ..from }));
     }
     let owner_state = cluster.copy_report(&record.owner).map(|it| it.state);
     let is_shut = matches!(owner_state, Some(CopyState::Quarantined | CopyState::Stale));
@@ -122,6 +124,5 @@ fn described(
     role: CopyRole,
     point_taken_at: Option<Timestamp>,
 ) -> (&Holder, RecoveredFrom) {
-    let age_seconds = point_taken_at.map(|at| clock::age(at).as_secs_f64());
-    (source, RecoveredFrom { host: source.host.clone(), role, point_taken_at, age_seconds })
+    (source, RecoveredFrom { host: source.host.clone(), role, point_taken_at, age_seconds: None })
 }

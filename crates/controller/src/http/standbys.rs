@@ -15,7 +15,7 @@ use crate::controller::Caller;
 use crate::failure::{Answer, Failure};
 use crate::planner::Purpose;
 use crate::store::{Edit, Versioned};
-use crate::view::{Cluster, new_holder, new_move};
+use crate::view::{Cluster, PromotionObstacle, new_holder, new_move};
 
 /// How long an owner that is up gets to show that it is alive and serving.
 const OWNER_PATIENCE: Duration = Duration::from_millis(2500);
@@ -120,32 +120,25 @@ fn promotion(
     record: &Versioned<Record>,
     is_owner_alive: bool,
 ) -> Answer<(Edit, MoveId)> {
-    let (disk, owner) = (&record.name, &record.owner.host);
-    let standby = record.standby.as_ref();
-    let standby = standby.ok_or_else(|| {
-        Failure::conflict(format!("cannot promote {disk}: {}", Refusal::NoStandby))
+    let standby = cluster.check_promotion(record, is_owner_alive).map_err(|obstacle| {
+        let disk = &record.name;
+        let advice = match &obstacle {
+            PromotionObstacle::Refused(_) => String::new(),
+            PromotionObstacle::StandbyDown(_) => {
+                ". Start its agent, and check that it can reach a controller".to_owned()
+            }
+            PromotionObstacle::Frozen(host) => format!(
+                ". Start its agent, or if it is gone for good, run `tidewater host remove {host}`"
+            ),
+            _ => return refusal(disk, &obstacle.to_string()),
+        };
+        Failure::conflict(format!("cannot promote {disk}: {obstacle}{advice}"))
     })?;
     if let Some(job) = record.moving.as_ref().filter(|job| job.may_seize) {
         return Ok((cluster.edit(), job.id));
     }
-    cluster.expect_thawed(record)?;
-    if !is_owner_alive && standby.in_sync_from.is_none() {
-        let kind = if standby.mode == Mode::Sync { "not in sync" } else { "asynchronous" };
-        let why = format!(
-            "{owner} does not serve it, and the standby is {kind}, so it may lack flushed writes"
-        );
-        return Err(refusal(disk, &why));
-    }
-    cluster.expect_up(&standby.holder.host)?;
-    if !is_owner_alive && !cluster.is_seeded(record, &standby.holder) {
-        return Err(refusal(
-            disk,
-            &format!("{owner} does not serve it, and the standby has lost its data"),
-        ));
-    }
-    let in_the_way =
-        record.moving.as_ref().filter(|_| !is_owner_alive).map(|job| Change::Abort(job.id));
-    let job = Move { may_seize: true, rank: 0, ..new_move(record, &standby.holder.host) };
+    let in_the_way = record.moving.as_ref().map(|job| Change::Abort(job.id));
+    let job = Move { may_seize: true, rank: 0, ..new_move(record, &standby.host) };
     let id = job.id;
     let changes: Vec<_> = in_the_way.into_iter().chain([Change::StartMove(job)]).collect();
     let reason = Some("the standby was promoted instead");

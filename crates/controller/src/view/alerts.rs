@@ -198,8 +198,8 @@ impl Cluster {
 
     fn check_standby(&self, record: &Record, standby: &Holder, firing: &mut Firing) {
         let (disk, owner, host) = (&record.name, &record.owner.host, &standby.host);
-        let is_seeded = self.is_seeded(record, standby);
-        let has_lost_point = !is_seeded && self.had_point(standby) == Some(true);
+        let is_seeded = !self.is_seeding(record, standby);
+        let has_lost_point = self.has_lost_point(record, standby);
         if has_lost_point {
             let message = format!(
                 "the standby of {disk} on {host} has lost its point, and protects nothing until it \
@@ -214,13 +214,18 @@ impl Cluster {
         let key = (AlertKind::StandbyLag, Some(disk.clone()), Some(host.clone()));
         let could_tell = self.fleet.alerts.contains_key(&key)
             || self.seconds_listening() >= UP_SECONDS
-            || self.presence(owner).is_some_and(|it| it.measured_since(self.fleet.listening_since));
+            || self.has_heard_of_lag(record);
         let lag_seconds = self.lag_seconds(record, standby);
         let is_late = counts && could_tell && lag_seconds > LAG_SECONDS_MAX;
         if is_late {
+            let how_far = match self.measured_lag(record, standby) {
+                Some(seconds) => format!("may be {seconds:.1} s behind {owner}"),
+                None if is_seeded => format!("is behind {owner} by an unknown time"),
+                None => format!("has no point of the disk on {owner}"),
+            };
             let message = format!(
-                "the standby of {disk} on {host} may be {lag_seconds:.1} s behind {owner}. Check \
-                 both hosts and the link between them"
+                "the standby of {disk} on {host} {how_far}. Check both hosts and the link between \
+                 them"
             );
             firing.about_disk(AlertKind::StandbyLag, record, host, message);
         }

@@ -9,12 +9,14 @@ mod kept;
 mod moves;
 mod news;
 mod orders;
+mod promotion;
 mod revise;
 mod snapshot;
 mod standbys;
 mod testimony;
 mod verdicts;
 
+pub(crate) use promotion::PromotionObstacle;
 pub(crate) use revise::{GIVE_UP_SECONDS, new_holder, new_move};
 pub(crate) use testimony::Credit;
 use tidewater_api::OwnerWait;

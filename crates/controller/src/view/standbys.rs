@@ -3,15 +3,18 @@
 use jiff::Timestamp;
 use tidewater_api::agent::StandbyReport;
 use tidewater_api::{DiskStandby, Standby, StandbyState, Standbys};
-use tidewater_ownership::{Holder, Mode, Record};
+use tidewater_ownership::{Holder, Mode, Position, Record};
 
 use super::Cluster;
 use crate::clock;
-use crate::fleet::{Footing, LAG_SECONDS_MAX, has_point};
+use crate::fleet::{Footing, LAG_SECONDS_MAX, UP_SECONDS, has_point};
 
 const WORST_SHOWN: usize = 100;
 /// How long a former owner gets to report that it has become the standby.
 const SUCCESSOR_SECONDS: f64 = 1.5;
+/// Shown as the lag where none was measured. The API promises a number that is an upper bound,
+/// and no disk is this old: it is over 31 years.
+const UNKNOWN_LAG_SECONDS: f64 = 1e9;
 
 impl Cluster {
     pub(crate) fn standbys(&self) -> Standbys {
@@ -38,18 +41,22 @@ impl Cluster {
         let holder = &standby.holder;
         let report = self.standby_report(record, holder);
         let is_listed = standby.mode == Mode::Async || standby.in_sync_from.is_some();
-        let state = if !self.is_seeded(record, holder) {
+        let state = if self.is_seeding(record, holder) {
             StandbyState::Seeding
         } else if is_listed && self.is_caught_up(record, holder) {
             StandbyState::Current
         } else {
             StandbyState::Behind
         };
+        let obstacle = self.check_promotion(record, self.is_serving(record)).err();
         Some(Standby {
             host: holder.host.clone(),
             mode: standby.mode,
             state,
             lag_seconds: (self.lag_seconds(record, holder) * 1000.0).ceil() / 1000.0,
+            lag_is_known: self.measured_lag(record, holder).is_some(),
+            can_promote: obstacle.is_none(),
+            promotion_obstacle: obstacle.map(|obstacle| obstacle.to_string()),
             bytes_remaining: report.map_or(0, |report| report.bytes_remaining),
             bytes_per_second: report.map_or(0, |report| report.bytes_per_second),
             moving_to: standby.replacement.as_ref().map(|holder| holder.host.clone()),
@@ -86,8 +93,23 @@ impl Cluster {
                 // That news stands even if the owner has restarted since, and says nothing.
                 says_owner != Some(false) && caught_up_at >= Some(own.received)
             }
-            None => says_owner.unwrap_or(self.had_point(standby) != Some(false)),
+            // A standby's position is witnessed only once it has a point.
+            None => says_owner.unwrap_or_else(|| self.witnessed(standby).is_some()),
         }
+    }
+
+    /// Whether the standby is shown as seeding. That includes the moment after it gets its point,
+    /// until its owner has had time to report the lag.
+    pub(super) fn is_seeding(&self, record: &Record, standby: &Holder) -> bool {
+        let seeded_at = self.fleet.lags.get(&standby.copy).and_then(|lag| lag.seeded_at);
+        let is_just_seeded = seeded_at.is_some_and(|at| self.fleet.now() - at < UP_SECONDS);
+        !self.is_seeded(record, standby)
+            || (is_just_seeded && self.measured_lag(record, standby).is_none())
+    }
+
+    /// Whether the standby had a point, and has none now.
+    pub(super) fn has_lost_point(&self, record: &Record, standby: &Holder) -> bool {
+        !self.is_seeded(record, standby) && self.had_point(standby) == Some(true)
     }
 
     /// Whether the roles have just been swapped, and the former owner has yet to say if it has a
@@ -101,7 +123,7 @@ impl Cluster {
         })
     }
 
-    pub(super) fn had_point(&self, standby: &Holder) -> Option<bool> {
+    fn had_point(&self, standby: &Holder) -> Option<bool> {
         let known = self.fleet.lags.get(&standby.copy).and_then(|lag| lag.had_point);
         known.or(self.stored_witness(standby).map(|_| true))
     }
@@ -110,25 +132,47 @@ impl Cluster {
         self.presence(&record.owner.host).is_some_and(|owner| owner.is_fresh(self.fleet.now()))
             && self.standby_report(record, standby).is_some_and(|report| report.caught_up)
             && self.is_up(&standby.host)
-            && self.is_seeded(record, standby)
-            && self.lag_seconds(record, standby) < LAG_SECONDS_MAX
+            && self.measured_lag(record, standby).is_some_and(|lag| lag < LAG_SECONDS_MAX)
     }
 
-    /// The owner's figure if there is one that holds, else the age of the standby's point, else the
-    /// age of the disk: no write is older than that.
-    pub(crate) fn lag_seconds(&self, record: &Record, standby: &Holder) -> f64 {
-        let is_seeded = self.is_seeded(record, standby);
+    /// An upper bound on the standby's lag, if it has a point and a measurement holds for it.
+    pub(crate) fn measured_lag(&self, record: &Record, standby: &Holder) -> Option<f64> {
         let own = self.copy_report(standby);
         let own = own.map(|copy| Footing { opening: copy.opening, durable: copy.durable });
-        let lag = self.fleet.lags.get(&standby.copy);
-        let lag = lag.and_then(|lag| lag.seconds(self.fleet.now(), own));
-        lag.filter(|_| is_seeded).unwrap_or_else(|| {
-            let created = record.id.get_timestamp().map_or(0, |it| it.to_unix().0);
-            let point = self.point_taken_at(standby).filter(|_| is_seeded);
-            clock::age(point.unwrap_or(clock::from_unix_seconds(created))).as_secs_f64()
+        let seconds = self.fleet.lags.get(&standby.copy)?.seconds(self.fleet.now(), own)?;
+        self.is_seeded(record, standby).then_some(seconds)
+    }
+
+    /// The number that is shown as [`Standby::lag_seconds`].
+    pub(super) fn lag_seconds(&self, record: &Record, standby: &Holder) -> f64 {
+        self.measured_lag(record, standby).unwrap_or_else(|| {
+            let since = self.fleet.lags.get(&standby.copy).map_or(0.0, |lag| lag.since);
+            let is_new = self.is_seeding(record, standby) && !self.has_lost_point(record, standby);
+            self.fleet.now() - since + if is_new { 0.0 } else { UNKNOWN_LAG_SECONDS }
         })
     }
 
+    /// Whether a new leader has heard from the hosts that can tell it the lag of the record's
+    /// standby: the owner, and the standby's host too if the owner has no figure.
+    pub(crate) fn has_heard_of_lag(&self, record: &Record) -> bool {
+        let has_reported = |holder: &Holder| {
+            let presence = self.presence(&holder.host);
+            presence.is_some_and(|presence| presence.measured_since(self.fleet.listening_since))
+        };
+        has_reported(&record.owner)
+            && record.standby.as_ref().is_none_or(|standby| {
+                has_reported(&standby.holder)
+                    || self.measured_lag(record, &standby.holder).is_some()
+            })
+    }
+
+    /// Whether the standby is known to have a point, and the registry does not say so yet.
+    pub(crate) fn has_unrecorded_point(&self, standby: &Holder) -> bool {
+        self.stored_witness(standby).is_none()
+            && self.witnessed(standby) > Some(Position::default())
+    }
+
+    /// When the standby's point was taken, by its owner's wall clock.
     pub(crate) fn point_taken_at(&self, standby: &Holder) -> Option<Timestamp> {
         self.copy_report(standby)?.point_taken_at.map(clock::from_unix_millis)
     }

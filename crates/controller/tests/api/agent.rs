@@ -29,6 +29,8 @@ pub(crate) struct State {
     pub script: Option<Script>,
     pub refusal: Option<ClientError>,
     pub tallies: BTreeMap<MoveId, Tally>,
+    /// What the leaders have said of the lag of this host's standbys, and when.
+    lag_bounds: BTreeMap<CopyId, (LagBound, Instant)>,
     handed_over: Vec<MoveReport>,
 }
 
@@ -127,10 +129,15 @@ async fn report(
     for number in 1.. {
         let echo = receipt.map(|(stamp, at)| (stamp, at.elapsed().as_micros().try_into().unwrap()));
         let report = state.lock().report(&name, registration.clone(), (incarnation, number), echo);
+        let sent_at = Instant::now();
         match client.report(&name, &report).await {
-            Ok(Receipt { stamp, tallies, .. }) => {
+            Ok(Receipt { stamp, tallies, lag_bounds, .. }) => {
                 receipt = Some((stamp, Instant::now()));
-                state.lock().tallies = tallies;
+                let mut state = state.lock();
+                state.tallies = tallies;
+                for (copy, bound) in lag_bounds {
+                    state.lag_bounds.insert(copy, (bound, sent_at));
+                }
             }
             Err(ClientError::Unknown(_)) => {}
             Err(refusal) => state.lock().refusal = Some(refusal),
@@ -243,7 +250,11 @@ impl State {
                 error: None,
             })
         });
+        let lag_bounds = self.lag_bounds.iter().map(|(copy, (bound, since))| {
+            (*copy, LagBound { seconds: bound.seconds + since.elapsed().as_secs_f64(), ..*bound })
+        });
         let mut report = Report {
+            lag_bounds: lag_bounds.collect(),
             sockets: Default::default(),
             protocol_version: PROTOCOL_VERSION,
             changed_since: None,

@@ -16,6 +16,9 @@ on_both_registries! {
     a_sync_standby_is_promoted_over_a_dead_owner_and_its_move,
     a_promotion_that_loses_its_owner_is_withdrawn_even_if_nobody_waits,
     the_second_of_two_overlapping_promotions_succeeds_and_promotes_nothing_back,
+    lag_is_unknown_when_no_host_has_measured_it_whatever_the_point_is_dated,
+    a_standby_that_is_down_is_behind_if_it_has_a_point_and_seeding_if_not_under_any_leader,
+    a_standby_says_whether_it_can_be_promoted_and_promotion_agrees,
 }
 
 async fn a_standby_goes_to_another_rack_and_swaps_roles_on_promotion(cluster: Cluster) {
@@ -199,4 +202,74 @@ async fn the_second_of_two_overlapping_promotions_succeeds_and_promotes_nothing_
         let disk = promotion.await.unwrap().unwrap();
         assert_eq!((disk.owner.as_str(), disk.epoch, disk.moving), ("birch", Epoch(2), None));
     }
+}
+
+async fn lag_is_unknown_when_no_host_has_measured_it_whatever_the_point_is_dated(
+    mut cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    // The owner's clock was an hour ahead, and the standby's agent has restarted.
+    cluster.agents["birch"].script(|report| {
+        report.lag_bounds.clear();
+        let copy = &mut report.copies[0];
+        copy.point_taken_at = copy.point_taken_at.map(|millis| millis + 3_600_000);
+    });
+    cluster.agent("ash").stop().await;
+    cluster.replace_leader().await;
+
+    let standby = cluster.standby_until("db", |_| true).await;
+    assert!(standby.lag_seconds >= 1e9 && !standby.lag_is_known, "{standby:?}");
+    assert_eq!(standby.state, StandbyState::Behind);
+    assert!(cluster.alert(AlertKind::StandbyLag).await.unwrap().message.contains("unknown"));
+    let recover = RecoverDisk { new_name: name("new"), from: None };
+    let new = cluster.client.recover_disk(&name("db"), &recover).await.unwrap();
+    assert_eq!(new.recovered_from.unwrap().age_seconds, None);
+}
+
+async fn a_standby_that_is_down_is_behind_if_it_has_a_point_and_seeding_if_not_under_any_leader(
+    mut cluster: Cluster,
+) {
+    cluster.agents["ash"].script(|report| report.standbys.clear());
+    cluster.agents["birch"].script(|report| {
+        for copy in &mut report.copies {
+            copy.durable.sequence = 9;
+            copy.point_taken_at.take_if(|_| copy.name.as_str() == "empty");
+        }
+    });
+    for disk in ["empty", "seeded"] {
+        cluster.create(disk, "ash").await;
+        let request = AddStandby { to: Some(name("birch")), sync: false };
+        cluster.client.add_standby(&name(disk), &request).await.unwrap();
+    }
+    until(async || cluster.registry.get("witness/birch").await.unwrap()).await;
+    cluster.agent("birch").stop().await;
+    cluster.replace_leader().await;
+
+    assert_eq!(cluster.standby_until("empty", |_| true).await.state, StandbyState::Seeding);
+    assert_eq!(cluster.standby_until("seeded", |_| true).await.state, StandbyState::Behind);
+}
+
+async fn a_standby_says_whether_it_can_be_promoted_and_promotion_agrees(mut cluster: Cluster) {
+    let standbys = [("safe", "birch", true), ("async", "birch", false), ("older", "beech", true)];
+    cluster.agents["beech"].script(|report| {
+        report.copies.iter_mut().for_each(|copy| copy.durable.sequence = 9);
+    });
+    for (disk, host, sync) in standbys {
+        cluster.create(disk, "ash").await;
+        assert!(cluster.protect(disk, Some(host), sync).await.can_promote);
+    }
+    cluster.stop_until_down("ash").await;
+    cluster.agents["beech"].script(|report| report.copies[0].opening += 1);
+
+    for (disk, why) in [("async", "asynchronous"), ("older", "rolled back")] {
+        let standby = cluster.standby_until(disk, |standby| !standby.can_promote).await;
+        let obstacle = standby.promotion_obstacle.unwrap();
+        assert!(obstacle.contains(why), "{obstacle}");
+        assert_refused(cluster.client.promote_standby(&name(disk)).await, &obstacle);
+    }
+    let standby = cluster.standby_until("safe", |_| true).await;
+    assert_eq!((standby.state, standby.can_promote), (StandbyState::Behind, true));
+    let promoted = cluster.client.promote_standby(&name("safe")).await.unwrap();
+    assert_eq!(promoted.standby.unwrap().promotion_obstacle.unwrap(), "ash is down");
 }

@@ -23,7 +23,7 @@ use self::budget::Budget;
 pub use self::budget::Route;
 use self::plan::Planner;
 use crate::message::{Frame, Reply, Welcome};
-use crate::mirror::{Mirror, Purpose, unix_millis};
+use crate::mirror::{Mirror, Purpose};
 use crate::outbound::{Error, Outbound};
 use crate::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 
@@ -95,10 +95,8 @@ impl Mirror {
     fn welcomed(&self, welcome: &Welcome) {
         let mut gauges = self.gauges.lock();
         if welcome.durable < gauges.durable {
-            // It has been rolled back, and is as old as its point.
-            let age = welcome.point.map(|point| unix_millis().saturating_sub(point.taken_at));
-            let then = age.and_then(|age| Instant::now().checked_sub(Duration::from_millis(age)));
-            gauges.as_of = gauges.as_of.min(then);
+            // The standby has been rolled back, and nothing measures the age of its older point.
+            gauges.as_of = None;
         }
         (gauges.durable, gauges.opening) = (welcome.durable, welcome.opening);
         gauges.has_point = Some(welcome.point.is_some());

@@ -1,14 +1,15 @@
 //! Disks, their copies and their standbys.
 
 use tidewater_api::units::{show_seconds, show_size};
-use tidewater_api::{Disk, OwnerWait, Standby, Verification};
+use tidewater_api::{Disk, OwnerWait, Standby, StandbyState, Verification};
 use tidewater_ownership::Mode;
 
-use super::layout::{Row, cells, fields, or_dash, table};
+use super::layout::{Row, cells, fields, moment, or_dash, table};
 use crate::output::ForPeople;
 
 impl Row for Disk {
-    const HEADINGS: &[&str] = &["DISK", "SIZE", "USED", "OWNER", "EPOCH", "STATE", "VM", "STANDBY"];
+    const HEADINGS: &[&str] =
+        &["DISK", "SIZE", "USED", "OWNER", "EPOCH", "STATE", "VM", "STANDBY", "PROMOTABLE"];
     const WHEN_NONE: &str = "No disks.";
 
     fn cells(&self) -> Vec<String> {
@@ -21,6 +22,7 @@ impl Row for Disk {
             disk_state(self),
             or_dash(self.vm.as_ref()),
             or_dash(self.standby.as_ref().map(standby)),
+            or_dash(self.standby.as_ref().map(promotable)),
         ]
     }
 }
@@ -30,9 +32,11 @@ impl ForPeople for Disk {
         let (size, used) = (show_size(self.size_bytes), show_size(self.allocated_bytes));
         let attached: Vec<_> = self.attached.iter().map(|host| host.as_str()).collect();
         let origin = self.recovered_from.as_ref().map(|from| {
-            let age = from.age_seconds.map_or("of unknown age".to_owned(), |seconds| {
-                format!("as the disk was {} ago", show_seconds(seconds))
-            });
+            let age = match (from.age_seconds, from.point_taken_at) {
+                (Some(age), _) => format!("as the disk was at most {} ago", show_seconds(age)),
+                (None, Some(at)) => format!("dated {}", moment(at)),
+                (None, None) => "of unknown age".to_owned(),
+            };
             format!("the {} copy on {}, {age}", from.role, from.host)
         });
         let summary = fields([
@@ -45,6 +49,7 @@ impl ForPeople for Disk {
             ("VM", self.vm.clone()),
             ("Move", self.moving.map(|id| id.to_string())),
             ("Standby", self.standby.as_ref().map(standby)),
+            ("Promotable", self.standby.as_ref().map(promotable)),
             ("Made from", origin),
         ]);
         let copies = self.copies.iter().map(|copy| {
@@ -70,11 +75,22 @@ fn waiting(disk: &Disk, wait: &OwnerWait) -> String {
 
 fn standby(standby: &Standby) -> String {
     let mode = if standby.mode == Mode::Sync { "sync" } else { "async" };
-    let lag = show_seconds(standby.lag_seconds);
-    let mut text = format!("{} ({mode}, {}, lag {lag})", standby.host, standby.state);
+    let progress = match standby.state {
+        StandbyState::Seeding => "no point yet".to_owned(),
+        _ if standby.lag_is_known => format!("lag {}", show_seconds(standby.lag_seconds)),
+        _ => "lag unknown".to_owned(),
+    };
+    let mut text = format!("{} ({mode}, {}, {progress})", standby.host, standby.state);
     text.extend(standby.moving_to.as_ref().map(|host| format!(", moving to {host}")));
     text.extend(standby.error.as_ref().map(|error| format!(": {error}")));
     text
+}
+
+fn promotable(standby: &Standby) -> String {
+    match &standby.promotion_obstacle {
+        None => "yes".to_owned(),
+        Some(obstacle) => format!("no: {obstacle}"),
+    }
 }
 
 impl ForPeople for Verification {

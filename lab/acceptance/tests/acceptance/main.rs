@@ -21,6 +21,7 @@ macro_rules! on_both_registries {
 
 mod bad_input;
 mod clients;
+mod clocks;
 mod command_line;
 mod disks;
 mod evacuation;

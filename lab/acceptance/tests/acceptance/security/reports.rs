@@ -17,6 +17,7 @@ use crate::stage::Stage;
 fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
     let cedar = cluster.node("cedar");
     Report {
+        lag_bounds: Default::default(),
         protocol_version: PROTOCOL_VERSION,
         changed_since: None,
         registration: Registration {

@@ -1,0 +1,82 @@
+//! Decides whether a standby can be promoted.
+//!
+//! `standby promote` and the `can_promote` field of a standby both come from
+//! [`Cluster::check_promotion`], so what an operator is shown is what the command will do.
+
+use tidewater_ownership::{Holder, HostName, Mode, Record, Refusal};
+
+use super::Cluster;
+
+/// Why a standby cannot be promoted now.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum PromotionObstacle {
+    /// The disk has no standby, or another move is under way.
+    #[error(transparent)]
+    Refused(Refusal),
+    #[error("the disk is frozen until {0} reports, since the registry was restored")]
+    Frozen(HostName),
+    #[error("{0} is down")]
+    StandbyDown(HostName),
+    #[error(
+        "{0} does not serve it, and the standby is asynchronous, so it may lack flushed writes"
+    )]
+    Asynchronous(HostName),
+    #[error("{0} does not serve it, and the standby is not in sync, so it may lack flushed writes")]
+    OutOfSync(HostName),
+    #[error("{0} does not serve it, and the standby has lost its data")]
+    DataLost(HostName),
+    #[error(
+        "{0} does not serve it, and the standby was rolled back, so it may lack flushed writes"
+    )]
+    RolledBack(HostName),
+}
+
+impl Cluster {
+    /// Checks that the standby of `record` can become the owner without losing a flushed write.
+    ///
+    /// An owner that is alive hands the disk over, so its standby may be any distance behind.
+    /// Without the owner, the standby must already have every flushed write.
+    pub(crate) fn check_promotion<'a>(
+        &self,
+        record: &'a Record,
+        is_owner_alive: bool,
+    ) -> Result<&'a Holder, PromotionObstacle> {
+        let standby = record.standby.as_ref();
+        let standby = standby.ok_or(PromotionObstacle::Refused(Refusal::NoStandby))?;
+        let holder = &standby.holder;
+        let owner = || record.owner.host.clone();
+        if record.moving.as_ref().is_some_and(|job| job.may_seize) {
+            // A promotion is under way already, and a second request only waits for it.
+            return Ok(holder);
+        }
+        if let Some(host) = self.catalog.freezing(record) {
+            return Err(PromotionObstacle::Frozen(host.clone()));
+        }
+        if !is_owner_alive && standby.in_sync_from.is_none() {
+            return Err(match standby.mode {
+                Mode::Sync => PromotionObstacle::OutOfSync(owner()),
+                Mode::Async => PromotionObstacle::Asynchronous(owner()),
+            });
+        }
+        if !self.is_up(&holder.host) {
+            return Err(PromotionObstacle::StandbyDown(holder.host.clone()));
+        }
+        match &record.moving {
+            Some(job) if is_owner_alive => Err(PromotionObstacle::Refused(Refusal::Moving(job.id))),
+            _ if is_owner_alive => Ok(holder),
+            _ if !self.is_seeded(record, holder) => Err(PromotionObstacle::DataLost(owner())),
+            _ if self.is_rolled_back(record, holder) => Err(PromotionObstacle::RolledBack(owner())),
+            _ => Ok(holder),
+        }
+    }
+
+    /// Whether the standby reports a lower position than it has been seen at. The owner's reports
+    /// run ahead of the standby's own, so this can be told only from one made after the owner's last.
+    fn is_rolled_back(&self, record: &Record, standby: &Holder) -> bool {
+        let owner_heard_at = self.presence(&record.owner.host).map_or(0.0, |owner| owner.received);
+        self.presence(&standby.host).is_some_and(|host| host.measured_since(owner_heard_at))
+            && self
+                .copy_report(standby)
+                .is_some_and(|own| Some(own.durable) < self.witnessed(standby))
+    }
+}
