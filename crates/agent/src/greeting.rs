@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
-use tidewater_ownership::{CopyId, DiskId, Epoch, Holder, HostName, Position};
+use tidewater_ownership::{CopyId, DiskId, Epoch, Holder, HostName, Position, Requester};
 use tidewater_transport::{Connection, Voucher};
 use tidewater_volume::Point;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -46,6 +46,8 @@ pub struct Session {
     /// Of that host's agent. A guest outlives it, and sends its requests again through the next.
     pub incarnation: u64,
     pub id: u64,
+    /// The attachment that the guest connected through, if any. It must be one to `through`.
+    pub requester: Requester,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

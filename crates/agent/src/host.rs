@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 use tidewater_api::agent::Verified;
-use tidewater_ownership::{CopyId, DiskId, DiskName, Record};
+use tidewater_ownership::{AttachmentNumber, CopyId, DiskId, DiskName, Record};
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
 
@@ -98,6 +98,14 @@ impl Host {
         *self.guests.lock().entry(disk.clone()).or_default() += 1;
         self.context.report_due.notify_one();
         Attachment { host: Arc::clone(self), disk: disk.clone() }
+    }
+
+    /// The live attachments to this host, as far as it has heard.
+    pub(crate) fn attachment_numbers(&self) -> BTreeMap<DiskName, AttachmentNumber> {
+        let number = |record: Arc<Record>| {
+            Some((record.name.clone(), record.attachments().on(self.context.name())?.number))
+        };
+        self.attached.lock().values().filter_map(News::record).filter_map(number).collect()
     }
 
     pub(crate) fn guests(&self) -> BTreeMap<DiskName, u32> {

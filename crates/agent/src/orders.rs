@@ -45,6 +45,7 @@ fn obey(host: &Arc<Host>, orders: Orders) {
     }));
 
     let wanted: HashSet<_> = records.iter().map(|record| record.id).collect();
+    let numbers_before = host.attachment_numbers();
     let mut attached = HashMap::new();
     for record in records {
         let seen = record.copies().filter_map(|(holder, _)| witnessed.get_key_value(&holder.copy));
@@ -60,6 +61,10 @@ fn obey(host: &Arc<Host>, orders: Orders) {
         });
     }
     *host.attached.lock() = attached;
+    // `disk attach` waits for this host to report the attachment's number.
+    if host.attachment_numbers() != numbers_before {
+        context.report_due.notify_one();
+    }
     deleted.into_iter().filter_map(|id| host.disk(id)).for_each(|disk| disk.deleted.cancel());
     host.prune(|id| wanted.contains(id));
     host.has_orders.send_replace(true);

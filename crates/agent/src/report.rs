@@ -10,7 +10,7 @@ use tidewater_api::agent::{
     StandbyReport,
 };
 use tidewater_api::{ClientError, ProblemKind};
-use tidewater_ownership::{CopyId, Memory, Position};
+use tidewater_ownership::{Attachments, CopyId, Memory, Position};
 use tidewater_volume::unblock;
 use tokio::time::{sleep_until, timeout};
 
@@ -191,6 +191,7 @@ impl Reporter {
             free_bytes: space.as_ref().map_or(0, |space| space.f_bavail * space.f_frsize),
             guests: host.guests(),
             sockets: host.sockets.lock().clone(),
+            attachments: host.attachment_numbers(),
             forwarded_bytes_per_second: self
                 .forwarded
                 .rate(host.forwarded_bytes.load(Ordering::Relaxed), now),
@@ -239,6 +240,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
         opening: 0,
         point_taken_at: None,
         unbroken_since: None,
+        attachments: Attachments::default(),
         last_heard: disk.news.reign(),
         waiting: None,
         error: Some(error.clone()),

@@ -8,14 +8,14 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{
-    Change, CopyId, DiskId, DiskName, Epoch, HostName, Memory, MoveId, Position, Record, Reign,
-    Tally,
+    AttachmentNumber, Attachments, Change, CopyId, DiskId, DiskName, Epoch, HostName, Memory,
+    MoveId, Position, Record, Reign, Tally,
 };
 
 use crate::OwnerWait;
 
 /// Agents and controllers that disagree on this refuse each other.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 
 /// Where a host keeps a copy, and the image's name in there unless it was imported.
 pub fn copy_directory(data_directory: &Path, copy: CopyId) -> PathBuf {
@@ -60,6 +60,9 @@ pub struct Report {
     /// The vhost-user-blk socket of each attached disk, or why there is none.
     #[serde(default)]
     pub sockets: BTreeMap<DiskName, Result<PathBuf, String>>,
+    /// For each disk in `sockets`, the live attachment to this host that the agent has heard of.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub attachments: BTreeMap<DiskName, AttachmentNumber>,
     /// Guests' traffic to and from other hosts.
     pub forwarded_bytes_per_second: u64,
     /// With the number of an earlier report, `copies` leaves out those that are as they were then.
@@ -157,6 +160,9 @@ pub struct CopyReport {
     /// Set while this copy is the owner, and must hear from another host before it serves.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waiting: Option<OwnerWait>,
+    /// The attachments that the copy has stored and enforces.
+    #[serde(default, skip_serializing_if = "Attachments::is_unused")]
+    pub attachments: Attachments,
     /// Why the copy can't do its part. For an unborn disk this is final: creation has failed.
     pub error: Option<String>,
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewater_ownership::{DiskName, HostName, MoveId};
+use tidewater_ownership::{AttachMode, DiskName, HostName, MoveId};
 use tidewater_transport::Security;
 
 use crate::agent::{Located, Orders, Receipt, Report, SwapAnswer, SwapRequest};
@@ -115,7 +115,14 @@ impl Client {
         self.send(Method::PUT, &format!("/v1/disks/{disk}/size"), &ResizeDisk { size_bytes }).await
     }
 
-    /// Returns the disk as it last was.
+    /// Like [`Client::delete_disk`], but also if the disk is in use.
+    pub async fn force_delete_disk(&self, disk: &DiskName) -> Answer<Disk> {
+        let path = format!("/v1/disks/{disk}");
+        let options = DeleteOptions { force: true };
+        self.call(Pace::Patient, Method::DELETE, &path, |request| request.query(&options)).await
+    }
+
+    /// Returns the disk as it last was. Refused while it is attached or a guest is connected.
     pub async fn delete_disk(&self, disk: &DiskName) -> Answer<Disk> {
         self.bare(Method::DELETE, &format!("/v1/disks/{disk}")).await
     }
@@ -130,8 +137,16 @@ impl Client {
         self.bare(Method::POST, &format!("/v1/disks/{disk}/verify")).await
     }
 
-    pub async fn attach_disk(&self, disk: &DiskName, host: &HostName) -> Answer<Attachment> {
-        self.bare(Method::PUT, &format!("/v1/disks/{disk}/attachments/{host}")).await
+    /// Returns once the disk's owner enforces any fence that the attachment has raised.
+    pub async fn attach_disk(
+        &self,
+        disk: &DiskName,
+        host: &HostName,
+        mode: AttachMode,
+    ) -> Answer<Attachment> {
+        let path = format!("/v1/disks/{disk}/attachments/{host}");
+        let options = AttachOptions { mode };
+        self.call(Pace::Patient, Method::PUT, &path, |request| request.query(&options)).await
     }
 
     pub async fn detach_disk(&self, disk: &DiskName, host: &HostName) -> Answer<Disk> {

@@ -85,11 +85,11 @@ impl Controller {
     pub(crate) fn new(config: Config, security: Security, address: String, store: Store) -> Self {
         Self {
             peers: tidewater_api::wire::http_client(&security),
+            cluster: RwLock::new(Cluster::new(Default::default(), false, security.is_tls())),
             config,
             security,
             address,
             store,
-            cluster: RwLock::new(Cluster::new(Default::default(), false)),
             mirrored: watch::Sender::new(None),
             confirmed_at: Mutex::new(None),
             leader: watch::Sender::new(Leader::Unknown),

@@ -77,8 +77,12 @@ pub enum Error {
     /// The request had no effect, and never will.
     #[error("this copy does not own the disk")]
     NotOwner,
-    #[error("this copy is read-only")]
+    /// The export is a standby's, or it is a plain export of a disk that is attached.
+    #[error("this export is read-only")]
     ReadOnly,
+    /// The request had no effect, and neither will any other from the same attachment.
+    #[error("this attachment has been fenced or detached")]
+    Fenced,
     #[error("{length} bytes at {offset} are misaligned, too many or outside the disk")]
     Invalid { offset: u64, length: u64 },
     #[error("no space is left for the write")]

@@ -155,6 +155,8 @@ impl Command {
     pub(crate) fn error(&self, number: u32, message: &str) -> Error {
         match number {
             EPERM => Error::NotOwner,
+            EROFS => Error::ReadOnly,
+            ESTALE => Error::Fenced,
             EINVAL => self.invalid(),
             ENOSPC => Error::NoSpace,
             _ if message.is_empty() => Error::Io(format!("the server answered error {number}")),
@@ -167,10 +169,17 @@ const EPERM: u32 = 1;
 const EIO: u32 = 5;
 const EINVAL: u32 = 22;
 const ENOSPC: u32 = 28;
+/// These two are not in the NBD specification, and are sent only between agents.
+const EROFS: u32 = 30;
+const ESTALE: u32 = 116;
 
-pub(crate) fn error_number(error: &Error) -> u32 {
+/// A guest gets `EPERM` for every refusal. An agent that forwards requests must tell refusals apart,
+/// because it looks for another owner only after [`Error::NotOwner`].
+pub(crate) fn error_number(error: &Error, is_for_agent: bool) -> u32 {
     match error {
-        Error::NotOwner | Error::ReadOnly => EPERM,
+        Error::ReadOnly if is_for_agent => EROFS,
+        Error::Fenced if is_for_agent => ESTALE,
+        Error::NotOwner | Error::ReadOnly | Error::Fenced => EPERM,
         Error::Invalid { .. } => EINVAL,
         Error::NoSpace => ENOSPC,
         Error::Io(_) | Error::Severed(_) => EIO,

@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::attachments::{AttachMode, AttachmentNumber, Attachments};
 use crate::ids::{CopyId, Epoch, HostName, MoveId, Position};
 use crate::record::{Holder, KeepReason, Mode, Move, Tally};
 
@@ -48,6 +49,12 @@ pub enum Change {
     /// A discarded copy has been deleted.
     Release {
         copy: CopyId,
+    },
+    /// A migrating guest is about to write for the first time, so the owner has every older
+    /// attachment fenced.
+    TakeOver {
+        copy: CopyId,
+        attachment: AttachmentNumber,
     },
 
     // What a controller decides.
@@ -104,8 +111,10 @@ pub enum Change {
     Grow {
         size_bytes: u64,
     },
-    Attach(HostName),
+    Attach(HostName, AttachMode),
     Detach(HostName),
+    /// Brings a record that was restored from a backup up to the attachments that a copy stored.
+    AdoptAttachments(Attachments),
     Delete,
     /// Brings a record that was restored from a backup up to what a copy has won since.
     Adopt {
@@ -125,6 +134,7 @@ impl Change {
             | Self::Seize { copy, .. }
             | Self::Supplant { copy, .. }
             | Self::Enrol { copy, .. }
+            | Self::TakeOver { copy, .. }
             | Self::Release { copy } => Some(*copy),
             _ => None,
         }

@@ -3,18 +3,24 @@
 //! The registry holds one [`Record`] for each disk. It changes only through [`Record::apply`],
 //! under a compare-and-swap, so changes cannot race. Each copy of the disk runs a [`Custody`],
 //! which opens that copy's write gate only on winning a swap to the next [`Epoch`].
+//! Behind the gate, a [`GuestFence`] lets one guest write at a time, as the record's
+//! [`Attachments`] say.
 
+mod attachments;
 mod change;
 mod continuity;
 mod custody;
+mod guest_fence;
 mod ids;
 mod record;
 mod refusal;
 mod rules;
 
+pub use attachments::{ATTACHED_MAX, AttachMode, Attachment, AttachmentNumber, Attachments};
 pub use change::Change;
 pub use continuity::{BadContinuity, Continuity};
 pub use custody::{Action, Custody, Event, Memory, Standing};
+pub use guest_fence::{Admission, GuestFence, Requester};
 pub use ids::{BadName, CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
 pub use record::{
     Holder, KeepReason, Mode, Move, Origin, Outcome, Record, Reign, Retired, Role, Standby, Tally,

@@ -4,10 +4,8 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+use crate::attachments::Attachments;
 use crate::ids::{CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
-
-/// The hosts that a disk may be attached to. A guest needs one, and two while it migrates.
-pub(crate) const ATTACHED_MAX: usize = 16;
 
 /// For people and for retention. No promise rests on it.
 pub type UnixSeconds = u64;
@@ -40,9 +38,14 @@ pub struct Record {
     /// The registry's generation in which this was made anew from a host's report, if it ever was.
     #[serde(default)]
     pub rebuilt_in: Option<u64>,
-    /// The hosts that keep a socket for the disk's guest, whoever owns it.
+    /// The hosts that keep a socket for the disk's guest, whoever owns it. A host whose attachment
+    /// was fenced keeps its socket until it is detached, so that its guest gets errors and does
+    /// not hang.
     #[serde(default)]
     pub attached: Vec<HostName>,
+    /// Read this through [`Record::attachments`], which also understands older records.
+    #[serde(default)]
+    pub attachments: Attachments,
     /// The tombstone. The record stays until every holder has released its copy.
     pub deleted: bool,
 }
@@ -211,6 +214,7 @@ impl Record {
             retired: Vec::new(),
             rebuilt_in: None,
             attached: Vec::new(),
+            attachments: Attachments::default(),
             deleted: false,
         }
     }
@@ -231,6 +235,14 @@ impl Record {
     /// The hosts whose orders carry this record. One may come twice.
     pub fn hosts(&self) -> impl Iterator<Item = &HostName> {
         self.copies().map(|(holder, _)| &holder.host).chain(&self.attached)
+    }
+
+    /// Which guests may use the disk.
+    pub fn attachments(&self) -> Attachments {
+        if self.attachments.is_unused() {
+            return Attachments::from_unnumbered(&self.attached);
+        }
+        self.attachments.clone()
     }
 
     pub fn role(&self, copy: CopyId) -> Option<Role> {

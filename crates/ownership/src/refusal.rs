@@ -1,7 +1,7 @@
 //! Why a record would not take a change.
 
+use crate::attachments::{ATTACHED_MAX, AttachmentNumber};
 use crate::ids::{CopyId, Epoch, HostName, MoveId};
-use crate::record::ATTACHED_MAX;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
@@ -33,6 +33,13 @@ pub enum Refusal {
     Shrink(u64),
     #[error("the disk is attached to {ATTACHED_MAX} hosts; free one with `tidewater disk detach`")]
     Attachments,
+    #[error(
+        "it is attached to {0}, and only one guest may write. Detach it there first, or pass \
+         --migrating for a live migration, or --force to fence the guest on {0}"
+    )]
+    AttachedElsewhere(HostName),
+    #[error("attachment {0} has been fenced")]
+    Fenced(AttachmentNumber),
 }
 
 pub(crate) fn require(condition: bool, refusal: Refusal) -> Result<(), Refusal> {

@@ -7,7 +7,8 @@ use common::{
     start_move, unborn_disk,
 };
 use tidewater_ownership::{
-    Change, CopyId, Epoch, KeepReason, Mode, Move, Outcome, Position, Record, Refusal, Role, Tally,
+    AttachMode, Change, CopyId, Epoch, KeepReason, Mode, Move, Outcome, Position, Record, Refusal,
+    Role, Tally,
 };
 
 fn claim(copy: CopyId, from: u64, lost_writes: bool) -> Change {
@@ -228,7 +229,7 @@ fn a_restored_record_catches_up_and_never_goes_back() {
 #[test]
 fn an_attachment_outlives_moves_and_ends_with_the_disk() {
     let cedar = holder(CEDAR).host;
-    let attach = Change::Attach(cedar.clone());
+    let attach = Change::Attach(cedar.clone(), AttachMode::Exclusive);
     let moved =
         after(&[attach.clone(), attach.clone(), start_move(FIRST, BIRCH), commit(BIRCH, 1)]);
     assert_eq!(moved.hosts().filter(|host| **host == cedar).count(), 1);

@@ -1,25 +1,30 @@
 //! The write gate. Reads pass through it too, since a former owner's would be out of date.
+//!
+//! The gate checks two things under one lock: that this copy owns the disk, and that the guest
+//! has not been fenced. A request that waits is judged when it enters, and not when it arrived.
 
 use parking_lot::Mutex;
 use tidewater_device::Error;
+use tidewater_ownership::{Admission, AttachmentNumber, Attachments, GuestFence, Requester};
 use tokio::sync::Notify;
 
-#[derive(Debug, Default)]
+/// What every guest's request passes to reach a copy.
+#[derive(Debug)]
 pub struct Gate {
     state: Mutex<State>,
     changed: Notify,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct State {
     setting: Setting,
     inside: usize,
+    fence: GuestFence,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Setting {
     /// Who owns the disk is undecided, so requests wait.
-    #[default]
     Closed,
     Open,
     /// For good.
@@ -28,9 +33,18 @@ enum Setting {
 
 /// Held from before a request touches the disk until its answer is known.
 #[derive(Debug)]
-pub(crate) struct Pass<'a>(&'a Gate);
+pub(crate) struct Pass<'a> {
+    gate: &'a Gate,
+    is_write: bool,
+}
 
 impl Gate {
+    /// A closed gate, for a copy that last stored these attachments.
+    pub(crate) fn new(stored: Attachments) -> Self {
+        let state = State { setting: Setting::Closed, inside: 0, fence: GuestFence::new(stored) };
+        Self { state: Mutex::new(state), changed: Notify::new() }
+    }
+
     pub fn open(&self) {
         self.set(Setting::Open);
     }
@@ -58,19 +72,77 @@ impl Gate {
 
     /// Waits until ownership is decided, and says whether it went to this copy.
     pub async fn decided(&self) -> bool {
-        self.enter().await.is_ok()
+        self.until(|state| match state.setting {
+            Setting::Closed => None,
+            Setting::Refusing => Some(false),
+            Setting::Open => Some(true),
+        })
+        .await
     }
 
-    pub(crate) async fn enter(&self) -> Result<Pass<'_>, Error> {
+    /// Takes in the disk's attachments from a record, however old. Any guest that they fence is
+    /// refused from now on.
+    pub fn learn_attachments(&self, heard: &Attachments) {
+        if self.state.lock().fence.learn(heard) {
+            self.changed.notify_waiters();
+        }
+    }
+
+    /// Waits until the gate knows of attachments that it does not enforce yet, and returns them.
+    /// The caller stores them, and then calls [`Gate::enforce_attachments`].
+    pub async fn unenforced_attachments(&self) -> Attachments {
+        self.until(|state| state.fence.unenforced().cloned()).await
+    }
+
+    /// Waits for the former writer's writes to end, and then lets the writer in `stored` write.
+    pub async fn enforce_attachments(&self, stored: &Attachments) {
+        self.until(|state| state.fence.enforce(stored).then_some(())).await;
+        self.changed.notify_waiters();
+    }
+
+    /// The attachments that are durable and in force.
+    pub fn enforced_attachments(&self) -> Attachments {
+        self.state.lock().fence.enforced().clone()
+    }
+
+    /// Waits until a newcomer's write needs the registry to fence the older attachments.
+    pub async fn wanted_takeover(&self) -> AttachmentNumber {
+        let is_refusing = |state: &State| state.setting == Setting::Refusing;
+        self.until(|state| state.fence.wanted_takeover().filter(|_| !is_refusing(state))).await
+    }
+
+    pub(crate) async fn enter(
+        &self,
+        requester: Requester,
+        is_write: bool,
+    ) -> Result<Pass<'_>, Error> {
         self.until(|state| match state.setting {
             Setting::Closed => None,
             Setting::Refusing => Some(Err(Error::NotOwner)),
-            Setting::Open => {
-                state.inside += 1;
-                Some(Ok(Pass(self)))
-            }
+            Setting::Open => self.admit(state, requester, is_write),
         })
         .await
+    }
+
+    fn admit(
+        &self,
+        state: &mut State,
+        requester: Requester,
+        is_write: bool,
+    ) -> Option<Result<Pass<'_>, Error>> {
+        match state.fence.admit(requester, is_write) {
+            Admission::Admit => {
+                state.inside += 1;
+                Some(Ok(Pass { gate: self, is_write }))
+            }
+            Admission::Wait => None,
+            Admission::WaitAndTakeOver => {
+                self.changed.notify_waiters();
+                None
+            }
+            Admission::ReadOnly => Some(Err(Error::ReadOnly)),
+            Admission::Fenced => Some(Err(Error::Fenced)),
+        }
     }
 
     fn set(&self, setting: Setting) {
@@ -94,10 +166,11 @@ impl Gate {
 
 impl Drop for Pass<'_> {
     fn drop(&mut self) {
-        let mut state = self.0.state.lock();
+        let mut state = self.gate.state.lock();
         state.inside -= 1;
-        if state.inside == 0 && state.setting != Setting::Open {
-            self.0.changed.notify_waiters();
+        let is_awaited_write = self.is_write && state.fence.finish_write();
+        if is_awaited_write || (state.inside == 0 && state.setting != Setting::Open) {
+            self.gate.changed.notify_waiters();
         }
     }
 }

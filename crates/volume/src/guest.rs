@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use tidewater_device::{Error, Extent, Reply, Request};
+use tidewater_ownership::Requester;
 
 use crate::buffer::Buffer;
 use crate::edit::{Edit, in_memory, pieces, within};
@@ -30,6 +31,7 @@ impl Volume {
     /// `hung_up` ends: a write that nobody waits for must not land long after, over newer data.
     pub async fn execute(
         self: &Arc<Self>,
+        requester: Requester,
         request: Request,
         hung_up: impl Future<Output = ()>,
     ) -> Result<Reply, Error> {
@@ -38,7 +40,7 @@ impl Volume {
                 // Outside the gate, so that a handoff never waits for a guest that is held back.
                 self.brake.admit(|| self.hurry()).await;
             }
-            self.gate().enter().await
+            self.gate().enter(requester, request.is_write()).await
         };
         let pass = tokio::select! {
             biased;

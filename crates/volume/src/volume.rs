@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_ownership::{CopyId, HostName, Memory, Position};
+use tidewater_ownership::{Attachments, CopyId, HostName, Memory, Position};
 
 use crate::edit::{BLOCK_BYTES, Edit};
 use crate::gate::Gate;
@@ -20,6 +20,7 @@ use crate::tracking::{Brake, Tracker};
 use crate::waits::Waits;
 
 const RIVAL_FILE: &str = "rival";
+const ATTACHMENTS_FILE: &str = "attachments";
 const IDENTITY_FILE: &str = "identity";
 
 #[derive(Debug)]
@@ -118,6 +119,7 @@ impl Volume {
         let replica = Replica::recover(&directory, &state, &image)?;
         let brake = Arc::new(Brake::default());
         let tracker = Tracker::recover(&directory, &state, &image, &brake)?;
+        let attachments = Slot::open(&*directory, Path::new(ATTACHMENTS_FILE))?;
         Ok(Some(Self {
             opening: directory.salt()?,
             lost_writes: state.get().cache == Cache::Lost,
@@ -129,7 +131,7 @@ impl Volume {
             image,
             replica,
             brake,
-            gate: Gate::default(),
+            gate: Gate::new(attachments.map(|(_, stored)| stored).unwrap_or_default()),
             lockstep: Lockstep::default(),
             switching: Mutex::new(()),
             written_since_witnessed: false.into(),
@@ -236,6 +238,12 @@ impl Volume {
     /// Notes, before a standby acknowledges unsynced writes, which cache will hold them.
     pub fn rely_on_cache(&self) -> io::Result<()> {
         self.state.update(|state| state.cache = self.cache())
+    }
+
+    /// Makes the disk's attachments durable, so that the gate knows them when the copy is next
+    /// opened. A copy of a disk that has never been attached has no such file.
+    pub fn store_attachments(&self, attachments: &Attachments) -> io::Result<()> {
+        Slot::create(&*self.directory, Path::new(ATTACHMENTS_FILE), attachments).map(drop)
     }
 
     /// The last host that this copy was about to hand over to.

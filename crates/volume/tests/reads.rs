@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_device::{Reply, Request};
-use tidewater_ownership::{CopyId, DiskId};
+use tidewater_ownership::{CopyId, DiskId, Requester};
 use tidewater_volume::storage::LocalDirectory;
 use tidewater_volume::{Edit, Identity, Volume};
 
@@ -30,8 +30,11 @@ async fn race(is_tracked: bool) {
         }
     });
     while !writing.is_finished() {
-        let read =
-            volume.execute(Request::Read { offset: 0, length: BYTES }, std::future::pending());
+        let read = volume.execute(
+            Requester::Plain,
+            Request::Read { offset: 0, length: BYTES },
+            std::future::pending(),
+        );
         let Reply::Data(data) = read.await.unwrap() else { panic!("a read returns data") };
         assert!(data.chunks(512).all(|sector| sector == [sector[0]; 512]), "a sector is torn");
     }

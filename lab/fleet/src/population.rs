@@ -159,7 +159,7 @@ impl Population {
     pub(crate) async fn evict(&mut self, hosts: &[HostName]) -> Result<()> {
         let leaving = self.tenants.extract_if(.., |_, tenant| hosts.contains(&tenant.home));
         let deleted =
-            for_each(leaving, async |(name, _)| Ok(self.client.delete_disk(&name).await?));
+            for_each(leaving, async |(name, _)| Ok(self.client.force_delete_disk(&name).await?));
         deleted.await.map(drop)
     }
 }

@@ -211,7 +211,7 @@ impl Operator<'_> {
             let record = session.take_record();
             self.stage.record(&view.name, |history| history.connections.push(record));
         }
-        self.run(&["disk", "delete", &new.name])
+        self.run(&["disk", "delete", &new.name, "--force"])
     }
 
     /// Reads the whole disk from its owner.

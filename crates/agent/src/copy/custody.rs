@@ -46,6 +46,10 @@ impl Copy {
             Event::Saw(record) | Event::Answered { record, .. } => Some(record),
             _ => None,
         };
+        // The gate must know the fences in the record that opens it, before it opens.
+        if let Some(record) = record {
+            self.volume.gate().learn_attachments(&record.attachments());
+        }
         let unbroken_since = record.map(|record| record.unbroken_since);
         let is_replica = record.is_some_and(|record| record.role(self.id()) != Some(Role::Owner));
         let actions = custody.step(event);

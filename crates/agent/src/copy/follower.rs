@@ -8,7 +8,7 @@ use tidewater_ownership::{Epoch, Event, Position, Record, Role, Standing};
 use tidewater_volume::{Volume, unblock};
 
 use super::state::{Copy, replicas};
-use super::{growth, handoff, outgoing, rebuild, standby};
+use super::{attachments, growth, handoff, outgoing, rebuild, standby};
 use crate::context::{Briefing, Context, News};
 use crate::greeting::{Answer, Wish, dial};
 
@@ -24,6 +24,9 @@ pub(crate) fn start(context: &Arc<Context>, news: &News, volume: Volume) -> Arc<
     }
     let copy = Arc::new(Copy::new(context, news, volume));
     copy.spawn(follow(Arc::clone(&copy)));
+    copy.spawn(attachments::learn_from_records(Arc::clone(&copy)));
+    copy.spawn(attachments::store_and_enforce(Arc::clone(&copy)));
+    copy.spawn(attachments::take_over_when_asked(Arc::clone(&copy)));
     copy.spawn(standby::keep_in_step(Arc::clone(&copy)));
     copy.spawn(standby::seize_if_asked(Arc::clone(&copy)));
     copy.spawn(rebuild::rebuild_if_asked(Arc::clone(&copy)));

@@ -4,6 +4,7 @@
 //! raises its events: [`follower`] for the record, [`handoff`] and [`outgoing`] on an owner,
 //! [`intake`] on a replica, and [`standby`] and [`rebuild`] on both ends of a sync standby.
 
+mod attachments;
 mod custody;
 mod follower;
 mod growth;

@@ -63,6 +63,7 @@ impl Copy {
                 Tenure::Owner { unbroken_since } => Some(unbroken_since),
                 _ => None,
             },
+            attachments: volume.gate().enforced_attachments(),
             last_heard: self.news.reign().filter(|it| it.epoch != memory.won),
             waiting: self.current_wait(),
             error: volume

@@ -1,16 +1,16 @@
 //! Which export a name means, and who may open it.
 
-use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_nbd::{Peer, Refusal};
-use tidewater_ownership::{Continuity, DiskName, Record, Role};
+use tidewater_ownership::{AttachmentNumber, Continuity, DiskName, Record, Requester, Role};
 use tidewater_volume::unblock;
 use tokio::time::timeout;
 
-use super::follow::Follower;
+use super::follow::{Follower, unnumbered_attachment};
+use super::names::{ExportName, FOLLOW};
 use super::own::OwnCopy;
 use crate::access::{has_part, may_open, no_part};
 use crate::context::Briefing;
@@ -18,7 +18,6 @@ use crate::disk::Disk;
 use crate::frozen::FrozenPoint;
 use crate::host::{Attachment, Host};
 
-const FOLLOW: &str = "follow/";
 /// How long a guest waits for an agent that is starting, or a copy that is being made.
 const PATIENCE: Duration = Duration::from_secs(4);
 /// A frozen reader is disconnected once this much has been set aside for it.
@@ -38,10 +37,6 @@ enum Kind {
     Own(OwnCopy),
     Frozen(FrozenPoint),
     Follow(Box<Follower>),
-}
-
-fn parse<T: FromStr<Err: ToString>>(text: &str) -> Result<T, Refusal> {
-    text.parse().map_err(|error: T::Err| Refusal::NotFound(error.to_string()))
 }
 
 impl tidewater_nbd::Exports for Exports {
@@ -64,19 +59,14 @@ impl tidewater_nbd::Exports for Exports {
     }
 
     async fn open(&self, export: &str, peer: &Peer) -> Result<Export, Refusal> {
-        let followed = export.strip_prefix(FOLLOW);
-        let (name, continuity) = match followed.and_then(|it| it.split_once('@')) {
-            Some((name, continuity)) => (name, Some(parse(continuity)?)),
-            None => (followed.unwrap_or(export), None),
-        };
-        let name: DiskName = parse(name)?;
+        let ExportName { disk: name, follows, continuity, attachment } = export.parse()?;
         if !may_open(peer.identity(), &name) {
             return Err(Refusal::Forbidden(format!(
                 "only a guest certificate named {name} opens that disk"
             )));
         }
-        let kind = if followed.is_some() {
-            Kind::Follow(Box::new(self.follow(&name, continuity, peer).await?))
+        let kind = if follows {
+            Kind::Follow(Box::new(self.follow(&name, continuity, attachment, peer).await?))
         } else {
             let starting = || {
                 Refusal::Unavailable(format!("{name} is not ready here; is a controller in reach?"))
@@ -97,11 +87,20 @@ impl Exports {
         &self,
         name: &DiskName,
         continuity: Option<Continuity>,
+        attachment: Option<AttachmentNumber>,
         peer: &Peer,
     ) -> Result<Follower, Refusal> {
         let (context, briefing) = (&self.0.context, self.locate(name).await?);
         let host = context.name().as_str();
         let record = Arc::clone(&briefing.record);
+        let requester = match attachment {
+            Some(number) => {
+                self.check_attachment(&record, number).map(|()| Requester::Attached(number))?
+            }
+            None if continuity.is_some() => unnumbered_attachment(&record, context.name())
+                .map_or(Requester::Plain, Requester::Attached),
+            None => Requester::Plain,
+        };
         let continuity = continuity.unwrap_or(record.continuity());
         if record.has_broken(continuity) || continuity.since > record.epoch {
             return Err(Refusal::NotFound(format!(
@@ -109,7 +108,7 @@ impl Exports {
                  guest with the name that `tidewater disk attach {name} --host {host}` prints"
             )));
         }
-        let follower = Follower::new(&self.0, briefing).relying_on(continuity);
+        let follower = Follower::new(&self.0, briefing, requester).relying_on(continuity);
         match peer {
             Peer::Authenticated(_, voucher) => Ok(follower.vouching(voucher.clone())),
             // The owner would refuse it, and the guest would only find out by hanging.
@@ -117,6 +116,28 @@ impl Exports {
                 Err(Refusal::Forbidden(no_part(host, name)))
             }
             _ => Ok(follower),
+        }
+    }
+
+    /// An attachment's export opens only on the attachment's host, and only until it is fenced.
+    fn check_attachment(&self, record: &Record, number: AttachmentNumber) -> Result<(), Refusal> {
+        let attachments = record.attachments();
+        let name = &record.name;
+        let host = self.0.context.name();
+        match attachments.get(number) {
+            Some(attachment) if attachment.host == *host => Ok(()),
+            Some(attachment) => Err(Refusal::Forbidden(format!(
+                "this name is for the guest of {name} on {}. For a guest on {host}, use the name \
+                 that `tidewater disk attach {name} --host {host}` prints",
+                attachment.host
+            ))),
+            None if attachments.has_issued(number) => Err(Refusal::NotFound(format!(
+                "this attachment of {name} has been fenced or detached, and never works again. \
+                 Restart the guest with the name that `tidewater disk attach` prints"
+            ))),
+            None => Err(Refusal::Unavailable(format!(
+                "{host} has not heard of this attachment of {name}; is a controller in reach?"
+            ))),
         }
     }
 
@@ -159,7 +180,7 @@ impl Exports {
             return Err(Refusal::Unavailable(format!("{host} has lost its copy of {name}: {why}")));
         };
         if role != Role::Standby || (copy.may_own() && copy.ownership().await.is_some()) {
-            return Ok(Kind::Own(OwnCopy::new(copy)));
+            return Ok(Kind::Own(OwnCopy::new(copy, Requester::Plain)));
         }
 
         let witnessed =

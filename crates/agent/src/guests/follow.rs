@@ -14,7 +14,9 @@ use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_mirror::{Class, Link};
 use tidewater_nbd::{Client, ClientError};
-use tidewater_ownership::{Continuity, CopyId, Epoch, Record};
+use tidewater_ownership::{
+    AttachmentNumber, Continuity, CopyId, Epoch, HostName, Record, Requester,
+};
 use tidewater_transport::Voucher;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -76,8 +78,14 @@ fn severed(why: &str) -> Error {
     Error::Severed(why.into())
 }
 
+/// The attachment of a guest on `host` that was started before attachments had numbers.
+pub(super) fn unnumbered_attachment(record: &Record, host: &HostName) -> Option<AttachmentNumber> {
+    let attachments = record.attachments();
+    attachments.on(host).filter(|found| found.predates_numbers).map(|found| found.number)
+}
+
 impl Follower {
-    pub(super) fn new(host: &Arc<Host>, briefing: Briefing) -> Self {
+    pub(super) fn new(host: &Arc<Host>, briefing: Briefing, requester: Requester) -> Self {
         let (size_bytes, continuity) = (briefing.record.size_bytes, briefing.record.continuity());
         let (through, incarnation) = (host.context.name().clone(), host.context.incarnation);
         let news = News::default();
@@ -87,7 +95,7 @@ impl Follower {
             news,
             size_bytes,
             continuity,
-            session: Session { through, incarnation, id: fastrand::u64(..) },
+            session: Session { through, incarnation, id: fastrand::u64(..), requester },
             attempts: 0.into(),
             voucher: None,
             complaint: Once::new(),
@@ -110,7 +118,7 @@ impl Follower {
     /// Waits for the owner to serve. One that is starting may have yet to admit a loss, and a guest
     /// that has written nothing should not suffer for it.
     pub(super) async fn await_continuity(host: &Arc<Host>, briefing: Briefing) -> Continuity {
-        let mut scout = Self::new(host, briefing);
+        let mut scout = Self::new(host, briefing, Requester::Plain);
         let known = scout.continuity;
         scout.continuity.since = Epoch(u64::MAX);
         scout
@@ -153,6 +161,11 @@ impl Follower {
         let mut backoff = Backoff::up_to(Duration::from_millis(250));
         for tries in 0.. {
             let record = self.record();
+            if let Requester::Attached(number) = self.session.requester
+                && record.attachments().is_fenced(number)
+            {
+                return Err(Error::Fenced);
+            }
             if record.has_broken(self.continuity) {
                 break;
             }
@@ -274,16 +287,22 @@ impl BlockDevice for Follower {
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
         let gone = || severed("the guest has gone");
+        let requester = self.session.requester;
         let mut route = self.route.lock().clone();
-        loop {
+        let mut may_have_landed = false;
+        let refusal = loop {
             let answer = match route.as_deref() {
                 None => None,
                 Some(Route::Local(copy, _)) => {
                     // The record may be larger than the copy, which would not track such a write.
                     if copy.volume.size_bytes() < self.size_bytes {
-                        request.check(&OwnCopy::new(Arc::clone(copy)))?;
+                        request.check(&OwnCopy::new(Arc::clone(copy), requester))?;
                     }
-                    Some(copy.volume.execute(request.clone(), self.hung_up.cancelled()).await)
+                    Some(
+                        copy.volume
+                            .execute(requester, request.clone(), self.hung_up.cancelled())
+                            .await,
+                    )
                 }
                 Some(Route::Remote(remote, _)) => {
                     let forwarded =
@@ -292,12 +311,24 @@ impl BlockDevice for Follower {
                 }
             };
             match answer {
-                None | Some(Err(Error::NotOwner | Error::Severed(_))) => {}
+                Some(Err(Error::NotOwner)) => {}
+                None | Some(Err(Error::Severed(_))) => may_have_landed |= route.is_some(),
+                Some(Err(refusal @ (Error::Fenced | Error::ReadOnly))) => break refusal,
                 Some(answer) => return answer,
             }
             let searched = self.hung_up.run_until_cancelled(self.search(route.as_ref()));
-            route = Some(Box::pin(searched).await.ok_or_else(gone)??);
-        }
+            match Box::pin(searched).await.ok_or_else(gone)? {
+                Ok(found) => route = Some(found),
+                Err(Error::Fenced) => break Error::Fenced,
+                Err(error) => return Err(error),
+            }
+        };
+        // A refusal promises that the write never landed, but an earlier try may have.
+        Err(if may_have_landed && request.is_write() {
+            Error::Io(refusal.to_string())
+        } else {
+            refusal
+        })
     }
 
     fn hang_up(&self) {

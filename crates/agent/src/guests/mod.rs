@@ -2,6 +2,7 @@
 
 mod exports;
 mod follow;
+mod names;
 mod own;
 mod sockets;
 mod unix;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_device::{BlockDevice, Error, Reply, Request};
+use tidewater_ownership::Requester;
 use tokio_util::sync::CancellationToken;
 
 use crate::copy::Copy;
@@ -11,12 +12,13 @@ use crate::copy::Copy;
 #[derive(Debug)]
 pub(crate) struct OwnCopy {
     copy: Arc<Copy>,
+    requester: Requester,
     hung_up: CancellationToken,
 }
 
 impl OwnCopy {
-    pub(crate) fn new(copy: Arc<Copy>) -> Self {
-        Self { copy, hung_up: CancellationToken::new() }
+    pub(crate) fn new(copy: Arc<Copy>, requester: Requester) -> Self {
+        Self { copy, requester, hung_up: CancellationToken::new() }
     }
 }
 
@@ -34,7 +36,7 @@ impl BlockDevice for OwnCopy {
             let decided = self.hung_up.run_until_cancelled(self.copy.ownership());
             Box::pin(decided).await.flatten().ok_or(Error::NotOwner)?;
         }
-        self.copy.volume.execute(request, self.hung_up.cancelled()).await
+        self.copy.volume.execute(self.requester, request, self.hung_up.cancelled()).await
     }
 
     fn hang_up(&self) {

@@ -9,13 +9,15 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io, thread};
 
-use tidewater_ownership::{Continuity, DiskId, DiskName, Epoch, Record};
+use tidewater_ownership::{
+    AttachmentNumber, Continuity, DiskId, DiskName, Epoch, Record, Requester,
+};
 use tidewater_vhost::Stamp;
 use tokio::net::UnixListener;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use super::follow::Follower;
+use super::follow::{Follower, unnumbered_attachment};
 use super::unix::listen_unix;
 use crate::context::{Briefing, News};
 use crate::host::Host;
@@ -133,7 +135,10 @@ struct Followed {
 
 impl Followed {
     fn briefing(&self) -> Briefing {
-        self.news.briefing().expect("it was attached by a record")
+        // The host forgets a disk that is detached, and has other news of it if it is attached again.
+        let known = self.news.briefing().expect("it was attached by a record");
+        let newest = self.host.disk(known.record.id).and_then(|disk| disk.news.briefing());
+        newest.unwrap_or(known)
     }
 
     fn record(&self) -> Arc<Record> {
@@ -152,14 +157,27 @@ impl tidewater_vhost::Disk for Followed {
         self.record().size_bytes
     }
 
+    /// The stamp holds the guest's continuity, and above the disk's 32 bits its attachment's number.
+    /// The hypervisor keeps the stamp until the guest reboots. So a fenced guest stays fenced when
+    /// its hypervisor reconnects, even if the disk has been attached to this host again.
     async fn current_stamp(&self) -> Stamp {
         let Continuity { since, disk } =
             Follower::await_continuity(&self.host, self.briefing()).await;
-        [since.0, disk]
+        let attachments = self.record().attachments();
+        let attachment = attachments.on(self.host.context.name());
+        let number = attachment.map_or(AttachmentNumber::NONE, |attachment| attachment.number);
+        [since.0, u64::from(number.0) << 32 | disk]
     }
 
-    fn open(&self, [since, disk]: Stamp) -> Follower {
+    fn open(&self, [since, number_and_disk]: Stamp) -> Follower {
+        let disk = number_and_disk & u64::from(u32::MAX);
         let continuity = Continuity { since: Epoch(since), disk };
-        Follower::new(&self.host, self.briefing()).relying_on(continuity)
+        let mut number = AttachmentNumber((number_and_disk >> 32) as u32);
+        if number == AttachmentNumber::NONE {
+            number =
+                unnumbered_attachment(&self.record(), self.host.context.name()).unwrap_or(number);
+        }
+        Follower::new(&self.host, self.briefing(), Requester::Attached(number))
+            .relying_on(continuity)
     }
 }

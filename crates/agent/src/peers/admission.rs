@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_ownership::{Epoch, Record, Role};
+use tidewater_ownership::{Epoch, Record, Requester, Role};
 use tidewater_transport::{Connection, Identity, Voucher};
 use tokio::time::timeout;
 
@@ -61,6 +61,7 @@ impl Doorman {
                     return Err(Answer::Forbidden(format!("{peer} is not {}", session.through)));
                 }
                 self.check_forwarder(&disk, peer, voucher.as_ref()).await?;
+                self.check_attachment(&disk, &copy, session).await?;
                 return Ok(Grant::Forward { copy, session: session.clone(), attempt });
             }
             Wish::Fetch { from, epoch } => {
@@ -133,6 +134,29 @@ impl Doorman {
             Some(Err(error)) => format!("the guest is not believed ({error}), and {refusal}"),
             None => refusal,
         }))
+    }
+
+    /// Keeps a host from using another host's attachment. A fenced attachment is let through,
+    /// so that the gate can answer each of its requests with an error.
+    async fn check_attachment(
+        &self,
+        disk: &Disk,
+        copy: &Copy,
+        session: &Session,
+    ) -> Result<(), Answer> {
+        let Requester::Attached(number) = session.requester else { return Ok(()) };
+        let record = self.record(disk, |record| record.attachments().has_issued(number)).await?;
+        let attachments = record.attachments();
+        copy.volume.gate().learn_attachments(&attachments);
+        if !attachments.has_issued(number) {
+            return Err(Answer::Refused(format!("the owner has not heard of attachment {number}")));
+        }
+        match attachments.get(number) {
+            Some(attachment) if attachment.host != session.through => {
+                Err(Answer::Forbidden(format!("attachment {number} is to {}", attachment.host)))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The disk's record. Unless it `suffices`, the registry is asked for a newer one first.

@@ -48,6 +48,7 @@ impl Sessions {
         session: Session,
         number: u64,
     ) -> io::Result<()> {
+        let requester = session.requester;
         let key = (copy.id(), session);
         self.end_other_incarnations(&key).await;
         let tenure = *copy.tenure.borrow();
@@ -62,7 +63,7 @@ impl Sessions {
         };
         let Some(turn) = stop.run_until_cancelled(turn.lock()).await else { return Ok(()) };
         let revoked = copy.context.security.revoked(connection.peer());
-        let (size_bytes, device) = (copy.volume.size_bytes(), OwnCopy::new(copy));
+        let (size_bytes, device) = (copy.volume.size_bytes(), OwnCopy::new(copy, requester));
         let served = on_own_thread("forwarded", connection, async move |mut connection| {
             answer(&mut connection, &Answer::Forward { unbroken_since, size_bytes }).await?;
             let stop = async { stop.run_until_cancelled(revoked).await.unwrap_or_default() };

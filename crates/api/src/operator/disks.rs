@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{DiskId, DiskName, Epoch, HostName, Mode, MoveId};
+use tidewater_ownership::{AttachMode, DiskId, DiskName, Epoch, HostName, Mode, MoveId};
 use utoipa::{IntoParams, ToSchema};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -21,10 +21,15 @@ pub struct Disk {
     pub copies: Vec<DiskCopy>,
     pub standby: Option<Standby>,
     pub vm: Option<String>,
-    /// The hosts that keep a socket for its guest.
+    /// The hosts that it is attached to. The first may write. Any others are the destinations of a
+    /// live migration, whose guest has not written yet.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     pub attached: Vec<HostName>,
+    /// The hosts whose attachments have been fenced, and that have not been detached since.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub fenced: Vec<HostName>,
     /// The move under way.
     #[schema(value_type = Option<String>)]
     pub moving: Option<MoveId>,
@@ -149,6 +154,26 @@ pub struct RecoveredFrom {
     pub age_seconds: Option<f64>,
 }
 
+/// The query of a request to attach a disk.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct AttachOptions {
+    /// What to do if the disk is attached to another host. `exclusive`, the default, refuses.
+    /// `migrating` fences the other guest at this guest's first write. `force` fences it at once.
+    #[serde(default)]
+    #[param(value_type = Option<String>)]
+    pub mode: AttachMode,
+}
+
+/// The query of a request to delete a disk.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct DeleteOptions {
+    /// Delete the disk even if it is attached, or a guest is connected to it.
+    #[serde(default)]
+    pub force: bool,
+}
+
 /// How a hypervisor on `host` reaches the disk, wherever that is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Attachment {
@@ -162,7 +187,8 @@ pub struct Attachment {
     /// The address and the export, together.
     pub nbd_uri: String,
     pub nbd_address: String,
-    /// Safe to reconnect to: it is refused once acknowledged writes may have been lost.
+    /// Safe to reconnect to: it is refused once the attachment is fenced, or acknowledged writes
+    /// may have been lost.
     pub nbd_export: String,
     /// Whether NBD needs the guest's certificate.
     pub nbd_tls: bool,

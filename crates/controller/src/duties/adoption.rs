@@ -165,6 +165,10 @@ fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<E
         let grow = |record: &mut Record| record.size_bytes = copy.size_bytes;
         return Some(amend(cluster.edit(), record, "it has grown since the backup", grow));
     }
+    let lacks_attachments = !record.attachments().includes(&copy.attachments);
+    if lacks_attachments && !record.deleted && record.role(copy.copy).is_some() {
+        return change(cluster, record, Change::AdoptAttachments(copy.attachments.clone()));
+    }
     let is_queued = record.moving.as_ref().is_some_and(|job| job.to == holder);
     if record.role(copy.copy).is_some() || is_queued || copy.state == CopyState::Missing {
         return None;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 
 use tidewater_api::agent::{CopyReport, CopyState, MoveReport, Report, StandbyReport};
-use tidewater_ownership::{CopyId, DiskName, MoveId};
+use tidewater_ownership::{AttachmentNumber, CopyId, DiskName, MoveId};
 
 /// On the leader's monotonic clock, since it took office.
 pub(crate) type Seconds = f64;
@@ -27,6 +27,7 @@ pub(crate) struct Presence {
     pub free_bytes: u64,
     pub guests: BTreeMap<DiskName, u32>,
     pub sockets: BTreeMap<DiskName, Result<PathBuf, String>>,
+    pub attachments: BTreeMap<DiskName, AttachmentNumber>,
     pub forwarded_bytes_per_second: u64,
     pub copies: HashMap<CopyId, CopyReport>,
     /// The copies that may deserve an alert.
@@ -65,6 +66,7 @@ impl Presence {
             free_bytes: report.free_bytes,
             guests: report.guests,
             sockets: report.sockets,
+            attachments: report.attachments,
             forwarded_bytes_per_second: report.forwarded_bytes_per_second,
             troubled: troubled.map(|copy| copy.copy).collect(),
             copies,

@@ -1,54 +1,93 @@
 //! Where a disk's guest plugs in.
 
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use tidewater_api::{Attachment, Disk};
-use tidewater_ownership::{Change, DiskName, HostName};
+use tidewater_api::{AttachOptions, Attachment, Disk, ProblemKind};
+use tidewater_ownership::{Change, DiskName, HostName, Record};
 use utoipa_axum::routes;
 
 use super::reply::{REPORT_PATIENCE, Reply, Routes, Shared};
 use crate::controller::Caller;
-use crate::failure::Failure;
+use crate::failure::{Answer, Failure};
 use crate::view::Cluster;
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(attach_disk, detach_disk))
 }
 
-/// Has a host keep a vhost-user-blk socket that follows the disk, and waits for it.
+/// Gives a host's guest the right to use the disk, with a vhost-user-blk socket and an NBD export
+/// that follow the disk. Answers once the socket exists and the owner enforces any new fence.
 #[utoipa::path(put, path = "/v1/disks/{disk}/attachments/{host}", tag = "disks",
-    params(("disk" = String, Path), ("host" = String, Path)), responses((status = OK, body = Attachment)))]
+    params(("disk" = String, Path), ("host" = String, Path), AttachOptions),
+    responses((status = OK, body = Attachment)))]
 async fn attach_disk(
     State(controller): Shared,
     Extension(caller): Extension<Caller>,
     Path((disk, host)): Path<(DiskName, HostName)>,
+    Query(AttachOptions { mode }): Query<AttachOptions>,
 ) -> Reply<Attachment> {
     controller.await_hosts().await;
     let decision = controller.decide(&caller, |cluster| {
         let entry = cluster.host_entry(&host)?;
         cluster.expect_up(&host)?;
-        let (edit, attach) =
-            (cluster.edit().expect(&host, Some(entry)), Change::Attach(host.clone()));
+        let edit = cluster.edit().expect(&host, Some(entry));
+        let attach = Change::Attach(host.clone(), mode);
         Ok((cluster.revise_within(edit, cluster.record(&disk)?, &[attach], None)?, ()))
     });
     decision.await?;
-    let socket = |cluster: &Cluster| cluster.presence(&host)?.sockets.get(&disk).cloned();
-    controller.briefly(REPORT_PATIENCE, |cluster| socket(cluster).is_some()).await;
-    controller.read(|cluster| {
-        let socket = socket(cluster)
-            .ok_or_else(|| Failure::unavailable(format!("{host} has yet to make the socket")))?
-            .map_err(|why| {
-                Failure::conflict(format!("{host} {why}. It keeps trying; check its --vhost-dir"))
-            })?;
-        let nbd_export = format!("follow/{disk}@{}", cluster.record(&disk)?.continuity());
-        let nbd_address = cluster.host_entry(&host)?.registration.nbd_address.clone();
-        let nbd_uri = format!("nbd://{nbd_address}/{nbd_export}");
-        let (disk, host, nbd_tls) = (disk.clone(), host.clone(), controller.security.is_tls());
-        Ok(Json(Attachment { disk, host, socket, nbd_uri, nbd_address, nbd_export, nbd_tls }))
+    let is_settled = |cluster: &Cluster| {
+        let outcome = ready_attachment(cluster, &disk, &host);
+        !outcome.is_err_and(|failure| failure.0.kind == ProblemKind::Unavailable)
+    };
+    controller.briefly(REPORT_PATIENCE, is_settled).await;
+    controller.read(|cluster| ready_attachment(cluster, &disk, &host).map(Json))
+}
+
+/// The attachment to `host`, once a guest can rely on it. Until then the failure is "unavailable".
+fn ready_attachment(cluster: &Cluster, disk: &DiskName, host: &HostName) -> Answer<Attachment> {
+    let record = cluster.record(disk)?;
+    let attachments = record.attachments();
+    let number = attachments.on(host).map(|attachment| attachment.number).ok_or_else(|| {
+        Failure::conflict(format!("the attachment to {host} was fenced or detached meanwhile"))
+    })?;
+    let socket = cluster
+        .presence(host)
+        .filter(|presence| presence.attachments.get(disk) == Some(&number))
+        .and_then(|presence| presence.sockets.get(disk).cloned())
+        .ok_or_else(|| Failure::unavailable(format!("{host} has yet to make the socket")))?
+        .map_err(|why| {
+            Failure::conflict(format!("{host} {why}. It keeps trying; check its --vhost-dir"))
+        })?;
+    // A newcomer has fenced nobody yet, so it need not wait for the owner.
+    if attachments.writer() == Some(number) && !is_enforced(cluster, record) {
+        let owner = &record.owner.host;
+        return Err(Failure::unavailable(format!(
+            "{disk} is attached to {host}, but its owner {owner} has not confirmed that, so another \
+             guest may still write. Start the agent on {owner} or promote the standby, and run \
+             this command again"
+        )));
+    }
+    let nbd_export = format!("follow/{disk}@{}/{number}", record.continuity());
+    Ok(Attachment {
+        disk: disk.clone(),
+        host: host.clone(),
+        socket,
+        nbd_uri: cluster.uri(host, &nbd_export),
+        nbd_address: cluster.host_entry(host)?.registration.nbd_address.clone(),
+        nbd_export,
+        nbd_tls: cluster.uses_tls,
     })
 }
 
-/// Removes a host's socket for the disk. Refused while a guest there uses the disk.
+/// Whether the owner has reported that it enforces every fence in the record. The report's age
+/// does not matter, because the owner reports only what it has stored.
+fn is_enforced(cluster: &Cluster, record: &Record) -> bool {
+    let owner = cluster.copy_report(&record.owner);
+    owner.is_some_and(|copy| copy.attachments.includes(&record.attachments()))
+}
+
+/// Ends a host's attachment for good, and removes its socket. Refused while a guest there uses the
+/// disk.
 #[utoipa::path(delete, path = "/v1/disks/{disk}/attachments/{host}", tag = "disks",
     params(("disk" = String, Path), ("host" = String, Path)), responses((status = OK, body = Disk)))]
 async fn detach_disk(
@@ -70,5 +109,12 @@ async fn detach_disk(
     }
     let detach = [Change::Detach(host.clone())];
     controller.decide(&caller, |it| Ok((it.revise(it.record(&disk)?, &detach)?, ()))).await?;
+    // An owner that is up gets a moment, so that plain exports can write when the answer comes.
+    let is_settled = |cluster: &Cluster| {
+        let record = cluster.record(&disk).ok();
+        record
+            .is_none_or(|record| !cluster.is_up(&record.owner.host) || is_enforced(cluster, record))
+    };
+    controller.briefly(REPORT_PATIENCE, is_settled).await;
     controller.read(|cluster| Ok(Json(cluster.disk(cluster.record(&disk)?))))
 }

@@ -3,11 +3,12 @@
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use tidewater_api::agent::Errand;
-use tidewater_api::{Disk, DiskFilter, Page, Paging, Verification};
+use tidewater_api::{DeleteOptions, Disk, DiskFilter, Page, Paging, Verification};
 use tidewater_ownership::{DiskName, HostName, Record, Role};
 use utoipa_axum::routes;
 
 use super::errands::{Commission, Progress};
+use super::in_use::{await_guest_counts, expect_unused};
 use super::reply::{REPORT_PATIENCE, Reply, Routes, Shared, after, page};
 use crate::controller::Caller;
 use crate::failure::Failure;
@@ -59,16 +60,25 @@ async fn show_disk(State(controller): Shared, Path(disk): Path<DiskName>) -> Rep
 
 /// Deletes a disk and its copies. An imported image stays, and so does a kept copy, such as the
 /// owner's if its host is down. Answers with the disk as it was.
-#[utoipa::path(delete, path = "/v1/disks/{disk}", tag = "disks", params(("disk" = String, Path)),
+/// Refused, without `force`, while the disk is attached or a guest is connected to it.
+#[utoipa::path(delete, path = "/v1/disks/{disk}", tag = "disks",
+    params(("disk" = String, Path), DeleteOptions),
     responses((status = OK, body = Disk)))]
 async fn delete_disk(
     State(controller): Shared,
     Extension(caller): Extension<Caller>,
     Path(disk): Path<DiskName>,
+    Query(DeleteOptions { force }): Query<DeleteOptions>,
 ) -> Reply<Disk> {
     controller.await_hosts().await;
+    if !force {
+        await_guest_counts(&controller, &disk).await?;
+    }
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
+        if !force {
+            expect_unused(cluster, record)?;
+        }
         Ok((cluster.revise(record, &cluster.deletion(record))?, cluster.disk(record)))
     });
     let deleted = decision.await?;

@@ -12,6 +12,7 @@ mod evacuations;
 mod force_start;
 mod gate;
 mod hosts;
+mod in_use;
 mod metrics;
 mod monitoring;
 mod moves;

@@ -9,6 +9,8 @@ use super::Cluster;
 impl Cluster {
     pub(crate) fn disk(&self, record: &Record) -> Disk {
         let owner = self.copy_report(&record.owner);
+        let attachments = record.attachments();
+        let fenced = record.attached.iter().filter(|host| attachments.on(host).is_none());
         Disk {
             name: record.name.clone(),
             id: record.id,
@@ -19,7 +21,8 @@ impl Cluster {
             copies: record.copies().filter_map(|part| self.copy(record, part)).collect(),
             standby: self.standby(record),
             vm: record.vm.clone(),
-            attached: record.attached.clone(),
+            attached: attachments.live().iter().map(|attachment| attachment.host.clone()).collect(),
+            fenced: fenced.cloned().collect(),
             moving: record.moving.as_ref().map(|job| job.id),
             serving: self.is_serving(record),
             waiting: self.owner_wait(record).cloned(),
@@ -63,8 +66,10 @@ impl Cluster {
         })
     }
 
-    fn uri(&self, host: &HostName, export: impl std::fmt::Display) -> String {
+    /// The URI of one of `host`'s exports. Its scheme tells a client whether to use TLS.
+    pub(crate) fn uri(&self, host: &HostName, export: impl std::fmt::Display) -> String {
         let address = self.catalog.hosts.get(host).map(|it| it.registration.nbd_address.as_str());
-        format!("nbd://{}/{export}", address.unwrap_or(host.as_str()))
+        let scheme = if self.uses_tls { "nbds" } else { "nbd" };
+        format!("{scheme}://{}/{export}", address.unwrap_or(host.as_str()))
     }
 }

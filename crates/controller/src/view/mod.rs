@@ -34,11 +34,13 @@ pub(crate) struct Cluster {
     /// Empty unless this controller leads.
     pub fleet: Fleet,
     pub leading: bool,
+    /// Whether guests must use TLS, which the URIs that they are given have to say.
+    pub uses_tls: bool,
 }
 
 impl Cluster {
-    pub(crate) fn new(catalog: Catalog, leading: bool) -> Self {
-        Self { fleet: Fleet::new(&catalog), catalog, leading }
+    pub(crate) fn new(catalog: Catalog, leading: bool, uses_tls: bool) -> Self {
+        Self { fleet: Fleet::new(&catalog), catalog, leading, uses_tls }
     }
 
     pub(crate) fn record(&self, name: &DiskName) -> Answer<&Versioned<Record>> {

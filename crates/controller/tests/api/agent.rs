@@ -255,6 +255,7 @@ impl State {
         });
         let mut report = Report {
             lag_bounds: lag_bounds.collect(),
+            attachments: Default::default(),
             sockets: Default::default(),
             protocol_version: PROTOCOL_VERSION,
             changed_since: None,
@@ -304,6 +305,7 @@ fn new_copy(record: &Record, copy: CopyId, role: Role) -> CopyReport {
         flushes_per_second: 0,
         bytes_received: 0,
         unbroken_since: None,
+        attachments: Default::default(),
         last_heard: None,
         waiting: None,
         point_taken_at: (role == Role::Standby)

@@ -190,7 +190,10 @@ impl<E: Exports> Haggling<'_, E> {
             tracing::debug!(export = ?name, peer = ?self.peer, %refusal, "refused an export");
         })?;
         let allocation = self.allocation_for.as_deref() == Some(name);
-        Ok(Agreement { export, dialect: Dialect { structured: self.structured, allocation } })
+        Ok(Agreement {
+            export,
+            dialect: Dialect { structured: self.structured, allocation, is_for_agent: false },
+        })
     }
 
     /// Every client is told the same, whatever it asked to know.

@@ -17,6 +17,8 @@ pub(super) const EXTENTS_BYTES_MAX: usize = EXTENTS_MAX * allocation::EXTENT_BYT
 pub(super) struct Dialect {
     pub structured: bool,
     pub allocation: bool,
+    /// The client is another agent, which understands more error numbers than NBD defines.
+    pub is_for_agent: bool,
 }
 
 pub(super) fn done(command: &Command) -> Frame {
@@ -62,14 +64,14 @@ pub(super) fn extents(command: &Command, extents: &[Extent]) -> Frame {
 
 pub(super) fn error(command: &Command, dialect: Dialect, error: &Error) -> Frame {
     if !dialect.structured {
-        return simple(command, error_number(error), Bytes::new());
+        return simple(command, error_number(error, dialect.is_for_agent), Bytes::new());
     }
     let message = Bytes::copy_from_slice(abridged(&error.to_string()));
     let message_bytes = message.len();
     let length = size_of::<u32>() + size_of::<u16>() + message_bytes;
     let header = |header: &mut &mut [u8]| {
         put_only_chunk(header, command, chunk::ERROR, length);
-        header.put_u32(error_number(error));
+        header.put_u32(error_number(error, dialect.is_for_agent));
         header.put_uint(message_bytes as u64, size_of::<u16>());
     };
     Frame::new(header, message)

@@ -24,7 +24,7 @@ use crate::protocol::{Command, RECEIVE_BUFFER_BYTES, command};
 const BATCH_REQUESTS: usize = 16;
 const BATCH_BYTES: usize = 256 << 10;
 
-/// Serves `device` to a client that expects structured replies and `base:allocation`.
+/// Serves `device` to another agent, which expects structured replies and `base:allocation`.
 ///
 /// No request is started after `stop` has ended or the stream has failed. Every request that was
 /// started has finished by the time this returns, so poll it to its end. Once stopped, it sends
@@ -34,7 +34,8 @@ pub async fn transmit(
     device: &impl BlockDevice,
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    run(stream, device, Dialect { structured: true, allocation: true }, stop).await
+    run(stream, device, Dialect { structured: true, allocation: true, is_for_agent: true }, stop)
+        .await
 }
 
 pub(super) async fn run(
@@ -226,7 +227,9 @@ fn encode(piece: &Piece, dialect: Dialect, reply: Reply) -> Result<Option<Frame>
 fn would_mislead(piece: &Piece, error: &Error) -> bool {
     match error {
         Error::Severed(_) => true,
-        Error::NotOwner | Error::ReadOnly | Error::Invalid { .. } => piece.start > 0,
+        Error::NotOwner | Error::ReadOnly | Error::Fenced | Error::Invalid { .. } => {
+            piece.start > 0
+        }
         Error::NoSpace | Error::Io(_) => piece.start > 0 && piece.command.kind == command::READ,
     }
 }

@@ -1,7 +1,7 @@
-//! The disk as a whole: its size, where it is attached, and its end.
+//! The disk as a whole: its size and its end.
 
-use crate::ids::{Epoch, HostName};
-use crate::record::{ATTACHED_MAX, Move, Outcome, Record, UnixSeconds};
+use crate::ids::Epoch;
+use crate::record::{Move, Outcome, Record, UnixSeconds};
 use crate::refusal::{Refusal, require};
 
 impl Record {
@@ -12,17 +12,8 @@ impl Record {
         Ok(())
     }
 
-    pub(super) fn attach(&mut self, host: &HostName) -> Result<(), Refusal> {
-        self.expect_born()?;
-        if !self.attached.contains(host) {
-            require(self.attached.len() < ATTACHED_MAX, Refusal::Attachments)?;
-            self.attached.push(host.clone());
-        }
-        Ok(())
-    }
-
     pub(super) fn delete(&mut self, now: UnixSeconds) -> Option<(Move, Outcome)> {
-        self.attached.clear();
+        self.attached.clone().iter().for_each(|host| self.detach(host));
         let cause = "the disk was deleted".to_owned();
         let ended = self.end_any_move(Outcome::Aborted(Some(cause)), now);
         self.discard_standbys(now);

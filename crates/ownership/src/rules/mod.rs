@@ -2,6 +2,7 @@
 //!
 //! The rules work on a clone, so one that refuses halfway has changed nothing.
 
+mod attachments;
 mod copies;
 mod disk;
 mod epochs;
@@ -86,8 +87,10 @@ impl Record {
             Change::Release { copy } => self.release(*copy)?,
 
             Change::Grow { size_bytes } => self.grow(*size_bytes)?,
-            Change::Attach(host) => self.attach(host)?,
-            Change::Detach(host) => self.attached.retain(|attached| attached != host),
+            Change::Attach(host, mode) => self.attach(host, *mode)?,
+            Change::Detach(host) => self.detach(host),
+            Change::TakeOver { copy, attachment } => self.take_over(*copy, *attachment)?,
+            Change::AdoptAttachments(stored) => self.adopt_attachments(stored)?,
             Change::Delete => ended = self.delete(now),
         }
         Ok(ended)

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use clap::{Args, Subcommand};
 use tidewater_api::units::parse_size;
 use tidewater_api::{AddStandby, Client, CreateDisk, DiskFilter, ImportDisk, RecoverDisk};
-use tidewater_ownership::{DiskName, HostName};
+use tidewater_ownership::{AttachMode, DiskName, HostName};
 
 use crate::output::Output;
 
@@ -51,14 +51,20 @@ pub(crate) enum DiskCommand {
         #[arg(long)]
         prefix: Option<String>,
     },
-    /// Give a hypervisor a socket that follows the disk, and print the lines to paste
+    /// Make a host's guest the disk's only writer, and print the lines to paste
     Attach {
         disk: DiskName,
         /// Where the guest runs. It need not be the owner
         #[arg(long)]
         host: HostName,
+        /// For a live migration: the guest on the other host is fenced when this one first writes
+        #[arg(long, conflicts_with = "force")]
+        migrating: bool,
+        /// Fence the guest on the other host at once, even if that host is silent
+        #[arg(long)]
+        force: bool,
     },
-    /// Remove a host's socket for a disk. Refused while a guest there uses the disk
+    /// End a host's attachment for good. Refused while a guest there uses the disk
     Detach {
         disk: DiskName,
         /// Where the guest ran
@@ -73,7 +79,12 @@ pub(crate) enum DiskCommand {
         size: u64,
     },
     /// Delete a disk and its copies. An imported image is left where it is
-    Delete { disk: DiskName },
+    Delete {
+        disk: DiskName,
+        /// Delete it even if it is attached, or a guest is connected
+        #[arg(long)]
+        force: bool,
+    },
     /// Compare the copies that should be equal, and exit 1 if they differ
     Verify { disk: DiskName },
     /// Have an owner that waits for another host serve without it. The disk may then lack
@@ -129,14 +140,25 @@ impl DiskCommand {
             Self::List { host, vm, standby, prefix } => {
                 output.show(&client.disks(&DiskFilter { host, vm, standby, prefix }).await?)
             }
-            Self::Attach { disk, host } => output.show(&client.attach_disk(&disk, &host).await?),
+            Self::Attach { disk, host, migrating, force } => {
+                let mode = match (migrating, force) {
+                    (_, true) => AttachMode::Force,
+                    (true, false) => AttachMode::Migrating,
+                    (false, false) => AttachMode::Exclusive,
+                };
+                output.show(&client.attach_disk(&disk, &host, mode).await?)
+            }
             Self::Detach { disk, host } => output.answer(
                 &client.detach_disk(&disk, &host).await?,
                 format!("Detached {disk} from {host}."),
             ),
             Self::Resize { disk, size } => output.show(&client.resize_disk(&disk, size).await?),
-            Self::Delete { disk } => {
-                output.answer(&client.delete_disk(&disk).await?, format!("Deleted {disk}."))
+            Self::Delete { disk, force } => {
+                let deleted = match force {
+                    true => client.force_delete_disk(&disk).await?,
+                    false => client.delete_disk(&disk).await?,
+                };
+                output.answer(&deleted, format!("Deleted {disk}."))
             }
             Self::Verify { disk } => {
                 let verification = client.verify_disk(&disk).await?;

@@ -137,7 +137,7 @@ fn migrate_guests(evacuation: &Evacuation, machines: &[Machine], hosts: &[Host])
     for job in evacuation.moves.iter().filter(|job| job.state == MoveState::Completed) {
         let machine = machines.iter().find(|machine| machine.disk == job.disk);
         if let (Some(machine), Some(host)) = (machine, hosts.iter().find(|it| it.name == job.to)) {
-            let uri = format!("nbd://{}/follow/{}", host.nbd_address, job.disk);
+            let uri = format!("nbds://{}/follow/{}", host.nbd_address, job.disk);
             machine.attach_uri.send_if_modified(|old| std::mem::replace(old, uri) != *old);
         }
     }

@@ -21,9 +21,14 @@ impl ForPeople for Attachment {
             "\
 {disk} is attached to {host}, at {socket}
 
-QEMU, with the VM's memory in place of 4G:
+QEMU, with the VM's memory in place of 4G (up to version 9.1):
   -m 4G -object memory-backend-memfd,id=ram,size=4G,share=on -machine memory-backend=ram
   -chardev socket,id=disk0,path={socket},reconnect=1
+  -device vhost-user-blk-pci,chardev=disk0
+
+QEMU 9.2 and later, likewise:
+  -m 4G -object memory-backend-memfd,id=ram,size=4G,share=on -machine memory-backend=ram
+  -chardev socket,id=disk0,path={socket},reconnect-ms=1000
   -device vhost-user-blk-pci,chardev=disk0
 
 libvirt:
@@ -37,7 +42,7 @@ libvirt:
 Cloud Hypervisor:
   --memory size=4G,shared=on --disk vhost_user=on,socket={socket}
 
-QEMU over NBD instead. This name is refused once writes may have been lost; then attach again:{credentials}
+QEMU over NBD instead. This name is refused once it is fenced, or writes may have been lost; then attach again:{credentials}
   -blockdev nbd,node-name=disk0,server.type=inet,server.host={address},server.port={port},\
 export={nbd_export},reconnect-delay=60,discard=unmap{tls}
   -device virtio-blk-pci,drive=disk0"

@@ -30,6 +30,7 @@ impl Row for Disk {
 impl ForPeople for Disk {
     fn for_people(&self) -> String {
         let (size, used) = (show_size(self.size_bytes), show_size(self.allocated_bytes));
+        let fenced: Vec<_> = self.fenced.iter().map(|host| host.as_str()).collect();
         let attached: Vec<_> = self.attached.iter().map(|host| host.as_str()).collect();
         let origin = self.recovered_from.as_ref().map(|from| {
             let age = match (from.age_seconds, from.point_taken_at) {
@@ -45,7 +46,8 @@ impl ForPeople for Disk {
             ("Owner", Some(format!("{}, at epoch {}", self.owner, self.epoch))),
             ("Waiting", self.waiting.as_ref().map(|wait| waiting(self, wait))),
             ("Attach", Some(self.attach_uri.clone())),
-            ("Sockets on", (!attached.is_empty()).then(|| attached.join(", "))),
+            ("Attached to", (!attached.is_empty()).then(|| attached.join(", "))),
+            ("Fenced on", (!fenced.is_empty()).then(|| fenced.join(", "))),
             ("VM", self.vm.clone()),
             ("Move", self.moving.map(|id| id.to_string())),
             ("Standby", self.standby.as_ref().map(standby)),

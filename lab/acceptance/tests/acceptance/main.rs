@@ -19,6 +19,7 @@ macro_rules! on_both_registries {
     )+};
 }
 
+mod attachments;
 mod bad_input;
 mod clients;
 mod clocks;

@@ -97,7 +97,7 @@ fn forget_a_move<Restore: FnOnce() -> Result<()>>(
 }
 
 /// Returns what replaces the registry with the backup, and leaves the controller stopped.
-fn back_up(cluster: &Cluster) -> Result<impl FnOnce() -> Result<()>> {
+pub(crate) fn back_up(cluster: &Cluster) -> Result<impl FnOnce() -> Result<()>> {
     let (file, controller) = (cluster.sandbox().path("backup"), cluster.node("controller-0"));
     cluster.operate(&format!("registry backup {}", file.display()))?;
     Ok(move || {

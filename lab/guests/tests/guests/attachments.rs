@@ -47,7 +47,7 @@ fn the_name_for_reconnecting_outlives_moves_and_restarts_but_not_the_disk() -> R
         open(&uri)?;
         ensure!(attach(cluster, "nbd_uri")? == uri);
 
-        cli.disk_delete(DISK)?;
+        cli.run(&["disk", "delete", DISK, "--force"])?;
         cli.disk_create(DISK, 1 << 30, "ash")?;
         ensure!(open(&uri).is_err(), "a guest was handed another disk");
         open(&attach(cluster, "nbd_uri")?).map(drop)

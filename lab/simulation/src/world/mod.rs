@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use tidewater_device::{Reply, Request, SECTOR_BYTES};
 use tidewater_mirror::{Error, Pace, VerifyAction};
-use tidewater_ownership::{CopyId, Epoch, Position};
+use tidewater_ownership::{CopyId, Epoch, Position, Requester};
 use tidewater_volume::storage::{Directory, Limits};
 use tidewater_volume::{BLOCK_BYTES, Edit, Runs, Volume};
 
@@ -311,7 +311,11 @@ impl World {
     fn owners_disk(&self) -> Stamps {
         let Host { disk, volume, .. } = &self.owner;
         let length = u32::try_from(volume.size_bytes()).expect("simulated disks are small");
-        let read = volume.execute(Request::Read { offset: 0, length }, std::future::pending());
+        let read = volume.execute(
+            Requester::Plain,
+            Request::Read { offset: 0, length },
+            std::future::pending(),
+        );
         match disk.unharmed(|| read.now_or_never()) {
             Some(Ok(Reply::Data(data))) => stamps_of(&data),
             other => panic!("an owner answers a read: {other:?}"),

@@ -5,7 +5,7 @@ use tidewater_agent::greeting::{Answer, Session, Wish, answer, hear};
 use tidewater_device::Request;
 use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use tidewater_mirror::{Message, Reply, Welcome};
-use tidewater_ownership::{Change, Epoch, Position, Record, Tally};
+use tidewater_ownership::{Change, Epoch, Position, Record, Requester, Tally};
 use tidewater_rig::{MoveState, PATIENCE, StandbyState, wait_for, wait_until};
 use tidewater_transport::{Security, Voucher};
 use tokio::io::AsyncReadExt;
@@ -36,7 +36,12 @@ fn a_host_is_served_a_disk_only_with_a_part_in_it_or_its_guests_voucher() -> Res
             for voucher in [genuine.clone(), meet("operator", "olga").await?] {
                 cedar.forward(&record, Some(voucher)).await.map_err(anyhow::Error::msg)?;
             }
-            let session = Session { through: "ash".parse()?, incarnation: 0, id: 0 };
+            let session = Session {
+                through: "ash".parse()?,
+                incarnation: 0,
+                id: 0,
+                requester: Requester::Plain,
+            };
             let as_another = Wish::Forward { session, attempt: 0, voucher: Some(genuine.clone()) };
             let (_, answer) = cedar.ask(&record, &record.owner, as_another).await?;
             ensure!(matches!(answer, Answer::Forbidden(_)), "{answer:?}");
@@ -53,15 +58,20 @@ fn a_host_is_served_a_disk_only_with_a_part_in_it_or_its_guests_voucher() -> Res
 fn what_a_dead_agent_forwarded_never_lands_once_its_successor_is_served() -> Result<()> {
     under_tls(|cluster| {
         tenant(cluster, "db", "ash")?;
-        cluster.operate("disk attach db --host birch")?;
-        cluster.operate("disk attach db --host cedar")?;
+        // Each host needs a part in the disk, and attachments would let only one of them write.
+        cluster.operate("standby add db --to birch")?;
+        cluster.hold("db", "cedar")?;
         let (birch, cedar) =
             (Rogue::new(cluster, "host", "birch")?, Rogue::new(cluster, "host", "cedar")?);
         speak(async {
             let record = cedar.record("db").await?;
             let open = async |host: &Rogue<'_>, through: &str, incarnation| {
-                let session =
-                    Session { through: through.parse()?, incarnation, id: fastrand::u64(..) };
+                let session = Session {
+                    through: through.parse()?,
+                    incarnation,
+                    id: fastrand::u64(..),
+                    requester: Requester::Plain,
+                };
                 let connection = host.forward_in(session, &record, None).await;
                 connection.map(tidewater_nbd::Client::over).map_err(anyhow::Error::msg)
             };

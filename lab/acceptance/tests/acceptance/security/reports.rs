@@ -35,6 +35,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         capacity_bytes: u64::MAX,
         free_bytes: u64::MAX,
         guests: Default::default(),
+        attachments: Default::default(),
         sockets: Default::default(),
         forwarded_bytes_per_second: u64::MAX,
         copies,
@@ -47,6 +48,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
 
 fn pretended_copy(record: &Record, disk: DiskId, copy: CopyId) -> CopyReport {
     CopyReport {
+        attachments: Default::default(),
         last_heard: None,
         waiting: None,
         disk,

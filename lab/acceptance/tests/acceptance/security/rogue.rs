@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use tidewater_agent::greeting::{Answer, Greeting, Session, Wish, greet};
 use tidewater_api::Client;
 use tidewater_api::agent::{RegistryMark, SwapRequest};
-use tidewater_ownership::{Change, Holder, Record};
+use tidewater_ownership::{Change, Holder, Record, Requester};
 use tidewater_rig::{Cluster, PATIENCE};
 use tidewater_transport::{Connection, Security, Voucher};
 use tokio::net::UnixStream;
@@ -64,8 +64,12 @@ impl<'a> Rogue<'a> {
         voucher: Option<Voucher>,
     ) -> Result<Connection, String> {
         let through = self.name.parse().expect("its name would do for a host");
-        self.forward_in(Session { through, incarnation: 0, id: fastrand::u64(..) }, record, voucher)
-            .await
+        self.forward_in(
+            Session { through, incarnation: 0, id: fastrand::u64(..), requester: Requester::Plain },
+            record,
+            voucher,
+        )
+        .await
     }
 
     pub(super) async fn forward_in(

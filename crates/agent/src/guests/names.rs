@@ -1,0 +1,45 @@
+//! The names of NBD exports.
+
+use std::str::FromStr;
+
+use tidewater_nbd::Refusal;
+use tidewater_ownership::{AttachmentNumber, Continuity, DiskName};
+
+/// Begins the name of every export that follows its disk to the current owner.
+pub(super) const FOLLOW: &str = "follow/";
+
+/// An export's name: `DISK`, `follow/DISK`, or `follow/DISK@CONTINUITY/ATTACHMENT`.
+#[derive(Debug)]
+pub(super) struct ExportName {
+    pub disk: DiskName,
+    pub follows: bool,
+    /// The export is refused if acknowledged writes may have been lost since this began.
+    pub continuity: Option<Continuity>,
+    /// Absent from plain exports, and from names printed before attachments had numbers.
+    pub attachment: Option<AttachmentNumber>,
+}
+
+impl FromStr for ExportName {
+    type Err = Refusal;
+
+    fn from_str(name: &str) -> Result<Self, Refusal> {
+        let Some(followed) = name.strip_prefix(FOLLOW) else {
+            let disk = parse(name)?;
+            return Ok(Self { disk, follows: false, continuity: None, attachment: None });
+        };
+        let Some((disk, rest)) = followed.split_once('@') else {
+            let disk = parse(followed)?;
+            return Ok(Self { disk, follows: true, continuity: None, attachment: None });
+        };
+        let (continuity, attachment) = match rest.split_once('/') {
+            Some((continuity, number)) => (continuity, Some(parse(number)?)),
+            None => (rest, None),
+        };
+        let continuity = Some(parse(continuity)?);
+        Ok(Self { disk: parse(disk)?, follows: true, continuity, attachment })
+    }
+}
+
+fn parse<T: FromStr<Err: ToString>>(text: &str) -> Result<T, Refusal> {
+    text.parse().map_err(|error: T::Err| Refusal::NotFound(error.to_string()))
+}

@@ -1,0 +1,71 @@
+//! Finds out whether a disk is in use, before it is deleted.
+//!
+//! A guest may be connected through any host, and only that host knows. A report from before the
+//! request could miss a guest that has just connected, or count one that has just left. So the
+//! answer rests on reports that were measured after the request arrived.
+
+use std::time::Duration;
+
+use tidewater_ownership::{DiskName, HostName, Record};
+
+use crate::controller::Controller;
+use crate::failure::{Answer, Failure};
+use crate::view::Cluster;
+
+/// Hosts report every second. One that has fallen silent counts as down after five.
+const FRESH_REPORTS_TIMEOUT: Duration = Duration::from_secs(7);
+/// How long a host gets to notice that a guest has closed its connection, and to report that.
+const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Waits until every host that is up has counted its guests since the call.
+pub(super) async fn await_guest_counts(controller: &Controller, disk: &DiskName) -> Answer<()> {
+    controller.read_current(|cluster| expect_detached(cluster.record(disk)?)).await?;
+    let asked_at = controller.read(|cluster| cluster.fleet.now());
+    let late_host = |cluster: &Cluster| {
+        let is_late = |host: &&HostName| {
+            cluster.presence(host).is_some_and(|presence| !presence.measured_since(asked_at))
+        };
+        hosts_up(cluster).find(is_late).cloned()
+    };
+    controller.briefly(FRESH_REPORTS_TIMEOUT, |cluster| late_host(cluster).is_none()).await;
+    if let Some(host) = controller.read(late_host) {
+        return Err(Failure::conflict(format!(
+            "{host} has not said whether a guest is using {disk}. Try again, or pass --force"
+        )));
+    }
+    controller.briefly(DISCONNECT_TIMEOUT, |cluster| guest_host(cluster, disk).is_none()).await;
+    Ok(())
+}
+
+/// Refuses a disk that is attached, or that a guest is connected to through a host that is up.
+pub(super) fn expect_unused(cluster: &Cluster, record: &Record) -> Answer<()> {
+    expect_detached(record)?;
+    let disk = &record.name;
+    guest_host(cluster, disk).map_or(Ok(()), |host| {
+        Err(Failure::conflict(format!(
+            "a guest on {host} is using {disk}, or may be reconnecting. Stop it first, or pass \
+             --force to delete the disk under it"
+        )))
+    })
+}
+
+fn expect_detached(record: &Record) -> Answer<()> {
+    let disk = &record.name;
+    record.attachments().live().first().map_or(Ok(()), |attachment| {
+        let host = &attachment.host;
+        Err(Failure::conflict(format!(
+            "{disk} is attached to {host}. Run `tidewater disk detach {disk} --host {host}` first, \
+             or pass --force to delete it anyway"
+        )))
+    })
+}
+
+fn guest_host<'a>(cluster: &'a Cluster, disk: &DiskName) -> Option<&'a HostName> {
+    hosts_up(cluster).find(|host| {
+        cluster.presence(host).is_some_and(|presence| presence.guests.contains_key(disk))
+    })
+}
+
+fn hosts_up(cluster: &Cluster) -> impl Iterator<Item = &HostName> {
+    cluster.catalog.hosts.keys().filter(|host| cluster.is_up(host))
+}

@@ -1,0 +1,57 @@
+//! Attaching a disk to hosts, and fencing their guests.
+//!
+//! Every host with a live attachment is also listed in [`Record::attached`], and so keeps a socket.
+
+use crate::attachments::{ATTACHED_MAX, AttachMode, AttachmentNumber, Attachments};
+use crate::ids::{CopyId, HostName};
+use crate::record::Record;
+use crate::refusal::{Refusal, require};
+
+impl Record {
+    pub(super) fn attach(&mut self, host: &HostName, mode: AttachMode) -> Result<(), Refusal> {
+        self.expect_born()?;
+        self.attachments = self.attachments();
+        self.attachments.attach(host, mode)?;
+        self.give_sockets();
+        Ok(())
+    }
+
+    pub(super) fn detach(&mut self, host: &HostName) {
+        self.attachments = self.attachments();
+        self.attachments.detach(host);
+        self.attached.retain(|attached| attached != host);
+    }
+
+    pub(super) fn take_over(
+        &mut self,
+        copy: CopyId,
+        attachment: AttachmentNumber,
+    ) -> Result<(), Refusal> {
+        require(self.owner.copy == copy, Refusal::Copy(copy))?;
+        self.attachments = self.attachments();
+        self.attachments.take_over(attachment)
+    }
+
+    pub(super) fn adopt_attachments(&mut self, stored: &Attachments) -> Result<(), Refusal> {
+        require(stored.live().len() <= ATTACHED_MAX, Refusal::Attachments)?;
+        self.attachments = self.attachments().merge(stored);
+        self.give_sockets();
+        Ok(())
+    }
+
+    /// Lists the host of every live attachment. If that makes too many, the fenced hosts that have
+    /// been listed for longest lose their sockets.
+    fn give_sockets(&mut self) {
+        for attachment in self.attachments.live() {
+            if !self.attached.contains(&attachment.host) {
+                self.attached.push(attachment.host.clone());
+            }
+        }
+        let mut excess = self.attached.len().saturating_sub(ATTACHED_MAX);
+        self.attached.retain(|host| {
+            let is_dropped = excess > 0 && self.attachments.on(host).is_none();
+            excess -= usize::from(is_dropped);
+            !is_dropped
+        });
+    }
+}

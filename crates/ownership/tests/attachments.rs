@@ -1,0 +1,167 @@
+//! One guest at a time: the record's rules, and the owner's fence.
+
+use tidewater_ownership::{
+    ATTACHED_MAX, Admission, AttachMode, AttachmentNumber, Attachments, Change, CopyId, DiskId,
+    Epoch, GuestFence, Holder, HostName, Origin, Record, Refusal, Requester,
+};
+
+const OWNER: CopyId = CopyId(1);
+const FIRST: Requester = Requester::Attached(AttachmentNumber(1));
+const SECOND: Requester = Requester::Attached(AttachmentNumber(2));
+const READ: bool = false;
+const WRITE: bool = true;
+
+fn host(name: &str) -> HostName {
+    name.parse().unwrap()
+}
+
+fn attach(name: &str, mode: AttachMode) -> Change {
+    Change::Attach(host(name), mode)
+}
+
+fn take_over(number: u32) -> Change {
+    Change::TakeOver { copy: OWNER, attachment: AttachmentNumber(number) }
+}
+
+fn apply(record: Record, changes: &[Change]) -> Result<Record, Refusal> {
+    changes.iter().try_fold(record, |record, change| Ok(record.apply(change, 0)?.record))
+}
+
+fn disk() -> Record {
+    let owner = Holder { host: host("ash"), copy: OWNER };
+    let new = Record::new(DiskId::nil(), "db".parse().unwrap(), 512, Origin::Zeroes, owner);
+    Record { epoch: Epoch(1), ..new }
+}
+
+/// A disk that was attached to ash, and then changed.
+fn after(changes: &[Change]) -> Result<Record, Refusal> {
+    apply(apply(disk(), &[attach("ash", AttachMode::Exclusive)])?, changes)
+}
+
+fn list_after(changes: &[Change]) -> Attachments {
+    after(changes).unwrap().attachments()
+}
+
+fn numbers(attachments: &Attachments) -> Vec<u32> {
+    attachments.live().iter().map(|attachment| attachment.number.0).collect()
+}
+
+fn enforce(fence: &mut GuestFence) -> bool {
+    let stored = fence.unenforced().cloned().unwrap();
+    fence.enforce(&stored)
+}
+
+#[test]
+fn a_second_host_needs_a_flag_and_the_same_host_keeps_its_attachment() {
+    let refused = after(&[attach("birch", AttachMode::Exclusive)]);
+    assert_eq!(refused, Err(Refusal::AttachedElsewhere(host("ash"))));
+    for mode in [AttachMode::Exclusive, AttachMode::Migrating, AttachMode::Force] {
+        assert_eq!(numbers(&list_after(&[attach("ash", mode)])), [1]);
+    }
+}
+
+#[test]
+fn a_host_that_was_fenced_gets_a_new_attachment() {
+    let list = list_after(&[attach("birch", AttachMode::Force), attach("ash", AttachMode::Force)]);
+    assert_eq!(numbers(&list), [3]);
+    assert!(list.is_fenced(AttachmentNumber(1)));
+}
+
+#[test]
+fn a_late_takeover_neither_revives_a_newcomer_nor_fences_a_later_one() {
+    let migrate = |name| attach(name, AttachMode::Migrating);
+    let aborted = after(&[migrate("birch"), Change::Detach(host("birch")), take_over(2)]);
+    assert_eq!(aborted, Err(Refusal::Fenced(AttachmentNumber(2))));
+    let repeated = list_after(&[migrate("birch"), take_over(2), migrate("cedar"), take_over(2)]);
+    assert_eq!(numbers(&repeated), [2, 3]);
+}
+
+#[test]
+fn fenced_hosts_make_room_for_new_ones() {
+    let forced: Vec<_> = (0..40).map(|n| attach(&format!("h{n}"), AttachMode::Force)).collect();
+    let record = after(&forced).unwrap();
+    assert_eq!(record.attached.len(), ATTACHED_MAX);
+    assert_eq!(record.attached.last(), Some(&host("h39")));
+}
+
+#[test]
+fn a_record_from_before_numbers_keeps_its_guests_until_one_writes() {
+    let old = Record { attached: vec![host("ash"), host("birch")], ..disk() };
+    assert_eq!(numbers(&old.attachments()), [1, 2]);
+    assert_eq!(numbers(&apply(old, &[take_over(2)]).unwrap().attachments()), [2]);
+}
+
+/// Every history of three changes is merged with every other, as after a restore from any backup.
+#[test]
+fn merging_never_revives_a_fenced_attachment() {
+    let mut changes = vec![take_over(2), take_over(3)];
+    for name in ["ash", "birch"] {
+        changes.push(attach(name, AttachMode::Migrating));
+        changes.push(attach(name, AttachMode::Force));
+        changes.push(Change::Detach(host(name)));
+    }
+    let mut records = vec![disk(), after(&[]).unwrap()];
+    for _ in 0..3 {
+        for record in records.clone() {
+            let next = changes.iter().filter_map(|change| record.apply(change, 0).ok());
+            records.extend(next.map(|applied| applied.record));
+        }
+    }
+    let lists: std::collections::HashSet<_> = records.iter().map(Record::attachments).collect();
+    for one in &lists {
+        for other in &lists {
+            let merged = one.merge(other);
+            assert_eq!(merged, other.merge(one));
+            assert!(merged.includes(one));
+            for number in (1..=4).map(AttachmentNumber) {
+                assert!(merged.is_fenced(number) || !one.is_fenced(number));
+            }
+        }
+    }
+}
+
+#[test]
+fn plain_exports_only_read_while_the_disk_is_attached() {
+    let mut fence = GuestFence::new(list_after(&[]));
+    assert_eq!(fence.admit(Requester::Plain, WRITE), Admission::ReadOnly);
+    assert_eq!(fence.admit(Requester::Plain, READ), Admission::Admit);
+    fence.learn(&list_after(&[Change::Detach(host("ash"))]));
+    assert!(enforce(&mut fence));
+    assert_eq!(fence.admit(Requester::Plain, WRITE), Admission::Admit);
+    assert_eq!(fence.admit(FIRST, READ), Admission::Fenced);
+}
+
+#[test]
+fn a_successor_writes_only_after_the_last_write_of_the_fenced_guest() {
+    let mut fence = GuestFence::new(list_after(&[]));
+    assert_eq!(fence.admit(FIRST, WRITE), Admission::Admit);
+    assert_eq!(fence.admit(SECOND, READ), Admission::Wait);
+
+    fence.learn(&list_after(&[attach("birch", AttachMode::Force)]));
+    assert_eq!(fence.admit(FIRST, WRITE), Admission::Fenced);
+    assert!(!enforce(&mut fence));
+    assert_eq!(fence.admit(SECOND, WRITE), Admission::Wait);
+
+    assert!(fence.finish_write());
+    assert!(enforce(&mut fence));
+    assert_eq!(fence.admit(SECOND, WRITE), Admission::Admit);
+    assert!(!fence.learn(&list_after(&[])), "an older record changed the fence");
+}
+
+#[test]
+fn only_a_write_makes_a_newcomer_take_over() {
+    let migrating = attach("birch", AttachMode::Migrating);
+    let mut fence = GuestFence::new(list_after(std::slice::from_ref(&migrating)));
+    assert_eq!(fence.admit(SECOND, READ), Admission::Admit);
+    assert_eq!(fence.wanted_takeover(), None);
+
+    assert_eq!(fence.admit(SECOND, WRITE), Admission::WaitAndTakeOver);
+    assert_eq!(fence.admit(SECOND, WRITE), Admission::Wait);
+    assert_eq!(fence.wanted_takeover(), Some(AttachmentNumber(2)));
+
+    fence.learn(&list_after(&[migrating, take_over(2)]));
+    assert_eq!(fence.wanted_takeover(), None);
+    assert!(enforce(&mut fence));
+    assert_eq!(fence.admit(SECOND, WRITE), Admission::Admit);
+    assert_eq!(fence.admit(FIRST, READ), Admission::Fenced);
+}

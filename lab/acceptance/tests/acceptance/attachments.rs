@@ -1,0 +1,212 @@
+//! One guest at a time: rival guests on two hosts, and deleting a disk that is in use.
+
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
+use tidewater_acceptance::Connection;
+use tidewater_device::{Error, Request};
+use tidewater_nbd::ClientError;
+use tidewater_rig::{Cluster, PATIENCE, Run, StandbyState, wait_for};
+
+use crate::registries::back_up;
+use crate::stage::{GIB, Stage, play, story, three_hosts, words};
+
+const OLD: [u8; 512] = [1; 512];
+const NEW: [u8; 512] = [2; 512];
+const LATE: [u8; 512] = [3; 512];
+
+/// Runs `disk attach db ARGUMENTS`, and returns the attachment's NBD URI.
+fn attach(cluster: &Cluster, arguments: &str) -> Result<String> {
+    let attachment = cluster.operate(&format!("disk attach db {arguments}"))?;
+    Ok(attachment["nbd_uri"].as_str().context("no nbd_uri")?.to_owned())
+}
+
+/// Makes the disk on ash and attaches it to `host`, whose guest writes [`OLD`].
+fn first_guest(cluster: &Cluster, host: &str) -> Result<(String, Connection)> {
+    cluster.cli().disk_create("db", GIB, "ash")?;
+    let uri = attach(cluster, &format!("--host {host}"))?;
+    let guest = Connection::open(&uri)?;
+    guest.write(0, &OLD)?;
+    Ok((uri, guest))
+}
+
+/// The connection stays open, and answers a write and a trim with `EPERM`.
+fn ensure_cannot_write(connection: &Connection) -> Result<()> {
+    let trim = Request::Zero { offset: 0, length: 512, fua: false };
+    for answer in [connection.write(0, &LATE), connection.execute(trim).map(drop)] {
+        let error = answer.err().context("a write was accepted")?;
+        let is_refusal = matches!(error.downcast_ref(), Some(ClientError::Device(Error::NotOwner)));
+        ensure!(is_refusal, error);
+    }
+    Ok(())
+}
+
+fn ensure_holds(cluster: &Cluster, expected: &[u8]) -> Result<()> {
+    let found = Connection::open(&cluster.cli().disk("db")?.attach_uri)?.read(0, 512)?;
+    ensure!(found == expected, "the disk holds {}", found[0]);
+    Ok(())
+}
+
+#[test]
+fn plain_exports_only_read_while_the_disk_is_attached() -> Result<()> {
+    story(|cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        let ash = cluster.node("ash");
+        let uris =
+            [ash.copy_uri("db"), ash.follow_uri("db"), cluster.node("cedar").follow_uri("db")];
+        let plain = uris.iter().map(|uri| Connection::open(uri)).collect::<Result<Vec<_>>>()?;
+        plain.iter().try_for_each(|connection| connection.write(0, &OLD))?;
+
+        let uri = attach(cluster, "--host birch")?;
+        Connection::open(&uri)?.write(0, &NEW)?;
+        for connection in &plain {
+            ensure_cannot_write(connection)?;
+            ensure!(connection.read(0, 512)? == NEW[..]);
+        }
+        ensure!(cluster.refusal("disk attach db --host cedar")?.contains("--migrating"));
+        let address = |host| cluster.node(host).nbd_address().to_string();
+        let elsewhere = uri.replace(&address("birch"), &address("cedar"));
+        ensure!(Connection::open(&elsewhere).is_err(), "a second host used the same name");
+
+        cluster.operate("disk detach db --host birch")?;
+        ensure!(Connection::open(&uri).is_err(), "a detached guest came back");
+        plain.iter().try_for_each(|connection| connection.write(0, &OLD))
+    })
+}
+
+#[test]
+fn only_the_first_write_of_a_migrated_guest_fences_the_old_one() -> Result<()> {
+    story(|cluster| {
+        let (old_uri, old) = first_guest(cluster, "birch")?;
+        let abandoned = Connection::open(&attach(cluster, "--host cedar --migrating")?)?;
+        abandoned.read(0, 512)?;
+        abandoned.execute(Request::Flush)?;
+        drop(abandoned);
+        cluster.operate("disk detach db --host cedar")?;
+        old.write(0, &OLD)?;
+
+        let new = Connection::open(&attach(cluster, "--host cedar --migrating")?)?;
+        old.write(0, &OLD)?;
+        new.execute(Request::Zero { offset: 0, length: 512, fua: false })?;
+        ensure_cannot_write(&old)?;
+        ensure!(old.execute(Request::Flush).is_err());
+
+        // The guest migrates back, and the one that was left behind must not return with it.
+        let returned = Connection::open(&attach(cluster, "--host birch --migrating")?)?;
+        ensure_cannot_write(&old)?;
+        ensure!(Connection::open(&old_uri).is_err(), "a fenced guest reconnected");
+        returned.write(0, &NEW)?;
+        ensure_cannot_write(&new)?;
+        ensure_holds(cluster, &NEW)
+    })
+}
+
+#[test]
+fn a_fence_against_a_silent_host_follows_the_disk_through_a_move_and_a_restart() -> Result<()> {
+    story(|cluster| {
+        let (_, old) = first_guest(cluster, "cedar")?;
+        cluster.node("cedar").pause()?;
+        let queued = thread::spawn(move || (old.write(0, &LATE), old));
+        let uri = attach(cluster, "--host birch --force")?;
+        Connection::open(&uri)?.write(0, &NEW)?;
+        cluster.move_to("db", "birch")?;
+        cluster.node("birch").restart()?;
+        wait_for("birch to serve", PATIENCE, || Connection::open(&uri)?.write(0, &NEW))?;
+
+        cluster.node("cedar").resume()?;
+        let (answer, old) = queued.join().expect("no panic");
+        ensure!(answer.is_err(), "the silent host's write was accepted");
+        ensure_cannot_write(&old)?;
+        ensure_holds(cluster, &NEW)
+    })
+}
+
+#[test]
+fn the_guest_of_a_frozen_owner_gets_errors_after_a_failover() -> Result<()> {
+    story(|cluster| {
+        let (_, old) = first_guest(cluster, "ash")?;
+        cluster.operate("standby add db --to birch --sync")?;
+        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster.node("ash").pause()?;
+        let queued = thread::spawn(move || (old.write(0, &LATE), old));
+        let early = cluster.cli().run(&words("disk attach db --host birch --force"));
+        ensure!(early.is_err(), "a fence was reported that no owner enforces");
+
+        cluster.cli().standby_promote("db")?;
+        Connection::open(&attach(cluster, "--host birch --force")?)?.write(0, &NEW)?;
+        cluster.node("ash").resume()?;
+        let (answer, old) = queued.join().expect("no panic");
+        ensure!(answer.is_err(), "the old guest's write was accepted");
+        ensure_cannot_write(&old)?;
+        ensure_holds(cluster, &NEW)
+    })
+}
+
+#[test]
+fn a_fence_by_a_first_write_survives_the_death_of_the_owner() -> Result<()> {
+    story(|cluster| {
+        let (_, old) = first_guest(cluster, "cedar")?;
+        cluster.operate("standby add db --to birch --sync")?;
+        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        Connection::open(&attach(cluster, "--host birch --migrating")?)?.write(0, &NEW)?;
+        cluster.node("ash").kill();
+        cluster.cli().standby_promote("db")?;
+        ensure!(old.write(0, &LATE).is_err(), "the old guest wrote to the promoted standby");
+        ensure_holds(cluster, &NEW)
+    })
+}
+
+#[test]
+fn a_restored_registry_does_not_take_a_fence_back() -> Result<()> {
+    story(|cluster| {
+        let (old_uri, old) = first_guest(cluster, "cedar")?;
+        let restore = back_up(cluster)?;
+        cluster.node("cedar").pause()?;
+        let uri = attach(cluster, "--host birch --force")?;
+        Connection::open(&uri)?.write(0, &NEW)?;
+
+        // Only the owner's own files still know of the fence.
+        restore()?;
+        cluster.node("ash").restart()?;
+        cluster.node("birch").restart()?;
+        cluster.node("controller-0").start()?;
+        cluster.node("cedar").resume()?;
+        ensure!(old.write(0, &LATE).is_err(), "the restore revived the old guest");
+        ensure!(Connection::open(&old_uri).and_then(|again| again.write(0, &LATE)).is_err());
+        wait_for("the new guest to write", PATIENCE, || Connection::open(&uri)?.write(512, &NEW))?;
+        assert_eq!(cluster.operate("disk show db")?["attached"], serde_json::json!(["birch"]));
+        ensure_holds(cluster, &NEW)
+    })
+}
+
+#[test]
+fn a_disk_in_use_is_deleted_only_by_force() -> Result<()> {
+    story(|cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        let guest = Connection::open(&cluster.node("cedar").follow_uri("db"))?;
+        ensure!(cluster.refusal("disk delete db")?.contains("a guest on cedar"));
+        guest.write(0, &OLD)?;
+        drop(guest);
+        cluster.cli().disk_delete("db")?;
+
+        drop(first_guest(cluster, "birch")?);
+        ensure!(cluster.refusal("disk delete db")?.contains("attached to birch"));
+        let guest = Connection::open(&attach(cluster, "--host birch")?)?;
+        cluster.operate("disk delete db --force")?;
+        ensure!(guest.write(0, &LATE).is_err());
+        Ok(())
+    })
+}
+
+#[test]
+fn the_printed_uris_work_under_tls() -> Result<()> {
+    play(three_hosts()?.tls(), |cluster| {
+        let disk = cluster.cli().disk_create("db", GIB, "ash")?;
+        let certificates = cluster.issue("guest", "db")?;
+        for uri in [&disk.attach_uri, &disk.copies[0].uri, &attach(cluster, "--host birch")?] {
+            let uri = format!("{uri}?tls-certificates={}", certificates.display());
+            cluster.client().command("nbdinfo").arg("--size").arg(uri).run()?;
+        }
+        Ok(())
+    })
+}
