@@ -118,5 +118,6 @@ impl Drop for Attachment {
         let mut guests = self.host.guests.lock();
         guests.entry(self.disk.clone()).and_modify(|count| *count -= 1);
         guests.retain(|_, count| *count > 0);
+        self.host.context.report_due.notify_one();
     }
 }

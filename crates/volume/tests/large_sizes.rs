@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_device::Request;
-use tidewater_ownership::{CopyId, DiskId};
+use tidewater_ownership::{CopyId, DiskId, Requester};
 use tidewater_volume::storage::LocalDirectory;
 use tidewater_volume::{BLOCK_BYTES, Identity, Ledger, Runs, Volume};
 
@@ -58,7 +58,7 @@ async fn a_mirror_that_queues_part_of_a_large_write_does_not_keep_all_of_it_in_m
 
     let data = Bytes::from(vec![1; 32 << 20]);
     let write = Request::Write { offset: 0, data: data.clone(), fua: true };
-    volume.execute(write, std::future::pending()).await.unwrap();
+    volume.execute(Requester::Plain, write, std::future::pending()).await.unwrap();
 
     assert!((1 << 20..2 << 20).contains(&view.backlog().fed_bytes()));
     assert!(data.is_unique(), "the queue counts one megabyte, and holds on to 32");

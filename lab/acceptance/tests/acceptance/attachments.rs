@@ -200,7 +200,7 @@ fn a_disk_in_use_is_deleted_only_by_force() -> Result<()> {
 
 #[test]
 fn the_printed_uris_work_under_tls() -> Result<()> {
-    play(three_hosts()?.tls(), |cluster| {
+    play(three_hosts()?.tls(true), |cluster| {
         let disk = cluster.cli().disk_create("db", GIB, "ash")?;
         let certificates = cluster.issue("guest", "db")?;
         for uri in [&disk.attach_uri, &disk.copies[0].uri, &attach(cluster, "--host birch")?] {

@@ -33,7 +33,7 @@ fn an_image_is_imported_in_place_and_outlives_its_disk(cluster: &Cluster) -> Res
     cluster.move_to("db", "birch")?;
     let moved = cluster.image("db", "birch")?;
     image::ensure_identical(&path, &moved)?;
-    cluster.cli().disk_delete("db")?;
+    cluster.operate("disk delete db --force")?;
     wait_until("the moved image to go", PATIENCE, || Ok(!moved.exists()))?;
     // A later order to that host has been obeyed, so the deletion has been too.
     cluster.cli().disk_create("later", GIB, "ash")?;
@@ -88,7 +88,7 @@ fn a_deleted_disk_frees_its_space_and_its_name_but_none_of_its_bytes(
     let old_guest = Connection::open(&cluster.node("ash").follow_uri("db"))?;
     old_guest.write(0, &[9; 512])?;
 
-    cluster.cli().disk_delete("db")?;
+    cluster.operate("disk delete db --force")?;
     cluster.refusal("disk show db")?;
     wait_until("the images to go", PATIENCE, || Ok(!images.iter().any(|path| path.exists())))?;
 
