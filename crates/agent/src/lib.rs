@@ -8,6 +8,7 @@ mod config;
 mod context;
 mod copy;
 mod disk;
+mod forwarding;
 mod frozen;
 pub mod greeting;
 mod guests;

@@ -195,6 +195,7 @@ impl Reporter {
             forwarded_bytes_per_second: self
                 .forwarded
                 .rate(host.forwarded_bytes.load(Ordering::Relaxed), now),
+            forwarding_demand: context.forwarding.demand(now),
             changed_since: None,
             copies: Vec::new(),
             moves: Vec::new(),

@@ -65,6 +65,9 @@ pub struct Report {
     pub attachments: BTreeMap<DiskName, AttachmentNumber>,
     /// Guests' traffic to and from other hosts.
     pub forwarded_bytes_per_second: u64,
+    /// The bytes a second that this host wants to send to each host for forwarded guests.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub forwarding_demand: BTreeMap<HostName, u64>,
     /// With the number of an earlier report, `copies` leaves out those that are as they were then.
     pub changed_since: Option<u64>,
     pub copies: Vec<CopyReport>,

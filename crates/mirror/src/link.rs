@@ -4,6 +4,9 @@
 //! A class with a lower threshold takes the tokens before they pile up to a higher one, so it has
 //! strict priority with no list of waiters, and a sender that can't use its turn leaves it to the
 //! next within a few milliseconds.
+//!
+//! Every class waits while the level is in debt, so no sender may be charged for more than a few
+//! milliseconds of the link without waiting again.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -29,6 +32,9 @@ pub enum Class {
     /// A guest is waiting for it, or soon would be.
     Guest,
     Standby,
+    /// The requests of a guest whose disk is on another host. They go after the classes above,
+    /// but are guaranteed one byte for each byte that any other class sends.
+    Forwarded,
     /// The lowest rank goes first.
     Bulk {
         rank: Rank,
@@ -54,6 +60,8 @@ struct Bucket {
     filled_at: Option<Instant>,
     /// What bulk copy may send ahead of its class.
     credit: f64,
+    /// What forwarded requests may send ahead of their class.
+    forwarding_credit: f64,
     ranks: BTreeSet<Rank>,
     /// Present if the rate is found by trial. It may be too low, so it holds back only bulk copy.
     discovery: Option<Discovery>,
@@ -72,6 +80,10 @@ impl Census {
 #[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it saturates")]
 pub(crate) fn whole(value: f64) -> u64 {
     value as u64
+}
+
+fn step_bytes(bytes_per_second: f64) -> f64 {
+    (bytes_per_second * STEP.as_secs_f64()).max(STEP_BYTES_MIN)
 }
 
 impl Link {
@@ -95,6 +107,11 @@ impl Link {
         self.bucket.lock().bytes_per_second
     }
 
+    /// The most that a sender should be charged for between two waits, if this link has a limit.
+    pub fn slice_bytes(&self) -> Option<u64> {
+        self.rate().map(|rate| whole(step_bytes(rate as f64)))
+    }
+
     /// The rate that one guest's writes can count on, while others wait for the link too.
     pub(crate) fn guest_share(&self) -> Option<u64> {
         Some(self.rate()? / self.waiting_guests.count().max(1))
@@ -114,9 +131,13 @@ impl Link {
         let mut bucket = self.bucket.lock();
         let Some((rate, step)) = bucket.fill(now) else { return Duration::ZERO };
         let steps = match class {
-            Class::Guest | Class::Standby if bucket.discovery.is_some() => return Duration::ZERO,
+            Class::Guest | Class::Standby | Class::Forwarded if bucket.discovery.is_some() => {
+                return Duration::ZERO;
+            }
             Class::Guest => -2.0,
             Class::Standby => -1.0,
+            Class::Forwarded if bucket.forwarding_credit >= step => -3.0,
+            Class::Forwarded => -0.5,
             Class::Bulk { rank } => {
                 match bucket.ranks.range(..(rank.0, 0)).take(PLACES - 1).count() {
                     0 if bucket.credit >= step => -3.0,
@@ -138,6 +159,8 @@ impl Link {
         bucket.level = (bucket.level - bytes).max(floor.min(bucket.level));
         let earned = if is_bulk { -bytes } else { bytes / BULK_GUARANTEE };
         bucket.credit = (bucket.credit + earned).clamp(0.0, 4.0 * step);
+        let earned = if class == Class::Forwarded { -bytes } else { bytes };
+        bucket.forwarding_credit = (bucket.forwarding_credit + earned).clamp(0.0, 4.0 * step);
     }
 
     pub(crate) fn refund(&self, bytes: u64) {
@@ -155,7 +178,7 @@ impl Bucket {
     /// Brings the level up to `now`. Returns the rate and the step, in bytes, if there is a limit.
     fn fill(&mut self, now: Instant) -> Option<(f64, f64)> {
         let rate = self.bytes_per_second? as f64;
-        let step = (rate * STEP.as_secs_f64()).max(STEP_BYTES_MIN);
+        let step = step_bytes(rate);
         let since = self.filled_at.unwrap_or(now);
         self.filled_at = Some(now.max(since));
         let earned = rate * now.saturating_duration_since(since).as_secs_f64();
@@ -204,6 +227,14 @@ mod tests {
             shares([(Class::Guest, 0.3), (Class::Standby, 0.5), (FIRST, 9.0)]),
             [0.3, 0.5, 0.2]
         );
+    }
+
+    #[test]
+    fn forwarded_requests_and_mirrored_writes_cannot_starve_each_other() {
+        assert_eq!(shares([(Class::Guest, 9.0), (Class::Forwarded, 9.0)]), [0.5, 0.5]);
+        assert_eq!(shares([(Class::Standby, 0.3), (Class::Forwarded, 9.0)]), [0.3, 0.7]);
+        assert_eq!(shares([(Class::Forwarded, 0.7), (FIRST, 9.0)]), [0.7, 0.3]);
+        assert_eq!(shares([(Class::Forwarded, 9.0), (FIRST, 9.0)]), [0.88, 0.12]);
     }
 
     #[test]

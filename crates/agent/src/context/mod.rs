@@ -22,6 +22,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::config::Config;
+use crate::forwarding::Forwarding;
 use crate::tallies::Tallies;
 
 const STARTS_AT_ONCE: usize = 3;
@@ -47,6 +48,7 @@ pub(crate) struct Context {
     /// A turn to open or claim a copy. Without turns, a start takes a thread for every disk.
     pub start_turns: Semaphore,
     pub links: Links,
+    pub forwarding: Forwarding,
     /// What holds the images.
     pub device: Arc<Throttle>,
     /// Swaps that are not urgent go one at a time, or a fleet that starts would swamp the registry.
@@ -65,6 +67,7 @@ impl Context {
             tallies: Arc::new(Tallies::open(&config.data)),
             device: Arc::default(),
             links: Links::new(Link::new(config.uplink)),
+            forwarding: Forwarding::default(),
             config,
             security,
             client,

@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
-use tidewater_mirror::{Class, Link};
 use tidewater_nbd::{Client, ClientError};
 use tidewater_ownership::{
     AttachmentNumber, Continuity, CopyId, Epoch, HostName, Record, Requester,
@@ -24,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 use super::own::OwnCopy;
 use crate::context::{Backoff, Briefing, News};
 use crate::copy::Copy;
+use crate::forwarding::Pacer;
 use crate::greeting::{Answer, Greeting, Session, Wish, dial};
 use crate::host::Host;
 use crate::route::overhead;
@@ -68,8 +68,7 @@ impl Route {
 struct Remote {
     owner: CopyId,
     client: Client,
-    links: Vec<Arc<Link>>,
-    overhead: f64,
+    pacer: Pacer,
     heard_at: Mutex<Instant>,
     abandoned: CancellationToken,
 }
@@ -218,8 +217,7 @@ impl Follower {
         };
         let remote = Remote {
             owner: owner.copy,
-            links: context.links_to(&owner.host),
-            overhead: overhead(&connection),
+            pacer: Pacer::new(context, &owner.host, overhead(&connection)),
             client: Client::over(connection),
             heard_at: Instant::now().into(),
             abandoned: CancellationToken::new(),
@@ -241,12 +239,8 @@ impl Follower {
     async fn forward(&self, remote: &Remote, request: &Request) -> Option<Result<Reply, Error>> {
         if let Request::Write { data, .. } = request {
             let bytes = data.len() as u64;
+            remote.abandoned.run_until_cancelled(remote.pacer.pay_for_write(bytes)).await?;
             self.host.forwarded_bytes.fetch_add(bytes, Ordering::Relaxed);
-            let now = Instant::now();
-            remote
-                .links
-                .iter()
-                .for_each(|link| link.charge(Class::Guest, bytes, remote.overhead, now));
         }
         let sent_at = Instant::now();
         let mut answer = std::pin::pin!(

@@ -14,8 +14,10 @@ use tidewater_transport::{Connection, on_own_thread};
 use tokio_util::sync::CancellationToken;
 
 use crate::copy::{Copy, Tenure};
+use crate::forwarding::{PacedReads, Pacer};
 use crate::greeting::{Answer, Session, answer};
 use crate::guests::OwnCopy;
+use crate::route::overhead;
 
 const SESSIONS_MAX: usize = 2048;
 /// For each host and copy, so that no peer takes the places of the others.
@@ -62,8 +64,10 @@ impl Sessions {
             return answer(&mut connection, &refusal).await;
         };
         let Some(turn) = stop.run_until_cancelled(turn.lock()).await else { return Ok(()) };
+        let pacer = Pacer::new(&copy.context, &key.1.through, overhead(&connection));
         let revoked = copy.context.security.revoked(connection.peer());
-        let (size_bytes, device) = (copy.volume.size_bytes(), OwnCopy::new(copy, requester));
+        let size_bytes = copy.volume.size_bytes();
+        let device = PacedReads::new(OwnCopy::new(copy, requester), pacer);
         let served = on_own_thread("forwarded", connection, async move |mut connection| {
             answer(&mut connection, &Answer::Forward { unbroken_since, size_bytes }).await?;
             let stop = async { stop.run_until_cancelled(revoked).await.unwrap_or_default() };

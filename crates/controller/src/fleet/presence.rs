@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 
 use tidewater_api::agent::{CopyReport, CopyState, MoveReport, Report, StandbyReport};
-use tidewater_ownership::{AttachmentNumber, CopyId, DiskName, MoveId};
+use tidewater_ownership::{AttachmentNumber, CopyId, DiskName, HostName, MoveId};
 
 /// On the leader's monotonic clock, since it took office.
 pub(crate) type Seconds = f64;
@@ -29,6 +29,7 @@ pub(crate) struct Presence {
     pub sockets: BTreeMap<DiskName, Result<PathBuf, String>>,
     pub attachments: BTreeMap<DiskName, AttachmentNumber>,
     pub forwarded_bytes_per_second: u64,
+    pub forwarding_demand: BTreeMap<HostName, u64>,
     pub copies: HashMap<CopyId, CopyReport>,
     /// The copies that may deserve an alert.
     pub troubled: Vec<CopyId>,
@@ -68,6 +69,7 @@ impl Presence {
             sockets: report.sockets,
             attachments: report.attachments,
             forwarded_bytes_per_second: report.forwarded_bytes_per_second,
+            forwarding_demand: report.forwarding_demand,
             troubled: troubled.map(|copy| copy.copy).collect(),
             copies,
             moves: report.moves.into_iter().map(|it| (it.id, it)).collect(),

@@ -3,6 +3,7 @@
 /// What one host would send to other racks, in bytes per second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Demand {
+    /// What standbys and forwarded guests want, which goes ahead of moves.
     pub standbys: u64,
     pub moves: u64,
 }

@@ -1,6 +1,6 @@
 //! Each host's share of its rack's uplink. All rates are in bytes per second.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tidewater_api::MoveState;
 use tidewater_api::agent::RackGrant;
@@ -11,6 +11,10 @@ use crate::planner::{Demand, share_uplink};
 
 /// What a host that sends nothing out of its capped rack may use until the next grant.
 const IDLE_GRANT_DIVISOR: u64 = 100;
+
+/// An idle forwarded guest keeps this small part of the cap, so that its next burst need not wait
+/// for a new grant. Forty such hosts in a rack cost its moves 4%.
+const FORWARDING_GRANT_DIVISOR: u64 = 1000;
 
 /// A steady stream gets half as much again as it uses, so that it can grow.
 fn steady(rate: u64) -> u64 {
@@ -47,6 +51,12 @@ impl Cluster {
                 want(&record.owner.host, &holder.host, self.standby_demand(record, holder));
             }
         }
+        for host in self.catalog.hosts.keys().filter(|host| may_send(host)) {
+            let floor = self.capped_rack(host).map_or(0, |(_, cap)| cap / FORWARDING_GRANT_DIVISOR);
+            for (peer, rate) in self.forwarding_demand(host) {
+                want(host, peer, Demand { standbys: steady(rate).max(floor), moves: 0 });
+            }
+        }
         let shares = demands.into_iter().flat_map(|((_, cap), hosts)| {
             let grants = share_uplink(cap, &hosts.values().copied().collect::<Vec<_>>());
             hosts.into_keys().cloned().zip(grants)
@@ -54,14 +64,23 @@ impl Cluster {
         shares.collect()
     }
 
+    /// The registered hosts to which `host` forwards guests' traffic, and the rates that it wants.
+    fn forwarding_demand(&self, host: &HostName) -> impl Iterator<Item = (&HostName, u64)> {
+        let demand = self.presence(host).into_iter().flat_map(|host| &host.forwarding_demand);
+        let known = demand.filter(|(peer, _)| self.catalog.hosts.contains_key(*peer));
+        known.map(|(peer, rate)| (peer, *rate))
+    }
+
     pub(super) fn rack_grant<'a>(
-        &self,
-        host: &HostName,
+        &'a self,
+        host: &'a HostName,
         peers: impl Iterator<Item = &'a HostName>,
     ) -> Option<RackGrant> {
         let (rack, cap) = self.capped_rack(host)?;
         let granted = self.fleet.grants.get(host).copied().unwrap_or(cap / IDLE_GRANT_DIVISOR);
-        let other_racks = peers.filter(|it| self.catalog.rack_of(it) != Some(rack));
+        let forwarded = self.forwarding_demand(host).map(|(peer, _)| peer);
+        let peers: BTreeSet<_> = peers.chain(forwarded).collect();
+        let other_racks = peers.into_iter().filter(|it| self.catalog.rack_of(it) != Some(rack));
         Some(RackGrant {
             bytes_per_second: granted.min(cap).max(1),
             other_racks: other_racks.cloned().collect(),

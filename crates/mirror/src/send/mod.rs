@@ -22,7 +22,7 @@ use tokio::task::JoinHandle;
 use self::budget::Budget;
 pub use self::budget::Route;
 use self::plan::Planner;
-use crate::message::{Frame, Reply, Welcome};
+use crate::message::{Frame, Message, Reply, Welcome};
 use crate::mirror::{Mirror, Purpose};
 use crate::outbound::{Error, Outbound};
 use crate::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
@@ -120,7 +120,8 @@ impl Stream<'_> {
         loop {
             let (frame, charged) = match queue.recv().await.ok_or(io::ErrorKind::BrokenPipe)? {
                 Queued::Ready(frame) => {
-                    if frame.payload_bytes() > 0 {
+                    // Trims have no payload, but a flood of them fills a link like any other.
+                    if matches!(frame.message, Message::Blocks(_)) {
                         self.budget.wait_to_feed().await;
                     }
                     (frame, 0)

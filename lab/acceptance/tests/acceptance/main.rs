@@ -26,6 +26,7 @@ mod clocks;
 mod command_line;
 mod disks;
 mod evacuation;
+mod forwarding;
 mod full_disks;
 mod handoff;
 mod holding;

@@ -1,0 +1,179 @@
+//! Paces what this host sends for guests whose disks are elsewhere, or whose disks are here while
+//! they are not: their writes in the first case, and the data of their reads in the second.
+//!
+//! A request pays for its bytes a slice at a time, and is sent once all are paid for. The links
+//! therefore never owe more than a slice for it, and other disks' guests do not wait for it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tidewater_device::{BlockDevice, Error, Reply, Request};
+use tidewater_mirror::{Class, Link};
+use tidewater_ownership::HostName;
+use tokio_util::sync::CancellationToken;
+
+use crate::context::Context;
+use crate::meter::Meter;
+
+/// The longest sleep, and the longest that a list of links is kept. A new grant from the controller
+/// takes effect within this time. The mirror's streams use the same.
+const RECHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// The forwarding host replaces a connection that has been silent for twice this. A read that is
+/// too large for its link must not wait that long, or it would be tried again for ever.
+const READ_DELAY_MAX: Duration = Duration::from_secs(4);
+/// Bytes that wait ask for a rate that would send them in a tenth of a second. A request for the
+/// measured rate alone would take tens of reports to grow out of an idle host's grant.
+const WAITING_BYTES_FACTOR: u64 = 10;
+
+/// What this host forwards to each other host, from which the controller sizes its rack grant.
+#[derive(Debug, Default)]
+pub(crate) struct Forwarding(Mutex<BTreeMap<HostName, (Arc<Traffic>, Meter)>>);
+
+#[derive(Debug, Default)]
+struct Traffic {
+    paid_bytes: AtomicU64,
+    /// What is left of each connection's current request, while that waits for a link.
+    waiting_bytes: AtomicU64,
+}
+
+impl Forwarding {
+    /// The bytes a second that are wanted toward each host to which a connection is open.
+    pub(crate) fn demand(&self, now: Instant) -> BTreeMap<HostName, u64> {
+        let mut hosts = self.0.lock();
+        hosts.retain(|_, (traffic, _)| Arc::strong_count(traffic) > 1);
+        let mut demand = BTreeMap::new();
+        for (host, (traffic, meter)) in hosts.iter_mut() {
+            let rate = meter.rate(traffic.paid_bytes.load(Ordering::Relaxed), now);
+            let waiting_bytes = traffic.waiting_bytes.load(Ordering::Relaxed);
+            demand.insert(host.clone(), rate.saturating_add(waiting_bytes * WAITING_BYTES_FACTOR));
+        }
+        demand
+    }
+}
+
+/// Counts bytes as waiting until it is dropped.
+struct Waiting<'a> {
+    traffic: &'a Traffic,
+    bytes: u64,
+}
+
+impl<'a> Waiting<'a> {
+    fn new(traffic: &'a Traffic, bytes: u64) -> Self {
+        traffic.waiting_bytes.fetch_add(bytes, Ordering::Relaxed);
+        Self { traffic, bytes }
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.traffic.waiting_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
+    }
+}
+
+/// One forwarded connection's dealings with the links toward its peer.
+#[derive(Debug)]
+pub(crate) struct Pacer {
+    context: Arc<Context>,
+    peer: HostName,
+    overhead: f64,
+    traffic: Arc<Traffic>,
+    /// Held by the request that is paying. A connection with hundreds of requests in flight thus
+    /// competes for a link as one sender, like a connection with a single request.
+    path: tokio::sync::Mutex<Path>,
+}
+
+#[derive(Debug)]
+struct Path {
+    links: Vec<Arc<Link>>,
+    found_at: Instant,
+}
+
+impl Pacer {
+    /// `overhead` is the bytes on the link for each byte that the connection sends.
+    pub(crate) fn new(context: &Arc<Context>, peer: &HostName, overhead: f64) -> Self {
+        let traffic = Arc::clone(&context.forwarding.0.lock().entry(peer.clone()).or_default().0);
+        let path = Path { links: context.links_to(peer), found_at: Instant::now() };
+        Self {
+            context: Arc::clone(context),
+            peer: peer.clone(),
+            overhead,
+            traffic,
+            path: path.into(),
+        }
+    }
+
+    /// Waits until a write of `bytes` may be sent.
+    pub(crate) async fn pay_for_write(&self, bytes: u64) {
+        self.pay(bytes, Duration::MAX).await;
+    }
+
+    /// Gives up on the rest once it has been paying for `delay_max`.
+    async fn pay(&self, mut bytes: u64, delay_max: Duration) {
+        let mut path = self.path.lock().await;
+        let started = Instant::now();
+        while bytes > 0 {
+            let now = Instant::now();
+            if now >= path.found_at + RECHECK_INTERVAL {
+                *path = Path { links: self.context.links_to(&self.peer), found_at: now };
+            }
+            let delays = path.links.iter().map(|link| link.delay(Class::Forwarded, now));
+            let delay = delays.max().unwrap_or_default();
+            if delay.is_zero() {
+                let slices = path.links.iter().filter_map(|link| link.slice_bytes());
+                let slice = slices.fold(bytes, u64::min);
+                for link in &path.links {
+                    link.charge(Class::Forwarded, slice, self.overhead, now);
+                }
+                self.traffic.paid_bytes.fetch_add(slice, Ordering::Relaxed);
+                bytes -= slice;
+            } else if now.duration_since(started) >= delay_max {
+                return;
+            } else {
+                let _waiting = Waiting::new(&self.traffic, bytes);
+                tokio::time::sleep(delay.min(RECHECK_INTERVAL)).await;
+            }
+        }
+    }
+}
+
+/// An owner's copy as another host's guest sees it. Each read pays for its data before it is served.
+#[derive(Debug)]
+pub(crate) struct PacedReads<D> {
+    device: D,
+    pacer: Pacer,
+    hung_up: CancellationToken,
+}
+
+impl<D> PacedReads<D> {
+    pub(crate) fn new(device: D, pacer: Pacer) -> Self {
+        Self { device, pacer, hung_up: CancellationToken::new() }
+    }
+}
+
+impl<D: BlockDevice> BlockDevice for PacedReads<D> {
+    fn size_bytes(&self) -> u64 {
+        self.device.size_bytes()
+    }
+
+    fn is_read_only(&self) -> bool {
+        self.device.is_read_only()
+    }
+
+    async fn execute(&self, request: Request) -> Result<Reply, Error> {
+        if let Request::Read { length, .. } = request {
+            let paid = self.pacer.pay(length.into(), READ_DELAY_MAX);
+            if self.hung_up.run_until_cancelled(paid).await.is_none() {
+                return Err(Error::Severed("the guest has gone".into()));
+            }
+        }
+        self.device.execute(request).await
+    }
+
+    fn hang_up(&self) {
+        self.hung_up.cancel();
+        self.device.hang_up();
+    }
+}

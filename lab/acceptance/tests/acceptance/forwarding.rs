@@ -1,0 +1,74 @@
+//! Guests whose requests cross a capped rack's uplink on their way to the disk's owner.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use tidewater_acceptance::Connection;
+use tidewater_rig::{Cluster, PATIENCE, StandbyState, wait_until};
+
+use crate::stage::{GIB, Stage, story};
+
+const REQUEST_BYTES: u32 = 1 << 20;
+/// Half of what a request takes at the cap of 2 MB a second. No machine is that slow without it.
+const PACED: Duration = Duration::from_millis(250);
+
+/// Waits until two requests in a row have been held back, so the cap has reached the agent.
+fn wait_until_paced(request: impl Fn() -> Result<()>) -> Result<()> {
+    let is_paced = || {
+        let started = Instant::now();
+        request().map(|()| started.elapsed() >= PACED)
+    };
+    wait_until("requests to be paced", PATIENCE, || Ok(is_paced()? && is_paced()?))
+}
+
+/// A guest on `cedar`, in the rack `south`, of a disk on `ash`, in `north`.
+fn distant_guest(cluster: &Cluster) -> Result<Connection> {
+    cluster.cli().disk_create("far", GIB, "ash")?;
+    Connection::open(&cluster.node("cedar").follow_uri("far"))
+}
+
+#[test]
+fn forwarded_writes_are_paced_and_leave_no_debt_for_another_disks_guest() -> Result<()> {
+    story(|cluster| {
+        cluster.operate("rack set south --uplink 2MB")?;
+        cluster.cli().disk_create("own", GIB, "cedar")?;
+        cluster.operate("standby add own --to ash --sync")?;
+        cluster.cli().wait_for_standby("own", StandbyState::Current)?;
+        let epoch = cluster.cli().disk("own")?.epoch;
+        let distant = distant_guest(cluster)?;
+        let data = vec![7; REQUEST_BYTES as usize];
+        wait_until_paced(|| distant.write(0, &data))?;
+
+        let neighbour = Connection::open(&cluster.node("cedar").copy_uri("own"))?;
+        std::thread::scope(|scope| {
+            let flood = scope.spawn(|| distant.write(0, &data.repeat(8)));
+            let mut writes = 0;
+            while !flood.is_finished() {
+                neighbour.write(0, &[1; 4096])?;
+                writes += 1;
+            }
+            ensure!(writes >= 8, "only {writes} writes got past the forwarded one");
+            flood.join().expect("the writer does not panic")
+        })?;
+        ensure!(cluster.cli().disk("own")?.epoch == epoch, "the sync standby was given up");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_host_that_only_forwards_is_held_to_its_racks_cap() -> Result<()> {
+    story(|cluster| {
+        cluster.operate("rack set south --uplink 2MB")?;
+        let distant = distant_guest(cluster)?;
+        wait_until_paced(|| distant.write(0, &vec![7; REQUEST_BYTES as usize]))
+    })
+}
+
+#[test]
+fn the_data_of_forwarded_reads_counts_against_the_owners_rack() -> Result<()> {
+    story(|cluster| {
+        cluster.operate("rack set north --uplink 2MB")?;
+        let distant = distant_guest(cluster)?;
+        wait_until_paced(|| distant.read(0, REQUEST_BYTES).map(drop))
+    })
+}
