@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use tidewater_api::units::parse_rate;
+use tidewater_api::units::{parse_rate, parse_size};
 use tidewater_ownership::HostName;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -39,6 +39,10 @@ pub struct Config {
     /// What its link can send, such as 25Gbit
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     pub uplink: Option<u64>,
+    /// Space to set aside under --data, so that a full host can be evacuated [default: in
+    /// proportion to the disks that it owns]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub reserve: Option<u64>,
     /// A directory whose images `disk import` may adopt
     #[arg(long, value_name = "DIR")]
     pub allow_import: Vec<PathBuf>,

@@ -21,6 +21,7 @@ mod orders;
 mod peers;
 mod provision;
 mod report;
+mod reserve;
 mod route;
 mod start;
 mod strain;

@@ -9,7 +9,7 @@ use std::{fs, io};
 use tidewater_api::agent::{IMAGE_FILE, copy_directory};
 use tidewater_mirror::Heir;
 use tidewater_ownership::{CopyId, Epoch, Record};
-use tidewater_volume::storage::{Directory, LocalDirectory};
+use tidewater_volume::storage::{Directory, LocalDirectory, WithReserve};
 use tidewater_volume::{Edit, Identity, Volume, pieces};
 
 use crate::context::Context;
@@ -50,7 +50,7 @@ impl Shelf {
     }
 
     pub(crate) fn open(&self, copy: CopyId) -> io::Result<Option<Volume>> {
-        Volume::open(Arc::new(LocalDirectory(self.path(copy))))
+        Volume::open(self.with_reserve(LocalDirectory(self.path(copy))))
     }
 
     pub(crate) fn create_empty(&self, record: &Record, copy: CopyId) -> io::Result<Volume> {
@@ -95,7 +95,7 @@ impl Shelf {
         })?;
         let identity =
             Identity { disk: record.id, name: record.name.clone(), copy, image: image.path };
-        Volume::create(Arc::new(self.clear(copy)?), &identity, image.size_bytes)
+        Volume::create(self.with_reserve(self.clear(copy)?), &identity, image.size_bytes)
     }
 
     /// A new disk with the bytes of `source`: a standby's point, or a former owner's image.
@@ -165,7 +165,7 @@ impl Shelf {
     ) -> io::Result<Volume> {
         let identity =
             Identity { disk: record.id, name: record.name.clone(), copy, image: IMAGE_FILE.into() };
-        Volume::create(Arc::new(directory), &identity, record.size_bytes)
+        Volume::create(self.with_reserve(directory), &identity, record.size_bytes)
     }
 
     /// An empty directory, so that a new disk never shows an old one's bytes.
@@ -174,6 +174,10 @@ impl Shelf {
         fs::DirBuilder::new().mode(0o700).create(self.path(copy))?;
         sync_directory(&Self::root(&self.0.config.data))?;
         Ok(LocalDirectory(self.path(copy)))
+    }
+
+    fn with_reserve(&self, directory: LocalDirectory) -> Arc<dyn Directory> {
+        Arc::new(WithReserve { directory, reserve: Arc::clone(&self.0.reserve) })
     }
 
     fn path(&self, copy: CopyId) -> PathBuf {

@@ -19,6 +19,7 @@ use crate::disk::Disk;
 use crate::host::Host;
 use crate::lag_bounds::LagBounds;
 use crate::meter::Meter;
+use crate::reserve::Space;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// While there are standbys, whose lag includes the age of the last report.
@@ -170,7 +171,8 @@ impl Reporter {
     /// Rates are those since the last call.
     pub(crate) fn measure(&mut self) -> Report {
         let (host, context, now) = (&self.host, &self.host.context, Instant::now());
-        let space = rustix::fs::statvfs(&context.config.data).ok();
+        // A capacity of zero tells the controller that the space is unknown.
+        let space = Space::of(&context.config.data).unwrap_or_default();
         let micros = |since: Instant| {
             u64::try_from(now.saturating_duration_since(since).as_micros()).unwrap_or(0)
         };
@@ -187,8 +189,8 @@ impl Reporter {
                 .security
                 .expires_at()
                 .and_then(|at| at.as_second().try_into().ok()),
-            capacity_bytes: space.as_ref().map_or(0, |space| space.f_blocks * space.f_frsize),
-            free_bytes: space.as_ref().map_or(0, |space| space.f_bavail * space.f_frsize),
+            capacity_bytes: space.capacity_bytes,
+            free_bytes: space.free_bytes,
             guests: host.guests(),
             sockets: host.sockets.lock().clone(),
             attachments: host.attachment_numbers(),

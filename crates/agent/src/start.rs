@@ -12,7 +12,7 @@ use tidewater_api::agent::{Registration, RegistryMark};
 use tidewater_api::{Client, ClientError};
 use tidewater_ownership::HostName;
 use tidewater_transport::{Role, Security};
-use tidewater_volume::storage::{LocalDirectory, Slot};
+use tidewater_volume::storage::{LocalDirectory, Reserve, Slot};
 use tokio::net::{TcpListener, UnixListener};
 use tokio::task::JoinSet;
 
@@ -21,7 +21,7 @@ use crate::context::Context;
 use crate::guests::{Exports, keep_sockets, listen_unix};
 use crate::host::Host;
 use crate::provision::Shelf;
-use crate::{copy, metrics, orders, peers, report, strain};
+use crate::{copy, metrics, orders, peers, report, reserve, strain};
 
 /// Names the host that a data directory belongs to, and the newest registry that it has seen.
 const HOST_FILE: &str = "host";
@@ -83,7 +83,11 @@ pub async fn run(
 
     let registration = register(&config, peer_address, nbd_address);
     let client = Client::new(controllers, &security);
-    let context = Arc::new(Context::new(config, security.clone(), client, seen));
+    let reserve = Reserve::open(Arc::new(LocalDirectory(config.data.clone()))).map_err(unusable)?;
+    let context = Arc::new(Context::new(config, security.clone(), client, seen, reserve));
+    if let Err(error) = reserve::prepare(&context) {
+        tracing::warn!(%error, "cannot set space aside; will try again");
+    }
     let host = Host::new(Arc::clone(&context));
     let mut found = HashMap::<_, Vec<_>>::new();
     for identity in Shelf(context).list().map_err(unusable)? {
@@ -111,6 +115,7 @@ pub async fn run(
     }
     services.spawn(keep_sockets(Arc::clone(&host)));
     services.spawn(strain::keep_watching(Arc::clone(&host)));
+    services.spawn(reserve::keep_reserve(Arc::clone(&host)));
     services.spawn(orders::follow(Arc::clone(&host)));
     let reporting = async {
         // A report is taken to list every copy, which matters to a registry that was restored.

@@ -12,7 +12,7 @@ use tidewater_ownership::Requester;
 use crate::buffer::Buffer;
 use crate::edit::{Edit, in_memory, pieces, within};
 use crate::extents::extents;
-use crate::storage::File;
+use crate::storage::{File, is_out_of_space};
 use crate::tracking::{PIECE_BYTES_MAX, Staged};
 use crate::volume::Volume;
 
@@ -99,10 +99,19 @@ impl Volume {
 
     /// Makes one edit, of at most a megabyte of data, with no regard for the gate. It blocks.
     pub fn edit(&self, edit: &Edit) -> io::Result<()> {
-        while self.try_edit(edit)? == Staged::Full {
+        let mut has_lacked_space = false;
+        loop {
+            match self.try_edit(edit) {
+                Ok(Staged::Yes) => return Ok(()),
+                Ok(Staged::Full) => {}
+                // What is staged may free space, or give this edit its blocks, so it is tried twice.
+                Err(error) if is_out_of_space(&error) && !has_lacked_space => {
+                    has_lacked_space = true;
+                }
+                Err(error) => return Err(error),
+            }
             self.commit()?;
         }
-        Ok(())
     }
 
     /// Puts every edit made so far into the image. It blocks.
@@ -118,11 +127,12 @@ impl Volume {
         }
     }
 
-    fn try_edit(&self, edit: &Edit) -> io::Result<Staged> {
+    /// Like [`Volume::edit`], but gives up instead of waiting for a commit.
+    pub fn try_edit(&self, edit: &Edit) -> io::Result<Staged> {
         let _editing = self.editing.read();
         let staged = match self.tracker() {
             Some(tracker) => tracker.stage(edit)?,
-            None => self.image().apply(edit).map(|()| Staged::Yes)?,
+            None => self.image().apply_if_room(edit).map(|()| Staged::Yes)?,
         };
         if staged == Staged::Yes {
             self.count_write(edit);
@@ -144,9 +154,10 @@ impl Volume {
     }
 
     async fn write(self: &Arc<Self>, edit: Edit) -> io::Result<()> {
-        match self.try_edit(&edit)? {
-            Staged::Yes => Ok(()),
-            Staged::Full => self.elsewhere(move |volume| volume.edit(&edit)).await,
+        match self.try_edit(&edit) {
+            Ok(Staged::Yes) => Ok(()),
+            Err(error) if !is_out_of_space(&error) => Err(error),
+            Ok(Staged::Full) | Err(_) => self.elsewhere(move |volume| volume.edit(&edit)).await,
         }
     }
 

@@ -9,11 +9,11 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::buffer::Buffer;
-use crate::edit::{BLOCK_BYTES, Edit, in_memory, pieces};
+use crate::edit::{BLOCK_BYTES, Edit, blocks_of, in_memory, pieces};
 use crate::exclusion::{Access, Exclusion};
 use crate::heat::Heat;
 use crate::state::{Cache, StateFile};
-use crate::storage::{File, data_in};
+use crate::storage::{File, Pledge, Reserve, data_in};
 
 const SLICE_BYTES_MIN: u64 = 2 << 20;
 /// How much is written back at once, where the kernel tells what is dirty.
@@ -37,6 +37,8 @@ pub struct Image {
     heat: Heat,
     /// The state of the copy whose image this is. A failure of either is one of both.
     state: Option<Arc<StateFile>>,
+    /// The reserve of the file system that the image is on.
+    reserve: Arc<Reserve>,
 }
 
 impl Image {
@@ -50,7 +52,13 @@ impl Image {
             exclusion: Exclusion::default(),
             heat: Heat::default(),
             state,
+            reserve: Arc::default(),
         }
+    }
+
+    /// Lets the image draw on `reserve`, which must be on the same file system.
+    pub(crate) fn with_reserve(self, reserve: Arc<Reserve>) -> Self {
+        Self { reserve, ..self }
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -134,6 +142,54 @@ impl Image {
         });
         self.edits.fetch_add(1, Ordering::Release);
         result
+    }
+
+    /// Applies an edit that must not fail for lack of space: one that has been acknowledged, or a
+    /// trim, which on XFS needs a few free blocks itself.
+    pub(crate) fn apply_from_reserve(&self, edit: &Edit) -> io::Result<()> {
+        self.reserve.spend(edit.payload().len() as u64, || self.apply(edit))
+    }
+
+    /// Applies a guest's edit that has not been acknowledged yet. It fails if it needs new blocks
+    /// while the file system is full, or while the reserve needs them.
+    pub(crate) fn apply_if_room(&self, edit: &Edit) -> io::Result<()> {
+        if matches!(edit, Edit::Zero { .. }) {
+            return self.apply_from_reserve(edit);
+        }
+        if !self.reserve.is_whole() {
+            self.allocate(edit.bytes())?;
+        }
+        self.apply(edit)
+    }
+
+    /// Claims enough of the reserve for a later write to `bytes`, if that much can be spared.
+    pub(crate) fn pledge(&self, bytes: Range<u64>) -> Option<Pledge> {
+        let blocks = blocks_of(bytes);
+        self.reserve.pledge((blocks.end - blocks.start) * BLOCK_BYTES)
+    }
+
+    /// Makes sure that `bytes` have their blocks, so that a later write to them needs no free space.
+    pub(crate) fn allocate(&self, bytes: Range<u64>) -> io::Result<()> {
+        // A full XFS refuses to allocate even the blocks that a file already has.
+        if self.has_blocks(bytes.clone())? {
+            return Ok(());
+        }
+        match self.reserve.refill().and_then(|()| self.file.allocate(bytes)) {
+            // Nothing can be promised on such a file system, but it must still take writes.
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(()),
+            result => result,
+        }
+    }
+
+    /// This asks about each block, because a search for the next hole may walk the whole file.
+    fn has_blocks(&self, bytes: Range<u64>) -> io::Result<bool> {
+        for block in blocks_of(bytes.clone()) {
+            let offset = bytes.start.max(block * BLOCK_BYTES);
+            if self.file.seek_data(offset)? != Some(offset) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// The kernel lets a page change while the device takes it, which can put half a sector there.

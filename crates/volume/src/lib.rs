@@ -32,5 +32,5 @@ pub use image::Image;
 pub use lockstep::{Lockstep, Progress};
 pub use replica::{Frozen, Replica};
 pub use state::{COUNT_MAX, Checkpoint, Identity, Point};
-pub use tracking::{Backlog, Brake, Claim, Ledger, Tracker, View};
+pub use tracking::{Backlog, Brake, Claim, Ledger, Staged, Tracker, View};
 pub use volume::{Activity, Volume};

@@ -115,7 +115,11 @@ impl Volume {
             // Pages whose writing failed look clean. What is served must be what the device has.
             file.evict(0..size_bytes);
         }
-        let image = Arc::new(Image::new(file, size_bytes, Some(Arc::clone(&state))));
+        let mut image = Image::new(file, size_bytes, Some(Arc::clone(&state)));
+        if directory.shares_space_with(&identity.image)? {
+            image = image.with_reserve(directory.reserve());
+        }
+        let image = Arc::new(image);
         let replica = Replica::recover(&directory, &state, &image)?;
         let brake = Arc::new(Brake::default());
         let tracker = Tracker::recover(&directory, &state, &image, &brake)?;

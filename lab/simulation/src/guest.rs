@@ -85,6 +85,13 @@ impl Guest {
         }
     }
 
+    /// Whether `edit` is a trim, or a write only to sectors that are known to hold data.
+    pub(crate) fn needs_no_space(&self, edit: &Edit) -> bool {
+        let may_be_hole =
+            |sector| self.current[sector] == 0 || self.doubtful.contains(&(sector, 0));
+        edit.payload().is_empty() || !changes(edit).any(|(sector, _)| may_be_hole(sector))
+    }
+
     pub(crate) fn acknowledged(&mut self, edit: &Edit, batch: Option<Position>) {
         for (sector, stamp) in changes(edit) {
             self.current[sector] = stamp;

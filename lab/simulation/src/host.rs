@@ -5,15 +5,19 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tidewater_ownership::{CopyId, DiskId, Position};
-use tidewater_volume::storage::Directory;
+use tidewater_volume::storage::{Directory, Reserve, WithReserve};
 use tidewater_volume::{Frozen, Identity, Volume};
 
 use crate::disk::{Disk, Fault, Files, IMAGE};
 use crate::guest::{Guest, Stamps, expect_equal, stamps_of};
 
+/// Enough for the logs of a simulated disk, a few times over.
+const RESERVE_BYTES: u64 = 4 << 20;
+
 #[derive(Debug)]
 pub(crate) struct Host {
     pub disk: Disk,
+    pub reserve: Arc<Reserve>,
     pub volume: Arc<Volume>,
     /// As in the disk's record. A copy that is smaller grows as it starts.
     pub size_bytes: u64,
@@ -40,21 +44,31 @@ pub fn new_identity(copy: CopyId) -> Identity {
     Identity { disk: DiskId::nil(), name, copy, image: IMAGE.into() }
 }
 
+/// Tops the reserve up, as an agent does every second.
+pub(crate) fn refill(reserve: &Reserve) {
+    if let Err(error) = reserve.resize(RESERVE_BYTES) {
+        trace!("  the reserve stays short: {error}");
+    }
+}
+
 /// Opens or makes the copy and gets it `ready`. If `is_stormy`, faults strike that too.
 fn boot(
     disk: &Disk,
     (identity, size_bytes): (&Identity, u64),
     is_stormy: bool,
     mut ready: impl FnMut(&Volume) -> io::Result<()>,
-) -> (Arc<Volume>, Losses) {
+) -> (Arc<Volume>, Arc<Reserve>, Losses) {
     let mut losses = Losses::default();
     loop {
         losses.lost_cache |= disk.restart();
+        let reserve = Arc::new(Reserve::open(Arc::new(disk.clone())).expect("the disk is sound"));
+        refill(&reserve);
         let is_armed = is_stormy && fastrand::u8(..3) == 0;
         if is_armed {
             disk.arm(random_fault(), fastrand::u32(..90));
         }
-        let directory = Arc::new(disk.clone());
+        let directory =
+            Arc::new(WithReserve { directory: disk.clone(), reserve: Arc::clone(&reserve) });
         let result = Volume::open(directory.clone()).and_then(|volume| {
             let volume =
                 volume.map_or_else(|| Volume::create(directory, identity, size_bytes), Ok)?;
@@ -66,7 +80,7 @@ fn boot(
         });
         disk.heal();
         match result {
-            Ok(volume) if !disk.is_down() => return (Arc::new(volume), losses),
+            Ok(volume) if !disk.is_down() => return (Arc::new(volume), reserve, losses),
             Err(error) => assert!(is_armed, "a copy starts on a sound disk: {error}"),
             Ok(_) => {}
         }
@@ -78,9 +92,11 @@ impl Host {
     pub(crate) fn install(disk: Disk, copy: CopyId, size_bytes: u64, is_stormy: bool) -> Self {
         disk.restart();
         (disk.remove(Path::new("identity")).and_then(|()| disk.sync())).expect("the disk is sound");
-        let (volume, _) = boot(&disk, (&new_identity(copy), size_bytes), is_stormy, |_| Ok(()));
+        let (volume, reserve, _) =
+            boot(&disk, (&new_identity(copy), size_bytes), is_stormy, |_| Ok(()));
         Self {
             disk,
+            reserve,
             volume,
             size_bytes,
             readers: Vec::new(),
@@ -100,8 +116,9 @@ impl Host {
     ) -> Losses {
         self.readers.clear();
         let copy = (self.volume.identity(), self.size_bytes);
-        let (volume, losses) = boot(&self.disk, copy, is_stormy, ready);
+        let (volume, reserve, losses) = boot(&self.disk, copy, is_stormy, ready);
         self.volume = volume;
+        self.reserve = reserve;
         losses
     }
 

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_ownership::Position;
-use tidewater_volume::storage::{Directory, Limits};
+use tidewater_volume::storage::{Directory, Limits, RESERVE_FILE};
 use tidewater_volume::{BLOCK_BYTES, blocks_of};
 
 use crate::disk::{Fault, IMAGE, interleaved};
-use crate::host::random_fault;
+use crate::host::{random_fault, refill};
 use crate::stream::Stream;
 use crate::world::{PEERS, Peer, World};
 
@@ -171,7 +171,7 @@ fn commit_amid_streams(shared: &Rc<RefCell<World>>) {
         let world = &mut *world.borrow_mut();
         for _ in 0..any(&[0, 0, 1, 8]) {
             match fastrand::u8(..16) {
-                0 if may_write => drop(world.edit(&world.guest.random_edit())),
+                0 if may_write => world.try_edit(&world.guest.random_edit()),
                 1 => world.read(),
                 _ => world.step(any(&PEERS)),
             }
@@ -288,6 +288,7 @@ impl World {
     /// What an operator and an agent do about a sick disk.
     fn mend(&mut self, host: Option<Peer>) {
         self.disk(host).heal();
+        refill(&self.host(host).reserve);
         if self.host(host).has_failed() {
             if fastrand::bool() { self.stop_and_start(host) } else { self.crash(host, Fault::Kill) }
         }
@@ -303,7 +304,9 @@ impl World {
         let disk = self.disk(host).clone();
         disk.crash(Fault::Kill);
         let mut files = disk.list();
-        files.retain(|(name, length)| *length > 0 && name != IMAGE && name != "spill");
+        files.retain(|(name, length)| {
+            *length > 0 && name != IMAGE && name != "spill" && name != RESERVE_FILE
+        });
         let (name, length) = &files[fastrand::usize(..files.len())];
         let offset = fastrand::u64(..any(&[100, 2000, u64::MAX]).min(*length));
         trace!("  damage {name:?} at {offset}");

@@ -1,5 +1,6 @@
 //! Histories that broke other block mirrors, or this one. The world checks each step's promises.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -8,7 +9,7 @@ use tidewater_mirror::{Inbound, Item, Outbound, Pace, Step};
 use tidewater_ownership::CopyId;
 use tidewater_simulation::Peer::{Destination, Standby};
 use tidewater_simulation::{Disk, Fault, Peer, World, new_identity, seeds};
-use tidewater_volume::storage::{Directory, Limits};
+use tidewater_volume::storage::{Directory, Limits, RESERVE_FILE};
 use tidewater_volume::{BLOCK_BYTES, Edit, Runs, Volume};
 
 /// 64 blocks, and a tail of three sectors.
@@ -244,11 +245,12 @@ fn damage_to_any_byte_of_a_copys_records_is_detected_or_harmless() {
         world.flush();
         world
     };
+    let is_records = |name: &Path| name != "image" && name != RESERVE_FILE;
     seeds(0..1, || {
         let seed = fastrand::get_seed();
         let world = prepare();
         for host in [None, Some(Standby)] {
-            for (name, _) in world.disk(host).list().iter().filter(|(it, _)| *it != *"image") {
+            for (name, _) in world.disk(host).list().iter().filter(|(name, _)| is_records(name)) {
                 for offset in world.disk(host).used_bytes(name) {
                     fastrand::seed(seed);
                     let mut world = prepare();

@@ -18,6 +18,7 @@ use tidewater_api::agent::RegistryMark;
 use tidewater_mirror::{Link, Throttle};
 use tidewater_ownership::HostName;
 use tidewater_transport::Security;
+use tidewater_volume::storage::Reserve;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 
@@ -49,6 +50,8 @@ pub(crate) struct Context {
     pub start_turns: Semaphore,
     pub links: Links,
     pub forwarding: Forwarding,
+    /// The space that is set aside under `--data`.
+    pub reserve: Arc<Reserve>,
     /// What holds the images.
     pub device: Arc<Throttle>,
     /// Swaps that are not urgent go one at a time, or a fleet that starts would swamp the registry.
@@ -62,9 +65,11 @@ impl Context {
         security: Security,
         client: Client,
         seen: RegistryMark,
+        reserve: Reserve,
     ) -> Self {
         Self {
             tallies: Arc::new(Tallies::open(&config.data)),
+            reserve: Arc::new(reserve),
             device: Arc::default(),
             links: Links::new(Link::new(config.uplink)),
             forwarding: Forwarding::default(),

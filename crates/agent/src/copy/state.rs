@@ -125,6 +125,11 @@ impl Copy {
         matches!(*self.tenure.borrow(), Tenure::Owner { .. })
     }
 
+    /// Whether the copy has yet to learn, since it was opened, what part it has.
+    pub(crate) fn is_undecided(&self) -> bool {
+        *self.tenure.borrow() == Tenure::Unknown && !self.volume.gate().is_refusing()
+    }
+
     /// Whether the copy owns the disk, or may be about to.
     pub(crate) fn may_own(&self) -> bool {
         matches!(*self.tenure.borrow(), Tenure::Claimant | Tenure::Owner { .. })

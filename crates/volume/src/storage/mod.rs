@@ -6,6 +6,7 @@
 mod limits;
 mod local;
 mod records;
+mod reserve;
 mod slot;
 
 use std::fmt::Debug;
@@ -19,6 +20,8 @@ use tidewater_ownership::CopyId;
 pub use limits::Limits;
 pub use local::{ImportedFile, LocalDirectory, OtherUsers};
 pub use records::{Reader, Writer};
+pub(crate) use reserve::Pledge;
+pub use reserve::{RESERVE_FILE, Reserve, WithReserve};
 pub use slot::Slot;
 
 /// Files that this version wrote carry this number, and no others are read.
@@ -33,6 +36,12 @@ pub trait File: Debug + Send + Sync {
 
     /// Makes `bytes` read as zeroes, and frees their space.
     fn punch(&self, bytes: Range<u64>) -> io::Result<()>;
+
+    /// Gives `bytes` their blocks, so that a later write to them needs no free space. Neither the
+    /// file's content nor its length changes.
+    fn allocate(&self, _bytes: Range<u64>) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
 
     fn sync(&self) -> io::Result<()>;
 
@@ -115,6 +124,16 @@ pub trait Directory: Debug + Send + Sync {
 
     fn free_bytes(&self) -> io::Result<u64>;
 
+    /// The space that is set aside for the files in this directory. By default there is none.
+    fn reserve(&self) -> Arc<Reserve> {
+        Arc::default()
+    }
+
+    /// Whether the file `name` is on this directory's file system. An imported image may not be.
+    fn shares_space_with(&self, _name: &Path) -> io::Result<bool> {
+        Ok(true)
+    }
+
     /// The same number only for as long as unsynced writes to `name` are sure to be kept.
     /// `None` if that can't be told.
     fn cache_identity(&self, name: &Path) -> Option<u64>;
@@ -143,6 +162,11 @@ pub(crate) fn corrupt(what: impl std::fmt::Display) -> io::Error {
 
 pub(crate) fn is_corrupt(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::InvalidData
+}
+
+/// Whether `error` says that the file system, or this user's quota on it, is full.
+pub fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// The parts of `bytes` that are not holes, in order.

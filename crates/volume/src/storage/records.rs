@@ -17,11 +17,14 @@ use crc_fast::crc32_iscsi as crc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{File, corrupt};
+use super::{File, Reserve, corrupt, is_out_of_space};
 use crate::edit::in_memory;
 
 const HEADER_BYTES: usize = 28;
 const BODY_BYTES_MAX: usize = 64 << 20;
+/// A file that grows out of the reserve takes this much more than it needs, which is enough for
+/// some sixty small writes. On ext4 each draw waits for a commit of the file system's journal.
+const ALLOCATE_AHEAD_BYTES: u64 = 256 << 10;
 
 #[derive(Debug)]
 pub struct Writer {
@@ -31,6 +34,8 @@ pub struct Writer {
     durable: u64,
     /// How far the file has been filled with zeroes.
     prepared: u64,
+    /// Where the file may take space from when the file system is full.
+    reserve: Option<Arc<Reserve>>,
 }
 
 #[derive(Debug)]
@@ -58,7 +63,12 @@ fn body_crc(value: &[u8], payload: &[u8]) -> u32 {
 
 impl Writer {
     pub fn new(file: Arc<dyn File>, salt: u64) -> Self {
-        Self { file, salt, end: 0, durable: 0, prepared: 0 }
+        Self { file, salt, end: 0, durable: 0, prepared: 0, reserve: None }
+    }
+
+    /// Lets the file grow out of `reserve` when the file system is full, or with `None` forbids it.
+    pub(crate) fn set_reserve(&mut self, reserve: Option<Arc<Reserve>>) {
+        self.reserve = reserve;
     }
 
     pub fn length(&self) -> u64 {
@@ -84,7 +94,7 @@ impl Writer {
         cursor.put_uint_le(length as u64, 4);
         cursor.put_u32_le(body_crc(value, payload));
         check.put_u32_le(header_crc(fields, self.end));
-        self.file.write_at(&[&header, value, payload], self.end)?;
+        self.write_at(&[&header, value, payload], self.end)?;
         self.end += (HEADER_BYTES + length) as u64;
         Ok(())
     }
@@ -103,10 +113,22 @@ impl Writer {
         let step = self.end.clamp(step_bytes_min, 1 << 20);
         if self.prepared < self.end + step / 4 {
             let from = self.prepared.max(self.end);
-            self.file.write_at(&[&vec![0; in_memory(step)]], from)?;
+            self.write_at(&[&vec![0; in_memory(step)]], from)?;
             self.prepared = from + step;
         }
         Ok(())
+    }
+
+    fn write_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
+        match (self.file.write_at(parts, offset), &self.reserve) {
+            (Err(error), Some(reserve)) if is_out_of_space(&error) && reserve.held_bytes() > 0 => {
+                let length: u64 = parts.iter().map(|part| part.len() as u64).sum();
+                let bytes = length + ALLOCATE_AHEAD_BYTES;
+                reserve.spend(bytes, || self.file.allocate(offset..offset + bytes))?;
+                self.file.write_at(parts, offset)
+            }
+            (result, _) => result,
+        }
     }
 }
 

@@ -32,12 +32,16 @@ pub struct Slot<T> {
 }
 
 impl<T: Serialize + DeserializeOwned> Slot<T> {
-    /// The file appears whole, or not at all.
+    /// The file appears whole, or not at all. On a full file system it comes out of the reserve.
     pub fn create(directory: &dyn Directory, name: &Path, value: &T) -> io::Result<Self> {
         let draft = name.with_extension("new");
-        let mut slot = Self { file: directory.create(&draft)?, revision: 0, value: PhantomData };
-        slot.write(value, COPY_BYTES)?;
-        directory.rename(&draft, name)?;
+        let slot = directory.reserve().spend(2 * COPY_BYTES as u64, || {
+            let file = directory.create(&draft)?;
+            let mut slot = Self { file, revision: 0, value: PhantomData };
+            slot.write(value, COPY_BYTES)?;
+            directory.rename(&draft, name)?;
+            Ok(slot)
+        })?;
         directory.sync()?;
         Ok(slot)
     }

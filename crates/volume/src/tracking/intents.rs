@@ -128,7 +128,7 @@ impl Intents {
         let length = self.current.as_ref().map_or(0, Writer::length);
         let mut successor = match self.successor.take() {
             Some(successor) => successor,
-            None if length > 2 * self.snapshot_bytes + self.directory.limits().log_slack_bytes => {
+            None if length > 2 * self.snapshot_bytes + self.slack_bytes() => {
                 self.begin(views, sequence)?
             }
             None => return Ok(()),
@@ -142,10 +142,24 @@ impl Intents {
         Ok(())
     }
 
+    /// How far the log may outgrow twice its snapshot. On a full file system it grows out of the
+    /// host's reserve, so it is kept as short as is practical.
+    fn slack_bytes(&self) -> u64 {
+        let limits = self.directory.limits();
+        if self.directory.reserve().is_whole() {
+            limits.log_slack_bytes
+        } else {
+            limits.log_slack_bytes.min(limits.log_step_bytes)
+        }
+    }
+
     fn begin(&self, views: &[Arc<View>], sequence: u64) -> io::Result<Successor> {
         let odd = self.state.get().intents.is_some_and(|salt| salt % 2 == 0);
         let salt = self.directory.salt()? << 1 | u64::from(odd);
-        let mut writer = Writer::new(self.directory.create(&file_name(salt))?, salt);
+        let reserve = self.directory.reserve();
+        let file = reserve.spend(0, || self.directory.create(&file_name(salt)))?;
+        let mut writer = Writer::new(file, salt);
+        writer.set_reserve(Some(reserve));
         append(&mut writer, &[Entry::Begin { stage_salt: self.stage_salt, sequence }])?;
         for view in views {
             let ledger = view.backlog().ledger();

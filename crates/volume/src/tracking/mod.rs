@@ -9,6 +9,10 @@
 //!    one sync for all of them.
 //! 3. The batch is applied to the image, and shown to each peer's [`backlog`].
 //!
+//! A write is acknowledged before it reaches the image, so it must be sure to find room there. It
+//! is staged only with a claim on the host's [`crate::storage::Reserve`], or else once its blocks
+//! in the image have been allocated. If neither is possible, the guest is told that there is no space.
+//!
 //! Batches are applied one at a time, so their numbers are the disk's sequence, and the boundary
 //! between two is an instant of the disk that respects flush order.
 
@@ -24,6 +28,7 @@ mod view;
 
 pub use backlog::{Backlog, Ledger};
 pub use brake::Brake;
-pub(crate) use stage::{PIECE_BYTES_MAX, Staged};
+pub(crate) use stage::PIECE_BYTES_MAX;
+pub use stage::Staged;
 pub use tracker::Tracker;
 pub use view::{Claim, View};

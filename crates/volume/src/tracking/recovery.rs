@@ -53,6 +53,7 @@ pub(crate) fn recover(
         replay.step(entry);
     }
     let mut log = reader.finish()?;
+    log.set_reserve(Some(directory.reserve()));
     if !(sequence_min..COUNT_MAX).contains(&replay.sequence) {
         return Err(corrupt("the intent log has been cut short, or ends on an impossible batch"));
     }
@@ -80,7 +81,7 @@ pub(crate) fn recover(
         }
         // The batch may have been flushed, and the stage is not durable. So no edit may be put
         // over a later one, even for a moment.
-        net_effect(&batch.edits).iter().try_for_each(|edit| image.apply(edit))?;
+        net_effect(&batch.edits).iter().try_for_each(|edit| image.apply_from_reserve(edit))?;
     }
     image.sync()?;
     Ok(replay.finish())

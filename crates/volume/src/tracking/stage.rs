@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use crate::edit::{Edit, overlap};
-use crate::storage::{Directory, File, Reader, Writer, corrupt};
+use crate::storage::{Directory, File, Pledge, Reader, Reserve, Writer, corrupt, is_out_of_space};
 
 pub(crate) const STAGE_FILES: [&str; 2] = ["stage.0", "stage.1"];
 
@@ -25,10 +25,12 @@ const HELD_BYTES_MAX: u64 = 128 << 20;
 
 static HELD_BYTES: AtomicU64 = AtomicU64::new(0);
 
+/// What became of an edit that did not fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Staged {
+pub enum Staged {
+    /// It was made, and may be acknowledged.
     Yes,
-    /// Commit, and try again.
+    /// It must wait for the edits before it. Commit, and try again.
     Full,
 }
 
@@ -40,6 +42,10 @@ pub(crate) struct Batch {
     pub since: Instant,
     /// That of its edits, which is its part of `HELD_BYTES`.
     weight: u64,
+    /// The bytes that its trims cover.
+    trims: Vec<Range<u64>>,
+    /// The claims on the reserve for those of its writes whose blocks may not be allocated.
+    pledges: Vec<Pledge>,
 }
 
 impl Drop for Batch {
@@ -67,11 +73,19 @@ pub(crate) struct StageFiles {
     /// The batch that `writer` appends to.
     sequence: u64,
     writer: Writer,
+    reserve: Arc<Reserve>,
 }
 
 impl Batch {
     fn new(sequence: u64) -> Self {
-        Self { sequence, edits: Vec::new(), since: Instant::now(), weight: 0 }
+        Self {
+            sequence,
+            edits: Vec::new(),
+            since: Instant::now(),
+            weight: 0,
+            trims: Vec::new(),
+            pledges: Vec::new(),
+        }
     }
 
     /// As much of batch `sequence` as its file still has.
@@ -98,6 +112,9 @@ impl Batch {
         }
         self.weight += edit.weight();
         HELD_BYTES.fetch_add(edit.weight(), Ordering::Relaxed);
+        if matches!(edit, Edit::Zero { .. }) {
+            self.trims.push(edit.bytes());
+        }
         self.edits.push(edit);
     }
 }
@@ -113,20 +130,30 @@ fn writer(files: &[Arc<dyn File>; 2], salt: u64, sequence: u64) -> Writer {
 impl StageFiles {
     /// Makes empty files, whose first batch follows `applied`.
     pub(crate) fn create(directory: &dyn Directory, salt: u64, applied: u64) -> io::Result<Self> {
-        let [even, odd] = STAGE_FILES.map(|name| directory.create(Path::new(name)));
+        let reserve = directory.reserve();
+        let [even, odd] =
+            STAGE_FILES.map(|name| reserve.spend(0, || directory.create(Path::new(name))));
         let files = [even?, odd?];
         let sequence = applied + 1;
-        Ok(Self { writer: writer(&files, salt, sequence), files, salt, sequence })
+        Ok(Self { writer: writer(&files, salt, sequence), files, salt, sequence, reserve })
     }
 
     /// Adds `edit` to batch `sequence`, and returns how much of its file that batch now takes.
-    pub(crate) fn append(&mut self, sequence: u64, edit: &Edit) -> io::Result<u64> {
+    ///
+    /// On a full file system only a batch's first edit may draw on the reserve, which bounds what
+    /// a disk takes from it. If a later edit does not fit, this returns `None`: it needs a new batch.
+    pub(crate) fn append(&mut self, sequence: u64, edit: &Edit) -> io::Result<Option<u64>> {
         if sequence != self.sequence {
             self.writer = writer(&self.files, self.salt, sequence);
             self.sequence = sequence;
         }
-        self.writer.append(&edit.bytes(), edit.payload())?;
-        Ok(self.writer.length())
+        let is_first = self.writer.length() == 0;
+        self.writer.set_reserve(is_first.then(|| Arc::clone(&self.reserve)));
+        match self.writer.append(&edit.bytes(), edit.payload()) {
+            Ok(()) => Ok(Some(self.writer.length())),
+            Err(error) if is_out_of_space(&error) && !is_first => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 }
 
@@ -148,7 +175,8 @@ impl Stage {
     }
 
     /// Adds an edit to the open batch. `open_bytes` is what [`StageFiles::append`] returned for it.
-    pub(crate) fn push(&mut self, edit: Edit, open_bytes: u64) {
+    pub(crate) fn push(&mut self, edit: Edit, pledge: Option<Pledge>, open_bytes: u64) {
+        self.open.pledges.extend(pledge);
         self.open.push(edit);
         self.open_bytes = open_bytes;
     }
@@ -180,6 +208,11 @@ impl Stage {
     /// When the oldest edit that is not in the image came.
     pub(crate) fn waiting_since(&self) -> Option<Instant> {
         self.batches().find(|batch| !batch.edits.is_empty()).map(|batch| batch.since)
+    }
+
+    /// Whether a trim that is not in the image yet touches `bytes`.
+    pub(crate) fn has_trim_in(&self, bytes: &Range<u64>) -> bool {
+        self.batches().flat_map(|batch| &batch.trims).any(|trim| overlap(trim, bytes).is_some())
     }
 
     /// The edits that touch `bytes`, oldest first.

@@ -26,6 +26,13 @@ impl Handle {
         self.disk.begin_operation()?;
         Ok(self.with(work))
     }
+
+    fn take_room(&self, bytes: Range<u64>) -> io::Result<()> {
+        if !self.disk.is_full() {
+            return Ok(());
+        }
+        self.disk.take_room(self.with(|inode| inode.unallocated_bytes(bytes)))
+    }
 }
 
 impl fmt::Display for Handle {
@@ -44,10 +51,7 @@ impl File for Handle {
         let data = parts.concat();
         let end = offset + data.len() as u64;
         let was_up = !self.disk.is_down();
-        let result = self.disk.begin_operation().and_then(|()| {
-            let needs_space = self.with(|inode| inode.seek_hole(offset)) < end;
-            if needs_space { self.disk.expect_room() } else { Ok(()) }
-        });
+        let result = self.disk.begin_operation().and_then(|()| self.take_room(offset..end));
         trace!("  {self}: write {offset}..{end}: {result:?}");
         if result.is_ok() {
             self.with(|inode| inode.write(&data, offset));
@@ -61,6 +65,13 @@ impl File for Handle {
     fn punch(&self, bytes: Range<u64>) -> io::Result<()> {
         trace!("  {self}: punch {bytes:?}");
         self.operate(|inode| inode.punch(bytes))
+    }
+
+    fn allocate(&self, bytes: Range<u64>) -> io::Result<()> {
+        self.disk.begin_operation()?;
+        self.take_room(bytes.clone())?;
+        self.with(|inode| inode.allocate(bytes));
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -77,8 +88,18 @@ impl File for Handle {
         self.operate(|inode| inode.length())
     }
 
+    /// This is the only way to get space back on a full disk. What a trim or a removal frees goes
+    /// at once to whatever filled it.
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.operate(|inode| inode.set_length(length))
+        let freed_bytes = self.operate(|inode| {
+            let before = inode.allocated_bytes();
+            inode.set_length(length);
+            before - inode.allocated_bytes()
+        })?;
+        if let Some(room_bytes) = &mut self.disk.0.lock().room_bytes {
+            *room_bytes += freed_bytes;
+        }
+        Ok(())
     }
 
     fn allocated_bytes(&self) -> io::Result<u64> {

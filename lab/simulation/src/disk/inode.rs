@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use tidewater_bitmap::RangeSet;
 use tidewater_device::SECTOR_BYTES;
-use tidewater_volume::BLOCK_BYTES;
+use tidewater_volume::{BLOCK_BYTES, blocks_of};
 
 use super::index;
 
@@ -31,6 +32,8 @@ pub(super) struct Inode {
     cached: Content,
     durable: Content,
     unsynced: Vec<Change>,
+    /// The blocks that were allocated on request. They look like holes until they are written.
+    preallocated: RangeSet,
 }
 
 impl Content {
@@ -72,7 +75,23 @@ impl Inode {
     pub(super) fn allocated_bytes(&self) -> u64 {
         let mut blocks: Vec<_> = self.cached.sectors.keys().map(|it| it / BLOCK_SECTORS).collect();
         blocks.dedup();
-        blocks.len() as u64 * BLOCK_BYTES
+        let mut allocated = self.preallocated.clone();
+        allocated.extend(blocks.into_iter().map(|block| block..block + 1));
+        allocated.count() * BLOCK_BYTES
+    }
+
+    /// How much free space a write to `bytes` would take.
+    pub(super) fn unallocated_bytes(&self, bytes: Range<u64>) -> u64 {
+        let is_allocated = |block: u64| {
+            let sectors = block * BLOCK_SECTORS..(block + 1) * BLOCK_SECTORS;
+            self.cached.sectors.range(sectors).next().is_some()
+                || self.preallocated.overlapping(block..block + 1).next().is_some()
+        };
+        blocks_of(bytes).filter(|block| !is_allocated(*block)).count() as u64 * BLOCK_BYTES
+    }
+
+    pub(super) fn allocate(&mut self, bytes: Range<u64>) {
+        self.preallocated.insert(blocks_of(bytes));
     }
 
     pub(super) fn read(&self, buffer: &mut [u8], offset: u64) {
@@ -100,6 +119,7 @@ impl Inode {
 
     /// As on a real file system, only whole blocks become holes.
     pub(super) fn punch(&mut self, bytes: Range<u64>) {
+        self.preallocated.remove(bytes.start.div_ceil(BLOCK_BYTES)..bytes.end / BLOCK_BYTES);
         let numbers = bytes.start / SECTOR_BYTES..bytes.end / SECTOR_BYTES;
         let present: Vec<u64> = self.cached.sectors.range(numbers).map(|(it, _)| *it).collect();
         for number in present {
@@ -110,6 +130,9 @@ impl Inode {
     }
 
     pub(super) fn set_length(&mut self, length: u64) {
+        if length < self.length() {
+            self.preallocated.remove(length.div_ceil(BLOCK_BYTES)..u64::MAX);
+        }
         self.change(Change::Length(length));
     }
 
@@ -146,6 +169,7 @@ impl Inode {
         super::keep_any(&mut self.unsynced);
         self.sync();
         self.durable.cut_to(self.durable.length);
+        self.preallocated.remove(self.durable.length.div_ceil(BLOCK_BYTES)..u64::MAX);
         self.evict();
     }
 

@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tidewater_volume::BLOCK_BYTES;
 use tidewater_volume::storage::{Directory, File, Limits};
 
 use file::Handle;
@@ -46,9 +47,12 @@ struct State {
     armed: Option<(Fault, u32)>,
     /// The crash since which every operation fails.
     crash: Option<Fault>,
-    is_full: bool,
+    /// The free space of a disk that has filled up. With `None` there is no limit.
+    room_bytes: Option<u64>,
     has_dropped_writes: bool,
     hides_cache_identity: bool,
+    /// Whether the disk is still full when its host starts again.
+    stays_full: bool,
 }
 
 /// Points names at inodes or at nothing, all at once.
@@ -129,7 +133,26 @@ impl Disk {
     /// Makes room, and calls off the fault that was to come.
     pub fn heal(&self) {
         let mut state = self.0.lock();
-        (state.armed, state.is_full) = (None, false);
+        state.armed = None;
+        state.room_bytes = state.stays_full.then_some(0);
+    }
+
+    /// Takes all the free space now, as another process might, and again at each restart or
+    /// [`Disk::heal`]. That lasts until [`Disk::make_room`].
+    pub fn fill(&self) {
+        self.0.lock().stays_full = true;
+        self.0.lock().room_bytes = Some(0);
+    }
+
+    /// Undoes [`Disk::fill`].
+    pub fn make_room(&self) {
+        self.0.lock().stays_full = false;
+        self.0.lock().room_bytes = None;
+    }
+
+    /// Whether the disk has filled up since it was last healed.
+    pub fn is_full(&self) -> bool {
+        self.0.lock().room_bytes.is_some()
     }
 
     /// Strikes now, with a kill or a power cut.
@@ -208,14 +231,17 @@ impl Disk {
             None => {}
             Some((fault, left @ 1..)) => state.armed = Some((fault, left - 1)),
             Some((Fault::Error, 0)) => return Err(io::Error::other("simulated I/O error")),
-            Some((Fault::Full, 0)) => state.is_full = true,
+            Some((Fault::Full, 0)) => state.room_bytes = Some(0),
             Some((crash, 0)) => state.crash = Some(crash),
         }
         state.crash.map_or(Ok(()), |crash| Err(io::Error::other(format!("simulated {crash:?}"))))
     }
 
-    fn expect_room(&self) -> io::Result<()> {
-        if self.0.lock().is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    fn take_room(&self, bytes: u64) -> io::Result<()> {
+        if let Some(room_bytes) = &mut self.0.lock().room_bytes {
+            *room_bytes = room_bytes.checked_sub(bytes).ok_or(io::ErrorKind::StorageFull)?;
+        }
+        Ok(())
     }
 
     fn operate<T>(&self, work: impl FnOnce(&mut Files) -> T) -> io::Result<T> {
@@ -236,7 +262,7 @@ impl Directory for Disk {
 
     fn create(&self, name: &Path) -> io::Result<Arc<dyn File>> {
         self.remove(name)?;
-        self.expect_room()?;
+        self.take_room(BLOCK_BYTES)?;
         let inode = self.operate(|files| {
             let inode = files.inodes.len();
             files.inodes.push(Inode::default());
@@ -265,7 +291,7 @@ impl Directory for Disk {
     /// Space may run out between a look and a write, so a full disk often denies it.
     fn free_bytes(&self) -> io::Result<u64> {
         self.begin_operation()?;
-        Ok(if self.expect_room().is_err() && fastrand::bool() { 0 } else { 1 << 50 })
+        Ok(self.0.lock().room_bytes.filter(|_| fastrand::bool()).unwrap_or(1 << 50))
     }
 
     fn cache_identity(&self, _name: &Path) -> Option<u64> {

@@ -1,7 +1,9 @@
 //! An owner, a move's destination and a standby, and what each step of theirs must uphold.
 
+mod space;
 mod succession;
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,7 +13,7 @@ use tidewater_device::{Reply, Request, SECTOR_BYTES};
 use tidewater_mirror::{Error, Pace, VerifyAction};
 use tidewater_ownership::{CopyId, Epoch, Position, Requester};
 use tidewater_volume::storage::{Directory, Limits};
-use tidewater_volume::{BLOCK_BYTES, Edit, Runs, Volume};
+use tidewater_volume::{BLOCK_BYTES, Edit, Runs, Staged, Volume};
 
 use self::succession::Handoff;
 use crate::disk::{Disk, Fault, IMAGE, index};
@@ -92,22 +94,46 @@ impl World {
 
     /// Says whether the guest was told that it worked.
     pub fn edit(&mut self, edit: &Edit) -> bool {
-        if self.handoff.is_some() || self.owner.disk.is_down() {
-            return false;
+        let result = self.edit_with(edit, |volume| volume.edit(edit).map(|()| Staged::Yes));
+        if let Some(Err(error)) = &result
+            && self.guest.needs_no_space(edit)
+        {
+            self.expect_reserve_to_cover(error, "a trim or an overwrite");
         }
-        let is_acknowledged = self.owner.volume.edit(edit).is_ok() && !self.owner.disk.is_down();
-        if is_acknowledged {
+        matches!(result, Some(Ok(Staged::Yes)))
+    }
+
+    /// Makes an edit in the middle of a commit, unless it would have to wait for that commit.
+    pub(crate) fn try_edit(&mut self, edit: &Edit) {
+        self.edit_with(edit, |volume| volume.try_edit(edit));
+    }
+
+    /// Returns the answer that the guest got, if it got any.
+    fn edit_with(
+        &mut self,
+        edit: &Edit,
+        make: impl FnOnce(&Volume) -> io::Result<Staged>,
+    ) -> Option<io::Result<Staged>> {
+        if self.handoff.is_some() || self.owner.disk.is_down() {
+            return None;
+        }
+        let answer = Some(make(&self.owner.volume)).filter(|_| !self.owner.disk.is_down());
+        if matches!(answer, Some(Ok(Staged::Yes))) {
             self.guest.acknowledged(edit, self.position());
         } else {
             self.guest.unanswered(edit);
             self.read();
         }
-        is_acknowledged
+        answer
     }
 
     /// Says whether the guest was told that it worked.
     pub fn flush(&mut self) -> bool {
-        let is_flushed = self.owner.volume.flush().is_ok() && !self.owner.disk.is_down();
+        let result = self.owner.volume.flush();
+        if let Err(error) = &result {
+            self.expect_reserve_to_cover(error, "a write that has been acknowledged");
+        }
+        let is_flushed = result.is_ok() && !self.owner.disk.is_down();
         if is_flushed {
             assert!(!self.owner.disk.has_dropped_writes(), "no flush succeeds after a failed sync");
             self.guest.flushed();

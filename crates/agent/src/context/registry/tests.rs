@@ -5,6 +5,7 @@ use tidewater_api::Client;
 use tidewater_api::agent::SwapAnswer;
 use tidewater_ownership::{CopyId, Epoch, Holder, Origin, Record};
 use tidewater_transport::Security;
+use tidewater_volume::storage::Reserve;
 
 use super::*;
 use crate::config::Config;
@@ -33,7 +34,13 @@ async fn a_verdict_of_the_lost_registry_is_void_once_the_restored_one_has_taken_
     let owner = Holder { host: config.name.clone(), copy: CopyId(1) };
     let record = Record::new(DiskId::nil(), "db".parse().unwrap(), 512, Origin::Zeroes, owner);
     let client = Client::new(vec![address.to_string()], &Security::insecure());
-    let context = Context::new(config, Security::insecure(), client, RegistryMark::default());
+    let context = Context::new(
+        config,
+        Security::insecure(),
+        client,
+        RegistryMark::default(),
+        Reserve::default(),
+    );
 
     *context.reports_to.lock() = 2;
     std::thread::spawn(move || {

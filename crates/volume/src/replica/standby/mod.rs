@@ -20,8 +20,10 @@ use crate::image::Image;
 use crate::state::{Checkpoint, Point, Staging, State, StateFile};
 use crate::storage::Directory;
 
-/// Staging stops this far short of a full file system, so that a fold can always finish.
-const RESERVE_BYTES: u64 = 8 << 20;
+/// A replica stops at least this far short of a full file system, so that a fold can finish.
+const HEADROOM_BYTES_MIN: u64 = 8 << 20;
+/// The free space is looked up once for this much data, which is small beside the headroom.
+const ROOM_CHECK_BYTES: u64 = 1 << 20;
 
 #[derive(Debug)]
 pub struct Replica {
@@ -49,6 +51,8 @@ struct Inner {
     retiring: Option<Point>,
     /// The image has passed to a guest or to another copy, so it has no point to offer.
     is_resigned: bool,
+    /// How much more data may be written before the free space is looked up again.
+    unchecked_bytes_left: u64,
 }
 
 #[derive(Debug)]
@@ -76,6 +80,7 @@ impl Replica {
                 stage: Stage::Unknown,
                 retiring: None,
                 is_resigned: false,
+                unchecked_bytes_left: 0,
             }),
             points: Mutex::default(),
             seed: Mutex::default(),
@@ -148,20 +153,23 @@ impl Replica {
     }
 
     pub fn apply(&self, edit: Edit) -> io::Result<()> {
-        self.with(|inner| match &mut inner.stage {
-            Stage::Spill(spill) => {
-                self.expect_room(edit.weight())?;
-                spill.push(&edit, &self.image)
+        self.with(|inner| {
+            self.take_room(inner, edit.weight())?;
+            match &mut inner.stage {
+                Stage::Spill(spill) => spill.push(&edit, &self.image),
+                _ if self.point().is_none() => self.image.apply(&edit),
+                _ => self.journal(inner)?.push(edit),
             }
-            _ if self.point().is_none() => self.image.apply(&edit),
-            _ => self.journal(inner)?.push(edit),
         })
     }
 
     /// Applies `parts`, one after the other from `offset` on.
     pub fn fill(&self, mut offset: u64, parts: Vec<Bytes>) -> io::Result<()> {
         if self.point().is_none() {
-            return self.with(|_| self.image.fill(offset, &parts));
+            return self.with(|inner| {
+                self.take_room(inner, parts.iter().map(|part| part.len() as u64).sum())?;
+                self.image.fill(offset, &parts)
+            });
         }
         parts.into_iter().try_for_each(|data| {
             let edit = Edit::Data { offset, data };
@@ -374,9 +382,22 @@ impl Replica {
         Ok(())
     }
 
+    /// Call before writing `bytes` of what a stream has brought.
+    fn take_room(&self, inner: &mut Inner, bytes: u64) -> io::Result<()> {
+        if inner.unchecked_bytes_left < bytes {
+            self.expect_room(bytes)?;
+            inner.unchecked_bytes_left = bytes.max(ROOM_CHECK_BYTES);
+        }
+        inner.unchecked_bytes_left -= bytes;
+        Ok(())
+    }
+
+    /// A replica can wait for space, but the guests of the disks that its host owns cannot. So it
+    /// leaves them as much free space as the reserve has, which grows with what the host owns.
     fn expect_room(&self, bytes: u64) -> io::Result<()> {
-        if self.directory.free_bytes()? < bytes + RESERVE_BYTES {
-            let message = "no room to stage changes; the standby keeps its last point";
+        let headroom_bytes = self.directory.reserve().wanted_bytes().max(HEADROOM_BYTES_MIN);
+        if self.directory.free_bytes()? < bytes + headroom_bytes {
+            let message = "No space left for this copy; it carries on once its host has room";
             return Err(io::Error::new(io::ErrorKind::StorageFull, message));
         }
         Ok(())

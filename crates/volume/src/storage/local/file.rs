@@ -67,14 +67,8 @@ impl LocalFile {
             next_data.is_ok_and(|data| data.is_none_or(|data| data >= bytes.end))
         };
         if *is_at_risk && is_isolated() {
-            let length = bytes.end - bytes.start;
             // Only a hint: the write finds any real error.
-            let _ = rustix::fs::fallocate(
-                &self.open.plain,
-                FallocateFlags::KEEP_SIZE,
-                bytes.start,
-                length,
-            );
+            let _ = self.allocate(bytes);
         }
     }
 
@@ -153,6 +147,13 @@ impl File for LocalFile {
             Err(Errno::OPNOTSUPP) => self.overwrite_with_zeroes(bytes),
             result => Ok(result?),
         }
+    }
+
+    fn allocate(&self, bytes: Range<u64>) -> io::Result<()> {
+        let length = bytes.end - bytes.start;
+        Ok(rustix::io::retry_on_intr(|| {
+            rustix::fs::fallocate(&self.open.plain, FallocateFlags::KEEP_SIZE, bytes.start, length)
+        })?)
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -77,6 +77,10 @@ impl Directory for LocalDirectory {
         Ok(space.f_bavail * space.f_frsize)
     }
 
+    fn shares_space_with(&self, name: &Path) -> io::Result<bool> {
+        Ok(rustix::fs::stat(&self.0)?.st_dev == rustix::fs::stat(self.0.join(name))?.st_dev)
+    }
+
     /// A file system loses its cache only by being unmounted or by a reboot, and a file that was
     /// put back from a copy has another birth.
     fn cache_identity(&self, name: &Path) -> Option<u64> {

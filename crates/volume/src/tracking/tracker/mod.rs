@@ -1,5 +1,6 @@
 //! Carries staged writes through the intent log into the image and the peers' backlogs.
 
+mod admission;
 mod background;
 
 use std::io;
@@ -12,22 +13,23 @@ use parking_lot::{Condvar, Mutex};
 use tidewater_bitmap::Bitmap;
 use tidewater_ownership::{CopyId, Position};
 
+use self::admission::Admission;
 use super::backlog::{Backlog, Ledger};
 use super::brake::Brake;
 use super::intents::{Entry, Intents, file_name};
 use super::recovery::{Recovered, recover};
-use super::stage::{Batch, STAGE_FILES, Stage, StageFiles, Staged};
+use super::stage::{Batch, STAGE_FILES, Stage, StageFiles};
 use super::view::View;
 use crate::crash;
 use crate::edit::{BLOCK_BYTES, Edit, Runs};
 use crate::image::Image;
 use crate::state::{Cache, StateFile};
-use crate::storage::{Directory, is_corrupt};
+use crate::storage::{Directory, is_corrupt, is_out_of_space};
 
 /// With its log damaged, a copy can't know its sequence. It goes on from well past any it reached.
 const SEQUENCE_LEAP: u64 = 1 << 32;
 
-/// Locks are taken in the order `log`, a backlog, `stage_files`, `front`.
+/// Locks are taken in the order `log`, a backlog, `admission`, the reserve's, `front`.
 #[derive(Debug)]
 pub struct Tracker {
     directory: Arc<dyn Directory>,
@@ -35,7 +37,7 @@ pub struct Tracker {
     image: Arc<Image>,
     brake: Arc<Brake>,
     /// Held while an edit is staged, and while a batch is sealed, so that the two never overlap.
-    stage_files: Mutex<StageFiles>,
+    admission: Mutex<Admission>,
     /// Never held over I/O, because guests' reads and the agent's deciding thread take it.
     front: Mutex<Front>,
     /// Held from sealing a batch until it is applied. Whoever has it sees the image between batches.
@@ -98,7 +100,16 @@ impl Tracker {
                 for (ledger, _) in recovered.views.values_mut() {
                     ledger.restarted_at.get_or_insert(position);
                 }
-                Self::start(directory, state, image, brake, recovered, true).map(Some)
+                match Self::start(directory, state, image, brake, recovered, true) {
+                    // The image is durable and has every write, so the copy can serve untracked.
+                    Err(error) if is_out_of_space(&error) => {
+                        tracing::error!(%error, "no room to track changes; peers will be compared by hash");
+                        state.update(|state| state.intents = None)?;
+                        remove_files(&**directory);
+                        Ok(None)
+                    }
+                    result => result.map(Some),
+                }
             }
             Err(error) if is_corrupt(&error) => {
                 tracing::error!(%error, "change tracking is lost; peers will be compared by hash");
@@ -149,7 +160,7 @@ impl Tracker {
             state: Arc::clone(state),
             image: Arc::clone(image),
             brake: Arc::clone(brake),
-            stage_files: stage_files.into(),
+            admission: Admission::new(stage_files).into(),
             front: front.into(),
             log: Mutex::new(Log { intents, logged: sequence, synced, weight }),
             commit_due: Condvar::new(),
@@ -232,30 +243,6 @@ impl Tracker {
         self.front.lock().fault.clone().map(|(_, message)| message)
     }
 
-    pub(crate) fn stage(&self, edit: &Edit) -> io::Result<Staged> {
-        self.image.check()?;
-        let mut files = self.stage_files.lock();
-        let front = self.front.lock();
-        if let Some((kind, message)) = &front.fault {
-            return Err(io::Error::new(*kind, message.clone()));
-        }
-        if front.stage.is_full() {
-            return Ok(Staged::Full);
-        }
-        let sequence = front.stage.open_sequence();
-        drop(front);
-        let open_bytes = files.append(sequence, edit)?;
-
-        let mut front = self.front.lock();
-        let was_idle = front.stage.waiting_since().is_none();
-        front.stage.push(edit.clone(), open_bytes);
-        self.brake.count(edit.weight());
-        if was_idle || front.stage.is_filling() {
-            self.commit_due.notify_one();
-        }
-        Ok(Staged::Yes)
-    }
-
     /// The last batch applied, unless tracking has ended, and the edits since that touch `bytes`.
     pub(crate) fn staged_in(&self, bytes: &Range<u64>) -> (Option<u64>, Vec<Edit>) {
         let front = self.front.lock();
@@ -312,7 +299,7 @@ impl Tracker {
         if self.applied_sequence() >= wanted {
             return None;
         }
-        let _no_append = self.stage_files.lock();
+        let _no_append = self.admission.lock();
         self.front.lock().stage.seal()
     }
 
@@ -333,7 +320,7 @@ impl Tracker {
         }
         let views = self.views();
         views.iter().for_each(|view| view.backlog().begin(sequence));
-        edits.iter().try_for_each(|edit| self.image.apply(edit))?;
+        edits.iter().try_for_each(|edit| self.image.apply_from_reserve(edit))?;
         log.weight += batch.weight();
         for view in &views {
             view.backlog().record(edits, (sequence, log.weight));
@@ -404,9 +391,13 @@ impl Tracker {
     }
 
     pub(crate) fn remove_files(&self) {
-        for name in STAGE_FILES.map(Into::into).into_iter().chain([0, 1].map(file_name)) {
-            // Left behind, it is ignored, and replaced when tracking next starts.
-            let _ = self.directory.remove(Path::new(&name));
-        }
+        remove_files(&*self.directory);
+    }
+}
+
+fn remove_files(directory: &dyn Directory) {
+    for name in STAGE_FILES.map(Into::into).into_iter().chain([0, 1].map(file_name)) {
+        // Left behind, it is ignored, and replaced when tracking next starts.
+        let _ = directory.remove(Path::new(&name));
     }
 }

@@ -1,0 +1,250 @@
+//! Space that a host sets aside, so that it can still be evacuated once its file system is full.
+
+use std::io;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::ReentrantMutex;
+
+use super::{Directory, File, Limits, is_out_of_space};
+use crate::edit::BLOCK_BYTES;
+
+/// The name of the reserve's file, in the directory that is given to [`Reserve::open`].
+pub const RESERVE_FILE: &str = "reserve";
+
+/// This much is freed on top of what an operation writes, for the file system's own metadata. It
+/// is a guess at what XFS needs to make a file, and if it is too little, more attempts follow.
+const METADATA_BYTES: u64 = 256 << 10;
+/// How often space is freed for one operation. This bounds what is lost to a process that takes
+/// every block as soon as it is free.
+const ATTEMPTS_MAX: usize = 8;
+
+/// A file of allocated blocks that holds no data. All copies on one file system share it.
+///
+/// Some writes must succeed on a full file system: the intent log, the first edit of each batch in
+/// the staging log, trims, and guests' writes that have already been acknowledged. Each goes
+/// through [`Reserve::spend`], which shortens the file when the write finds no room.
+///
+/// All other writes may take new blocks only while the reserve is whole. So space that becomes
+/// free goes to the reserve first.
+///
+/// The default reserve has no file. It is always whole, and has nothing to give.
+#[derive(Debug, Default)]
+pub struct Reserve {
+    directory: Option<Arc<dyn Directory>>,
+    /// Empty until the file exists. On a full file system it may not be possible to make it.
+    file: OnceLock<Arc<dyn File>>,
+    /// Held while the file's length changes, and from freeing space until that has been used.
+    /// It is reentrant so that an operation which spends may contain another.
+    resizing: ReentrantMutex<()>,
+    wanted_bytes: AtomicU64,
+    held_bytes: AtomicU64,
+    /// The sum of all live [`Pledge`]s.
+    pledged_bytes: AtomicU64,
+}
+
+/// A claim on part of a [`Reserve`], for a write that is acknowledged before it reaches the image.
+/// Dropping it gives the claim up.
+#[derive(Debug)]
+pub(crate) struct Pledge {
+    reserve: Arc<Reserve>,
+    bytes: u64,
+}
+
+impl Drop for Pledge {
+    fn drop(&mut self) {
+        self.reserve.pledged_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
+    }
+}
+
+impl Reserve {
+    /// Opens the reserve in `directory` at the size that it was left with. This needs no free space.
+    pub fn open(directory: Arc<dyn Directory>) -> io::Result<Self> {
+        let mut reserve = Self::default();
+        if let Some(file) = directory.open(Path::new(RESERVE_FILE))? {
+            // After a crash, or a restore from a sparse backup, the file may end in a hole.
+            let held_bytes = whole_blocks(file.length()?.min(file.allocated_bytes()?));
+            file.set_length(held_bytes)?;
+            reserve.held_bytes = held_bytes.into();
+            reserve.wanted_bytes = held_bytes.into();
+            reserve.file = file.into();
+        }
+        reserve.directory = Some(directory);
+        Ok(reserve)
+    }
+
+    /// How much is set aside now. This never waits.
+    pub fn held_bytes(&self) -> u64 {
+        self.held_bytes.load(Ordering::Relaxed)
+    }
+
+    /// How much is set aside when the reserve is whole. This never waits.
+    pub fn wanted_bytes(&self) -> u64 {
+        self.wanted_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Whether the reserve has its full size. This never waits.
+    pub fn is_whole(&self) -> bool {
+        self.held_bytes() >= self.wanted_bytes()
+    }
+
+    /// Gives the reserve a new size. If there is too little room, it takes what there is and fails.
+    pub fn resize(&self, wanted_bytes: u64) -> io::Result<()> {
+        let _resizing = self.resizing.lock();
+        self.wanted_bytes.store(whole_blocks(wanted_bytes), Ordering::Relaxed);
+        if self.held_bytes() > self.wanted_bytes() {
+            self.shrink_to(self.wanted_bytes())?;
+        }
+        self.refill()
+    }
+
+    /// Runs `operation`, which writes about `bytes`. If it finds no room, part of the reserve is
+    /// freed and it is run again, so it must be safe to repeat.
+    pub fn spend<T>(
+        &self,
+        bytes: u64,
+        mut operation: impl FnMut() -> io::Result<T>,
+    ) -> io::Result<T> {
+        let mut result = operation();
+        if !result.as_ref().is_err_and(is_out_of_space) {
+            return result;
+        }
+        let _resizing = self.resizing.lock();
+        for _ in 0..ATTEMPTS_MAX {
+            if self.held_bytes() == 0 || !result.as_ref().is_err_and(is_out_of_space) {
+                break;
+            }
+            let left_bytes = self.held_bytes().saturating_sub(bytes + METADATA_BYTES);
+            self.shrink_to(whole_blocks(left_bytes))?;
+            result = operation();
+        }
+        // What was not used is taken back at once, before whatever filled the file system gets it.
+        if let Err(error) = self.refill() {
+            tracing::debug!(%error, held_bytes = self.held_bytes(), "the reserve is in use");
+        }
+        result
+    }
+
+    /// Claims `bytes` for a write that is about to be acknowledged, if the reserve is whole. Claims
+    /// may add up to half of it, which leaves the other half for the logs.
+    pub(crate) fn pledge(self: &Arc<Self>, bytes: u64) -> Option<Pledge> {
+        let pledged_bytes = self.pledged_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes;
+        let pledge = Pledge { reserve: Arc::clone(self), bytes };
+        (self.is_whole() && pledged_bytes <= self.held_bytes() / 2).then_some(pledge)
+    }
+
+    /// Makes the reserve whole. If there is too little room, it takes what there is and fails.
+    pub(crate) fn refill(&self) -> io::Result<()> {
+        let Some(directory) = self.directory.as_ref().filter(|_| !self.is_whole()) else {
+            return Ok(());
+        };
+        let _resizing = self.resizing.lock();
+        let file = match self.file.get() {
+            Some(file) => file,
+            None => {
+                let file = directory.create(Path::new(RESERVE_FILE))?;
+                self.file.get_or_init(|| file)
+            }
+        };
+        // The free space is only a first guess: root may use more, and XFS gives out less.
+        let mut step_bytes = match whole_blocks(directory.free_bytes()?) {
+            0 => u64::MAX,
+            free_bytes => free_bytes,
+        };
+        while !self.is_whole() {
+            step_bytes = step_bytes.min(self.wanted_bytes() - self.held_bytes());
+            match self.grow(&**file, step_bytes) {
+                Ok(()) => {}
+                Err(error) if is_out_of_space(&error) && step_bytes > BLOCK_BYTES => {
+                    step_bytes = whole_blocks(step_bytes / 2);
+                }
+                // This file system cannot set space aside, which must not stop guests from writing.
+                Err(error) if error.kind() == io::ErrorKind::Unsupported => {
+                    self.wanted_bytes.store(self.held_bytes(), Ordering::Relaxed);
+                    return Err(error);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn grow(&self, file: &dyn File, added_bytes: u64) -> io::Result<()> {
+        let added = self.held_bytes()..self.held_bytes() + added_bytes;
+        file.set_length(added.end)?;
+        if let Err(error) = file.allocate(added.clone()) {
+            file.set_length(added.start)?;
+            return Err(error);
+        }
+        self.held_bytes.store(added.end, Ordering::Relaxed);
+        Ok(())
+    }
+
+    fn shrink_to(&self, held_bytes: u64) -> io::Result<()> {
+        if let Some(file) = self.file.get() {
+            file.set_length(held_bytes)?;
+            self.held_bytes.store(held_bytes, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+}
+
+fn whole_blocks(bytes: u64) -> u64 {
+    bytes - bytes % BLOCK_BYTES
+}
+
+/// A directory whose files may draw on a reserve, which must be on the same file system.
+#[derive(Debug)]
+pub struct WithReserve<D> {
+    /// The directory that does the work.
+    pub directory: D,
+    /// What [`Directory::reserve`] returns.
+    pub reserve: Arc<Reserve>,
+}
+
+impl<D: Directory> Directory for WithReserve<D> {
+    fn open(&self, name: &Path) -> io::Result<Option<Arc<dyn File>>> {
+        self.directory.open(name)
+    }
+
+    fn create(&self, name: &Path) -> io::Result<Arc<dyn File>> {
+        self.directory.create(name)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.directory.rename(from, to)
+    }
+
+    fn remove(&self, name: &Path) -> io::Result<()> {
+        self.directory.remove(name)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.directory.sync()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.directory.free_bytes()
+    }
+
+    fn reserve(&self) -> Arc<Reserve> {
+        Arc::clone(&self.reserve)
+    }
+
+    fn shares_space_with(&self, name: &Path) -> io::Result<bool> {
+        self.directory.shares_space_with(name)
+    }
+
+    fn cache_identity(&self, name: &Path) -> Option<u64> {
+        self.directory.cache_identity(name)
+    }
+
+    fn salt(&self) -> io::Result<u64> {
+        self.directory.salt()
+    }
+
+    fn limits(&self) -> Limits {
+        self.directory.limits()
+    }
+}

@@ -1,0 +1,78 @@
+//! Takes a guest's edit into the stage, but only if it is sure to find room in the image later.
+
+use std::io;
+
+use super::Tracker;
+use crate::edit::Edit;
+use crate::tracking::stage::{StageFiles, Staged};
+
+/// What only the thread that is staging an edit may use.
+#[derive(Debug)]
+pub(super) struct Admission {
+    files: StageFiles,
+    /// The last batch for which the free space was looked up, and whether there was plenty.
+    space: Option<(u64, bool)>,
+}
+
+impl Admission {
+    pub(super) fn new(files: StageFiles) -> Self {
+        Self { files, space: None }
+    }
+}
+
+impl Tracker {
+    /// Stages `edit`. A write that needs new blocks on a full file system is refused.
+    pub(crate) fn stage(&self, edit: &Edit) -> io::Result<Staged> {
+        self.image.check()?;
+        let mut admission = self.admission.lock();
+        let front = self.front.lock();
+        if let Some((kind, message)) = &front.fault {
+            return Err(io::Error::new(*kind, message.clone()));
+        }
+        if front.stage.is_full() {
+            return Ok(Staged::Full);
+        }
+        let sequence = front.stage.open_sequence();
+        drop(front);
+
+        let mut pledge = None;
+        if matches!(edit, Edit::Data { .. }) {
+            if self.has_plenty_of_space(&mut admission, sequence)? {
+                pledge = self.image.pledge(edit.bytes());
+            }
+            if pledge.is_none() {
+                // A staged trim would free the blocks again before this write reaches them.
+                if self.front.lock().stage.has_trim_in(&edit.bytes()) {
+                    return Ok(Staged::Full);
+                }
+                self.image.allocate(edit.bytes())?;
+            }
+        }
+        let Some(open_bytes) = admission.files.append(sequence, edit)? else {
+            return Ok(Staged::Full);
+        };
+
+        let mut front = self.front.lock();
+        let was_idle = front.stage.waiting_since().is_none();
+        front.stage.push(edit.clone(), pledge, open_bytes);
+        self.brake.count(edit.weight());
+        if was_idle || front.stage.is_filling() {
+            self.commit_due.notify_one();
+        }
+        Ok(Staged::Yes)
+    }
+
+    /// Whether batch `sequence` and the one before it are likely to fit into the free space. This is
+    /// looked up once for each batch. If the space is gone when they are applied, the reserve pays.
+    fn has_plenty_of_space(&self, admission: &mut Admission, sequence: u64) -> io::Result<bool> {
+        match admission.space {
+            Some((batch, is_plenty)) if batch == sequence => Ok(is_plenty),
+            _ => {
+                let needed_bytes = 2 * self.directory.limits().batch_bytes;
+                let is_plenty = self.directory.free_bytes()? >= needed_bytes;
+                admission.space = Some((sequence, is_plenty));
+                Ok(is_plenty)
+            }
+        }
+    }
+}
