@@ -22,6 +22,18 @@ groups:
           severity: warning
         annotations:
           summary: Run `tidewater alerts` to see what to do about {{ $labels.kind }}.
+      - alert: TidewaterHostSpaceLow
+        expr: max(tidewater_alerts{kind="host_space_low"}) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: A host is running out of space. Run `tidewater alerts` to see which, and free space or move disks away.
+      - alert: TidewaterHostFull
+        expr: max(tidewater_alerts{kind="host_full"}) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: A host is full, and guests' writes may be failing. Run `tidewater alerts` to see which, and free space or evacuate it.
       - alert: TidewaterNoLeader
         expr: absent(tidewater_controller_leader == 1)
         for: 15s

@@ -20,13 +20,25 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// Finds any copy on this host.
 pub(crate) type Finder = Arc<dyn Fn(CopyId) -> Option<Arc<Copy>> + Send + Sync>;
 
+/// The error for a copy that is really missing, unlike one that is there and cannot be opened.
+#[derive(Debug, thiserror::Error)]
+#[error("the copy's directory is gone")]
+pub(crate) struct DirectoryGone;
+
+impl DirectoryGone {
+    /// Whether `error` is this one.
+    pub(crate) fn is_cause_of(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|cause| cause.is::<Self>())
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Disk {
     context: Arc<Context>,
     pub news: News,
     pub copies: watch::Sender<BTreeMap<CopyId, Arc<Copy>>>,
     /// The copies that should be here and aren't, and why.
-    pub missing: Mutex<BTreeMap<CopyId, String>>,
+    pub missing: Mutex<BTreeMap<CopyId, io::Error>>,
     /// A copy needs looking at.
     pub attention: Notify,
     /// Held while the copies are being changed.
@@ -136,12 +148,13 @@ impl Disk {
             match self.provide(record, id, role, find).await {
                 Ok(volume) => self.adopt(volume),
                 Err(error) => {
-                    let is_news = self.missing.lock().insert(id, error.to_string()).is_none();
+                    let is_news = !self.missing.lock().contains_key(&id);
                     if is_news && role == Role::Retired {
                         tracing::debug!(disk = %record.name, copy = %id, %error, "no old copy");
                     } else if is_news {
                         tracing::error!(disk = %record.name, copy = %id, ?role, %error, "no copy");
                     }
+                    self.missing.lock().insert(id, error);
                     self.copies.send_modify(|_| {});
                 }
             }
@@ -192,7 +205,7 @@ impl Disk {
             return unblock(move || shelf.create_from_seed(&record, id, seed, heir)).await;
         }
         if record.epoch > Epoch::UNBORN {
-            return Err(io::Error::other("the copy's directory is gone"));
+            return Err(io::Error::other(DirectoryGone));
         }
         let source = if let Origin::Recovery { from } = record.origin { find(from) } else { None };
         unblock(move || match (&record.origin, source) {
@@ -214,7 +227,8 @@ impl Disk {
         let shelf = self.shelf();
         if let Err(error) = unblock(move || shelf.delete(id)).await {
             tracing::error!(disk = %record.name, copy = %id, %error, "cannot delete a copy");
-            self.missing.lock().insert(id, format!("cannot delete the copy: {error}"));
+            let error = io::Error::new(error.kind(), format!("cannot delete the copy: {error}"));
+            self.missing.lock().insert(id, error);
             return false;
         }
         let (context, disk) = (Arc::clone(&self.context), record.id);

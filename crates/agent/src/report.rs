@@ -15,7 +15,7 @@ use tidewater_volume::unblock;
 use tokio::time::{sleep_until, timeout};
 
 use crate::copy::Meters;
-use crate::disk::Disk;
+use crate::disk::{DirectoryGone, Disk};
 use crate::host::Host;
 use crate::lag_bounds::LagBounds;
 use crate::meter::Meter;
@@ -226,7 +226,7 @@ impl Reporter {
 
 fn missing(disk: &Disk) -> Vec<CopyReport> {
     let Some(record) = disk.news.record() else { return Vec::new() };
-    let report = |(copy, error): (&CopyId, &String)| CopyReport {
+    let report = |(copy, error): (&CopyId, &std::io::Error)| CopyReport {
         disk: record.id,
         name: record.name.clone(),
         copy: *copy,
@@ -246,7 +246,8 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
         attachments: Attachments::default(),
         last_heard: disk.news.reign(),
         waiting: None,
-        error: Some(error.clone()),
+        cannot_open: !DirectoryGone::is_cause_of(error),
+        error: Some(error.to_string()),
     };
     disk.missing.lock().iter().map(report).collect()
 }

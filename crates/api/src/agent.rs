@@ -166,6 +166,10 @@ pub struct CopyReport {
     /// The attachments that the copy has stored and enforces.
     #[serde(default, skip_serializing_if = "Attachments::is_unused")]
     pub attachments: Attachments,
+    /// For a [`CopyState::Missing`] copy: its directory is not gone, but opening or making the copy
+    /// failed, and `error` says why.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cannot_open: bool,
     /// Why the copy can't do its part. For an unborn disk this is final: creation has failed.
     pub error: Option<String>,
 }

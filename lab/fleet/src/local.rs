@@ -82,6 +82,8 @@ pub(crate) async fn run(options: &Options, load: Load, figures: &Figures) -> Res
         .nice_agents()
         .controllers(3)
         .store(Store::Etcd { members: 3 })
+        // Thousands of agents share one file system here, and it never fills up.
+        .args(Role::Agent, &["--reserve", "64K"])
         .args(Role::Agent, &["--uplink", &format!("{}bit", 8 * load.link)]);
     let mut racks = vec![Vec::new(); options.racks];
     for index in 0..options.hosts {

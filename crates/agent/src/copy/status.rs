@@ -64,6 +64,7 @@ impl Copy {
                 _ => None,
             },
             attachments: volume.gate().enforced_attachments(),
+            cannot_open: false,
             last_heard: self.news.reign().filter(|it| it.epoch != memory.won),
             waiting: self.current_wait(),
             error: volume

@@ -176,7 +176,7 @@ impl Exports {
         let (id, role) =
             *live.or(roles.iter().rfind(|(_, role)| *role == Role::Retired)).ok_or_else(absent)?;
         let Some(copy) = disk.await_copy(id).await else {
-            let why = disk.missing.lock().get(&id).cloned().unwrap_or_default();
+            let why = disk.missing.lock().get(&id).map(ToString::to_string).unwrap_or_default();
             return Err(Refusal::Unavailable(format!("{host} has lost its copy of {name}: {why}")));
         };
         if role != Role::Standby || (copy.may_own() && copy.ownership().await.is_some()) {

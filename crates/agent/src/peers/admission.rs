@@ -100,7 +100,8 @@ impl Doorman {
             }
         };
         let copy = disk.await_copy(greeting.copy).await;
-        let why = || disk.missing.lock().get(&greeting.copy).cloned().unwrap_or_default();
+        let why =
+            || disk.missing.lock().get(&greeting.copy).map(ToString::to_string).unwrap_or_default();
         let copy = copy.ok_or_else(why)?;
         match greeting.wish {
             Wish::Forward { .. } => drop(copy.ownership().await),

@@ -27,6 +27,10 @@ pub enum AlertKind {
     // Trouble with a whole host.
     /// A certificate expires within 30 days. Once it has expired, its host appears to be down.
     CertificateExpiry,
+    /// A host's file system is full, so guests' writes that need new space fail.
+    HostFull,
+    /// Less than a tenth of a host's file system is free.
+    HostSpaceLow,
     /// A host has stopped reporting.
     HostDown,
 
@@ -35,13 +39,13 @@ pub enum AlertKind {
     RegistryFrozen,
 
     // Trouble with one copy of a disk.
-    /// A copy that a disk needs is gone from its host, or cannot be read.
+    /// A copy that a disk needs is gone from its host.
     CopyMissing,
     /// A copy came back older than it was, and is not trusted.
     CopyQuarantined,
     /// A restored registry names an owner that can never serve again.
     CopyStale,
-    /// The storage of an owner's or an incoming copy has failed.
+    /// A copy cannot be opened, or the storage of an owner's or an incoming copy has failed.
     CopyError,
     /// An owner does not serve until it has heard from a host that may hold newer data.
     OwnerWaiting,
@@ -63,6 +67,8 @@ impl AlertKind {
     /// Every kind, in the order in which alerts are listed.
     pub const ALL: &[Self] = &[
         Self::CertificateExpiry,
+        Self::HostFull,
+        Self::HostSpaceLow,
         Self::HostDown,
         Self::RegistryFrozen,
         Self::CopyMissing,

@@ -57,6 +57,8 @@ pub(super) struct Links {
     /// For each destination, the hosts that send to it.
     senders: BTreeMap<HostName, BTreeSet<HostName>>,
     silent: BTreeSet<HostName>,
+    /// The destinations at which a move is waiting for space.
+    full: BTreeSet<HostName>,
 }
 
 impl Load {
@@ -112,6 +114,11 @@ fn link(sites: &Sites, host: &HostName) -> Option<u64> {
 impl Links {
     pub(super) fn count(&mut self, sites: &Sites, disk: &Disk) {
         let Some(job) = disk.job.as_ref().filter(|job| job.stage != Stage::Queued) else { return };
+        if job.waits_for_space {
+            // It uses no link and may wait for long, so moves to other hosts go ahead of it.
+            self.full.insert(job.to.clone());
+            return;
+        }
         let link = link(sites, &disk.owner);
         self.sources.entry(disk.owner.clone()).or_default().add(disk, job, link);
         if let Some((rack, _)) = sites.cap_between(&disk.owner, &job.to) {
@@ -161,6 +168,9 @@ impl Links {
         from: &HostName,
         to: &HostName,
     ) -> Result<(), Wait> {
+        if self.full.contains(to) {
+            return Err(Wait::DestinationFull(to.clone()));
+        }
         let (mut starved, mut unproven) = (0, 0);
         for sender in self.senders.get(to).into_iter().flatten().filter(|it| *it != from) {
             let (load, link) = (self.source(sender), link(sites, sender));
@@ -176,7 +186,7 @@ impl Links {
 
 impl Traffic for Links {
     fn is_silent(&self, destination: &HostName) -> bool {
-        self.silent.contains(destination)
+        self.silent.contains(destination) || self.full.contains(destination)
     }
 
     fn other_senders(&self, source: &HostName, destination: &HostName) -> usize {

@@ -276,6 +276,7 @@ impl Round {
             bytes_per_second: 0,
             seconds_admitted: 0.0,
             silent_seconds: 0.0,
+            waits_for_space: false,
         };
         match (&step, &mut disk.job) {
             (Step::Start { to, rank, held }, job) => *job = Some(queued(to, *rank, *held)),

@@ -78,6 +78,8 @@ pub struct Job {
     pub bytes_per_second: u64,
     pub seconds_admitted: f64,
     pub silent_seconds: f64,
+    /// Its stream keeps failing while its destination is short of space.
+    pub waits_for_space: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,6 +132,8 @@ pub enum Wait {
     RackUplink(String),
     #[error("other hosts fill the link of {0}")]
     DestinationLink(HostName),
+    #[error("{0} has no space left for the moves that it is receiving")]
+    DestinationFull(HostName),
     #[error("the other disks of its VM are not ready")]
     Siblings,
     #[error("no host can take it: {0}")]

@@ -139,6 +139,9 @@ impl Cluster {
             let message = format!("{host} has stopped reporting. Check its agent and its network");
             firing.about_host(AlertKind::HostDown, Some(host), message);
         }
+        if let Some((kind, message)) = self.space_alert(host) {
+            firing.about_host(kind, Some(host), message);
+        }
         let Some(presence) = self.presence(host) else { return };
         let expires_at = presence.certificate_expires_at.map(clock::from_unix_seconds);
         firing.about_certificate(Some(host), expires_at);
@@ -172,10 +175,19 @@ impl Cluster {
             (CopyState::Quarantined, _) => {
                 (AlertKind::CopyQuarantined, "came back older than it was".to_owned())
             }
-            (CopyState::Missing, Some(error)) => {
-                (AlertKind::CopyMissing, format!("is missing or cannot be opened ({error})"))
+            (CopyState::Missing, Some(error)) if copy.cannot_open => {
+                let mut message = format!(
+                    "the copy of {disk} on {host} cannot be opened: {error}. Its agent tries \
+                     again every few seconds, so "
+                );
+                if self.is_short_of_space(host) {
+                    message += &format!("first free some space on {host}");
+                } else {
+                    message += &format!("first try to remove the cause. {advice}");
+                }
+                return firing.about_disk(AlertKind::CopyError, record, host, message);
             }
-            (CopyState::Missing, None) => (AlertKind::CopyMissing, "is missing".to_owned()),
+            (CopyState::Missing, _) => (AlertKind::CopyMissing, "is missing".to_owned()),
             // Without an error it has just handed over, and the mirror is a moment behind.
             (CopyState::Stale, Some(_)) if record.owner.copy == copy.copy => {
                 // Just after a restore, the copy that took over has had no time to report.

@@ -12,6 +12,7 @@ mod orders;
 mod promotion;
 mod revise;
 mod snapshot;
+mod space;
 mod standbys;
 mod testimony;
 mod verdicts;

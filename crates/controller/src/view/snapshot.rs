@@ -89,6 +89,8 @@ impl Cluster {
                 .map_or(0.0, |it| self.fleet.now() - it.since),
             // While there was no leader, the destination may have had no orders.
             silent_seconds: self.silent_seconds(record, job).min(self.seconds_listening()),
+            waits_for_space: self.is_short_of_space(&job.to.host)
+                && self.move_report(record, job).is_some_and(|report| report.error.is_some()),
         });
         Disk {
             id: record.id,

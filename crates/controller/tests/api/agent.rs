@@ -307,6 +307,7 @@ fn new_copy(record: &Record, copy: CopyId, role: Role) -> CopyReport {
         bytes_received: 0,
         unbroken_since: None,
         attachments: Default::default(),
+        cannot_open: false,
         last_heard: None,
         waiting: None,
         point_taken_at: (role == Role::Standby)

@@ -51,6 +51,17 @@ fn moves_that_cannot_finish_do_not_draw_in_ever_more() {
 }
 
 #[test]
+fn moves_that_wait_for_a_full_destination_let_others_go_elsewhere() {
+    let mut only_a = sites(["s", "a", "b"]);
+    only_a.hosts.get_mut(&host("b")).unwrap().cordoned = true;
+    let mut all = after(&only_a, disks("s", 0..20), |job| job.waits_for_space = true);
+    assert_eq!(admitted(&all).len(), 2, "a full host is sent no more");
+
+    all = plan(sites(["s", "a", "b"]), all).disks;
+    assert_eq!(admitted(&all).iter().filter(|job| job.to == host("b")).count(), 2);
+}
+
+#[test]
 fn at_one_rate_guests_that_flush_leave_first_and_those_with_small_writes_next() {
     let mut all = disks("s", 0..3);
     for (disk, requests) in all.iter_mut().zip([(30, 0), (7000, 0), (2000, 250)]) {

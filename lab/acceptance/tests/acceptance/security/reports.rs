@@ -50,6 +50,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
 fn pretended_copy(record: &Record, disk: DiskId, copy: CopyId) -> CopyReport {
     CopyReport {
         attachments: Default::default(),
+        cannot_open: false,
         last_heard: None,
         waiting: None,
         disk,
