@@ -9,7 +9,24 @@ tests:
         values: 0.3 4 6 0.3
       - series: tidewater_controller_leader
         values: 1 1 1 1 0x30
+      - series: tidewater_alerts{kind="host_space_low"}
+        values: 0 1 0 0
+      - series: tidewater_alerts{kind="host_full"}
+        values: 0 0 1 0
     alert_rule_test:
+      - eval_time: 1s
+        alertname: TidewaterHostSpaceLow
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: A host is running out of space. Run `tidewater alerts` to see which, and free space or move disks away.
+      - { eval_time: 1s, alertname: TidewaterHostFull }
+      - eval_time: 2s
+        alertname: TidewaterHostFull
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: A host is full, and guests' writes may be failing. Run `tidewater alerts` to see which, and free space or evacuate it.
       - { eval_time: 1s, alertname: TidewaterStandbyLag }
       - eval_time: 2s
         alertname: TidewaterStandbyLag

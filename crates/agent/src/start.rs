@@ -75,7 +75,9 @@ pub async fn run(
     let _lock = early_lock.map_or_else(|| lock(&path), Ok)?;
     config.data = fs::canonicalize(&path).map_err(unusable)?;
     config.vhost_dir = config.vhost_dir.map(std::path::absolute).transpose().map_err(unusable)?;
-    let unix_listener = config.nbd_socket.as_deref().map(listen_nbd_socket).transpose()?;
+    let reserve = Reserve::open(Arc::new(LocalDirectory(config.data.clone()))).map_err(unusable)?;
+    let unix_listener =
+        config.nbd_socket.as_deref().map(|path| listen_nbd_socket(path, &reserve)).transpose()?;
     let (slot, (owner, seen)) = open_host_file(&config).map_err(unusable)?;
     if owner != config.name {
         return Err(Error::OtherHost { path, owner });
@@ -83,7 +85,6 @@ pub async fn run(
 
     let registration = register(&config, peer_address, nbd_address);
     let client = Client::new(controllers, &security);
-    let reserve = Reserve::open(Arc::new(LocalDirectory(config.data.clone()))).map_err(unusable)?;
     let context = Arc::new(Context::new(config, security.clone(), client, seen, reserve));
     if let Err(error) = reserve::prepare(&context) {
         tracing::warn!(%error, "cannot set space aside; will try again");
@@ -159,9 +160,13 @@ async fn listen(
     bound.map_err(|cause| Error::Listen { flag, address: address.to_string(), cause })
 }
 
-fn listen_nbd_socket(path: &Path) -> Result<UnixListener, Error> {
+fn listen_nbd_socket(path: &Path, reserve: &Reserve) -> Result<UnixListener, Error> {
     let address = path.display().to_string();
-    listen_unix(path).map_err(|cause| Error::Listen { flag: "--nbd-socket", address, cause })
+    reserve.spend(0, || listen_unix(path)).map_err(|cause| Error::Listen {
+        flag: "--nbd-socket",
+        address,
+        cause,
+    })
 }
 
 type HostFile = (HostName, RegistryMark);

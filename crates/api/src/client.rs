@@ -106,7 +106,7 @@ impl Client {
         self.send(Method::POST, &format!("/v1/disks/{disk}/recover"), request).await
     }
 
-    /// Deletes the copy of `disk` that is kept on `host`, with any writes that only it has.
+    /// Deletes the stale copy of `disk` on `host`, or else the kept one, with any writes that only it has.
     pub async fn discard_copy(&self, disk: &DiskName, host: &HostName) -> Answer<()> {
         self.bare(Method::DELETE, &format!("/v1/disks/{disk}/copies/{host}")).await
     }

@@ -13,6 +13,7 @@ use tidewater_ownership::{
     AttachmentNumber, Continuity, DiskId, DiskName, Epoch, Record, Requester,
 };
 use tidewater_vhost::Stamp;
+use tidewater_volume::unblock;
 use tokio::net::UnixListener;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
@@ -55,7 +56,9 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
             let path = directory.join(format!("{}.{EXTENSION}", record.name));
             let mut state = Ok(path.clone());
             if let Entry::Vacant(place) = sockets.entry(id) {
-                match open(Arc::new(Followed { host: Arc::clone(&host), news }), &path) {
+                let disk = Arc::new(Followed { host: Arc::clone(&host), news });
+                let socket_path = path.clone();
+                match unblock(move || open(disk, &socket_path)).await {
                     Ok(socket) => _ = place.insert(socket),
                     Err(error) => {
                         state = Err(format!("cannot listen on {}: {error}", path.display()))
@@ -81,11 +84,15 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
     }
 }
 
+/// Starts listening on `path`. It blocks.
 fn open(disk: Arc<Followed>, path: &Path) -> io::Result<Socket> {
-    fs::DirBuilder::new().recursive(true).mode(0o750).create(path.with_file_name(""))?;
     let name = disk.record().name.clone();
     let mut returning = path.exists().then(|| disk.host.attach(&name));
-    let listener = listen_unix(path)?;
+    // A full XFS cannot make even a socket, and a guest must be able to reconnect after a restart.
+    let listener = disk.host.context.reserve.spend(0, || {
+        fs::DirBuilder::new().recursive(true).mode(0o750).create(path.with_file_name(""))?;
+        listen_unix(path)
+    })?;
     let listening = tokio::spawn(async move {
         // One hypervisor at a time, so that no write of one lands over a write of the next.
         loop {

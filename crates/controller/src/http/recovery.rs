@@ -13,6 +13,7 @@ use super::reply::{REPORT_PATIENCE, Reply, Routes, Shared};
 use crate::clock;
 use crate::controller::Caller;
 use crate::failure::{Answer, Failure};
+use crate::store::Versioned;
 use crate::view::{Cluster, new_holder};
 
 pub(super) fn routes() -> Routes {
@@ -60,8 +61,9 @@ async fn recover_disk(
     Ok(Json(Disk { recovered_from: Some(from), ..disk }))
 }
 
-/// Deletes a copy that was kept because it may hold flushed writes that no other copy has. Its disk
-/// may have been deleted already.
+/// Deletes an old copy of a disk now, to free its space. That is the copy which a move left behind,
+/// or else one that was kept because it may hold flushed writes that no other copy has. The disk of
+/// a kept copy may have been deleted already.
 #[utoipa::path(delete, path = "/v1/disks/{disk}/copies/{host}", tag = "disks",
     params(("disk" = String, Path), ("host" = String, Path)), responses((status = OK)))]
 async fn discard_copy(
@@ -70,14 +72,41 @@ async fn discard_copy(
     Path((disk, host)): Path<(DiskName, HostName)>,
 ) -> Reply<()> {
     let decision = controller.decide(&caller, |cluster| {
-        let (record, kept) = cluster.kept_copy(&disk, &host).ok_or_else(|| {
-            Failure::not_found(format!(
-                "no copy of {disk} is kept on {host}. `tidewater alerts` lists the kept copies"
-            ))
-        })?;
-        Ok((cluster.revise(record, &[Change::DiscardKept { copy: kept.holder.copy }])?, ()))
+        let (record, change) = choose_discard(cluster, &disk, &host)?;
+        Ok((cluster.revise(record, &[change])?, ()))
     });
     decision.await.map(Json)
+}
+
+/// If the host has both kinds of old copy, the one that holds nothing unique goes first.
+fn choose_discard<'a>(
+    cluster: &'a Cluster,
+    disk: &DiskName,
+    host: &HostName,
+) -> Answer<(&'a Versioned<Record>, Change)> {
+    let is_stale_here = |retired: &&Retired| {
+        retired.holder.host == *host
+            && retired.is_expendable()
+            && !cluster.is_missing(&retired.holder)
+    };
+    if let Ok(record) = cluster.record(disk)
+        && let Some(stale) = record.retired.iter().find(is_stale_here)
+    {
+        if !cluster.is_serving(record) {
+            return Err(Failure::conflict(format!(
+                "the owner of {disk} is not serving, so the copy on {host} may be all that is left \
+                 of it. Try again when {} serves it",
+                record.owner.host
+            )));
+        }
+        return Ok((record, Change::Discard { copy: stale.holder.copy }));
+    }
+    let (record, kept) = cluster.kept_copy(disk, host).ok_or_else(|| {
+        Failure::not_found(format!(
+            "no copy of {disk} is kept on {host}. `tidewater disk show {disk}` lists its copies"
+        ))
+    })?;
+    Ok((record, Change::DiscardKept { copy: kept.holder.copy }))
 }
 
 /// The standby's point comes first. Any other copy must be asked for, by its host.

@@ -100,10 +100,10 @@ pub(crate) enum DiskCommand {
         #[arg(long, value_name = "HOST")]
         from: Option<HostName>,
     },
-    /// Delete a copy that was kept because it may hold writes that no other copy has
+    /// Delete the old copy that a move left behind, or one that the `copy_kept` alert names
     DiscardCopy {
         disk: DiskName,
-        /// The host that the `copy_kept` alert names
+        /// The host that has the copy
         #[arg(long)]
         host: HostName,
     },

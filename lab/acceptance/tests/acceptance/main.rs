@@ -28,6 +28,7 @@ mod disks;
 mod evacuation;
 mod forwarding;
 mod full_disks;
+mod full_hosts;
 mod handoff;
 mod holding;
 mod hosts;

@@ -1,0 +1,197 @@
+//! A host whose file system another program has filled: its alerts, its guests, and the way out.
+
+use std::fs::{self, File};
+use std::os::unix::net::UnixStream;
+
+use anyhow::{Context, Result, ensure};
+use tidewater_acceptance::{Connection, Guest, Pattern};
+use tidewater_device::Request;
+use tidewater_rig::{
+    Cluster, FileSystem, PATIENCE, StandbyState, have_root, image, wait_for, wait_until,
+};
+
+use crate::stage::{GIB, MIB, Stage, play, three_hosts};
+
+/// XFS cannot be much smaller.
+const DRIVE_BYTES: u64 = 320 * MIB;
+/// The guest of [`Stage::small_disk`] never writes to the 16 MiB from here on.
+const UNUSED: u64 = GIB / 2 + MIB;
+/// Where the stories keep 4 MiB of their own data.
+const USED: u64 = UNUSED + 8 * MIB;
+
+fn on_drives(kind: FileSystem, story: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    play(three_hosts()?.file_systems(kind, DRIVE_BYTES), story)
+}
+
+/// Makes the disk `db` on `ash`, with data at [`USED`].
+fn disk_with_data(cluster: &Cluster) -> Result<Guest> {
+    let guest = cluster.small_disk("db", "ash")?;
+    write(cluster, "db", USED, 4 * MIB, 1)?;
+    Ok(guest)
+}
+
+fn write(cluster: &Cluster, disk: &str, offset: u64, bytes: u64, fill: u8) -> Result<()> {
+    let uri = cluster.node("ash").follow_uri(disk);
+    let connection = wait_for("the disk to serve", PATIENCE, || Connection::open(&uri))?;
+    connection.write(offset, &vec![fill; usize::try_from(bytes)?])?;
+    connection.execute(Request::Flush).map(drop)
+}
+
+/// Waits for an alert of this kind, and returns its message.
+fn alert(cluster: &Cluster, kind: &str) -> Result<String> {
+    wait_for(kind, PATIENCE, || {
+        let alerts = cluster.cli().alerts()?;
+        let found = alerts.iter().find(|alert| alert.kind == kind);
+        Ok(found.with_context(|| format!("{alerts:?}"))?.message.clone())
+    })
+}
+
+/// Fills the file system of `host`, and then frees `bytes` again.
+fn fill_all_but(cluster: &Cluster, host: &str, bytes: u64) -> Result<()> {
+    let spared = cluster.node(host).import_dir().join("spared");
+    fs::write(&spared, vec![1; usize::try_from(bytes)?])?;
+    File::open(&spared)?.sync_all()?;
+    cluster.node(host).fill_file_system()?;
+    Ok(File::create(&spared)?.sync_all()?)
+}
+
+/// The other program takes whatever is free again before each step.
+fn evacuate_a_full_host(cluster: &Cluster) -> Result<()> {
+    let ash = cluster.node("ash");
+    let guest = disk_with_data(cluster)?;
+    ash.fill_file_system()?;
+    let job = cluster.hold("db", "birch")?;
+
+    ash.fill_file_system()?;
+    let connection = Connection::open(&ash.copy_uri("db"))?;
+    let refusal =
+        connection.write(UNUSED, &vec![2; 1 << 20]).err().context("no room, yet taken")?;
+    ensure!(format!("{refusal:#}").contains("space"), "{refusal:#}");
+    write(cluster, "db", USED, 4 * MIB, 3)?;
+    connection.execute(Request::Zero { offset: USED, length: MIB, fua: true })?;
+
+    ash.fill_file_system()?;
+    connection.write(USED + MIB, &[4; 4096])?;
+    ash.kill();
+    ash.fill_file_system()?;
+    ash.start()?;
+    let read = || Connection::open(&ash.copy_uri("db"))?.read(USED + MIB, 4096);
+    let last_write = wait_for("the owner to serve", PATIENCE, read)?;
+    ensure!(last_write == [4; 4096][..], "a kill lost a write");
+    guest.verify(&ash.copy_uri("db"))?;
+
+    ash.fill_file_system()?;
+    let source = cluster.image("db", "ash")?;
+    cluster.cli().move_complete(&job.id, &["--wait"])?;
+    image::ensure_identical(&source, &cluster.image("db", "birch")?)?;
+    cluster.ensure_owner("db", "birch", &guest)?;
+
+    cluster.operate("disk discard-copy db --host ash")?;
+    wait_until("the old copy to be deleted", PATIENCE, || Ok(!source.exists()))
+}
+
+#[test]
+fn a_full_ext4_host_serves_restarts_and_is_evacuated() -> Result<()> {
+    on_drives(FileSystem::Ext4, evacuate_a_full_host)
+}
+
+#[test]
+fn a_full_xfs_host_serves_restarts_and_is_evacuated() -> Result<()> {
+    on_drives(FileSystem::Xfs, evacuate_a_full_host)
+}
+
+#[test]
+fn a_guest_finds_its_socket_after_a_restart_on_a_full_host() -> Result<()> {
+    on_drives(FileSystem::Xfs, |cluster| {
+        let ash = cluster.node("ash");
+        cluster.small_disk("db", "ash")?;
+        let attached = cluster.operate("disk attach db --host ash")?;
+        let socket = attached["socket"].as_str().context("no socket")?;
+        ash.kill();
+        ash.fill_file_system()?;
+        ash.start()?;
+        wait_for("the socket", PATIENCE, || Ok(UnixStream::connect(socket)?)).map(drop)
+    })
+}
+
+#[test]
+fn a_host_raises_an_alert_before_it_is_full_and_another_when_it_is() -> Result<()> {
+    on_drives(FileSystem::Ext4, |cluster| {
+        fill_all_but(cluster, "ash", 16 * MIB)?;
+        let message = alert(cluster, "host_space_low")?;
+        ensure!(message.contains("tidewater evacuate --host ash"), message);
+
+        cluster.node("ash").fill_file_system()?;
+        let message = alert(cluster, "host_full")?;
+        ensure!(message.contains("tidewater evacuate --host ash"), message);
+
+        cluster.node("ash").free_file_system()?;
+        wait_until("the alerts to clear", PATIENCE, || Ok(cluster.cli().alerts()?.is_empty()))
+    })
+}
+
+#[test]
+fn a_copy_that_cannot_be_opened_is_not_called_missing() -> Result<()> {
+    play(three_hosts()?, |cluster| {
+        let ash = cluster.node("ash");
+        let guest = cluster.small_disk("db", "ash")?;
+        let state = cluster.image("db", "ash")?.with_file_name("state");
+        let put_aside = state.with_extension("aside");
+        ash.kill();
+        fs::rename(&state, &put_aside)?;
+        fs::create_dir(&state)?;
+        ash.start()?;
+        let message = alert(cluster, "copy_error")?;
+        ensure!(message.contains("cannot be opened: Is a directory"), message);
+        let alerts = cluster.cli().alerts()?;
+        ensure!(!format!("{alerts:?}").contains("missing"), "{alerts:?}");
+
+        fs::remove_dir(&state)?;
+        fs::rename(&put_aside, &state)?;
+        cluster.ensure_owner("db", "ash", &guest)
+    })
+}
+
+#[test]
+fn a_move_stops_short_of_filling_its_destination_so_that_the_guests_there_can_write() -> Result<()>
+{
+    on_drives(FileSystem::Ext4, |cluster| {
+        cluster.small_disk("neighbour", "birch")?;
+        let guest = cluster.small_disk("db", "ash")?;
+        let job = cluster.hold("db", "birch")?;
+        fill_all_but(cluster, "birch", 12 * MIB)?;
+        write(cluster, "db", UNUSED, 16 * MIB, 1)?;
+        wait_until("the move to wait for space", PATIENCE, || {
+            let error = cluster.cli().move_show(&job.id)?.error;
+            Ok(error.is_some_and(|error| error.contains("No space")))
+        })?;
+        write(cluster, "neighbour", UNUSED, 2 * MIB, 1)?;
+
+        cluster.node("birch").free_file_system()?;
+        cluster.cli().move_complete(&job.id, &["--wait"])?;
+        cluster.ensure_owner("db", "birch", &guest)
+    })
+}
+
+#[test]
+fn a_full_sync_standby_does_not_stop_the_guest_and_catches_up_when_space_returns() -> Result<()> {
+    on_drives(FileSystem::Xfs, |cluster| {
+        let guest = cluster.small_disk("db", "ash")?;
+        cluster.operate("standby add db --to birch --sync")?;
+        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        let mut writing = guest.start(&cluster.node("ash").copy_uri("db"), Pattern::FlushHeavy)?;
+        cluster.node("birch").fill_file_system()?;
+        write(cluster, "db", UNUSED, 4 * MIB, 1)?;
+        cluster.cli().wait_for_standby("db", StandbyState::Behind)?;
+        writing.wait_for_more()?;
+        writing.stop()?;
+
+        cluster.node("birch").free_file_system()?;
+        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster.cli().disk_verify("db")?;
+        guest.verify(&cluster.node("birch").copy_uri("db"))
+    })
+}
