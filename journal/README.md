@@ -25,3 +25,4 @@ One file for each key decision: the problem, the options with their numbers, and
 | [tls](tls.md) | identity |
 | [authorization](authorization.md) | what one host may make another do |
 | [import](import.md) | what `disk import` refuses, and the locks that keep QEMU out |
+| [package](package.md) | testing the package under real systemd; doing without `openat2` |

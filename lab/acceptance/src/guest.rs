@@ -1,6 +1,7 @@
 //! A guest that writes in the background, and later checks every sector that it used.
 
 use std::env;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
@@ -68,8 +69,19 @@ impl Guest {
 
     /// Fails unless `uri` holds every acknowledged write, and nothing that it should not.
     pub fn verify(&self, uri: &str) -> Result<()> {
-        let (connection, ledger) = (Connection::open(uri)?, self.ledger.lock());
-        for piece in self.layout.pieces() {
+        self.verify_sectors(uri, self.layout.pieces())
+    }
+
+    /// As [`Guest::verify`], but it also reads the parts that the guest never used, which must be
+    /// zeroes. It suits only small disks.
+    pub fn verify_whole_disk(&self, uri: &str) -> Result<()> {
+        self.verify_sectors(uri, self.layout.whole_disk())
+    }
+
+    fn verify_sectors(&self, uri: &str, pieces: impl Iterator<Item = Range<u64>>) -> Result<()> {
+        let connection = Connection::open(uri)?;
+        let ledger = self.ledger.lock();
+        for piece in pieces {
             let length = u32::try_from((piece.end - piece.start) * SECTOR_BYTES)?;
             let data = connection.read(piece.start * SECTOR_BYTES, length)?;
             ledger.check(piece.start, &data).with_context(|| format!("{uri} is wrong"))?;

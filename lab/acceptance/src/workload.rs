@@ -39,6 +39,13 @@ impl Layout {
         self.starts.iter().map(|&start| start..start + PIECE_SECTORS)
     }
 
+    /// Every sector of the disk, in ranges of a piece's length.
+    pub(crate) fn whole_disk(&self) -> impl Iterator<Item = Range<u64>> {
+        let sectors = self.size_bytes / SECTOR_BYTES;
+        let starts = (0..sectors.div_ceil(PIECE_SECTORS)).map(|index| index * PIECE_SECTORS);
+        starts.map(move |start| start..sectors.min(start + PIECE_SECTORS))
+    }
+
     /// The ends of the pieces, so that the disk's last sector has data.
     pub(crate) fn filling(&self) -> impl Iterator<Item = Step> {
         self.pieces().map(|piece| Step::write(piece.end - FILLED_SECTORS..piece.end))

@@ -36,6 +36,7 @@ mod imports;
 mod monitoring;
 mod moves;
 mod old_disks;
+mod package;
 mod patience;
 mod registries;
 mod resizing;

@@ -1,0 +1,136 @@
+//! The Debian package, installed in containers and run by systemd from the units that it ships.
+
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use tidewater_acceptance::{Guest, Layout, Pattern};
+use tidewater_rig::{
+    Authority, Cli, Container, Containers, MoveState, PATIENCE, Run, built_binary, have_root,
+    wait_until,
+};
+
+use crate::stage::MIB;
+
+const AGENT: &str = "tidewater-agent";
+const CONTROLLER: &str = "tidewater-controller";
+/// By default systemd gives up on a unit after five starts in ten seconds.
+const KILLS: u32 = 10;
+
+#[test]
+fn the_installed_package_moves_a_disk_and_comes_back_from_ten_kills_in_a_row() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    let containers = Containers::new()?;
+    containers.sandbox().explain(install_move_and_kill(&containers))
+}
+
+fn install_move_and_kill(containers: &Containers) -> Result<()> {
+    let shared = containers.shared_directory();
+    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/package");
+    Command::new(script).arg(built_binary()?).arg(shared.join("tidewater.deb")).run()?;
+
+    let ash = containers.boot("ash")?;
+    let birch = containers.boot("birch")?;
+    let controller = format!("{}:7400", ash.place().address());
+    for host in [&ash, &birch] {
+        host.shell(&format!("dpkg --install {}/tidewater.deb", shared.display()))?;
+        ensure!(host.unit_property(AGENT, "ActiveState")? == "inactive", "installing started it");
+    }
+    ash.shell(&format!("tidewater tls init {}/ca", shared.display()))?;
+    start_controller(&ash, &shared)?;
+    start_agent(&ash, &shared, &controller)?;
+    start_agent(&birch, &shared, &controller)?;
+
+    containers.add_client()?.enter()?;
+    let authority = Authority::adopt(&built_binary()?, &shared.join("ca"), shared.join("tls"))?;
+    let cli = Cli::outside(built_binary()?, &controller, Some(&authority))?;
+    wait_until("both hosts to be up", PATIENCE, || {
+        Ok(cli.hosts()?.iter().filter(|host| host.up).count() == 2)
+    })?;
+
+    // An import and an attachment use system calls that the unit's sandbox could forbid.
+    ash.shell("truncate --size=32M /srv/images/db.raw; chown tidewater /srv/images/db.raw")?;
+    cli.disk_import("db", Path::new("/srv/images/db.raw"), "ash")?;
+    cli.disk_create("other", MIB, "ash")?;
+    let attachment: serde_json::Value = cli.json(&["disk", "attach", "other", "--host", "ash"])?;
+    ash.shell(&format!("test -S {}", attachment["socket"]))?;
+
+    let certificates = authority.issue("guest", "db", None)?;
+    let uri_through = |host: &Container| {
+        let address = host.place().address();
+        format!("nbds://{address}:10809/follow/db?tls-certificates={}", certificates.display())
+    };
+    let guest = Guest::install(Layout::scattered(32 * MIB, 16 * MIB), &uri_through(&ash))?;
+    let mut writing = guest.start(&uri_through(&ash), Pattern::Overlapping)?;
+    let job = cli.move_start("db", &["--to", "birch", "--wait"])?;
+    ensure!(job.state == MoveState::Completed, "{job:?}");
+    writing.wait_for_more()?;
+    writing.stop()?;
+    guest.verify_whole_disk(&uri_through(&birch))?;
+
+    let mut writing = guest.start_reconnecting(&uri_through(&birch), Pattern::Overlapping)?;
+    for kill in 1..=KILLS {
+        kill_and_await_restarts(&[(&birch, AGENT), (&ash, CONTROLLER)], kill)?;
+        writing.wait_for_more().with_context(|| format!("after kill {kill}"))?;
+    }
+    writing.stop()?;
+    guest.verify_whole_disk(&uri_through(&birch))?;
+
+    // On a slow machine the kills are too far apart to reach a limit, so ask systemd as well.
+    for unit in [AGENT, CONTROLLER] {
+        ensure!(ash.unit_property(unit, "StartLimitIntervalUSec")? == "0", "{unit} can give up");
+        ash.shell(&format!("systemctl stop {unit}"))?;
+        ensure!(ash.unit_property(unit, "Result")? == "success", "{unit} did not stop cleanly");
+    }
+    ensure!(ash.unit_property(AGENT, "NRestarts")? == "0", "the agent on ash crashed");
+    Ok(())
+}
+
+/// Configures and starts the controller as the guide says.
+fn start_controller(host: &Container, shared: &Path) -> Result<()> {
+    let address = host.place().address();
+    let script = format!(
+        "tidewater tls issue {}/ca --role controller --name one --out /etc/tidewater/controller
+         chown -R tidewater-controller /etc/tidewater/controller
+         sed -i 's/^ADDRESS=/&{address}/' /etc/tidewater/controller.conf
+         systemctl enable --now {CONTROLLER}",
+        shared.display()
+    );
+    host.shell(&script).map(drop)
+}
+
+/// Configures and starts an agent as the guide says, with its data on a real file system.
+fn start_agent(host: &Container, shared: &Path, controller: &str) -> Result<()> {
+    let address = host.place().address();
+    let script = format!(
+        "name=$(uname --nodename)
+         tidewater tls issue {}/ca --role host --name $name --out /etc/tidewater/host
+         chown -R tidewater /etc/tidewater/host
+         cp --archive /var/lib/tidewater /srv/data
+         mount --bind /srv/data /var/lib/tidewater
+         mkdir /srv/images
+         sed -i -e \"s/^NAME=/&$name/; s/^RACK=/&north/; s/^ADDRESS=/&{address}/\" \\
+           -e 's/^CONTROLLERS=/&{controller}/; s|^OPTIONS=|&\"--allow-import /srv/images\"|' \\
+           /etc/tidewater/agent.conf
+         systemctl enable --now {AGENT}",
+        shared.display()
+    );
+    host.shell(&script).map(drop)
+}
+
+/// Kills each unit's process, and waits until systemd has restarted each `restarts` times in all.
+fn kill_and_await_restarts(units: &[(&Container, &str)], restarts: u32) -> Result<()> {
+    for (host, unit) in units {
+        host.shell(&format!("systemctl kill --signal=KILL --kill-whom=main {unit}"))?;
+    }
+    for (host, unit) in units {
+        wait_until(&format!("restart {restarts} of {unit}"), PATIENCE, || {
+            let state = host.unit_property(unit, "ActiveState")?;
+            ensure!(state == "active", "it is {state}");
+            Ok(host.unit_property(unit, "NRestarts")? == restarts.to_string())
+        })?;
+    }
+    Ok(())
+}
