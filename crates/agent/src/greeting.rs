@@ -6,7 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
-use tidewater_ownership::{CopyId, DiskId, Epoch, Holder, HostName, Position, Requester};
+use tidewater_ownership::{
+    CopyId, DiskId, Epoch, Holder, HostName, Position, ReplicaAhead, Requester, RestartHistory,
+};
 use tidewater_transport::{Connection, Voucher};
 use tidewater_volume::Point;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -28,8 +30,8 @@ pub struct Greeting {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Wish {
-    /// An owner's stream follows.
-    Mirror { from: CopyId, epoch: Epoch },
+    /// An owner's stream follows, unless its `history` shows that it lacks what the replica holds.
+    Mirror { from: CopyId, epoch: Epoch, history: RestartHistory },
     /// A guest's requests follow, as NBD. They start once the session's earlier attempts have ended.
     /// A host that has no part in the disk needs the guest's voucher.
     Forward { session: Session, attempt: u64, voucher: Option<Voucher> },
@@ -66,7 +68,10 @@ pub enum Answer {
     Fetch {
         point: Point,
         size_bytes: u64,
+        history: RestartHistory,
     },
+    /// The replica takes no stream from this owner, since it holds writes that the owner lacks.
+    Ahead(ReplicaAhead),
 }
 
 pub(crate) async fn dial(

@@ -33,8 +33,18 @@ pub(crate) async fn follow(host: Arc<Host>) {
 }
 
 fn obey(host: &Arc<Host>, orders: Orders) {
-    let Orders { mark, records, deleted, peers, witnessed, rack_grant, errands, revoked, .. } =
-        orders;
+    let Orders {
+        mark,
+        records,
+        deleted,
+        peers,
+        witnessed,
+        monitored,
+        rack_grant,
+        errands,
+        revoked,
+        ..
+    } = orders;
     let context = &host.context;
     context.note(mark, peers);
     context.links.set_rack_grant(rack_grant);
@@ -56,6 +66,7 @@ fn obey(host: &Arc<Host>, orders: Orders) {
         }
         disk.news.learn(Briefing {
             generation: mark.generation,
+            is_owner_monitored: monitored.contains(&record.owner.copy),
             record: Arc::new(record),
             witnessed,
         });

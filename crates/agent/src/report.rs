@@ -248,6 +248,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
         waiting: None,
         cannot_open: !DirectoryGone::is_cause_of(error),
         error: Some(error.to_string()),
+        ahead_of_owner: None,
     };
     disk.missing.lock().iter().map(report).collect()
 }

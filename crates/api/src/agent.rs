@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{
     AttachmentNumber, Attachments, Change, CopyId, DiskId, DiskName, Epoch, HostName, Memory,
-    MoveId, Position, Record, Reign, Tally,
+    MoveId, Position, Record, Reign, ReplicaAhead, Tally,
 };
 
 use crate::OwnerWait;
@@ -170,6 +170,9 @@ pub struct CopyReport {
     /// failed, and `error` says why.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cannot_open: bool,
+    /// Set once this replica has refused an owner that lacks writes which the replica holds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ahead_of_owner: Option<ReplicaAhead>,
     /// Why the copy can't do its part. For an unborn disk this is final: creation has failed.
     pub error: Option<String>,
 }
@@ -259,6 +262,11 @@ pub struct Orders {
     /// For each copy on this host, the highest position at which anyone has seen it; for an
     /// owner that includes its standbys' positions. A rise alone does not change the token.
     pub witnessed: BTreeMap<CopyId, Position>,
+    /// The owners on this host that the leader has heard at work, with no gap in its listening since.
+    /// For these, `witnessed` is as recent as the last report that could be delivered. A change of
+    /// this alone does not change the token.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub monitored: BTreeSet<CopyId>,
     /// This host's share of its rack's uplink, and the peers that are behind it.
     pub rack_grant: Option<RackGrant>,
     pub errands: Vec<(u64, Errand)>,

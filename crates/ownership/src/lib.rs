@@ -11,16 +11,19 @@ mod change;
 mod continuity;
 mod custody;
 mod guest_fence;
+mod history;
 mod ids;
 mod record;
 mod refusal;
 mod rules;
+mod startup;
 
 pub use attachments::{ATTACHED_MAX, AttachMode, Attachment, AttachmentNumber, Attachments};
 pub use change::Change;
 pub use continuity::{BadContinuity, Continuity};
 pub use custody::{Action, Custody, Event, Memory, Standing};
 pub use guest_fence::{Admission, GuestFence, Requester};
+pub use history::{HistoryTooLong, ReplicaAhead, Restart, RestartHistory, StartGrounds};
 pub use ids::{BadName, CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
 pub use record::{
     Holder, KeepReason, Mode, Move, Origin, Outcome, Record, Reign, Retired, Role, Standby, Tally,
@@ -28,3 +31,4 @@ pub use record::{
 };
 pub use refusal::Refusal;
 pub use rules::Applied;
+pub use startup::{FileEvidence, ReplicaWait, StartEvidence};

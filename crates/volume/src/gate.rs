@@ -145,6 +145,15 @@ impl Gate {
         }
     }
 
+    /// Enters on behalf of no guest, and gives up at once unless the gate is open.
+    pub(crate) fn try_enter(&self) -> Option<Pass<'_>> {
+        let mut state = self.state.lock();
+        (state.setting == Setting::Open).then(|| {
+            state.inside += 1;
+            Pass { gate: self, is_write: false }
+        })
+    }
+
     fn set(&self, setting: Setting) {
         let mut state = self.state.lock();
         if state.setting != Setting::Refusing {

@@ -122,9 +122,11 @@ impl Volume {
     /// Makes every edit made so far durable. It blocks.
     pub fn flush(&self) -> io::Result<()> {
         match self.tracker() {
-            Some(tracker) => tracker.commit().and_then(|()| tracker.sync_image()),
-            None => self.image().sync(),
+            Some(tracker) => tracker.commit().and_then(|()| tracker.sync_image())?,
+            None => self.image().sync()?,
         }
+        self.flushed_since_witnessed.store(true, Ordering::Release);
+        Ok(())
     }
 
     /// Like [`Volume::edit`], but gives up instead of waiting for a commit.

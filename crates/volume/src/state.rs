@@ -11,7 +11,8 @@ use tidewater_ownership::{CopyId, DiskId, DiskName, Epoch, Memory, Position};
 
 use crate::storage::{Directory, Slot, corrupt};
 
-const STATE_FILE: &str = "state";
+pub(crate) const IDENTITY_FILE: &str = "identity";
+pub(crate) const STATE_FILE: &str = "state";
 
 /// Never changes. It is written last, so a directory without it holds no copy yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,27 +7,31 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_ownership::{Attachments, CopyId, HostName, Memory, Position};
+use tidewater_ownership::{
+    Attachments, CopyId, FileEvidence, HostName, Memory, Position, ReplicaAhead, RestartHistory,
+    StartGrounds,
+};
 
 use crate::edit::{BLOCK_BYTES, Edit};
 use crate::gate::Gate;
+use crate::history::HistoryFile;
 use crate::image::Image;
 use crate::lockstep::Lockstep;
 use crate::replica::Replica;
-use crate::state::{Cache, Identity, State, StateFile};
+use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile};
 use crate::storage::{Directory, File, Slot};
 use crate::tracking::{Brake, Tracker};
 use crate::waits::Waits;
 
 const RIVAL_FILE: &str = "rival";
 const ATTACHMENTS_FILE: &str = "attachments";
-const IDENTITY_FILE: &str = "identity";
 
 #[derive(Debug)]
 pub struct Volume {
     identity: Identity,
     directory: Arc<dyn Directory>,
     state: Arc<StateFile>,
+    history: HistoryFile,
     image: Arc<Image>,
     replica: Replica,
     gate: Gate,
@@ -42,6 +46,7 @@ pub struct Volume {
     opening: u64,
     lost_writes: bool,
     written_since_witnessed: AtomicBool,
+    pub(crate) flushed_since_witnessed: AtomicBool,
     writes: AtomicU64,
     written_bytes: AtomicU64,
     pub(crate) flushes: AtomicU64,
@@ -96,6 +101,7 @@ impl Volume {
         };
         // A process that died while making this copy may have left its names only in the cache.
         directory.sync()?;
+        let history = HistoryFile::open(&directory, &identity)?;
         let state = Arc::new(StateFile::open(&*directory)?);
         let State { size_bytes, cache, .. } = state.get();
         let file = open_image(&*directory, &identity)?;
@@ -122,8 +128,8 @@ impl Volume {
         let image = Arc::new(image);
         let replica = Replica::recover(&directory, &state, &image)?;
         let brake = Arc::new(Brake::default());
-        let tracker = Tracker::recover(&directory, &state, &image, &brake)?;
         let attachments = Slot::open(&*directory, Path::new(ATTACHMENTS_FILE))?;
+        let tracker = Tracker::recover(&directory, &state, &image, &brake, history.evidence())?;
         Ok(Some(Self {
             opening: directory.salt()?,
             lost_writes: state.get().cache == Cache::Lost,
@@ -132,6 +138,7 @@ impl Volume {
             identity,
             directory,
             state,
+            history,
             image,
             replica,
             brake,
@@ -139,6 +146,7 @@ impl Volume {
             lockstep: Lockstep::default(),
             switching: Mutex::new(()),
             written_since_witnessed: false.into(),
+            flushed_since_witnessed: false.into(),
             writes: 0.into(),
             written_bytes: 0.into(),
             flushes: 0.into(),
@@ -229,8 +237,37 @@ impl Volume {
         self.opening
     }
 
+    /// What has happened to this copy's files since it last won an epoch or took a stream.
+    pub fn file_evidence(&self) -> FileEvidence {
+        self.history.evidence()
+    }
+
+    /// What an owner presents to a replica, for [`Volume::admit_owner`].
+    pub fn restart_history(&self) -> RestartHistory {
+        self.history.restarts()
+    }
+
+    /// Call when an owner that has just been opened is about to claim an epoch. Once it has won
+    /// one, its history says that it went on from the position at which it is now.
+    pub fn begin_restart(&self, grounds: StartGrounds) {
+        self.history.begin_restart(self.durable_position(), grounds);
+    }
+
+    /// Decides whether an owner with this `history` may write to this replica, and if so stores the
+    /// history. Call between streams.
+    pub fn admit_owner(&self, history: RestartHistory) -> io::Result<Result<(), ReplicaAhead>> {
+        let newest_point = self.replica.point().map(|point| point.position).unwrap_or_default();
+        if let Err(ahead) = history.check_replica(self.furthest_heard().max(newest_point)) {
+            return Ok(Err(ahead));
+        }
+        self.history.confirm(history).map(Ok)
+    }
+
     /// Stores `memory`. Winning an epoch also ends the last one's doubts about the cache.
     pub fn remember(&self, memory: Memory) -> io::Result<()> {
+        if memory.won > self.memory().won {
+            self.history.note_win(memory.won)?;
+        }
         self.state.update(|state| {
             if memory.won > state.memory.won {
                 state.cache = self.cache();
@@ -267,19 +304,47 @@ impl Volume {
     /// Whether [`Volume::witness`] has anything to do.
     pub fn needs_witness(&self) -> bool {
         self.written_since_witnessed.load(Ordering::Relaxed)
+            || (self.flushed_since_witnessed.load(Ordering::Relaxed) && self.gate.is_open())
     }
 
-    /// Raises the durable position above that of any snapshot of this directory that was taken
-    /// before the last write. Whoever is told the new position can tell when one is put back.
+    /// Stores a higher sequence number if the guest has written or flushed since the last call.
+    ///
+    /// The agent calls this before each report, and the controller and the replicas remember the
+    /// number. A snapshot of this directory from before the write or the flush has a lower one, so
+    /// it is recognized if it is ever put back. A flush counts too, because a snapshot of the block
+    /// device may hold a write's sequence number and yet lack its data until the flush.
     pub fn witness(&self) -> io::Result<()> {
         let _switching = self.switching.lock();
-        if !self.written_since_witnessed.swap(false, Ordering::Relaxed) {
+        let has_written = self.written_since_witnessed.swap(false, Ordering::Relaxed);
+        let has_flushed = self.flushed_since_witnessed.swap(false, Ordering::AcqRel);
+        if !has_written && !has_flushed {
             return Ok(());
         }
-        let sequence = match self.tracker() {
-            Some(tracker) => tracker.commit().map(|()| tracker.applied_sequence())?,
-            None => self.state.get().sequence + 1,
+        self.store_higher_sequence(has_flushed).inspect_err(|_| {
+            self.written_since_witnessed.fetch_or(has_written, Ordering::Relaxed);
+            self.flushed_since_witnessed.fetch_or(has_flushed, Ordering::Relaxed);
+        })
+    }
+
+    fn store_higher_sequence(&self, has_flushed: bool) -> io::Result<()> {
+        let Some(tracker) = self.tracker() else {
+            return self.state.update(|state| state.sequence += 1);
         };
+        let newest = tracker.newest_sequence();
+        tracker.commit()?;
+        // Recovery from a snapshot can find one batch more than the newest: a write that reached the
+        // stage's file, but was refused or not yet answered. A flush must get past that batch too.
+        let batches = if has_flushed { newest..newest + 2 } else { 0..0 };
+        for committed in batches {
+            // A handoff relies on the sequence standing still once the gate has drained. So a
+            // batch is added from inside the gate, as a write's would be.
+            match self.gate.try_enter() {
+                Some(_pass) => tracker.require_batch_after(committed),
+                None => self.flushed_since_witnessed.store(true, Ordering::Relaxed),
+            }
+            tracker.commit()?;
+        }
+        let sequence = tracker.applied_sequence();
         self.state.update(|state| state.sequence = state.sequence.max(sequence))
     }
 

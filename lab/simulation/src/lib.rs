@@ -25,5 +25,5 @@ mod world;
 
 pub use disk::{Disk, Fault, interleaved};
 pub use host::new_identity;
-pub use random::{explore, explore_growth, seeds};
-pub use world::{Peer, World};
+pub use random::{explore, explore_growth, explore_owner_rollback, seeds};
+pub use world::{Peer, Snapshot, World};

@@ -117,7 +117,25 @@ pub fn explore_growth() {
     explore_with(&[Action::Grow; 4]);
 }
 
+/// One random history that ends with the owner's device going back to an earlier moment of it.
+pub fn explore_owner_rollback() {
+    let (world, actions) = random_world(&[Action::Witness; 12]);
+    take_steps(&world, &actions, fastrand::usize(..STEPS / 2));
+    let snapshot = world.borrow().snapshot(None);
+    take_steps(&world, &actions, any(&[0, 1, 5, 50]));
+    let world = &mut *world.borrow_mut();
+    world.end_faults();
+    world.expect_rollback_to_be_noticed(&snapshot);
+}
+
 fn explore_with(more: &[Action]) {
+    let (world, actions) = random_world(more);
+    take_steps(&world, &actions, STEPS);
+    world.borrow_mut().finish();
+}
+
+/// A world with random limits, and the actions to draw from, which include `more`.
+fn random_world(more: &[Action]) -> (Rc<RefCell<World>>, Vec<Action>) {
     let limits = Limits {
         batch_bytes: any(&[8 << 10, 64 << 10, 8 << 20]),
         feed_bytes: any(&[16 << 10, 128 << 10, 64 << 20]),
@@ -141,18 +159,20 @@ fn explore_with(more: &[Action]) {
     let mut actions = WEIGHTS.map(weighted).concat();
     actions.extend([Action::Write, Action::Connect, Action::Step, Action::Exchange].repeat(8));
     actions.extend(more);
-    let shared = Rc::new(RefCell::new(world));
-    for _ in 0..STEPS {
-        let (action, peer, host) = (any(&actions), any(&PEERS), any(&HOSTS));
+    (Rc::new(RefCell::new(world)), actions)
+}
+
+fn take_steps(shared: &Rc<RefCell<World>>, actions: &[Action], steps: usize) {
+    for _ in 0..steps {
+        let (action, peer, host) = (any(actions), any(&PEERS), any(&HOSTS));
         trace!("{action:?}, peer {peer:?}, host {host:?}");
         match action {
-            Action::Commit => commit_amid_streams(&shared),
-            Action::ReadClaim => read_amid_commits(&shared, peer),
+            Action::Commit => commit_amid_streams(shared),
+            Action::ReadClaim => read_amid_commits(shared, peer),
             _ => shared.borrow_mut().act(action, peer, host),
         }
         shared.borrow_mut().restart_the_fallen();
     }
-    shared.borrow_mut().finish();
 }
 
 fn any<T: Copy>(choices: &[T]) -> T {
@@ -211,7 +231,7 @@ impl World {
             Action::SyncImage => {
                 let _ = owner.tracker().map(|it| it.sync_image().and_then(|()| it.record_sync()));
             }
-            Action::Witness => drop(owner.witness()),
+            Action::Witness => self.witness(),
             Action::Forget => {
                 PEERS.into_iter().filter(|it| Some(*it) != host).for_each(|it| self.disconnect(it));
                 let kept = host.map(|_| self.host(host).copy());
@@ -316,14 +336,19 @@ impl World {
         }
     }
 
-    /// Once the faults stop, everything must work, and one more crash must cost little.
-    fn finish(&mut self) {
+    /// Stops the faults, restarts the hosts that they have harmed, and ends any handoff.
+    fn end_faults(&mut self) {
         self.is_stormy = false;
         HOSTS.iter().for_each(|host| self.disk(*host).heal());
         HOSTS.into_iter().for_each(|host| self.mend(host));
         if self.handoff.is_some() {
             PEERS.into_iter().for_each(|peer| self.disconnect(peer));
         }
+    }
+
+    /// Once the faults stop, everything must work, and one more crash must cost little.
+    fn finish(&mut self) {
+        self.end_faults();
         assert!(self.flush(), "a sound disk flushes");
         assert!(self.edit(&self.guest.random_edit()), "a sound disk takes writes");
         PEERS.into_iter().for_each(|peer| self.converge(peer));

@@ -45,7 +45,6 @@ impl Stream {
     ) -> Result<Self, Error> {
         let (inbound, welcome) = Inbound::open(replica, 0)?;
         let outbound = Outbound::open(owner, replica.identity().copy, is_standby, &welcome, now);
-        assert!(!matches!(outbound, Err(Error::RolledBack(_))), "a sound owner is not accused");
         Ok(Self {
             outbound: outbound?,
             inbound,

@@ -1,6 +1,6 @@
 //! Random histories. `TIDEWATER_SEEDS=0..1000000` runs more of them.
 
-use tidewater_simulation::{explore, explore_growth, seeds};
+use tidewater_simulation::{explore, explore_growth, explore_owner_rollback, seeds};
 
 #[test]
 fn every_promise_holds_through_random_faults() {
@@ -10,4 +10,9 @@ fn every_promise_holds_through_random_faults() {
 #[test]
 fn a_disk_that_grows_amid_faults_keeps_every_promise() {
     seeds(0..1000, explore_growth);
+}
+
+#[test]
+fn an_owner_whose_device_is_reverted_to_any_moment_is_noticed() {
+    seeds(0..2000, explore_owner_rollback);
 }

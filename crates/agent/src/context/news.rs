@@ -14,6 +14,8 @@ pub(crate) struct Briefing {
     pub record: Arc<Record>,
     /// Where this host's copies have been seen. Only orders tell that.
     pub witnessed: Option<BTreeMap<CopyId, Position>>,
+    /// Whether the owner's copy is in [`tidewater_api::agent::Orders::monitored`].
+    pub is_owner_monitored: bool,
 }
 
 /// News of one disk comes by several ways, in any order. This keeps the newest.

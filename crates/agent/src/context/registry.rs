@@ -68,7 +68,12 @@ impl Context {
 
     fn brief(&self, Located { mark, record, peers }: Located) -> Briefing {
         self.note(mark, peers);
-        Briefing { generation: mark.generation, record: Arc::new(record), witnessed: None }
+        Briefing {
+            generation: mark.generation,
+            record: Arc::new(record),
+            witnessed: None,
+            is_owner_monitored: false,
+        }
     }
 }
 

@@ -4,16 +4,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_ownership::{Epoch, Event, Position, Record, Role, Standing};
+use tidewater_ownership::{Epoch, Event, Role, Standing};
 use tidewater_volume::{Volume, unblock};
 
-use super::state::{Copy, replicas};
+use super::startup::{self, Finding};
+use super::state::Copy;
 use super::{attachments, growth, handoff, outgoing, rebuild, standby};
 use crate::context::{Briefing, Context, News};
-use crate::greeting::{Answer, Wish, dial};
 
-/// How long a starting owner waits for a replica to say where it has got to.
-const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 const GROWTH_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a stopping copy waits for its guests' requests.
 const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
@@ -71,15 +69,12 @@ async fn obey(copy: &Arc<Copy>, briefing: &Briefing) {
     if growth::is_due(copy, record) {
         growth::grow(copy, record.size_bytes).await;
     }
-    if record.role(copy.id()) == Some(Role::Owner) && !copy.may_own() {
-        // Only orders name the witnesses, and they follow every change of the record.
-        let Some(witnessed) = &briefing.witnessed else { return };
-        let witnessed = witnessed.get(&copy.id()).copied().unwrap_or_default();
-        let seen = witnessed.max(probe(copy, record).await);
-        let position = copy.volume.durable_position();
-        if position < seen && !copy.may_own() {
-            tracing::error!(%position, %seen, "rolled back");
-            copy.handle(Event::RolledBack).await;
+    let is_live = copy.volume.memory().standing == Standing::Live;
+    if record.role(copy.id()) == Some(Role::Owner) && is_live && !copy.may_own() {
+        match startup::check(copy, briefing).await {
+            Finding::Current(grounds) => copy.volume.begin_restart(grounds),
+            Finding::RolledBack => drop(copy.handle(Event::RolledBack).await),
+            Finding::NeedsNewerOrders => return,
         }
     }
     copy.handle(Event::Saw(record.clone())).await;
@@ -94,21 +89,4 @@ async fn obey(copy: &Arc<Copy>, briefing: &Briefing) {
         outgoing::align(copy, record).await;
         handoff::align(copy, record);
     }
-}
-
-/// The furthest that any replica in reach has got.
-async fn probe(copy: &Arc<Copy>, record: &Record) -> Position {
-    let mut probes = tokio::task::JoinSet::new();
-    for holder in replicas(record) {
-        let (copy, holder) = (Arc::clone(copy), holder.clone());
-        probes.spawn(tokio::time::timeout(PROBE_PATIENCE, async move {
-            dial(&copy.context, &holder, &copy.greeting(&holder, Wish::Probe { from: copy.id() }))
-                .await
-        }));
-    }
-    let positions = probes.join_all().await.into_iter().filter_map(|answer| match answer {
-        Ok(Ok((_, Answer::Probe(position)))) => Some(position),
-        _ => None,
-    });
-    positions.max().unwrap_or_default()
 }

@@ -6,9 +6,11 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use tidewater_mirror::{Custodian, receive};
-use tidewater_ownership::{Action, Epoch, Event, MoveId, Record, Standing, Tally};
+use tidewater_ownership::{
+    Action, Epoch, Event, MoveId, Record, ReplicaAhead, RestartHistory, Standing, Tally,
+};
 use tidewater_transport::{Connection, Gathering, on_own_thread};
-use tidewater_volume::crash;
+use tidewater_volume::{crash, unblock};
 use tokio::sync::oneshot;
 use tracing::Instrument;
 
@@ -20,6 +22,7 @@ pub(crate) async fn take_stream(
     copy: Arc<Copy>,
     record: &Record,
     epoch: Epoch,
+    history: RestartHistory,
     mut connection: Connection,
 ) -> io::Result<()> {
     let mut custody = copy.custody.lock().await;
@@ -31,10 +34,32 @@ pub(crate) async fn take_stream(
         let memory = custody.memory();
         drop(custody);
         let is_fenced = epoch < memory.fence.max(memory.won) && memory.standing == Standing::Live;
-        let refusal = Answer::Refused("the copy can't take a stream now".into());
-        return answer(&mut connection, if is_fenced { &Answer::Fenced } else { &refusal }).await;
+        let held = copy.volume.furthest_heard();
+        let refusal = if !is_fenced {
+            Answer::Refused("the copy can't take a stream now".into())
+        } else if memory.won == Epoch::UNBORN && held.epoch > epoch.max(record.epoch) {
+            // The registry has gone back in time as well as the owner. Told only of the fence, the
+            // owner would claim epochs until it was past it, and its history would show no gap.
+            Answer::Ahead(ReplicaAhead { held, was_forced: false })
+        } else {
+            Answer::Fenced
+        };
+        return answer(&mut connection, &refusal).await;
     }
     copy.stop_intake().await;
+    let volume = Arc::clone(&copy.volume);
+    let refusal = match unblock(move || volume.admit_owner(history)).await {
+        Ok(Ok(())) => None,
+        Ok(Err(ahead)) => {
+            note_refusal(&copy, ahead);
+            Some(Answer::Ahead(ahead))
+        }
+        Err(error) => Some(Answer::Refused(format!("cannot store the disk's history: {error}"))),
+    };
+    if let Some(refusal) = refusal {
+        drop(custody);
+        return answer(&mut connection, &refusal).await;
+    }
 
     let stop = copy.stopped.child_token();
     let (receiver, stopped) = (Receiver(Arc::clone(&copy)), stop.clone());
@@ -59,6 +84,15 @@ pub(crate) async fn take_stream(
     let task = tokio::spawn(ended.instrument(copy.span()));
     *copy.intake.lock() = Some(Intake { epoch: proven, stop, task });
     Ok(())
+}
+
+/// Has the next report say that this replica is ahead of its owner. The owner keeps calling, so the
+/// finding need not be stored.
+fn note_refusal(copy: &Copy, ahead: ReplicaAhead) {
+    if copy.ahead_of_owner.lock().replace(ahead) != Some(ahead) {
+        copy.span().in_scope(|| tracing::error!("refusing the owner's stream: {ahead}"));
+        copy.context.report_due.notify_one();
+    }
 }
 
 struct Receiver(Arc<Copy>);

@@ -3,6 +3,7 @@
 //! [`custody`] carries out what the ownership state machine decides. The other modules are what
 //! raises its events: [`follower`] for the record, [`handoff`] and [`outgoing`] on an owner,
 //! [`intake`] on a replica, and [`standby`] and [`rebuild`] on both ends of a sync standby.
+//! [`startup`] checks that an owner was not rolled back, before it may claim an epoch.
 
 mod attachments;
 mod custody;
@@ -13,6 +14,7 @@ mod intake;
 mod outgoing;
 mod rebuild;
 mod standby;
+mod startup;
 mod state;
 mod status;
 mod waiting;

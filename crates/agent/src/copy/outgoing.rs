@@ -105,6 +105,8 @@ impl Sender {
                 let event = match error {
                     // Only a new epoch gets past a fence. Asking for one also finds out who has won.
                     Error::Fenced => Some(Event::StandbyLost),
+                    // An operator has accepted the loss. The controller has the replica kept.
+                    Error::RolledBack(ahead) if ahead.was_forced => None,
                     Error::RolledBack(_) => Some(Event::RolledBack),
                     Error::Io(_) | Error::Peer(_) => None,
                 };
@@ -118,13 +120,18 @@ impl Sender {
 
     async fn send(&self) -> Result<(), Error> {
         let Self { copy, to, .. } = self;
-        let wish = Wish::Mirror { from: copy.id(), epoch: copy.volume.memory().won };
+        let epoch = copy.volume.memory().won;
+        let wish = Wish::Mirror { from: copy.id(), epoch, history: copy.volume.restart_history() };
         let greeting = copy.greeting(to, wish);
         let Some(dialled) = self.stop.run_until_cancelled(dial(&copy.context, to, &greeting)).await
         else {
             return Ok(());
         };
-        let (connection, Answer::Mirror) = dialled? else { return Err(Error::Fenced) };
+        let connection = match dialled? {
+            (connection, Answer::Mirror) => connection,
+            (_, Answer::Ahead(ahead)) => return Err(ahead.into()),
+            _ => return Err(Error::Fenced),
+        };
         let (mirror, stop) = (Arc::clone(&self.mirror), self.stop.clone());
         let route = SocketRoute::new(&connection, copy.context.config.uplink.is_some());
         let revoked = copy.context.security.revoked(connection.peer());

@@ -47,7 +47,8 @@ pub(crate) async fn lend_point(
         let refusal = Answer::Refused("the standby can't vouch for its point".into());
         return answer(&mut connection, &refusal).await;
     };
-    let offer = Answer::Fetch { point: frozen.point(), size_bytes: frozen.size_bytes() };
+    let history = copy.volume.restart_history();
+    let offer = Answer::Fetch { point: frozen.point(), size_bytes: frozen.size_bytes(), history };
     let stop = copy.stopped.child_token();
     let (stopped, revoked) = (stop.clone(), copy.context.security.revoked(connection.peer()));
     let running = on_own_thread("lend", connection, async move |mut connection| {
@@ -95,7 +96,7 @@ pub(super) async fn rebuild_if_asked(copy: Arc<Copy>) {
 async fn fetch(copy: &Copy, standby: &Holder, epoch: Epoch) -> io::Result<()> {
     let greeting = copy.greeting(standby, Wish::Fetch { from: copy.id(), epoch });
     let (connection, answer) = dial(&copy.context, standby, &greeting).await?;
-    let Answer::Fetch { point, size_bytes } = answer else { return Err(senseless()) };
+    let Answer::Fetch { point, size_bytes, history } = answer else { return Err(senseless()) };
     if size_bytes != copy.volume.size_bytes() || point.position.epoch != epoch {
         return Err(io::Error::other("its point is of another size or epoch"));
     }
@@ -104,6 +105,7 @@ async fn fetch(copy: &Copy, standby: &Holder, epoch: Epoch) -> io::Result<()> {
     // Drops what an earlier try brought.
     on(volume, move |it| {
         it.replica().settle()?;
+        it.admit_owner(history)?.map_err(io::Error::other)?;
         it.replica().apply(Edit::Zero { offset: 0, length: size_bytes })
     })
     .await?;

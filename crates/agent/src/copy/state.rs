@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use tidewater_mirror::{Heir, Mirror};
-use tidewater_ownership::{CopyId, Custody, Epoch, Holder, MoveId, Record, Tally};
+use tidewater_ownership::{CopyId, Custody, Epoch, Holder, MoveId, Record, ReplicaAhead, Tally};
 use tidewater_volume::Volume;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -43,6 +43,8 @@ pub(crate) struct Copy {
     /// When the last frame came, while a stream is open.
     pub(super) heard_at: Mutex<Option<Instant>>,
     pub(super) bytes_received: AtomicU64,
+    /// Set once this replica has refused an owner that lacks writes which the replica holds.
+    pub(super) ahead_of_owner: Mutex<Option<ReplicaAhead>>,
 }
 
 /// How a copy stands to its disk's guests.
@@ -114,6 +116,7 @@ impl Copy {
             intake: None.into(),
             heard_at: None.into(),
             bytes_received: 0.into(),
+            ahead_of_owner: None.into(),
         }
     }
 

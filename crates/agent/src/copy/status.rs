@@ -66,6 +66,7 @@ impl Copy {
             attachments: volume.gate().enforced_attachments(),
             cannot_open: false,
             last_heard: self.news.reign().filter(|it| it.epoch != memory.won),
+            ahead_of_owner: *self.ahead_of_owner.lock(),
             waiting: self.current_wait(),
             error: volume
                 .image()

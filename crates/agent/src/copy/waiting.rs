@@ -35,7 +35,6 @@ impl Copy {
     ///
     /// An operator's word ends only this wait. A later wait, which may have another reason, needs
     /// a word of its own.
-    #[allow(dead_code)]
     pub(crate) async fn wait_for_peers<T>(
         &self,
         shown: OwnerWait,

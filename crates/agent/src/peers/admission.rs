@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_ownership::{Epoch, Record, Requester, Role};
+use tidewater_ownership::{Epoch, Record, Requester, RestartHistory, Role};
 use tidewater_transport::{Connection, Identity, Voucher};
 use tokio::time::timeout;
 
@@ -24,7 +24,7 @@ pub(super) struct Doorman {
 
 /// What a peer has been found to have a right to.
 pub(super) enum Grant {
-    Stream { copy: Arc<Copy>, record: Arc<Record>, epoch: Epoch },
+    Stream { copy: Arc<Copy>, record: Arc<Record>, epoch: Epoch, history: RestartHistory },
     Forward { copy: Arc<Copy>, session: Session, attempt: u64 },
     Fetch { copy: Arc<Copy>, epoch: Epoch },
 }
@@ -75,7 +75,7 @@ impl Doorman {
                 let refusal = Answer::Forbidden("the record asks for no such rebuilding".into());
                 return is_due(&record).then_some(Grant::Fetch { copy, epoch }).ok_or(refusal);
             }
-            Wish::Mirror { from, epoch } => (from, epoch),
+            Wish::Mirror { from, epoch, .. } => (from, epoch),
             Wish::Probe { from } => (from, Epoch::UNBORN),
         };
         let is_known = |record: &Record| is_owner(peer, from, record) && record.epoch >= epoch;
@@ -87,7 +87,10 @@ impl Doorman {
             _ if !is_owner => Answer::Forbidden("only the disk's owner may".into()),
             Wish::Probe { .. } => Answer::Probe(copy.volume.furthest_heard()),
             _ if !is_replica => Answer::Refused("the copy is no longer wanted".into()),
-            _ => return Ok(Grant::Stream { copy, record, epoch }),
+            Wish::Mirror { ref history, .. } => {
+                return Ok(Grant::Stream { copy, record, epoch, history: history.clone() });
+            }
+            Wish::Forward { .. } | Wish::Fetch { .. } => unreachable!("judged above"),
         })
     }
 

@@ -25,8 +25,8 @@ pub(crate) async fn serve(listener: Listener, host: Arc<Host>) {
         tokio::spawn(async move {
             let served = async {
                 match admitted.await? {
-                    Some((connection, Grant::Stream { copy, record, epoch })) => {
-                        copy::take_stream(copy, &record, epoch, connection).await
+                    Some((connection, Grant::Stream { copy, record, epoch, history })) => {
+                        copy::take_stream(copy, &record, epoch, history, connection).await
                     }
                     Some((connection, Grant::Forward { copy, session, attempt })) => {
                         sessions.forward(connection, copy, session, attempt).await

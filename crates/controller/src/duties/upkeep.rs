@@ -3,10 +3,10 @@
 
 use jiff::Timestamp;
 use tidewater_api::EvacuationState;
-use tidewater_ownership::{Change, DiskId, Move, Record};
+use tidewater_ownership::{Change, DiskId, Holder, KeepReason, Move, Record, Role};
 
 use crate::store::{Edit, EvacuationEntry, HostEntry, Versioned};
-use crate::view::{Cluster, new_holder};
+use crate::view::{Cluster, keep, new_holder};
 
 const PROMOTION_STALL_SECONDS: f64 = 30.0;
 
@@ -39,6 +39,7 @@ pub(super) fn edits(cluster: &Cluster, stillborn: &[(DiskId, String)]) -> Vec<Ed
             edits.extend(cluster.revise(record, &[Change::Fail { id: job.id, reason }]));
         }
     }
+    edits.extend(keep_replicas_ahead(cluster));
     for record in catalog.records(&catalog.index.rehoming) {
         let replacement = record.standby.as_ref().and_then(|it| it.replacement.as_ref());
         if let Some(ready) = replacement.filter(|it| cluster.is_caught_up(record, it)) {
@@ -55,6 +56,29 @@ pub(super) fn edits(cluster: &Cluster, stillborn: &[(DiskId, String)]) -> Vec<Ed
             edits.extend(conclusion(cluster, evacuation));
         }
         edits.extend(cordons);
+    }
+    edits
+}
+
+/// Sets aside each replica that is ahead of an owner which an operator forced to start, so that a new
+/// replica can take its part. If nobody forced it, the owner stops instead, and the replica stays.
+fn keep_replicas_ahead(cluster: &Cluster) -> Vec<Edit> {
+    let mut edits = Vec::new();
+    for (host, presence) in &cluster.fleet.hosts {
+        for report in presence.troubled.iter().filter_map(|copy| presence.copies.get(copy)) {
+            let Some(ahead) = report.ahead_of_owner.filter(|ahead| ahead.was_forced) else {
+                continue;
+            };
+            let Some(record) = cluster.catalog.disks.get(&report.disk) else { continue };
+            let holder = Holder { host: host.clone(), copy: report.copy };
+            let is_replica = record.copies().any(|(named, role)| {
+                *named == holder && matches!(role, Role::Standby | Role::Incoming)
+            });
+            if is_replica {
+                let change = keep(&holder, ahead.held.epoch, KeepReason::AheadOfOwner);
+                edits.extend(cluster.revise(record, &[change]));
+            }
+        }
     }
     edits
 }

@@ -48,6 +48,8 @@ pub(crate) struct Fleet {
     /// The standbys that have yet to get a point, and their disks.
     pub seeding: HashMap<CopyId, DiskId>,
     pub witnessed: HashMap<CopyId, Position>,
+    /// A time at which each copy was at work, as an owner that serves or as a replica.
+    at_work: HashMap<CopyId, Seconds>,
     pub errands: HashMap<HostName, BTreeMap<u64, PendingErrand>>,
     /// Why the latest disks that could not be made were deleted.
     stillbirths: VecDeque<(DiskId, String)>,
@@ -130,6 +132,7 @@ impl Fleet {
             lags: HashMap::new(),
             seeding: HashMap::new(),
             witnessed: HashMap::new(),
+            at_work: HashMap::new(),
             errands: HashMap::new(),
             stillbirths: VecDeque::new(),
             grants: HashMap::new(),
@@ -215,6 +218,7 @@ impl Fleet {
         let stillborn = presence.troubled.iter().any(|copy| {
             presence.copies.get(copy).is_some_and(|it| catalog.index.unborn.contains(&it.disk))
         });
+        self.note_copies_at_work(catalog, host, &presence);
         self.hear_standbys(catalog, host, &presence);
         self.hear_lag_bounds(catalog, host, &presence, lag_bounds);
         self.hear_moves(catalog, host, &presence);
@@ -250,6 +254,34 @@ impl Fleet {
                 Some(Role::Retired | Role::Discarded) | None => {}
             }
         }
+    }
+
+    /// An owner that has yet to serve does not count, since it may have just been rolled back.
+    fn note_copies_at_work(&mut self, catalog: &Catalog, host: &HostName, presence: &Presence) {
+        let Some(measured) = presence.measured else { return };
+        for report in presence.copies.values() {
+            if self.at_work.get(&report.copy).is_some_and(|heard| *heard >= self.listening_since) {
+                continue;
+            }
+            let Some(record) = catalog.disks.get(&report.disk) else { continue };
+            let is_at_work = record.copies().any(|(holder, role)| {
+                let is_working = matches!(
+                    (role, report.state),
+                    (Role::Owner, CopyState::Serving)
+                        | (Role::Standby | Role::Incoming, CopyState::Replica)
+                );
+                holder.copy == report.copy && holder.host == *host && is_working
+            });
+            if is_at_work {
+                self.at_work.insert(report.copy, measured);
+            }
+        }
+    }
+
+    /// Whether this leader has heard `copy` at work, and has been listening without a pause since.
+    pub(crate) fn has_monitored(&self, copy: CopyId) -> bool {
+        let is_awake = self.now() - self.last_awake <= FRESH_SECONDS;
+        is_awake && self.at_work.get(&copy).is_some_and(|heard| *heard >= self.listening_since)
     }
 
     /// The destination's count stands in for that of a source which is out of reach.
@@ -367,6 +399,7 @@ impl Fleet {
             }
             if role.is_none() {
                 self.witnessed.remove(&holder.copy);
+                self.at_work.remove(&holder.copy);
             }
         }
     }

@@ -54,6 +54,7 @@ impl Presence {
         let troubled = copies.values().filter(|copy| {
             copy.error.is_some()
                 || copy.waiting.is_some()
+                || copy.ahead_of_owner.is_some()
                 || matches!(copy.state, CopyState::Quarantined | CopyState::Missing)
         });
         Self {

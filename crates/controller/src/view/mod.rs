@@ -17,6 +17,7 @@ mod standbys;
 mod testimony;
 mod verdicts;
 
+pub(crate) use kept::keep;
 pub(crate) use promotion::PromotionObstacle;
 pub(crate) use revise::{GIVE_UP_SECONDS, new_holder, new_move};
 pub(crate) use testimony::Credit;

@@ -21,6 +21,10 @@ impl Cluster {
             mark: self.catalog.mark(),
             rack_grant: self.rack_grant(host, peers.keys()),
             witnessed: self.witnessed_on(host),
+            monitored: (records.iter().map(|record| &record.owner))
+                .filter(|owner| owner.host == *host && self.fleet.has_monitored(owner.copy))
+                .map(|owner| owner.copy)
+                .collect(),
             errands: errands.map(|(id, pending)| (*id, pending.errand.clone())).collect(),
             revoked: self.catalog.revocations.values().map(|it| it.value.clone()).collect(),
             deleted: deleted.collect(),

@@ -310,6 +310,7 @@ fn new_copy(record: &Record, copy: CopyId, role: Role) -> CopyReport {
         cannot_open: false,
         last_heard: None,
         waiting: None,
+        ahead_of_owner: None,
         point_taken_at: (role == Role::Standby)
             .then(|| jiff::Timestamp::now().as_millisecond().unsigned_abs()),
         error: None,

@@ -14,7 +14,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_ownership::{CopyId, Position};
+use tidewater_ownership::{CopyId, ReplicaAhead};
 use tidewater_volume::{
     Backlog, COUNT_MAX, Checkpoint, Claim, Ledger, Progress, Runs, Tracker, View, Volume,
 };
@@ -45,8 +45,8 @@ pub enum Error {
     Io(#[from] io::Error),
     #[error("the peer has fenced this owner's epoch")]
     Fenced,
-    #[error("the peer has been at {0}, which this copy has lost: its directory was rolled back")]
-    RolledBack(Position),
+    #[error(transparent)]
+    RolledBack(#[from] ReplicaAhead),
     #[error("{0}")]
     Peer(String),
 }
@@ -123,12 +123,6 @@ impl Outbound {
     ) -> Result<Self, Error> {
         let known = volume.tracker().and_then(|tracker| tracker.view(peer));
         let ledger = known.as_ref().map(|view| view.backlog().ledger());
-        let restart = ledger.and_then(|ledger| ledger.restarted_at);
-        let heard =
-            welcome.durable.max(welcome.checkpoint.map(|it| it.position).unwrap_or_default());
-        if restart.is_some_and(|at| heard.epoch == at.epoch && heard > at) {
-            return Err(Error::RolledBack(heard));
-        }
         let shared =
             welcome.checkpoint.filter(|theirs| theirs.number < COUNT_MAX).filter(|theirs| {
                 ledger.is_some_and(|ours| {
@@ -150,7 +144,6 @@ impl Outbound {
 
         let mut backlog = view.backlog();
         backlog.rewind();
-        backlog.vouch();
         let uncounted = welcome.bytes_received.saturating_sub(backlog.ledger().bytes_sent);
         backlog.count_sent(uncounted);
         let Ledger { lineage, bytes_sent, .. } = backlog.ledger();

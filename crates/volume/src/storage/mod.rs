@@ -108,6 +108,27 @@ pub trait File: Debug + Send + Sync {
     fn evict(&self, _bytes: Range<u64>) {}
 }
 
+/// A time that the file system keeps for a file, as seconds and nanoseconds. Such times are only
+/// ever compared for equality, so it does not matter whether the clock was right.
+pub type FileTime = (i64, u32);
+
+/// The facts about a file that no program can set, and that therefore a copy of it does not share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Metadata {
+    /// The device that holds the file. The number may differ after a reboot.
+    pub device: (u32, u32),
+    /// The number of the file's inode.
+    pub inode: u64,
+    /// When the inode was made, or zero if the file system does not keep that.
+    pub created: FileTime,
+    /// When the file's content or attributes last changed.
+    pub changed: FileTime,
+    /// Whether that last change was a write. Programs that restore a file set its times afterwards.
+    pub was_last_written: bool,
+    /// Whether the file system can go back to a snapshot, with all of these facts, while mounted.
+    pub can_revert_while_mounted: bool,
+}
+
 pub trait Directory: Debug + Send + Sync {
     /// Opens a file in the directory, or an imported image by its absolute path.
     fn open(&self, name: &Path) -> io::Result<Option<Arc<dyn File>>>;
@@ -137,6 +158,11 @@ pub trait Directory: Debug + Send + Sync {
     /// The same number only for as long as unsynced writes to `name` are sure to be kept.
     /// `None` if that can't be told.
     fn cache_identity(&self, name: &Path) -> Option<u64>;
+
+    /// What the file system says about the life of the file `name`. `None` if it can't be told.
+    fn metadata(&self, _name: &Path) -> Option<Metadata> {
+        None
+    }
 
     /// For a file of records. A guest that could predict it could write data that passes for one.
     fn salt(&self) -> io::Result<u64> {

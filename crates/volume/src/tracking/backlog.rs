@@ -35,15 +35,15 @@ pub struct Ledger {
     pub compare: bool,
     pub passes: u64,
     pub bytes_sent: u64,
-    /// Where this copy was when it restarted, until the peer has been found not to be past that.
-    pub restarted_at: Option<Position>,
+    /// Earlier versions noted a restart here. It is ignored, but the intent log's format has it.
+    pub unused: Option<Position>,
 }
 
 impl Ledger {
     /// For a peer of which nothing is known.
     pub fn new(peer: CopyId, lineage: u64, compare: bool) -> Self {
         let (settled, horizon, passes, bytes_sent) = (0, 0, 1, 0);
-        Self { peer, lineage, settled, horizon, compare, passes, bytes_sent, restarted_at: None }
+        Self { peer, lineage, settled, horizon, compare, passes, bytes_sent, unused: None }
     }
 }
 
@@ -75,6 +75,9 @@ pub struct Backlog {
     /// Taken or fed since the last cut.
     sent: RangeSet,
     cuts: VecDeque<Cut>,
+    /// An empty batch has moved the position on since the last cut. Only a checkpoint tells a move's
+    /// destination of that.
+    has_uncut_position: bool,
     /// Present while writes are mirrored instead of marked.
     feed: Option<Feed>,
     feed_bytes_max: u64,
@@ -105,6 +108,7 @@ impl Backlog {
             dirty,
             sent: RangeSet::default(),
             cuts: VecDeque::new(),
+            has_uncut_position: false,
             feed: None,
             feed_bytes_max: limits.feed_bytes,
             slice_blocks: limits.slice_blocks,
@@ -163,7 +167,7 @@ impl Backlog {
 
     /// Whether there is anything for a new checkpoint to cover.
     pub fn needs_cut(&self) -> bool {
-        !self.sent.is_empty()
+        !self.sent.is_empty() || self.has_uncut_position
     }
 
     pub fn sequence(&self) -> u64 {
@@ -270,6 +274,7 @@ impl Backlog {
     /// Closes the interval since the last checkpoint, as checkpoint `number`.
     pub fn cut(&mut self, number: u64) {
         self.expect_feed_taken();
+        self.has_uncut_position = false;
         let blocks = std::mem::take(&mut self.sent);
         self.cuts.push_back(Cut { number, blocks, frontier: self.frontier });
     }
@@ -293,11 +298,6 @@ impl Backlog {
         self.blocks = blocks;
     }
 
-    /// The peer has been found not to be ahead of this copy.
-    pub fn vouch(&mut self) {
-        self.ledger.restarted_at = None;
-    }
-
     pub(crate) fn begin(&mut self, sequence: u64) {
         self.begun = sequence;
     }
@@ -305,6 +305,7 @@ impl Backlog {
     /// Call once the batch is in the image.
     pub(crate) fn record(&mut self, edits: &[Edit], applied: (u64, u64)) {
         (self.applied, self.quiet_claims) = (applied, 0);
+        self.has_uncut_position |= edits.is_empty();
         for edit in edits {
             let Some(blocks) = overlap(&edit.blocks(), &(0..self.frontier)) else { continue };
             if self.frontier < self.blocks {

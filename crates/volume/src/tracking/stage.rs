@@ -46,6 +46,8 @@ pub(crate) struct Batch {
     trims: Vec<Range<u64>>,
     /// The claims on the reserve for those of its writes whose blocks may not be allocated.
     pledges: Vec<Pledge>,
+    /// It must be committed even if it gets no edit, so that the sequence rises.
+    is_required: bool,
 }
 
 impl Drop for Batch {
@@ -85,7 +87,13 @@ impl Batch {
             weight: 0,
             trims: Vec::new(),
             pledges: Vec::new(),
+            is_required: false,
         }
+    }
+
+    /// Whether there is any reason to commit it.
+    fn is_pending(&self) -> bool {
+        !self.edits.is_empty() || self.is_required
     }
 
     /// As much of batch `sequence` as its file still has.
@@ -181,6 +189,14 @@ impl Stage {
         self.open_bytes = open_bytes;
     }
 
+    /// Has the open batch committed even if it gets no edit.
+    pub(crate) fn require_open_batch(&mut self) {
+        if !self.open.is_pending() {
+            self.open.since = Instant::now();
+            self.open.is_required = true;
+        }
+    }
+
     /// Whether the open batch should be committed now, so that the guest never finds it full.
     pub(crate) fn is_filling(&self) -> bool {
         self.open_bytes >= self.batch_bytes_max / 16
@@ -188,7 +204,7 @@ impl Stage {
 
     /// The oldest batch that is not in the image. It takes no more edits.
     pub(crate) fn seal(&mut self) -> Option<Arc<Batch>> {
-        if self.sealed.is_none() && !self.open.edits.is_empty() {
+        if self.sealed.is_none() && self.open.is_pending() {
             let next = self.open.sequence + 1;
             self.open_bytes = 0;
             self.sealed = Some(Arc::new(std::mem::replace(&mut self.open, Batch::new(next))));
@@ -202,12 +218,12 @@ impl Stage {
 
     /// The sequence that will hold the newest edit.
     pub(crate) fn newest_sequence(&self) -> u64 {
-        self.open.sequence - u64::from(self.open.edits.is_empty())
+        self.open.sequence - u64::from(!self.open.is_pending())
     }
 
     /// When the oldest edit that is not in the image came.
     pub(crate) fn waiting_since(&self) -> Option<Instant> {
-        self.batches().find(|batch| !batch.edits.is_empty()).map(|batch| batch.since)
+        self.batches().find(|batch| batch.is_pending()).map(|batch| batch.since)
     }
 
     /// Whether a trim that is not in the image yet touches `bytes`.

@@ -40,6 +40,7 @@ mod package;
 mod patience;
 mod registries;
 mod resizing;
+mod rollbacks;
 mod security;
 mod stage;
 mod standbys;

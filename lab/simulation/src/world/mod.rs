@@ -1,5 +1,6 @@
 //! An owner, a move's destination and a standby, and what each step of theirs must uphold.
 
+mod rollback;
 mod space;
 mod succession;
 
@@ -15,6 +16,7 @@ use tidewater_ownership::{CopyId, Epoch, Position, Requester};
 use tidewater_volume::storage::{Directory, Limits};
 use tidewater_volume::{BLOCK_BYTES, Edit, Runs, Staged, Volume};
 
+pub use self::rollback::Snapshot;
 use self::succession::Handoff;
 use crate::disk::{Disk, Fault, IMAGE, index};
 use crate::guest::{Guest, Stamps, expect_equal, stamped, stamps_of};
@@ -141,6 +143,19 @@ impl World {
         is_flushed
     }
 
+    /// Raises the owner's position, as its agent does before a report.
+    pub fn witness(&mut self) {
+        // The simulation otherwise leaves the gate open in a handoff, so that it can check reads.
+        let volume = &self.owner.volume;
+        if self.handoff.is_some() {
+            volume.gate().close();
+        }
+        // An error is a fault's doing, and the next call tries again.
+        let _ = volume.witness();
+        volume.gate().open();
+        self.note_position();
+    }
+
     /// Reads the whole disk, as the guest would.
     pub fn read(&mut self) {
         if !self.owner.disk.is_down() {
@@ -152,6 +167,10 @@ impl World {
     pub fn connect(&mut self, peer: Peer) {
         if self.streams[peer as usize].is_none() && self.is_up(peer) {
             let replica = &self.peers[peer as usize].volume;
+            let Ok(admitted) = replica.admit_owner(self.owner.volume.restart_history()) else {
+                return;
+            };
+            assert_eq!(admitted, Ok(()), "a sound owner is not accused");
             let stream = Stream::open(&self.owner.volume, replica, peer == Peer::Standby, self.now);
             self.streams[peer as usize] = stream.ok();
             self.note_position();
@@ -179,6 +198,16 @@ impl World {
 
     /// Lets a second pass, and everything that was due or under way on a stream finish.
     pub fn exchange(&mut self, peer: Peer) {
+        self.deliver(peer);
+        let now = self.now;
+        self.on_stream(peer, |stream| {
+            stream.hear(usize::MAX, now);
+            stream.settle()
+        });
+    }
+
+    /// Like [`World::exchange`], but the peer's replies stay on their way.
+    pub fn deliver(&mut self, peer: Peer) {
         self.now += Duration::from_secs(1);
         let now = self.now;
         self.obey(peer);
@@ -190,11 +219,7 @@ impl World {
         while self.is_up(peer) && self.stream(peer).is_some_and(Stream::has_frames) {
             self.receive(peer);
         }
-        self.on_stream(peer, |stream| {
-            stream.save()?;
-            stream.hear(usize::MAX, now);
-            stream.settle()
-        });
+        self.on_stream(peer, Stream::save);
     }
 
     /// With no more faults, a peer must come to lack nothing.

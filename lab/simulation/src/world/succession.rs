@@ -3,7 +3,7 @@
 use std::io;
 
 use tidewater_mirror::{Cutover, Heir, bequest};
-use tidewater_ownership::{CopyId, Epoch, Memory, MoveId, Tally};
+use tidewater_ownership::{CopyId, Epoch, Memory, MoveId, StartGrounds, Tally};
 use tidewater_volume::Volume;
 
 use super::{Peer, World, new_copy};
@@ -19,7 +19,7 @@ pub(crate) struct Handoff {
 }
 
 /// What a copy does on winning `epoch`.
-fn take_over(volume: &Volume, epoch: Epoch) -> io::Result<()> {
+pub(super) fn take_over(volume: &Volume, epoch: Epoch) -> io::Result<()> {
     volume.replica().resign()?;
     volume.remember(Memory { won: epoch, asked: epoch, ..volume.memory() })?;
     volume.gate().open();
@@ -109,6 +109,7 @@ impl World {
         let epoch = &mut self.epoch;
         let losses = self.owner.restart(self.is_stormy, |volume| {
             *epoch = epoch.next();
+            volume.begin_restart(StartGrounds::Presumed);
             take_over(volume, *epoch)
         });
         self.guest.restarted(self.owners_disk(), losses.lost_cache, losses.admits_loss);

@@ -17,10 +17,13 @@ use rustix::fs::{AtFlags, StatxFlags};
 
 use self::file::LocalFile;
 pub use self::imported::{ImportedFile, OtherUsers};
-use super::{Directory, File};
+use super::{Directory, File, Metadata};
 
 /// `STATX_MNT_ID_UNIQUE`: a mount's number, never reused until the next boot. Linux 6.8 has it.
 const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
+
+/// The type that `statfs` gives for ZFS, whose `zfs rollback` works on a mounted file system.
+const ZFS_MAGIC: rustix::fs::FsWord = 0x2fc1_2fc1;
 
 #[derive(Debug)]
 pub struct LocalDirectory(pub PathBuf);
@@ -79,6 +82,22 @@ impl Directory for LocalDirectory {
 
     fn shares_space_with(&self, name: &Path) -> io::Result<bool> {
         Ok(rustix::fs::stat(&self.0)?.st_dev == rustix::fs::stat(self.0.join(name))?.st_dev)
+    }
+
+    fn metadata(&self, name: &Path) -> Option<Metadata> {
+        let path = self.0.join(name);
+        let wanted = StatxFlags::BASIC_STATS | StatxFlags::BTIME;
+        let file = rustix::fs::statx(rustix::fs::CWD, &path, AtFlags::empty(), wanted).ok()?;
+        let [created, changed, modified] = [file.stx_btime, file.stx_ctime, file.stx_mtime]
+            .map(|time| (time.tv_sec, time.tv_nsec));
+        Some(Metadata {
+            device: (file.stx_dev_major, file.stx_dev_minor),
+            inode: file.stx_ino,
+            created,
+            changed,
+            was_last_written: changed == modified,
+            can_revert_while_mounted: rustix::fs::statfs(&path).ok()?.f_type == ZFS_MAGIC,
+        })
     }
 
     /// A file system loses its cache only by being unmounted or by a reboot, and a file that was

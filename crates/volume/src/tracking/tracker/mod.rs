@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 use tidewater_bitmap::Bitmap;
-use tidewater_ownership::{CopyId, Position};
+use tidewater_ownership::{CopyId, FileEvidence, Position};
 
 use self::admission::Admission;
 use super::backlog::{Backlog, Ledger};
@@ -91,15 +91,12 @@ impl Tracker {
         state: &Arc<StateFile>,
         image: &Arc<Image>,
         brake: &Arc<Brake>,
+        files: FileEvidence,
     ) -> io::Result<Option<Arc<Self>>> {
         let Some(salt) = state.get().intents else { return Ok(None) };
         match recover(&**directory, image, salt, state.get().sequence) {
-            Ok(mut recovered) => {
+            Ok(recovered) => {
                 state.update(|state| state.sequence = recovered.sequence)?;
-                let position = state.get().position();
-                for (ledger, _) in recovered.views.values_mut() {
-                    ledger.restarted_at.get_or_insert(position);
-                }
                 match Self::start(directory, state, image, brake, recovered, true) {
                     // The image is durable and has every write, so the copy can serve untracked.
                     Err(error) if is_out_of_space(&error) => {
@@ -113,9 +110,12 @@ impl Tracker {
             }
             Err(error) if is_corrupt(&error) => {
                 tracing::error!(%error, "change tracking is lost; peers will be compared by hash");
+                // Files that were copied while in use may not fit together. They may also be old,
+                // which a leap would hide from every witness.
+                let leap = if files == FileEvidence::Replaced { 0 } else { SEQUENCE_LEAP };
                 state.update(|state| {
                     state.intents = None;
-                    state.sequence = state.sequence.saturating_add(SEQUENCE_LEAP);
+                    state.sequence = state.sequence.saturating_add(leap);
                     state.cache = Cache::Lost;
                 })?;
                 Ok(None)
@@ -247,6 +247,16 @@ impl Tracker {
     pub(crate) fn staged_in(&self, bytes: &Range<u64>) -> (Option<u64>, Vec<Edit>) {
         let front = self.front.lock();
         ((!front.halted).then_some(front.applied), front.stage.edits_in(bytes))
+    }
+
+    /// Makes sure that there will be a batch after `sequence`, which must have been committed. If the
+    /// guest has not written since, that batch is empty, and only moves the disk's position on.
+    pub(crate) fn require_batch_after(&self, sequence: u64) {
+        let mut front = self.front.lock();
+        if front.stage.newest_sequence() <= sequence {
+            front.stage.require_open_batch();
+            self.commit_due.notify_one();
+        }
     }
 
     /// Somebody is waiting for what is staged.

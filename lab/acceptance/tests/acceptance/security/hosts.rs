@@ -118,7 +118,10 @@ fn only_the_owner_writes_to_a_replica_and_nobody_to_the_owner() -> Result<()> {
                 let record = rogue.record("db").await?;
                 let (from, epoch) = (record.owner.copy, record.epoch);
                 for (holder, _) in record.copies() {
-                    for wish in [Wish::Mirror { from, epoch }, Wish::Probe { from }] {
+                    for wish in [
+                        Wish::Mirror { from, epoch, history: Default::default() },
+                        Wish::Probe { from },
+                    ] {
                         let (_, answer) = rogue.ask(&record, holder, wish).await?;
                         ensure!(
                             matches!(answer, Answer::Forbidden(_) | Answer::Fenced),
@@ -149,7 +152,11 @@ fn an_owner_that_overstates_its_epoch_is_fenced_all_the_same() -> Result<()> {
         })?;
         speak(async {
             let standby = record.standby_holders().next().context("no standby")?;
-            let wish = Wish::Mirror { from: record.owner.copy, epoch: Epoch(u64::MAX) };
+            let wish = Wish::Mirror {
+                from: record.owner.copy,
+                epoch: Epoch(u64::MAX),
+                history: Default::default(),
+            };
             let (mut stream, _) = ash.ask(&record, standby, wish).await?;
             let (replies, frames) = tokio::io::split(&mut stream);
             let mut replies = FrameReader::new(replies, FRAME_BYTES_MAX);

@@ -53,6 +53,7 @@ fn pretended_copy(record: &Record, disk: DiskId, copy: CopyId) -> CopyReport {
         cannot_open: false,
         last_heard: None,
         waiting: None,
+        ahead_of_owner: None,
         disk,
         name: record.name.clone(),
         copy,

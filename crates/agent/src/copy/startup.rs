@@ -1,0 +1,137 @@
+//! Checks that a starting owner was not rolled back, before it may claim an epoch.
+//!
+//! The owner compares its position with the one that the controller has witnessed, and asks each
+//! replica for its own. [`StartEvidence`] decides how long it waits for a replica that is silent.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tidewater_api::OwnerWait;
+use tidewater_ownership::{
+    FileEvidence, Holder, Position, Record, ReplicaWait, StartEvidence, StartGrounds,
+};
+use tokio::time::timeout;
+
+use super::state::{Copy, replicas};
+use super::waiting::Overruled;
+use crate::context::{Backoff, Briefing};
+use crate::greeting::{Answer, Wish, dial};
+
+/// A wait is reported once it has lasted this long. That is twice the shortest
+/// [`ReplicaWait::AtMost`], so an ordinary restart with a dead replica raises no alert.
+const UNREPORTED_WAIT: Duration = Duration::from_secs(2);
+/// The longest pause between two calls to a silent replica. It is the same as for a broken stream.
+const RETRY_MAX: Duration = Duration::from_millis(700);
+
+/// The result of the check.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Finding {
+    /// The owner may claim an epoch.
+    Current(StartGrounds),
+    /// The disk has been seen at a position that this copy lacks.
+    RolledBack,
+    /// The check must be repeated with the next orders, which are on their way.
+    NeedsNewerOrders,
+}
+
+/// Checks the copy that `briefing` names as the owner. This can take any time, but it ends as soon
+/// as the record changes, since the standby may have been promoted or removed.
+pub(super) async fn check(copy: &Arc<Copy>, briefing: &Briefing) -> Finding {
+    // Only orders name the witnesses, and they follow every change of the record.
+    let Some(witnessed) = &briefing.witnessed else { return Finding::NeedsNewerOrders };
+    let witnessed = witnessed.get(&copy.id()).copied().unwrap_or_default();
+    if is_behind(copy, witnessed) {
+        return Finding::RolledBack;
+    }
+    let evidence = StartEvidence {
+        files: copy.volume.file_evidence(),
+        was_monitored: briefing.is_owner_monitored,
+    };
+    let mut news = copy.news.subscribe();
+    let record_changed = news.wait_for(|newest| {
+        newest.as_ref().is_none_or(|newest| {
+            newest.generation != briefing.generation || newest.record != briefing.record
+        })
+    });
+    let finding = tokio::select! {
+        finding = ask_replicas(copy, &briefing.record, evidence) => finding,
+        _ = record_changed => Finding::NeedsNewerOrders,
+    };
+    if copy.may_own() { Finding::NeedsNewerOrders } else { finding }
+}
+
+async fn ask_replicas(copy: &Arc<Copy>, record: &Record, evidence: StartEvidence) -> Finding {
+    let mut silent: Vec<_> = replicas(record).collect();
+    let mut answers: FuturesUnordered<_> = replicas(record)
+        .map(|replica| async move {
+            let asked = ask_position(copy, replica, evidence);
+            let position = match evidence.wait_for_replica(record.in_sync() == Some(replica)) {
+                ReplicaWait::AtMost(limit) => timeout(limit, asked).await.ok(),
+                ReplicaWait::UntilAnswered => Some(asked.await),
+            };
+            (replica, position.flatten())
+        })
+        .collect();
+    let mut grounds = StartGrounds::Proven;
+    loop {
+        let answer = match timeout(UNREPORTED_WAIT, answers.next()).await {
+            Ok(answer) => answer,
+            Err(_) => {
+                match copy.wait_for_peers(describe(&silent, evidence), answers.next()).await {
+                    Ok(answer) => answer,
+                    Err(Overruled) => return Finding::Current(StartGrounds::Forced),
+                }
+            }
+        };
+        let Some((replica, position)) = answer else { return Finding::Current(grounds) };
+        silent.retain(|holder| *holder != replica);
+        match position {
+            Some(position) if is_behind(copy, position) => return Finding::RolledBack,
+            None if evidence.files != FileEvidence::Untouched => grounds = StartGrounds::Presumed,
+            Some(_) | None => {}
+        }
+    }
+}
+
+/// Asks `replica` how far it has got, until it answers. An owner whose files are untouched needs no
+/// answer, and asks only once.
+async fn ask_position(copy: &Copy, replica: &Holder, evidence: StartEvidence) -> Option<Position> {
+    let greeting = copy.greeting(replica, Wish::Probe { from: copy.id() });
+    let mut backoff = Backoff::up_to(RETRY_MAX);
+    loop {
+        match dial(&copy.context, replica, &greeting).await {
+            Ok((_, Answer::Probe(position))) => return Some(position),
+            Ok((_, answer)) => tracing::debug!(?answer, "a replica did not tell its position"),
+            Err(error) => tracing::debug!(%error, "cannot ask a replica for its position"),
+        }
+        if evidence.files == FileEvidence::Untouched {
+            return None;
+        }
+        backoff.pause().await;
+    }
+}
+
+fn is_behind(copy: &Copy, seen: Position) -> bool {
+    let position = copy.volume.durable_position();
+    if position < seen {
+        tracing::error!(%position, %seen, "rolled back");
+    }
+    position < seen
+}
+
+fn describe(silent: &[&Holder], evidence: StartEvidence) -> OwnerWait {
+    let reason = match (evidence.files, evidence.was_monitored) {
+        (FileEvidence::Replaced, _) => {
+            "its files were copied or overwritten, and may be older than the replica"
+        }
+        (_, false) => {
+            "no controller saw how far it had got when it stopped, so only a replica can tell \
+             whether it was rolled back"
+        }
+        (_, true) => "a replica may hold writes that were too recent for a controller to hear of",
+    };
+    let hosts = silent.iter().map(|replica| replica.host.clone()).collect();
+    OwnerWait { hosts, reason: reason.to_owned() }
+}

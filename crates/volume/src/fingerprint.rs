@@ -1,0 +1,82 @@
+//! Tells whether a copy's files are still the ones that it last knew to be current.
+//!
+//! A fingerprint is made of facts that the kernel sets and that no program can. It is stored among
+//! the files that it describes, so a directory that is put back from a copy brings a fingerprint
+//! that no longer fits.
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use tidewater_ownership::FileEvidence;
+
+use crate::state::{IDENTITY_FILE, Identity, STATE_FILE};
+use crate::storage::{Directory, FileTime};
+
+/// Identifies a copy's files, and the mount in which they were seen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Fingerprint {
+    /// `None` if the storage does not tell.
+    files: Option<Files>,
+    /// `None` if the same mount cannot be recognized, or would prove nothing.
+    mount: Option<Mount>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Files {
+    identity_inode: u64,
+    /// The agent never rewrites the identity file, but copying a directory over this one does.
+    identity_changed: FileTime,
+    /// An imported image lies outside the directory, and may be replaced by itself.
+    image_inode: u64,
+    image_created: FileTime,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Mount {
+    /// Each differs after any reboot or remount. See [`Directory::cache_identity`].
+    identity_cache: u64,
+    image_cache: u64,
+    /// A Btrfs snapshot shares its origin's mount and inode numbers, but not this.
+    device: (u32, u32),
+}
+
+impl Fingerprint {
+    /// The fingerprint of the copy's files as they are now.
+    pub(crate) fn take(directory: &dyn Directory, identity: &Identity) -> Self {
+        let identity_path = Path::new(IDENTITY_FILE);
+        let found = directory.metadata(identity_path).zip(directory.metadata(&identity.image));
+        let Some((identity_file, image)) = found else { return Self::default() };
+        let files = Files {
+            identity_inode: identity_file.inode,
+            identity_changed: identity_file.changed,
+            image_inode: image.inode,
+            image_created: image.created,
+        };
+        let can_revert = identity_file.can_revert_while_mounted || image.can_revert_while_mounted;
+        let caches =
+            directory.cache_identity(identity_path).zip(directory.cache_identity(&identity.image));
+        let mount = caches.filter(|_| !can_revert).map(|(identity_cache, image_cache)| Mount {
+            identity_cache,
+            image_cache,
+            device: identity_file.device,
+        });
+        Self { files: Some(files), mount }
+    }
+
+    /// What has happened to the files since this fingerprint was taken, given the one of `now`.
+    pub(crate) fn compare(&self, now: &Self) -> FileEvidence {
+        if self.files != now.files {
+            FileEvidence::Replaced
+        } else if self.mount.is_some() && self.mount == now.mount {
+            FileEvidence::Untouched
+        } else {
+            FileEvidence::Remounted
+        }
+    }
+}
+
+/// Whether something other than a write changed the state file last. That is the trace of a tool
+/// such as `rsync --inplace`, which skips the identity file because its content is the same.
+pub(crate) fn was_state_restored_in_place(directory: &dyn Directory) -> bool {
+    directory.metadata(Path::new(STATE_FILE)).is_some_and(|state| !state.was_last_written)
+}

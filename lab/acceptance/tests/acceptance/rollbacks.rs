@@ -1,0 +1,256 @@
+//! Owners that may have been rolled back, while the witness that could tell is out of reach.
+
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tidewater_acceptance::Connection;
+use tidewater_device::Request;
+use tidewater_rig::{
+    Cluster, FileSystem, PATIENCE, PowerLoss, Run, Snapshot, StandbyState, have_root, wait_for,
+    wait_until,
+};
+
+use crate::stage::{MIB, Stage, play, story, three_hosts};
+
+const BLOCK_BYTES: u32 = 4096;
+const OLD: u8 = 1;
+const NEW: u8 = 2;
+
+fn connect(cluster: &Cluster, host: &str, disk: &str) -> Result<Connection> {
+    wait_for("the copy to serve", PATIENCE, || Connection::open(&cluster.node(host).copy_uri(disk)))
+}
+
+fn write(guest: &Connection, value: u8) -> Result<()> {
+    guest.write(0, &[value; BLOCK_BYTES as usize])
+}
+
+fn write_and_flush(cluster: &Cluster, host: &str, value: u8) -> Result<()> {
+    let guest = connect(cluster, host, "db")?;
+    write(&guest, value)?;
+    guest.execute(Request::Flush).map(drop)
+}
+
+fn read(cluster: &Cluster, host: &str, disk: &str) -> Result<u8> {
+    Ok(connect(cluster, host, disk)?.read(0, BLOCK_BYTES)?[0])
+}
+
+fn alert(cluster: &Cluster, kind: &str) -> Result<String> {
+    wait_for(kind, PATIENCE, || {
+        let mut alerts = cluster.cli().alerts()?.into_iter();
+        Ok(alerts.find(|alert| alert.kind == kind).context("it does not fire")?.message)
+    })
+}
+
+fn create_disk(cluster: &Cluster) -> Result<()> {
+    cluster.cli().disk_create("db", 64 * MIB, "ash")?;
+    write_and_flush(cluster, "ash", OLD)
+}
+
+fn add_standby(cluster: &Cluster, flags: &str) -> Result<()> {
+    cluster.operate(&format!("standby add db --to birch {flags}"))?;
+    cluster.cli().wait_for_standby("db", StandbyState::Current).map(drop)
+}
+
+/// Copies the owner's directory without a restart, so that the copy is of the present epoch.
+fn copy_owners_directory(cluster: &Cluster) -> Result<Snapshot> {
+    let ash = cluster.node("ash");
+    ash.pause()?;
+    let snapshot = ash.snapshot();
+    ash.resume()?;
+    snapshot
+}
+
+/// Makes a flushed write that only the standby witnesses, and then stops every process.
+fn write_unwitnessed_and_stop(cluster: &Cluster) -> Result<()> {
+    cluster.node("controller-0").kill();
+    write_and_flush(cluster, "ash", NEW)?;
+    wait_until("the standby to have it", PATIENCE, || Ok(read(cluster, "birch", "db")? == NEW))?;
+    cluster.node("ash").kill();
+    cluster.node("birch").kill();
+    Ok(())
+}
+
+fn start_all_but_birch(cluster: &Cluster) -> Result<()> {
+    cluster.node("controller-0").start()?;
+    cluster.node("ash").start()
+}
+
+fn ensure_owner_waits_for_birch(cluster: &Cluster) -> Result<()> {
+    let message = alert(cluster, "owner_waiting")?;
+    ensure!(message.contains("for birch") && message.contains("disk force-start db"), "{message}");
+    let disk = cluster.operate("disk show db")?;
+    ensure!(disk["waiting"]["hosts"] == json!(["birch"]) && disk["serving"] == false, "{disk}");
+    Ok(())
+}
+
+#[test]
+fn a_rolled_back_owner_waits_for_its_late_sync_standby_and_is_rebuilt_from_it() -> Result<()> {
+    story(|cluster| {
+        create_disk(cluster)?;
+        let old = copy_owners_directory(cluster)?;
+        add_standby(cluster, "--sync")?;
+        write_unwitnessed_and_stop(cluster)?;
+        cluster.node("ash").roll_back(&old)?;
+        start_all_but_birch(cluster)?;
+        ensure_owner_waits_for_birch(cluster)?;
+
+        // Starting again must not make the doubt go away.
+        cluster.node("ash").kill();
+        wait_until("the owner to be missed", PATIENCE, || {
+            Ok(cluster.operate("disk show db")?["waiting"].is_null())
+        })?;
+        cluster.node("ash").start()?;
+        ensure_owner_waits_for_birch(cluster)?;
+
+        cluster.node("birch").start()?;
+        assert_eq!(wait_for("the rebuilt copy", PATIENCE, || read(cluster, "ash", "db"))?, NEW);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_directory_that_is_copied_back_over_the_same_inodes_is_not_taken_for_untouched() -> Result<()> {
+    // The first rewrites every file. The second is like `rsync --inplace`, which skips equal files.
+    let ways = [
+        "cp -r $OLD/. $DATA",
+        "cd $OLD && for file in copies/*/*; do cmp -s $file $DATA/$file || cp -p $file $DATA/$file; done",
+    ];
+    ways.into_iter().try_for_each(|copy_back| {
+        story(|cluster| {
+            let (ash, old) = (cluster.node("ash"), cluster.sandbox().path("old"));
+            let shell = |script: &str| {
+                let mut command = Command::new("sh");
+                command.args(["-ec", script]).env("OLD", &old).env("DATA", ash.data_dir()).run()
+            };
+            create_disk(cluster)?;
+            ash.pause()?;
+            shell("mkdir $OLD && cp -a $DATA/copies $OLD")?;
+            ash.resume()?;
+            add_standby(cluster, "")?;
+            write_unwitnessed_and_stop(cluster)?;
+            shell(copy_back)?;
+            start_all_but_birch(cluster)?;
+            ensure_owner_waits_for_birch(cluster)?;
+
+            cluster.node("birch").start()?;
+            alert(cluster, "copy_quarantined")?;
+            assert_eq!(read(cluster, "birch", "db")?, NEW);
+            Ok(())
+        })
+    })
+}
+
+#[test]
+fn a_standby_that_is_ahead_of_a_force_started_disk_is_kept_even_after_a_move() -> Result<()> {
+    story(|cluster| {
+        create_disk(cluster)?;
+        ensure!(cluster.refusal("disk force-start db")?.contains("not waiting"));
+        let old = copy_owners_directory(cluster)?;
+        add_standby(cluster, "--sync")?;
+        write_unwitnessed_and_stop(cluster)?;
+        cluster.node("ash").roll_back(&old)?;
+        start_all_but_birch(cluster)?;
+        ensure_owner_waits_for_birch(cluster)?;
+
+        cluster.operate("disk force-start db")?;
+        assert_eq!(read(cluster, "ash", "db")?, OLD);
+        (10..20).try_for_each(|value| write_and_flush(cluster, "ash", value))?;
+        cluster.move_to("db", "cedar")?;
+
+        cluster.node("birch").start()?;
+        alert(cluster, "copy_kept")?;
+        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        assert_eq!(read(cluster, "cedar", "db")?, 19);
+        cluster.operate("disk recover db --as rescued --from birch")?;
+        assert_eq!(read(cluster, "birch", "rescued")?, NEW);
+        Ok(())
+    })
+}
+
+#[test]
+fn an_owner_whose_process_alone_died_serves_without_its_standby_or_any_witness() -> Result<()> {
+    story(|cluster| {
+        create_disk(cluster)?;
+        add_standby(cluster, "--sync")?;
+        write_unwitnessed_and_stop(cluster)?;
+        start_all_but_birch(cluster)?;
+        assert_eq!(read(cluster, "ash", "db")?, NEW);
+        Ok(())
+    })
+}
+
+/// Tells a story on hosts whose devices can lose power, or be reverted to a snapshot.
+fn story_on_devices(story: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    let hosts = three_hosts()?.namespaces().file_systems(FileSystem::Ext4, 512 * MIB);
+    play(hosts.faulty_devices(), story)
+}
+
+#[test]
+fn after_a_power_cut_an_owner_waits_for_a_dead_peer_only_if_no_controller_saw_it() -> Result<()> {
+    story_on_devices(|cluster| {
+        let (ash, controller) = (cluster.node("ash"), cluster.node("controller-0"));
+        create_disk(cluster)?;
+        let job = cluster.hold("db", "birch")?;
+        // The destination may get this write, and the owner loses it. That is no rollback.
+        write(&connect(cluster, "ash", "db")?, NEW)?;
+        cluster.node("birch").kill();
+        ash.cut_power(PowerLoss::Total)?;
+        ash.start()?;
+        write_and_flush(cluster, "ash", 3)?;
+
+        ash.cut_power(PowerLoss::Total)?;
+        controller.restart()?;
+        ash.start()?;
+        ensure_owner_waits_for_birch(cluster)?;
+        cluster.node("birch").start()?;
+        cluster.cli().move_complete(&job.id, &["--wait"])?;
+        assert_eq!(read(cluster, "birch", "db")?, 3);
+        Ok(())
+    })
+}
+
+/// Reverts the owner's device to a moment between a write and its flush.
+fn lose_a_flushed_write(cluster: &Cluster) -> Result<()> {
+    let ash = cluster.node("ash");
+    // Each raise of the position stores the state file, and a report follows it at once.
+    let state_file = cluster.image("db", "ash")?.with_file_name("state");
+    let await_raise = |step: &dyn Fn() -> Result<()>| {
+        let before = std::fs::read(&state_file)?;
+        step()?;
+        wait_until("the position to rise", PATIENCE, || Ok(std::fs::read(&state_file)? != before))
+    };
+    let guest = connect(cluster, "ash", "db")?;
+    await_raise(&|| write(&guest, NEW))?;
+    let before_flush = ash.snapshot_device()?;
+    await_raise(&|| guest.execute(Request::Flush).map(drop))?;
+    // A new disk is shown only once its host has reported it, so the position has been heard too.
+    cluster.cli().disk_create("other", MIB, "ash")?;
+    ash.roll_back_device(&before_flush)?;
+    ash.start()
+}
+
+#[test]
+fn a_device_reverted_to_between_a_write_and_its_flush_is_quarantined() -> Result<()> {
+    story_on_devices(|cluster| {
+        create_disk(cluster)?;
+        lose_a_flushed_write(cluster)?;
+        alert(cluster, "copy_quarantined").map(drop)
+    })
+}
+
+#[test]
+fn a_device_reverted_to_between_a_write_and_its_flush_is_rebuilt_from_its_standby() -> Result<()> {
+    story_on_devices(|cluster| {
+        create_disk(cluster)?;
+        add_standby(cluster, "--sync")?;
+        let first_copy = cluster.image("db", "ash")?;
+        lose_a_flushed_write(cluster)?;
+        wait_until("a new copy", PATIENCE, || Ok(cluster.image("db", "ash")? != first_copy))?;
+        assert_eq!(read(cluster, "ash", "db")?, NEW);
+        Ok(())
+    })
+}

@@ -1,0 +1,70 @@
+//! Devices that are reverted to a snapshot, and who must notice when that device is the owner's.
+
+use tidewater_ownership::{CopyId, Position, StartGrounds};
+
+use super::succession::take_over;
+use super::{PEERS, Peer, World};
+use crate::disk::{Fault, Files};
+
+/// What a host's device held at one instant, with any of the writes that were in its cache.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    files: Files,
+    copy: CopyId,
+}
+
+impl World {
+    /// Takes a snapshot of the device of `peer`, or else of the owner.
+    pub fn snapshot(&self, peer: Option<Peer>) -> Snapshot {
+        Snapshot { files: self.disk(peer).snapshot(), copy: self.host(peer).copy() }
+    }
+
+    /// Reverts the device of `peer` to `snapshot`, and starts that peer again.
+    pub fn roll_back(&mut self, peer: Peer, snapshot: &Snapshot) {
+        self.disk(Some(peer)).restore(snapshot.files.clone());
+        self.peers[peer as usize].promised = Position::default();
+        self.crash(Some(peer), Fault::PowerCut);
+    }
+
+    /// Flushes the disk, lets both peers and a controller hear of that, and reverts the owner's
+    /// device to `snapshot`. If the owner then lacks a flushed write, all three must be able to tell,
+    /// and the peers even after the owner has won new epochs and written more.
+    ///
+    /// The disks must be sound. This ends the history, since the guest has been wronged.
+    pub fn expect_rollback_to_be_noticed(&mut self, snapshot: &Snapshot) {
+        if snapshot.copy != self.owner.copy() {
+            return;
+        }
+        assert!(self.flush(), "a sound disk flushes");
+        self.witness();
+        let witnessed = self.owner.volume.durable_position();
+        PEERS.into_iter().for_each(|peer| self.converge(peer));
+
+        self.streams = [None, None];
+        self.owner.disk.restore(snapshot.files.clone());
+        self.owner.restart(false, |_| Ok(()));
+        if self.owner.image() == self.guest.current {
+            return;
+        }
+        let position = self.owner.volume.durable_position();
+        assert!(position < witnessed, "an owner that lost flushed writes is behind its witness");
+
+        for _ in 0..fastrand::u8(1..4) {
+            self.epoch = self.epoch.next();
+            let volume = &self.owner.volume;
+            volume.begin_restart(StartGrounds::Presumed);
+            take_over(volume, self.epoch).expect("the disk is sound");
+            for _ in 0..fastrand::u8(..20) {
+                volume.edit(&self.guest.random_edit()).expect("the disk is sound");
+                volume.witness().expect("the disk is sound");
+            }
+            self.owner.disk.crash(Fault::Kill);
+            self.owner.restart(false, |_| Ok(()));
+        }
+        for replica in &self.peers {
+            let admitted = replica.volume.admit_owner(self.owner.volume.restart_history());
+            let admitted = admitted.expect("the disk is sound");
+            assert!(admitted.is_err(), "a replica refuses an owner that lacks its flushed writes");
+        }
+    }
+}
