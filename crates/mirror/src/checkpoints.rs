@@ -3,6 +3,9 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use tidewater_ownership::Epoch;
+use tidewater_volume::COUNT_MAX;
+
 const INTERVAL: Duration = Duration::from_secs(1);
 const BYTES: u64 = 24 << 20;
 /// Copying waits rather than leave more unsaved than this. It bounds what a crash resends.
@@ -40,6 +43,21 @@ pub(crate) struct RunUp {
     last: Option<Duration>,
     rounds: u32,
     bytes_per_second: Option<u64>,
+}
+
+/// Each epoch has a range of this many checkpoint numbers. At one checkpoint for every 24 MiB on a
+/// 25 Gb/s link, that lasts for a year of copying, and for over a century at one a second.
+const NUMBERS_PER_EPOCH: u64 = 1 << 32;
+
+/// The number after which a new stream must number its checkpoints.
+///
+/// A number must never name two checkpoints. A peer that was rolled back has forgotten some, and a
+/// later snapshot of it may bring them back, so counting on from the one it `resumed_from` is not
+/// enough. `last_cut` covers this process's earlier streams. Every restart and handoff begins a new
+/// `epoch`, whose range lies above all numbers that earlier processes used.
+pub(crate) fn highest_used_number(epoch: Epoch, last_cut: u64, resumed_from: u64) -> u64 {
+    let range_start = epoch.0.saturating_mul(NUMBERS_PER_EPOCH).min(COUNT_MAX / 2);
+    range_start.max(last_cut).max(resumed_from)
 }
 
 impl Checkpoints {

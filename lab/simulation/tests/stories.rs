@@ -339,3 +339,33 @@ fn a_standby_whose_journal_fails_to_sync_admits_it_if_an_acknowledged_point_is_g
     });
     assert!(losses.into_inner() > 0, "no failed sync dropped the point");
 }
+
+#[test]
+fn a_checkpoint_that_a_rollback_undid_is_not_mistaken_for_the_one_that_took_its_place() {
+    for restarts_owner in [false, true] {
+        tell(|world| {
+            fill(world);
+            world.converge(Destination);
+            let earlier = world.snapshot(Some(Destination));
+
+            // The peer saves a checkpoint, and is rolled back before the owner hears of that.
+            world.write(0..8);
+            world.flush();
+            world.deliver(Destination);
+            let later = world.snapshot(Some(Destination));
+            world.roll_back(Destination, &earlier);
+            if restarts_owner {
+                let tracker = world.volume(None).tracker().unwrap();
+                tracker.record_sync().unwrap();
+                world.crash(None, Fault::Kill);
+            }
+
+            // The next checkpoint covers a block that the lost one does not.
+            world.write(64..72);
+            world.flush();
+            world.converge(Destination);
+            world.roll_back(Destination, &later);
+            world.converge(Destination);
+        });
+    }
+}

@@ -20,7 +20,7 @@ use tidewater_volume::{
 };
 
 pub use self::rest::Rest;
-use crate::checkpoints::{Checkpoints, RunUp};
+use crate::checkpoints::{Checkpoints, RunUp, highest_used_number};
 use crate::convergence::{Convergence, Mode};
 use crate::flight::{Flight, Meaning, bytes_in};
 use crate::message::{Frame, Key, Message, Welcome};
@@ -148,11 +148,13 @@ impl Outbound {
         backlog.count_sent(uncounted);
         let Ledger { lineage, bytes_sent, .. } = backlog.ledger();
         let weight = backlog.applied_weight();
+        let last_cut = backlog.last_cut();
         drop(backlog);
 
         let mut key = Key::default();
         getrandom::fill(&mut key).map_err(|error| io::Error::other(error.to_string()))?;
-        let number = shared.map_or(0, |checkpoint| checkpoint.number);
+        let resumed_from = shared.map_or(0, |checkpoint| checkpoint.number);
+        let number = highest_used_number(volume.memory().won, last_cut, resumed_from);
         let mut outbound = Self {
             unswept_bytes: view.unswept_data_bytes()?,
             volume: Arc::clone(volume),

@@ -75,6 +75,8 @@ pub struct Backlog {
     /// Taken or fed since the last cut.
     sent: RangeSet,
     cuts: VecDeque<Cut>,
+    /// The number of the newest checkpoint that has been cut, on any stream since this was made.
+    last_cut: u64,
     /// An empty batch has moved the position on since the last cut. Only a checkpoint tells a move's
     /// destination of that.
     has_uncut_position: bool,
@@ -108,6 +110,7 @@ impl Backlog {
             dirty,
             sent: RangeSet::default(),
             cuts: VecDeque::new(),
+            last_cut: 0,
             has_uncut_position: false,
             feed: None,
             feed_bytes_max: limits.feed_bytes,
@@ -271,9 +274,15 @@ impl Backlog {
         self.ledger.bytes_sent = self.ledger.bytes_sent.saturating_add(bytes);
     }
 
+    /// The number of the newest checkpoint that has been cut since this copy was opened, or 0.
+    pub fn last_cut(&self) -> u64 {
+        self.last_cut
+    }
+
     /// Closes the interval since the last checkpoint, as checkpoint `number`.
     pub fn cut(&mut self, number: u64) {
         self.expect_feed_taken();
+        self.last_cut = number;
         self.has_uncut_position = false;
         let blocks = std::mem::take(&mut self.sent);
         self.cuts.push_back(Cut { number, blocks, frontier: self.frontier });
