@@ -221,7 +221,8 @@ fn lose_a_flushed_write(cluster: &Cluster) -> Result<()> {
     let await_raise = |step: &dyn Fn() -> Result<()>| {
         let before = std::fs::read(&state_file)?;
         step()?;
-        wait_until("the position to rise", PATIENCE, || Ok(std::fs::read(&state_file)? != before))
+        wait_until("the position to rise", PATIENCE, || Ok(std::fs::read(&state_file)? != before))?;
+        anyhow::Ok(std::fs::File::open(&state_file)?.sync_data()?)
     };
     let guest = connect(cluster, "ash", "db")?;
     await_raise(&|| write(&guest, NEW))?;

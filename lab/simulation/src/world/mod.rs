@@ -150,10 +150,15 @@ impl World {
         if self.handoff.is_some() {
             volume.gate().close();
         }
+        let before = self.position();
         // An error is a fault's doing, and the next call tries again.
         let _ = volume.witness();
         volume.gate().open();
-        self.note_position();
+        if let Some((before, after)) = before.zip(self.position()) {
+            for sequence in before.sequence + 1..=after.sequence {
+                self.guest.reached(Position { sequence, ..after });
+            }
+        }
     }
 
     /// Reads the whole disk, as the guest would.

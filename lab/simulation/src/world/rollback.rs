@@ -38,7 +38,11 @@ impl World {
         assert!(self.flush(), "a sound disk flushes");
         self.witness();
         let witnessed = self.owner.volume.durable_position();
-        PEERS.into_iter().for_each(|peer| self.converge(peer));
+        for peer in PEERS {
+            self.converge(peer);
+            // A peer can have all of the data one turn before it has the position.
+            self.exchange(peer);
+        }
 
         self.streams = [None, None];
         self.owner.disk.restore(snapshot.files.clone());
@@ -64,7 +68,12 @@ impl World {
         for replica in &self.peers {
             let admitted = replica.volume.admit_owner(self.owner.volume.restart_history());
             let admitted = admitted.expect("the disk is sound");
-            assert!(admitted.is_err(), "a replica refuses an owner that lacks its flushed writes");
+            let held = replica.volume.furthest_heard();
+            assert!(
+                admitted.is_err(),
+                "a replica refuses an owner that lacks its flushed writes: the replica is at {held}, \
+                 and the owner went on from {position}"
+            );
         }
     }
 }
