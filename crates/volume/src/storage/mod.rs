@@ -160,9 +160,7 @@ pub trait Directory: Debug + Send + Sync {
     fn cache_identity(&self, name: &Path) -> Option<u64>;
 
     /// What the file system says about the life of the file `name`. `None` if it can't be told.
-    fn metadata(&self, _name: &Path) -> Option<Metadata> {
-        None
-    }
+    fn metadata(&self, name: &Path) -> Option<Metadata>;
 
     /// For a file of records. A guest that could predict it could write data that passes for one.
     fn salt(&self) -> io::Result<u64> {

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::ReentrantMutex;
 
-use super::{Directory, File, Limits, is_out_of_space};
+use super::{Directory, File, Limits, Metadata, is_out_of_space};
 use crate::edit::BLOCK_BYTES;
 
 /// The name of the reserve's file, in the directory that is given to [`Reserve::open`].
@@ -238,6 +238,10 @@ impl<D: Directory> Directory for WithReserve<D> {
 
     fn cache_identity(&self, name: &Path) -> Option<u64> {
         self.directory.cache_identity(name)
+    }
+
+    fn metadata(&self, name: &Path) -> Option<Metadata> {
+        self.directory.metadata(name)
     }
 
     fn salt(&self) -> io::Result<u64> {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_volume::BLOCK_BYTES;
-use tidewater_volume::storage::{Directory, File, Limits};
+use tidewater_volume::storage::{Directory, File, Limits, Metadata};
 
 use file::Handle;
 use inode::Inode;
@@ -297,6 +297,11 @@ impl Directory for Disk {
     fn cache_identity(&self, _name: &Path) -> Option<u64> {
         let state = self.0.lock();
         (!state.hides_cache_identity).then_some(state.boots)
+    }
+
+    /// A simulated rollback is that of a block device, which leaves no trace in a file's metadata.
+    fn metadata(&self, _name: &Path) -> Option<Metadata> {
+        None
     }
 
     fn salt(&self) -> io::Result<u64> {
