@@ -26,6 +26,8 @@ pub(super) enum Arrival {
     Refused(Command, Error),
     /// The client said goodbye, or hung up between requests.
     End,
+    /// Nothing more is read until the load falls, which the caller sees for itself.
+    NoRoom,
 }
 
 /// The requests that have been taken in, and whose replies have not yet left.
@@ -102,7 +104,7 @@ impl<'a, Device: BlockDevice> Intake<'a, Device> {
         Self { device, dialect, budget: Budget::default(), header, awaiting: Awaiting::Header }
     }
 
-    /// Pending on the stream, or else until `load` falls, which the caller sees for itself.
+    /// Pending only while the stream is.
     pub(super) fn poll_next(
         &mut self,
         context: &mut Context<'_>,
@@ -111,9 +113,9 @@ impl<'a, Device: BlockDevice> Intake<'a, Device> {
     ) -> Poll<io::Result<Arrival>> {
         loop {
             match &mut self.awaiting {
-                Awaiting::Device => return Poll::Pending,
+                Awaiting::Device => return Poll::Ready(Ok(Arrival::NoRoom)),
                 Awaiting::Header if load.requests >= REQUESTS_IN_FLIGHT_MAX => {
-                    return Poll::Pending;
+                    return Poll::Ready(Ok(Arrival::NoRoom));
                 }
                 Awaiting::Header => {
                     let Some(command) = ready!(self.poll_command(context, stream))? else {
@@ -128,7 +130,7 @@ impl<'a, Device: BlockDevice> Intake<'a, Device> {
                 &mut Awaiting::Room(piece) => {
                     if !self.budget.try_grow_to(load.bytes + piece.buffer_bytes()) {
                         if load.requests > 0 {
-                            return Poll::Pending;
+                            return Poll::Ready(Ok(Arrival::NoRoom));
                         }
                         self.awaiting = Awaiting::Room(Piece::small(piece.command, piece.start));
                     } else if piece.command.kind == command::WRITE {

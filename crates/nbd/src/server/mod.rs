@@ -3,6 +3,7 @@
 mod budget;
 mod exports;
 mod handshake;
+mod hang_up;
 mod intake;
 mod reply;
 mod transmission;
@@ -12,13 +13,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_transport::{Connection, Listener, Lobby, Security, on_own_thread};
-use tokio::io::{AsyncRead, AsyncWrite};
 use tracing::Instrument;
 
 pub use self::budget::SHARED_BUFFER_BYTES;
 use self::exports::Catalogue;
 pub use self::exports::{CONNECTIONS_PER_EXPORT_MAX, Exports, Peer, Refusal};
 use self::handshake::{Agreement, Outcome, Tls};
+pub use self::hang_up::ClientStream;
 pub use self::transmission::transmit;
 
 const HANDSHAKES_MAX: usize = 512;
@@ -49,7 +50,7 @@ pub async fn serve(listener: impl Into<Listener>, security: Security, exports: A
 
 /// Serves one anonymous client on the calling task, over any stream: a fuzzer's input, say.
 pub async fn serve_stream(
-    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    mut stream: impl ClientStream,
     exports: Arc<impl Exports>,
 ) -> io::Result<()> {
     let client_flags = handshake::greet(&mut stream).await?;

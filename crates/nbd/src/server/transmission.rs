@@ -12,8 +12,9 @@ use futures_util::future::FusedFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tidewater_device::{BlockDevice, Error, Reply, Request};
-use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio::io::BufReader;
 
+use super::hang_up::{ClientStream, HangUpWatch};
 use super::intake::{Arrival, Intake, Load, Piece};
 use super::reply::{self, Dialect};
 use crate::outbox::{Frame, Outbox};
@@ -30,7 +31,7 @@ const BATCH_BYTES: usize = 256 << 10;
 /// started has finished by the time this returns, so poll it to its end. Once stopped, it sends
 /// only the replies that the stream takes without waiting.
 pub async fn transmit(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
+    stream: impl ClientStream,
     device: &impl BlockDevice,
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
@@ -39,7 +40,7 @@ pub async fn transmit(
 }
 
 pub(super) async fn run(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
+    stream: impl ClientStream,
     device: &impl BlockDevice,
     dialect: Dialect,
     stop: impl Future<Output = ()>,
@@ -52,6 +53,7 @@ pub(super) async fn run(
         stream: Ok(BufReader::with_capacity(RECEIVE_BUFFER_BYTES, stream)),
         dialect,
         intake: Intake::new(device, dialect),
+        hang_up: HangUpWatch::default(),
         client_finished: false,
         running: FuturesUnordered::new(),
         running_bytes: 0,
@@ -67,6 +69,7 @@ struct Session<'a, Stream, Device, Running> {
     stream: io::Result<BufReader<Stream>>,
     dialect: Dialect,
     intake: Intake<'a, Device>,
+    hang_up: HangUpWatch,
     client_finished: bool,
     running: FuturesUnordered<Running>,
     running_bytes: usize,
@@ -75,7 +78,7 @@ struct Session<'a, Stream, Device, Running> {
 
 impl<Stream, Device, Running> Session<'_, Stream, Device, Running>
 where
-    Stream: AsyncRead + AsyncWrite + Unpin,
+    Stream: ClientStream,
     Device: BlockDevice,
     Running: Future<Output = (Piece, Result<Reply, Error>)>,
 {
@@ -141,6 +144,15 @@ where
             }
             Ok(Arrival::Refused(command, error)) => self.refuse(&command, &error),
             Ok(Arrival::End) => self.client_finished = true,
+            Ok(Arrival::NoRoom) => match self.hang_up.poll(context, stream.get_ref()) {
+                Poll::Pending => return false,
+                // Nobody waits for what is still unread, so it must not start.
+                Poll::Ready(Ok(())) => {
+                    self.client_finished = true;
+                    self.device.hang_up();
+                }
+                Poll::Ready(Err(error)) => self.fail(error),
+            },
             Err(error) => self.fail(error),
         }
         true
@@ -195,6 +207,8 @@ where
 
     fn fail(&mut self, error: io::Error) {
         self.stream = Err(error);
+        // The watch's descriptor would keep the socket open.
+        self.hang_up = HangUpWatch::default();
         self.outbox = Outbox::default();
     }
 }

@@ -32,6 +32,7 @@ pub(crate) struct State {
     /// While set, flushes wait.
     pub stalled: watch::Sender<bool>,
     pub started: Counter,
+    pub hang_ups: Counter,
     pub finished: Counter,
     pub flushes: Counter,
     pub forced_writes: Counter,
@@ -121,6 +122,10 @@ impl BlockDevice for Disk {
         let outcome = self.apply(request);
         self.finished.count(true);
         outcome
+    }
+
+    fn hang_up(&self) {
+        self.hang_ups.count(true);
     }
 }
 

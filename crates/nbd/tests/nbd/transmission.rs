@@ -6,7 +6,9 @@ use std::io;
 use futures_util::FutureExt;
 use tidewater_device::{Error, Reply, Request};
 use tidewater_nbd::{Client, transmit};
+use tidewater_transport::Connection;
 use tokio::io::{AsyncWriteExt, DuplexStream, duplex};
+use tokio::net::UnixStream;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
@@ -83,6 +85,25 @@ async fn a_request_runs_to_its_end_though_its_client_has_gone() {
     disk.stalled.send_replace(false);
     server.await.unwrap().unwrap_err();
     assert_eq!(disk.flushes.get(), 1);
+}
+
+#[tokio::test]
+async fn a_client_that_dies_with_a_full_queue_is_noticed_and_its_unread_writes_never_start() {
+    let disk = Disk::default();
+    disk.stalled.send_replace(true);
+    let (mut client, socket) = UnixStream::pair().unwrap();
+    let served = disk.clone();
+    let server =
+        tokio::spawn(async move { transmit(Connection::from(socket), &served, pending()).await });
+    let queue = [request(FLUSH, 0, 0).repeat(256), request(TRIM, 0, 512)].concat();
+    client.write_all(&queue).await.unwrap();
+    until("a full queue", async || disk.started.get() == 256).await;
+
+    drop(client);
+    until("the hang-up", async || disk.hang_ups.get() > 0).await;
+    disk.stalled.send_replace(false);
+    server.await.unwrap().unwrap_err();
+    assert_eq!(disk.started.get(), 256);
 }
 
 #[tokio::test]

@@ -1,0 +1,65 @@
+//! Notices that a client has gone while the server is not reading from it.
+//!
+//! A server normally learns of a hang-up by reading to the end of the stream. When a connection has
+//! as many requests in progress as it may, the server stops reading. If it missed the hang-up then,
+//! the dead client's waiting writes would land later, over those of the guest that replaced it.
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::task::{Context, Poll, ready};
+
+use tidewater_transport::Connection;
+use tokio::io::unix::AsyncFd;
+use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, Interest};
+
+/// A stream that the server can serve a client over.
+pub trait ClientStream: AsyncRead + AsyncWrite + Unpin {
+    /// The socket under the stream. Without one, a hang-up is noticed only by reading.
+    fn socket(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
+}
+
+impl ClientStream for Connection {
+    fn socket(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.as_fd())
+    }
+}
+
+impl ClientStream for DuplexStream {}
+
+impl<R: AsyncRead + Unpin, W: AsyncWrite + Unpin> ClientStream for tokio::io::Join<R, W> {}
+
+/// Watches a socket for its peer's hang-up, without consuming any data.
+///
+/// The watch needs a second descriptor, so it starts only when a connection first stops reading.
+#[derive(Default)]
+pub(super) struct HangUpWatch(Option<AsyncFd<OwnedFd>>);
+
+impl HangUpWatch {
+    /// Ready once the client has closed or reset its end of `stream`.
+    pub(super) fn poll(
+        &mut self,
+        context: &mut Context<'_>,
+        stream: &impl ClientStream,
+    ) -> Poll<io::Result<()>> {
+        let watched = match (&mut self.0, stream.socket()) {
+            (Some(watched), _) => watched,
+            (None, None) => return Poll::Pending,
+            (unwatched, Some(socket)) => {
+                let duplicate = socket.try_clone_to_owned()?;
+                // SAFETY: the watch owns the duplicate, and never replaces it.
+                let watched =
+                    unsafe { AsyncFd::register_with_interest(duplicate, Interest::READABLE) };
+                unwatched.insert(watched?)
+            }
+        };
+        loop {
+            let mut event = ready!(watched.poll_read_ready(context))?;
+            if event.ready().is_read_closed() {
+                return Poll::Ready(Ok(()));
+            }
+            event.clear_ready();
+        }
+    }
+}
