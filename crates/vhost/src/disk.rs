@@ -3,6 +3,9 @@
 use tidewater_device::BlockDevice;
 
 /// Names a stretch of a disk's life in which no acknowledged write was lost.
+///
+/// The first word changes whenever writes may have been lost, and is the same on every host. The
+/// second word may differ from host to host.
 pub type Stamp = [u64; 2];
 
 /// What a socket leads to.
@@ -17,7 +20,7 @@ pub trait Disk: 'static {
     /// Waits until the disk is being served, and says under which stamp.
     fn current_stamp(&self) -> impl Future<Output = Stamp>;
 
-    /// The device answers `Severed` once `stamp` no longer holds. From then on the guest gets
+    /// The device answers `Severed` or `Fenced` once `stamp` no longer holds. From then on the guest gets
     /// nothing but errors, until it reboots.
     fn open(&self, stamp: Stamp) -> Self::Device;
 }

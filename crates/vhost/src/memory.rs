@@ -84,6 +84,13 @@ impl Memory {
         Ok(())
     }
 
+    /// Stores all four bytes at once, after every earlier store.
+    pub(crate) fn store_word(&self, address: u64, word: u32) -> Result<(), Fault> {
+        self.guest.store(word.to_le(), GuestAddress(address), Ordering::Release)?;
+        self.touch(address, 4);
+        Ok(())
+    }
+
     /// Logs a range that has been written.
     pub(crate) fn touch(&self, address: u64, length: u64) {
         let Some(log) = self.log.as_ref().filter(|_| self.is_logging) else { return };

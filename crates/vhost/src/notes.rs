@@ -1,12 +1,13 @@
-//! What a server leaves for the next: the requests that it has taken and not answered, and the
-//! stamp that the guest relies on.
+//! What a server leaves for the next: the stamp that the guest relies on.
 //!
-//! They are in the protocol's "inflight" memory, which the hypervisor keeps and never reads. The
+//! The notes are in the protocol's "inflight" memory, which the hypervisor keeps and never reads. The
 //! guest cannot reach it. A server may die between any two stores. The layout, in 64-bit words:
 //!
 //! ```text
 //! standing, stamp, stamp, then for each ring: the answer being given, and a bit for each head
 //! ```
+//!
+//! Only older servers wrote the words for each ring. They are read when a guest outlives an upgrade.
 
 use std::fs::File;
 use std::io;
@@ -109,43 +110,17 @@ impl Notes {
 }
 
 impl RingNotes<'_> {
-    pub(crate) fn is_taken(self, head: u16) -> bool {
-        let (word, bit) = self.place(head);
-        self.notes.load(word) & bit != 0
-    }
-
-    pub(crate) fn set_taken(self, head: u16, is_taken: bool) {
-        let (word, bit) = self.place(head);
-        self.notes.store(word, self.notes.load(word) & !bit | if is_taken { bit } else { 0 });
-    }
-
-    /// Runs `publish`, which sets the used index to `used`, and forgets `head`, as one step.
-    pub(crate) fn answer<E>(
-        self,
-        head: u16,
-        used: u16,
-        publish: impl FnOnce() -> Result<(), E>,
-    ) -> Result<(), E> {
-        self.notes.store(self.first_word, ANSWERING | u64::from(used) << 16 | u64::from(head));
-        publish()?;
-        self.set_taken(head, false);
-        self.notes.store(self.first_word, 0);
-        Ok(())
-    }
-
-    /// The heads that were taken and that the guest, whose used index is `used`, still waits for.
-    pub(crate) fn recover(self, used: u16) -> Vec<u16> {
+    /// The heads that an older server took, and that the guest, whose used index is `used`, still
+    /// waits for. The answer that was being given counts if the guest can see it.
+    pub(crate) fn unanswered(self, used: u16) -> Vec<u16> {
         let answer = self.notes.load(self.first_word);
         let [low, high, ..] = answer.to_le_bytes();
-        if answer >> 16 == ANSWERING >> 16 | u64::from(used) {
-            self.set_taken(u16::from_le_bytes([low, high]) % RING_SIZE_MAX, false);
-        }
-        self.notes.store(self.first_word, 0);
-        (0..RING_SIZE_MAX).filter(|head| self.is_taken(*head)).collect()
-    }
-
-    fn place(self, head: u16) -> (usize, u64) {
-        (self.first_word + 1 + usize::from(head / 64), 1 << (head % 64))
+        let is_visible = answer >> 16 == ANSWERING >> 16 | u64::from(used);
+        let answered = is_visible.then(|| u16::from_le_bytes([low, high]) % RING_SIZE_MAX);
+        let is_taken = |head: u16| {
+            self.notes.load(self.first_word + 1 + usize::from(head / 64)) & 1 << (head % 64) != 0
+        };
+        (0..RING_SIZE_MAX).filter(|head| is_taken(*head) && answered != Some(*head)).collect()
     }
 }
 
@@ -154,15 +129,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_server_that_dies_while_answering_has_answered_if_and_only_if_the_guest_can_see_it() {
+    fn an_older_server_that_died_while_answering_has_answered_if_the_guest_can_see_it() {
         for (used_after_death, unanswered) in [(u16::MAX, vec![7, 900]), (0, vec![7])] {
             let notes = Notes::open(Notes::blank_file(2).unwrap(), 0, 2).unwrap();
             let ring = notes.ring(1).unwrap();
-            ring.set_taken(900, true);
-            ring.set_taken(7, true);
-            ring.answer(900, 0, || Err("killed")).unwrap_err();
-            assert_eq!(ring.recover(used_after_death), unanswered);
-            assert!(notes.ring(0).unwrap().recover(0).is_empty());
+            notes.store(ring.first_word, ANSWERING | 900);
+            notes.store(ring.first_word + 1, 1 << 7);
+            notes.store(ring.first_word + 1 + 900 / 64, 1 << (900 % 64));
+            assert_eq!(ring.unanswered(used_after_death), unanswered);
+            assert!(notes.ring(0).unwrap().unanswered(0).is_empty());
         }
     }
 }

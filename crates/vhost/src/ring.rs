@@ -14,15 +14,40 @@ use virtio_bindings::virtio_ring::{
 
 use crate::fault::{Fault, require};
 use crate::memory::Memory;
-use crate::notes::{RING_SIZE_MAX, RingNotes};
+use crate::notes::{RING_SIZE_MAX, RingNotes, Standing};
+use crate::outstanding::Outstanding;
 
 const DESCRIPTOR_BYTES: u32 = 16;
 /// Both halves of a ring start with flags, then an index, then their entries.
 const INDEX: u64 = 2;
 const ENTRIES: u64 = 4;
-/// In the used half's flags, of which drivers read only the lowest bit: this ring cannot be taken
-/// over without its notes. The guest's memory is all that reaches another host.
-const NEEDS_NOTES: u16 = 1 << 15;
+/// Drivers read only the lowest bit of the used half's flags. This bit says that the ring is in use:
+/// it may have unanswered requests, and its guest may rely on writes that are not durable.
+const IN_USE: u16 = 1 << 15;
+
+/// What a ring that is in use says about its guest's stamp, in the other 14 bits of its flags.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct StampCode(u16);
+
+impl StampCode {
+    /// An older server used the ring, and listed its unanswered requests only in its notes.
+    const OLDER_SERVER: Self = Self(0);
+    /// The guest must get errors on another host: it gets them here, or its stamp does not fit.
+    const UNUSABLE: Self = Self(1);
+    const FIRST_STAMP: u64 = 2;
+    const MAX: u16 = (1 << 14) - 1;
+
+    pub(crate) fn of(standing: Standing) -> Self {
+        let Standing::Stamped([word, _]) = standing else { return Self::UNUSABLE };
+        let code = u16::try_from(word.saturating_add(Self::FIRST_STAMP)).ok();
+        code.filter(|code| *code <= Self::MAX).map_or(Self::UNUSABLE, Self)
+    }
+
+    /// Whether a guest that left this code on another host may carry on under `standing` here.
+    pub(crate) fn vouches_for(self, standing: Standing) -> bool {
+        self != Self::UNUSABLE && self == Self::of(standing)
+    }
+}
 
 /// Guest addresses.
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,12 +65,14 @@ pub(crate) struct Ring {
     pub is_enabled: bool,
     /// From its start until the hypervisor stops it.
     kick: Option<AsyncFd<OwnedFd>>,
-    next_available: u16,
-    next_used: u16,
+    outstanding: Outstanding,
     /// Taken by an earlier server.
     replay: Vec<u16>,
     is_call_due: bool,
-    needs_notes: bool,
+    /// What the ring's flags hold, while it is in use.
+    code: Option<StampCode>,
+    /// The code that the ring came with from another host, until it has been checked.
+    pub inherited: Option<StampCode>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -62,31 +89,58 @@ pub(crate) struct Chain {
 }
 
 impl Ring {
-    /// Picks up where the last server left off. Returns whether that needs its notes.
+    /// Picks up where the last server left off. `is_new_here` says that the notes are blank, so a
+    /// ring that is in use has come from another host.
     pub(crate) fn start(
         &mut self,
         kick: AsyncFd<OwnedFd>,
         memory: &Memory,
         notes: RingNotes<'_>,
-    ) -> Result<bool, Fault> {
+        is_new_here: bool,
+    ) -> Result<(), Fault> {
         require(self.size > 0, "a ring has no size")?;
-        self.next_used = memory.load_index(self.layout.used.wrapping_add(INDEX))?;
-        self.replay = notes.recover(self.next_used);
-        self.next_available =
-            self.replay.iter().fold(self.next_used, |next, _| next.wrapping_add(1));
-        self.needs_notes = memory.load_index(self.layout.used)? & NEEDS_NOTES != 0;
+        let used = self.layout.used;
+        let next_used = memory.load_index(used.wrapping_add(INDEX))?;
+        let flags = memory.load_index(used)?;
+        self.code = (flags & IN_USE != 0).then_some(StampCode((flags & !IN_USE) >> 1));
+        self.inherited = self.code.filter(|_| is_new_here);
+        self.outstanding = Outstanding::new(used, self.size, next_used, Vec::new());
+        match self.code {
+            None => {}
+            Some(StampCode::OLDER_SERVER) => {
+                let mut heads = notes.unanswered(next_used);
+                heads.retain(|head| *head < self.size);
+                self.outstanding = Outstanding::new(used, self.size, next_used, heads);
+            }
+            Some(_) => {
+                if let Err(fault) = self.outstanding.load(memory) {
+                    tracing::warn!(%fault, "a guest has damaged the list of its unanswered requests");
+                    self.inherited = Some(StampCode::UNUSABLE);
+                }
+            }
+        }
+        self.replay = self.outstanding.heads().collect();
         self.kick = Some(kick);
-        Ok(self.needs_notes)
+        Ok(())
     }
 
-    pub(crate) fn set_needs_notes(
-        &mut self,
-        needs_notes: bool,
-        memory: &Memory,
-    ) -> Result<(), Fault> {
-        if self.is_started() && self.needs_notes != needs_notes {
-            memory.store_index(self.layout.used, if needs_notes { NEEDS_NOTES } else { 0 })?;
-            self.needs_notes = needs_notes;
+    /// Marks the ring as in use, under this stamp. From then on its list of requests is valid.
+    fn mark_in_use(&mut self, code: StampCode, memory: &Memory) -> Result<(), Fault> {
+        if self.code != Some(code) {
+            if self.code.is_none_or(|old| old == StampCode::OLDER_SERVER) {
+                self.outstanding.store(memory)?;
+            }
+            memory.store_index(self.layout.used, IN_USE | code.0 << 1)?;
+            self.code = Some(code);
+        }
+        Ok(())
+    }
+
+    /// Call once every request has been answered, and every write is durable.
+    pub(crate) fn mark_settled(&mut self, memory: &Memory) -> Result<(), Fault> {
+        if self.is_started() && self.code.is_some() {
+            memory.store_index(self.layout.used, 0)?;
+            self.code = None;
         }
         Ok(())
     }
@@ -94,7 +148,7 @@ impl Ring {
     /// The last server may have died between an answer and telling anybody of it.
     pub(crate) fn announce(&mut self, memory: &Memory) {
         if self.is_started() {
-            memory.touch(self.layout.used, ENTRIES + 8 * u64::from(self.size));
+            memory.touch(self.layout.used, ENTRIES + 8 * u64::from(self.size) + 2);
             self.interrupt();
         }
     }
@@ -102,7 +156,7 @@ impl Ring {
     /// Returns the number of requests that have been answered.
     pub(crate) fn stop(&mut self) -> u16 {
         (self.kick, self.is_enabled) = (None, false);
-        self.next_used
+        self.outstanding.answered()
     }
 
     pub(crate) fn is_started(&self) -> bool {
@@ -122,7 +176,9 @@ impl Ring {
 
     pub(crate) fn has_requests(&self, memory: &Memory) -> bool {
         let index = || memory.load_index(self.layout.available.wrapping_add(INDEX));
-        self.is_started() && self.is_enabled && index().is_ok_and(|it| it != self.next_available)
+        self.is_started()
+            && self.is_enabled
+            && index().is_ok_and(|index| index != self.outstanding.taken())
     }
 
     /// A request that an earlier server took and did not answer.
@@ -130,23 +186,16 @@ impl Ring {
         self.replay.pop_if(|_| self.kick.is_some())
     }
 
-    pub(crate) fn take(
-        &mut self,
-        memory: &Memory,
-        notes: RingNotes<'_>,
-    ) -> Result<Option<u16>, Fault> {
+    pub(crate) fn take(&mut self, memory: &Memory, code: StampCode) -> Result<Option<u16>, Fault> {
         if self.is_enabled && !self.replay.is_empty() {
             return Ok(self.take_again());
         } else if !self.has_requests(memory) {
             return Ok(None);
         }
-        let entry = ENTRIES + 2 * u64::from(self.next_available % self.size);
+        let entry = ENTRIES + 2 * u64::from(self.outstanding.taken() % self.size);
         let head = memory.load_index(self.layout.available.wrapping_add(entry))?;
-        require(head < self.size, "a request starts outside its ring")?;
-        require(!notes.is_taken(head), "a request was made again before its answer")?;
-        self.set_needs_notes(true, memory)?;
-        notes.set_taken(head, true);
-        self.next_available = self.next_available.wrapping_add(1);
+        self.mark_in_use(code, memory)?;
+        self.outstanding.take(head, memory)?;
         Ok(Some(head))
     }
 
@@ -180,14 +229,11 @@ impl Ring {
         head: u16,
         written_bytes: u32,
         memory: &Memory,
-        notes: RingNotes<'_>,
+        code: StampCode,
     ) -> Result<(), Fault> {
-        let place = ENTRIES + 8 * u64::from(self.next_used % self.size);
-        let entry = u64::from(written_bytes) << 32 | u64::from(head);
-        memory.write(self.layout.used.wrapping_add(place), &entry.to_le_bytes())?;
-        let (index, used) = (self.layout.used.wrapping_add(INDEX), self.next_used.wrapping_add(1));
-        notes.answer(head, used, || memory.store_index(index, used))?;
-        (self.next_used, self.is_call_due) = (used, true);
+        self.mark_in_use(code, memory)?;
+        self.outstanding.answer(head, written_bytes, memory)?;
+        self.is_call_due = true;
         Ok(())
     }
 

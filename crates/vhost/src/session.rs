@@ -24,7 +24,7 @@ use crate::block::{self, Command, Outcome};
 use crate::disk::{Disk, Stamp};
 use crate::fault::Fault;
 use crate::notes::Standing;
-use crate::ring::Buffer;
+use crate::ring::{Buffer, StampCode};
 use crate::setup::{Setup, watch};
 
 /// No request is taken while this many are running, or they hold this much.
@@ -102,7 +102,9 @@ impl<'a, D: Disk> Session<'a, D> {
                 }
                 Some(ended) = self.running.next() => self.answer_batch(ended),
                 stamp = self.disk.current_stamp(), if needs_stamp => {
-                    self.setup().notes.iter().for_each(|notes| notes.stamp(stamp));
+                    let mut setup = self.setup();
+                    setup.check_inherited(Standing::Stamped(stamp));
+                    setup.notes.iter().for_each(|notes| notes.stamp(stamp));
                 }
                 () = kicked, if !needs_stamp => {}
             }
@@ -117,8 +119,11 @@ impl<'a, D: Disk> Session<'a, D> {
     fn take_requests(&mut self) -> bool {
         let setup = &mut *self.setup();
         if setup.standing() == Standing::New {
-            return setup.rings.iter().any(|ring| ring.has_requests(&setup.memory));
+            let has_requests = setup.rings.iter().any(|ring| ring.has_requests(&setup.memory));
+            return has_requests || setup.has_inherited();
         }
+        setup.check_inherited(setup.standing());
+        let code = StampCode::of(setup.standing());
         let mut empty_rings = 0;
         while empty_rings < setup.rings.len()
             && self.running.len() < RUNNING_MAX
@@ -126,9 +131,8 @@ impl<'a, D: Disk> Session<'a, D> {
         {
             self.turn = (self.turn + 1) % setup.rings.len();
             let (ring, memory) = (&mut setup.rings[self.turn], &setup.memory);
-            let notes = setup.notes.as_ref().and_then(|notes| notes.ring(self.turn));
             empty_rings += 1;
-            match notes.map_or(Ok(None), |notes| ring.take(memory, notes)) {
+            match ring.take(memory, code) {
                 Ok(Some(head)) => {
                     self.start(setup, self.turn, head);
                     empty_rings = 0;
@@ -179,10 +183,9 @@ impl<'a, D: Disk> Session<'a, D> {
             self.held_bytes -= job.held_bytes;
             let outcome = outcome.unwrap_or_else(|severed| sever(setup, &severed));
             let written_bytes = block::reply(&job.writable, &outcome, &setup.memory);
-            let (ring, memory) = (&mut setup.rings[job.ring], &setup.memory);
-            if let Some(notes) = setup.notes.as_ref().and_then(|notes| notes.ring(job.ring))
-                && let Err(fault) = ring.answer(job.head, written_bytes, memory, notes)
-            {
+            let code = StampCode::of(setup.standing());
+            let ring = &mut setup.rings[job.ring];
+            if let Err(fault) = ring.answer(job.head, written_bytes, &setup.memory, code) {
                 abandon(setup, job.ring, &fault);
             }
         }
@@ -192,6 +195,10 @@ impl<'a, D: Disk> Session<'a, D> {
     /// Readies the rings to be stopped: every request that any server has taken is answered. Says
     /// whether all that was written is durable too, so that the guest needs its stamp no longer.
     async fn settle(&mut self) -> bool {
+        // Rings from another host that could not be checked yet are left as they came.
+        if self.setup().has_inherited() {
+            return false;
+        }
         loop {
             if let Some(ended) = self.running.next().await {
                 self.answer_batch(ended);
@@ -231,6 +238,7 @@ async fn execute(device: &impl BlockDevice, request: Request) -> Result<Outcome,
         Ok(Reply::Data(data)) => Ok(Outcome::Done(data)),
         Ok(Reply::Done | Reply::Extents(_)) => Ok(Outcome::Done(Bytes::new())),
         Err(Error::Severed(why)) => Err(Severed(why)),
+        Err(fenced @ Error::Fenced) => Err(Severed(fenced.to_string())),
         Err(_) => Ok(Outcome::Failed),
     }
 }

@@ -28,6 +28,8 @@ pub(crate) struct Setup {
     pub is_busy: bool,
     /// Every request has been answered, and every write is durable.
     pub is_settled: bool,
+    /// The notes were blank when they were given: the guest has booted, or has migrated here.
+    is_new_here: bool,
 }
 
 fn unsupported<T>() -> Result<T> {
@@ -41,6 +43,20 @@ fn failed(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
 impl Setup {
     pub(crate) fn standing(&self) -> Standing {
         self.notes.as_ref().map_or(Standing::New, Notes::standing)
+    }
+
+    /// Whether a ring has come from another host in use, and has not been checked yet.
+    pub(crate) fn has_inherited(&self) -> bool {
+        self.rings.iter().any(|ring| ring.is_started() && ring.inherited.is_some())
+    }
+
+    /// Gives the guest errors if it came from another host with writes that may have been lost.
+    pub(crate) fn check_inherited(&mut self, standing: Standing) {
+        for code in self.rings.iter_mut().filter_map(|ring| ring.inherited.take()) {
+            if let (Some(notes), false) = (&self.notes, code.vouches_for(standing)) {
+                notes.sever("it has migrated with unflushed writes that may have been lost");
+            }
+        }
     }
 
     /// Makes room for the ring, and returns its place.
@@ -138,6 +154,7 @@ impl VhostUserBackendReqHandlerMut for Setup {
         self.expect_idle()?;
         self.rings.iter_mut().for_each(|ring| _ = ring.stop());
         self.notes = Some(Notes::open(file, given.mmap_offset, given.num_queues).map_err(failed)?);
+        self.is_new_here = self.standing() == Standing::New;
         Ok(())
     }
 
@@ -163,7 +180,7 @@ impl VhostUserBackendReqHandlerMut for Setup {
         Ok(())
     }
 
-    /// The ring and its notes know better: after a server's death, the hypervisor only guesses.
+    /// The ring knows better: after a server's death, the hypervisor only guesses.
     fn set_vring_base(&mut self, _: u32, _: u32) -> Result<()> {
         Ok(())
     }
@@ -178,11 +195,7 @@ impl VhostUserBackendReqHandlerMut for Setup {
         ))?;
         let ring = &mut self.rings[usize::from(index)];
         let ring_notes = notes.ring(index.into()).ok_or(Error::InvalidParam)?;
-        let needs_notes = ring.start(kick, &self.memory, ring_notes).map_err(failed)?;
-        if needs_notes && notes.standing() == Standing::New {
-            notes.sever("it has migrated from a host that could not make its writes durable");
-        }
-        Ok(())
+        ring.start(kick, &self.memory, ring_notes, self.is_new_here).map_err(failed)
     }
 
     fn set_vring_call(&mut self, index: u8, call: Option<File>) -> Result<()> {
@@ -209,7 +222,7 @@ impl VhostUserBackendReqHandlerMut for Setup {
         let place = self.place(index)?;
         let ring = &mut self.rings[place];
         if self.is_settled {
-            ring.set_needs_notes(false, &self.memory).map_err(failed)?;
+            ring.mark_settled(&self.memory).map_err(failed)?;
         }
         Ok(VhostUserVringState::new(index, ring.stop().into()))
     }

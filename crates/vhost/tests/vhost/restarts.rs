@@ -1,9 +1,11 @@
 //! A guest outlives its server, and may change hosts.
 
+use std::os::unix::fs::FileExt;
+
 use tidewater_device::Request;
 
 use crate::disk::{Ram, SLOW_OFFSET, Slow};
-use crate::driver::{Driver, FAILED, OK};
+use crate::driver::{Driver, FAILED, OK, Ticket, USED};
 
 fn restart(driver: &mut Driver, disk: &Ram) {
     driver.hang_up().join().unwrap().unwrap();
@@ -108,6 +110,58 @@ fn a_loss_that_an_idle_guest_has_not_met_follows_it_to_another_host() {
 }
 
 #[test]
-fn a_guest_that_left_a_dead_server_gets_errors_and_no_guesses() {
-    assert_eq!(status_after_migration(|_, _| {}), FAILED);
+fn a_guest_that_left_a_dead_server_gets_errors_if_writes_were_lost() {
+    assert_eq!(status_after_migration(|_, disk| disk.lose_writes()), FAILED);
+}
+
+#[test]
+fn a_guest_that_a_dead_server_of_an_older_version_left_gets_errors_and_no_guesses() {
+    let older_flags = (1_u16 << 15).to_le_bytes();
+    let leave =
+        |driver: &mut Driver, _: &Ram| driver.memory.write_all_at(&older_flags, USED).unwrap();
+    assert_eq!(status_after_migration(leave), FAILED);
+}
+
+/// Leaves a dead server's ring with two unanswered writes, which a third has overtaken.
+fn die_with_two_unanswered(disk: &Ram) -> (Driver, [Ticket; 2]) {
+    let mut driver = Driver::on(disk);
+    disk.slow.send_replace(Slow::Held);
+    let unanswered = [driver.write(SLOW_OFFSET, 1), driver.write(SLOW_OFFSET, 1)];
+    assert_eq!(driver.write_and_wait(0, 2), OK);
+    let dying = driver.hang_up();
+    disk.slow.send_replace(Slow::Lost);
+    dying.join().unwrap().unwrap();
+    disk.slow.send_replace(Slow::Passes);
+    (driver, unanswered)
+}
+
+fn expect_each_done_once(mut driver: Driver, unanswered: [Ticket; 2], disk: &Ram) {
+    assert_eq!(unanswered.map(|ticket| driver.status(ticket)), [OK, OK]);
+    assert_eq!(driver.stop(), [3, 0]);
+    assert_eq!(disk.state.lock().executed.iter().filter(|request| request.is_write()).count(), 3);
+}
+
+#[test]
+fn a_guest_that_left_a_dead_server_has_its_unanswered_requests_done_on_the_other_host() {
+    let disk = Ram::new();
+    let (mut driver, unanswered) = die_with_two_unanswered(&disk);
+    driver.forget_notes();
+    driver.connect(&disk);
+    expect_each_done_once(driver, unanswered, &disk);
+}
+
+#[test]
+fn a_server_that_dies_while_it_reorders_the_unanswered_requests_loses_none() {
+    for stores in 1..=2 {
+        let disk = Ram::new();
+        let (mut driver, unanswered) = die_with_two_unanswered(&disk);
+        // The server was about to answer the second of the two ahead of the first.
+        let [first, second] = unanswered.map(|ticket| u32::from(ticket.head));
+        for (entry, id) in [(1, (first + 1) << 16 | second), (2, first)].into_iter().take(stores) {
+            driver.memory.write_all_at(&second.to_le_bytes(), USED + 4 + 8 * 2).unwrap();
+            driver.memory.write_all_at(&id.to_le_bytes(), USED + 4 + 8 * entry).unwrap();
+        }
+        driver.connect(&disk);
+        expect_each_done_once(driver, unanswered, &disk);
+    }
 }

@@ -1,11 +1,12 @@
 //! The VM leaves with its disks, by the example that ships.
 
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process::Command;
 use std::{env, fs};
 
-use anyhow::{Result, ensure};
-use serde_json::Value;
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
 use tidewater_guests::{Machine, repository};
 use tidewater_rig::{Cluster, PATIENCE, Process, Role, Run, built_binary, have_root, wait_until};
 
@@ -125,27 +126,70 @@ fn a_vm_leaves_with_its_disks_and_stays_running_if_its_memory_cannot() -> Result
     })
 }
 
-/// Migrates the VM, and not its disk.
-fn migrate(cluster: &Cluster, from: &str, to: &str) -> Result<bool> {
+/// Starts to migrate the VM, and not its disk.
+fn begin_migration(cluster: &Cluster, from: &str, to: &str) -> Result<Process> {
     let order =
         format!("TIDEWATER_VM=web TIDEWATER_DISKS=db TIDEWATER_FROM={from} TIDEWATER_TO={to}");
-    succeeds(spawn(cluster, &format!("{order} qemu-vm migrate"))?)
+    spawn(cluster, &format!("{order} qemu-vm migrate"))
+}
+
+fn migrate(cluster: &Cluster, from: &str, to: &str) -> Result<bool> {
+    succeeds(begin_migration(cluster, from, to)?)
 }
 
 #[test]
-fn a_vm_stays_while_its_agent_is_down_and_can_leave_ahead_of_its_disk() -> Result<()> {
+fn a_vm_can_leave_ahead_of_its_disk_even_if_its_agent_is_dead_or_dies_meanwhile() -> Result<()> {
     play(three_hosts()?, |cluster| {
         let mut guest = start(cluster, "birch", DISK)?;
         cluster.node("birch").kill();
-        ensure!(!migrate(cluster, "birch", "cedar")?, "the guest has left its requests behind");
-        cluster.node("birch").start()?;
+        ensure!(migrate(cluster, "birch", "cedar")?);
+        guest.host = "cedar".into();
         guest.wait_for_more()?;
-        for (from, to) in [("birch", "cedar"), ("cedar", "birch")] {
-            ensure!(migrate(cluster, from, to)?);
-            guest.host = to.into();
-            guest.wait_for_more()?;
-        }
+        cluster.node("birch").start()?;
+        cluster.wait_until_up()?;
+
+        let limit = |rate| {
+            qmp(cluster, "cedar", &format!("migrate-set-parameters '{{\"max-bandwidth\":{rate}}}'"))
+        };
+        limit(100_000)?;
+        let migration = begin_migration(cluster, "cedar", "birch")?;
+        wait_until("the memory to be on its way", PATIENCE, || {
+            Ok(qmp(cluster, "cedar", "query-migrate")?["status"] == "active")
+        })?;
+        guest.wait_for_more()?;
+        cluster.node("cedar").kill();
+        limit(1_000_000_000)?;
+        ensure!(succeeds(migration)?);
+        guest.host = "birch".into();
+        guest.wait_for_more()?;
         expect_no_harm(cluster, &guest)
+    })
+}
+
+#[test]
+fn the_documented_libvirt_hook_leaves_one_attachment_and_reports_every_failure() -> Result<()> {
+    play(three_hosts()?, |cluster| {
+        let page = fs::read_to_string(repository().join("docs/guests.md"))?;
+        let hook = page.split("```").find_map(|block| block.strip_prefix("sh\n#!/bin/sh"));
+        let hook = hook.context("docs/guests.md has no hook")?;
+        let run_with = |virsh: &str| {
+            let order =
+                "TIDEWATER_VM=web TIDEWATER_DISKS=db TIDEWATER_FROM=birch TIDEWATER_TO=cedar";
+            succeeds(spawn(cluster, &format!("{order}; virsh() {{ {virsh}; }}; {hook}"))?)
+        };
+        let attached =
+            || anyhow::Ok(cluster.cli().json::<Value>(&["disk", "show", DISK])?["attached"].take());
+        let source: Value = cluster.cli().json(&["disk", "attach", DISK, "--host", "birch"])?;
+
+        ensure!(!run_with("false")?, "a failed migration was called a success");
+        ensure!(attached()? == json!(["birch"]));
+
+        let left_behind = UnixStream::connect(source["socket"].as_str().context("no socket")?)?;
+        ensure!(!run_with("true")?, "a guest that stayed on the old host went unmentioned");
+        drop(left_behind);
+        ensure!(run_with("true")?);
+        ensure!(attached()? == json!(["cedar"]));
+        Ok(())
     })
 }
 

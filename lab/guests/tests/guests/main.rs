@@ -19,6 +19,7 @@ macro_rules! on_both_protocols {
 
 mod attachments;
 mod evacuation;
+mod fencing;
 mod moves;
 mod power;
 mod stage;
