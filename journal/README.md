@@ -17,6 +17,9 @@ One file for each key decision: the problem, the options with their numbers, and
 | [resize](resize.md) | growing a disk under its guests |
 | [nbd](nbd.md) | serving NBD |
 | [guests](guests.md) | guests that outlive their agent |
+| [fencing](fencing.md) | one guest at a time, enforced by the owner; when a disk may be deleted |
+| [hang-ups](hang-ups.md) | noticing a dead NBD client while its queue is full |
+| [migration](migration.md) | a guest's unanswered requests are kept in its own memory |
 | [registry](registry.md) | the embedded store, and etcd |
 | [controller](controller.md) | what a controller keeps, and how it stays exact |
 | [tallies](tallies.md) | three hosts keep what a move has sent, so that it never falls |

@@ -39,7 +39,8 @@ migrates all the same, and the destination would have replayed from the used ind
 
 Now (1111c87) a ring in use has a spare bit set in its used flags, which are guest memory and do migrate. Stopping the ring answers
 everything, flushes, and clears the bit. A ring that arrives with the bit set gets errors. Virtio leaves that bit undefined, and Linux
-tests only the lowest. The price is a flush in the migration's pause.
+tests only the lowest. The price is a flush in the migration's pause. [A later decision](migration.md) moved the list of unanswered
+requests from the notes into the ring, so that such a guest now carries on.
 
 ## What the tests caught, and didn't
 

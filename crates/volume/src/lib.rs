@@ -7,6 +7,7 @@
 //! Apart from the guest's way in, everything here blocks, and reaches the disk only through
 //! [`storage`], so that a simulation can run it step by step and cut the power anywhere.
 
+mod attachments;
 mod buffer;
 pub mod crash;
 mod edit;

@@ -12,6 +12,7 @@ use tidewater_ownership::{
     StartGrounds,
 };
 
+use crate::attachments::AttachmentsFile;
 use crate::edit::{BLOCK_BYTES, Edit};
 use crate::gate::Gate;
 use crate::history::HistoryFile;
@@ -24,7 +25,6 @@ use crate::tracking::{Brake, Tracker};
 use crate::waits::Waits;
 
 const RIVAL_FILE: &str = "rival";
-const ATTACHMENTS_FILE: &str = "attachments";
 
 #[derive(Debug)]
 pub struct Volume {
@@ -35,6 +35,7 @@ pub struct Volume {
     image: Arc<Image>,
     replica: Replica,
     gate: Gate,
+    attachments: AttachmentsFile,
     lockstep: Lockstep,
     pub(crate) brake: Arc<Brake>,
     /// The lock is never held over I/O, because the agent's deciding thread takes it.
@@ -128,7 +129,7 @@ impl Volume {
         let image = Arc::new(image);
         let replica = Replica::recover(&directory, &state, &image)?;
         let brake = Arc::new(Brake::default());
-        let attachments = Slot::open(&*directory, Path::new(ATTACHMENTS_FILE))?;
+        let (attachments, stored_attachments) = AttachmentsFile::open(&*directory)?;
         let tracker = Tracker::recover(&directory, &state, &image, &brake, history.evidence())?;
         Ok(Some(Self {
             opening: directory.salt()?,
@@ -142,7 +143,8 @@ impl Volume {
             image,
             replica,
             brake,
-            gate: Gate::new(attachments.map(|(_, stored)| stored).unwrap_or_default()),
+            gate: Gate::new(stored_attachments),
+            attachments,
             lockstep: Lockstep::default(),
             switching: Mutex::new(()),
             written_since_witnessed: false.into(),
@@ -282,9 +284,9 @@ impl Volume {
     }
 
     /// Makes the disk's attachments durable, so that the gate knows them when the copy is next
-    /// opened. A copy of a disk that has never been attached has no such file.
+    /// opened.
     pub fn store_attachments(&self, attachments: &Attachments) -> io::Result<()> {
-        Slot::create(&*self.directory, Path::new(ATTACHMENTS_FILE), attachments).map(drop)
+        self.attachments.store(&*self.directory, attachments)
     }
 
     /// The last host that this copy was about to hand over to.
@@ -406,6 +408,7 @@ impl Volume {
 
     /// Call with the gate drained for good. The next start will know whether anything was lost.
     pub fn close(&self) -> io::Result<()> {
+        self.attachments.close();
         self.replica.sever_readers();
         let flushed = self.replica.settle().and_then(|()| self.flush());
         if let Some(tracker) = self.tracker() {

@@ -145,6 +145,15 @@ impl Follower {
         Ok(())
     }
 
+    /// Whether `record` shows that the guest's attachment has ended. A number that belongs to
+    /// another host was lost in a restore of the registry, and then issued again.
+    fn is_fenced(&self, record: &Record) -> bool {
+        let Requester::Attached(number) = self.session.requester else { return false };
+        let attachments = record.attachments();
+        let here = attachments.on(&self.session.through);
+        attachments.has_issued(number) && here.is_none_or(|attachment| attachment.number != number)
+    }
+
     /// A route other than `failed`.
     async fn search(&self, failed: Option<&Arc<Route>>) -> Result<Arc<Route>, Error> {
         let _searching = self.searching.lock().await;
@@ -160,9 +169,7 @@ impl Follower {
         let mut backoff = Backoff::up_to(Duration::from_millis(250));
         for tries in 0.. {
             let record = self.record();
-            if let Requester::Attached(number) = self.session.requester
-                && record.attachments().is_fenced(number)
-            {
+            if self.is_fenced(&record) {
                 return Err(Error::Fenced);
             }
             if record.has_broken(self.continuity) {

@@ -1,8 +1,9 @@
 //! One guest at a time: rival guests on two hosts, and deleting a disk that is in use.
 
-use std::thread;
+use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
 use tidewater_acceptance::Connection;
 use tidewater_device::{Error, Request};
 use tidewater_nbd::ClientError;
@@ -174,8 +175,37 @@ fn a_restored_registry_does_not_take_a_fence_back() -> Result<()> {
         ensure!(old.write(0, &LATE).is_err(), "the restore revived the old guest");
         ensure!(Connection::open(&old_uri).and_then(|again| again.write(0, &LATE)).is_err());
         wait_for("the new guest to write", PATIENCE, || Connection::open(&uri)?.write(512, &NEW))?;
-        assert_eq!(cluster.operate("disk show db")?["attached"], serde_json::json!(["birch"]));
+        assert_eq!(cluster.operate("disk show db")?["attached"], json!(["birch"]));
         ensure_holds(cluster, &NEW)
+    })
+}
+
+#[test]
+fn a_guest_that_was_attached_before_attachments_had_numbers_keeps_its_export() -> Result<()> {
+    story(|cluster| {
+        // A disk that was never attached is made to look as an older version stored it.
+        let id = cluster.operate("disk create db --size 1G --host ash")?["id"].take();
+        let id = id.as_str().context("no id")?;
+        let restore = back_up(cluster)?;
+        let file = cluster.sandbox().path("backup");
+        let mut backup: Value = serde_json::from_slice(&fs::read(&file)?)?;
+        let record =
+            backup["entries"][format!("disk/{id}")].as_object_mut().context("no record")?;
+        record.remove("attachments");
+        record.insert("attached".into(), json!(["birch"]));
+        fs::write(&file, backup.to_string())?;
+        restore()?;
+        cluster.node("controller-0").start()?;
+
+        let numbered =
+            wait_for("the restore to end", PATIENCE, || attach(cluster, "--host birch"))?;
+        let (older_uri, _) = numbered.rsplit_once('/').context("no number")?;
+        let guest = Connection::open(older_uri)?;
+        guest.write(0, &OLD)?;
+        attach(cluster, "--host cedar --force")?;
+        ensure_cannot_write(&guest)?;
+        attach(cluster, "--host birch --force")?;
+        ensure_cannot_write(&Connection::open(older_uri)?)
     })
 }
 
