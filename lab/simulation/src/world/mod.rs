@@ -96,9 +96,11 @@ impl World {
 
     /// Says whether the guest was told that it worked.
     pub fn edit(&mut self, edit: &Edit) -> bool {
+        // This is asked first, because part of a write that fails may land and fill a hole.
+        let needs_no_space = self.guest.needs_no_space(edit);
         let result = self.edit_with(edit, |volume| volume.edit(edit).map(|()| Staged::Yes));
         if let Some(Err(error)) = &result
-            && self.guest.needs_no_space(edit)
+            && needs_no_space
         {
             self.expect_reserve_to_cover(error, "a trim or an overwrite");
         }
