@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewater_api::agent::RecordMark;
 use tidewater_ownership::{Change, CopyId, Epoch, Origin, Record, Role};
 use tidewater_volume::{Volume, unblock};
 use tokio::sync::{Notify, watch};
@@ -180,9 +181,11 @@ impl Disk {
         let opener = shelf.clone();
         match unblock(move || opener.open(id)).await {
             Ok(Some(volume)) => return Ok(volume),
-            // A replica holds nothing that can't be sent again.
+            // The owner sends a replica everything again. The image stays until it does, because the
+            // owner may be lost too.
             Err(error) if is_replica && error.kind() == io::ErrorKind::InvalidData => {
                 tracing::error!(disk = %record.name, %error, "starting a damaged replica over");
+                return unblock(move || shelf.start_over(&record, id)).await;
             }
             Err(error) => return Err(error),
             Ok(None) => {}
@@ -233,7 +236,8 @@ impl Disk {
         }
         let (context, disk) = (Arc::clone(&self.context), record.id);
         tokio::spawn(async move {
-            context.swap(disk, Change::Release { copy: id }, Vec::new(), false).await
+            let release = Change::Release { copy: id };
+            context.swap(disk, release, Vec::new(), RecordMark::default(), false).await
         });
         true
     }

@@ -76,6 +76,19 @@ impl Shelf {
         Ok(volume)
     }
 
+    /// Makes a new replica in the place of a damaged one, with the old image as its seed.
+    pub(crate) fn start_over(&self, record: &Record, copy: CopyId) -> io::Result<Volume> {
+        let path = self.path(copy);
+        for entry in fs::read_dir(&path)? {
+            let entry = entry?;
+            if entry.file_name() != IMAGE_FILE {
+                fs::remove_file(entry.path())?;
+            }
+        }
+        sync_directory(&path)?;
+        self.create(LocalDirectory(path), record, copy)
+    }
+
     /// Adopts an operator's image in place.
     pub(crate) fn import(
         &self,

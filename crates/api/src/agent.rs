@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{
-    AttachmentNumber, Attachments, Change, CopyId, DiskId, DiskName, Epoch, HostName, Memory,
-    MoveId, Position, Record, Reign, ReplicaAhead, Tally,
+    AttachmentNumber, Attachments, Change, CopyId, DiskId, DiskName, Epoch, Holder, HostName,
+    KeepReason, Memory, MoveId, Position, Record, Reign, ReplicaAhead, Tally,
 };
 
 use crate::OwnerWait;
@@ -160,6 +160,15 @@ pub struct CopyReport {
     /// which this copy has won. It too is for a restored registry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_heard: Option<Reign>,
+    /// For an owner: the replicas that could have taken the disk from it without its knowledge.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rivals: Vec<Holder>,
+    /// Whether the copy waits for the verdict of a swap that would win it an epoch.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_claiming: bool,
+    /// Why a registry has kept this copy, in case that registry has been lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept: Option<KeepReason>,
     /// Set while this copy is the owner, and must hear from another host before it serves.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waiting: Option<OwnerWait>,
@@ -319,6 +328,17 @@ pub struct SwapRequest {
     /// Hosts that this copy has mirrored to, and that may therefore have won an epoch which a
     /// restored registry knows nothing of.
     pub rivals: Vec<HostName>,
+    /// The record from which this copy last learnt of a new replica. A registry with an older
+    /// record has been rolled back, though its revision may have caught up through other changes.
+    #[serde(default)]
+    pub noted: RecordMark,
+}
+
+/// One version of a disk's record. Versions compare only within a generation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordMark {
+    pub generation: u64,
+    pub version: u64,
 }
 
 /// A verdict. When there is none to give (the registry is out of reach, or frozen after a

@@ -67,7 +67,7 @@ impl Client {
         self.bare(Method::POST, &format!("/v1/hosts/{host}/uncordon")).await
     }
 
-    /// Forgets a host that is down and owns no disk, with the copies that it held.
+    /// Forgets a host that is down, and writes off the disks that only it had.
     pub async fn remove_host(&self, host: &HostName) -> Answer<Host> {
         self.bare(Method::DELETE, &format!("/v1/hosts/{host}")).await
     }

@@ -89,6 +89,12 @@ pub enum Change {
     Rebuild {
         copy: CopyId,
     },
+    /// Retires a standby or a move's destination that can take no stream any more. A new copy with
+    /// the id `replacement` takes its part, on the same host.
+    Reseed {
+        holder: Holder,
+        replacement: CopyId,
+    },
     /// Lets its host delete a retired copy. This is refused for a copy that is kept.
     Discard {
         copy: CopyId,

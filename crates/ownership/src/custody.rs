@@ -307,7 +307,8 @@ impl Custody {
         vec![Action::Remember(self.memory)]
     }
 
-    fn is_asking_for_epoch(&self) -> bool {
+    /// Whether the copy waits for the verdict of a swap that would win it an epoch.
+    pub fn is_asking_for_epoch(&self) -> bool {
         self.asking.as_ref().is_some_and(|change| change.prize().is_some())
     }
 }

@@ -13,6 +13,7 @@ mod custody;
 mod guest_fence;
 mod history;
 mod ids;
+mod lineage;
 mod record;
 mod refusal;
 mod rules;
@@ -25,6 +26,7 @@ pub use custody::{Action, Custody, Event, Memory, Standing};
 pub use guest_fence::{Admission, GuestFence, Requester};
 pub use history::{HistoryTooLong, ReplicaAhead, Restart, RestartHistory, StartGrounds};
 pub use ids::{BadName, CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
+pub use lineage::Resumed;
 pub use record::{
     Holder, KeepReason, Mode, Move, Origin, Outcome, Record, Reign, Retired, Role, Standby, Tally,
     UnixSeconds,

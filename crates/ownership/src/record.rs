@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::attachments::Attachments;
 use crate::ids::{CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
+use crate::lineage::Resumed;
 
 /// For people and for retention. No promise rests on it.
 pub type UnixSeconds = u64;
@@ -38,6 +39,16 @@ pub struct Record {
     /// The registry's generation in which this was made anew from a host's report, if it ever was.
     #[serde(default)]
     pub rebuilt_in: Option<u64>,
+    /// The owner's copy has held every epoch from this one on. Older versions did not record it.
+    #[serde(default)]
+    pub owner_since: Option<Epoch>,
+    /// After a restore: the replicas that may have taken the disk from the recorded owner without
+    /// the registry's knowledge. While any is listed, no epoch is given out.
+    #[serde(default)]
+    pub rivals: Vec<Holder>,
+    /// Where the latest restored registry carried on from, once it has.
+    #[serde(default)]
+    pub resumed: Option<Resumed>,
     /// The hosts that keep a socket for the disk's guest, whoever owns it. A host whose attachment
     /// was fenced keeps its socket until it is detached, so that its guest gets errors and does
     /// not hang.
@@ -151,7 +162,8 @@ pub struct Retired {
     /// The tombstone for this copy: its host may now delete it.
     pub discard: bool,
     /// Set if the copy may hold flushed writes that the owner lacks. Such a copy does not expire,
-    /// and is not reused as a seed. Only an operator can discard it.
+    /// and is not reused as a seed. Only an operator can discard it. This stays set afterwards, as
+    /// the proof that an operator did.
     #[serde(default)]
     pub kept: Option<KeepReason>,
 }
@@ -213,6 +225,9 @@ impl Record {
             rebuilding: None,
             retired: Vec::new(),
             rebuilt_in: None,
+            owner_since: Some(Epoch::UNBORN),
+            rivals: Vec::new(),
+            resumed: None,
             attached: Vec::new(),
             attachments: Attachments::default(),
             deleted: false,
@@ -251,12 +266,15 @@ impl Record {
 
     /// The retired copies that only an operator may discard, each with the reason for that.
     pub fn kept_copies(&self) -> impl Iterator<Item = (&Retired, KeepReason)> {
-        self.retired.iter().filter_map(|retired| Some((retired, retired.kept?)))
+        let present = self.retired.iter().filter(|retired| !retired.discard);
+        present.filter_map(|retired| Some((retired, retired.kept?)))
     }
 
     /// Why `copy` is kept until an operator discards it, if it is.
     pub fn keep_reason(&self, copy: CopyId) -> Option<KeepReason> {
-        self.retired.iter().find(|retired| retired.holder.copy == copy)?.kept
+        self.kept_copies()
+            .find(|(retired, _)| retired.holder.copy == copy)
+            .map(|(_, reason)| reason)
     }
 
     pub fn reign(&self) -> Reign {
@@ -265,6 +283,12 @@ impl Record {
 
     pub fn standby_holders(&self) -> impl Iterator<Item = &Holder> {
         self.standby.iter().flat_map(|it| std::iter::once(&it.holder).chain(&it.replacement))
+    }
+
+    /// The copies that the owner mirrors to.
+    pub fn replicas(&self) -> impl Iterator<Item = &Holder> {
+        let job = self.moving.iter().filter(|job| job.admitted && !self.is_promotion(job));
+        self.standby_holders().chain(job.map(|job| &job.to))
     }
 
     /// The standby, if it is listed as holding every acknowledged write.

@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_ownership::{
-    Attachments, CopyId, FileEvidence, HostName, Memory, Position, ReplicaAhead, RestartHistory,
-    StartGrounds,
+    Attachments, CopyId, FileEvidence, Memory, Position, ReplicaAhead, RestartHistory, StartGrounds,
 };
 
 use crate::attachments::AttachmentsFile;
@@ -18,13 +17,12 @@ use crate::gate::Gate;
 use crate::history::HistoryFile;
 use crate::image::Image;
 use crate::lockstep::Lockstep;
+use crate::notes::NotesFile;
 use crate::replica::Replica;
 use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile};
 use crate::storage::{Directory, File, Slot};
 use crate::tracking::{Brake, Tracker};
 use crate::waits::Waits;
-
-const RIVAL_FILE: &str = "rival";
 
 #[derive(Debug)]
 pub struct Volume {
@@ -32,6 +30,7 @@ pub struct Volume {
     directory: Arc<dyn Directory>,
     state: Arc<StateFile>,
     history: HistoryFile,
+    notes: NotesFile,
     image: Arc<Image>,
     replica: Replica,
     gate: Gate,
@@ -133,6 +132,7 @@ impl Volume {
         let tracker = Tracker::recover(&directory, &state, &image, &brake, history.evidence())?;
         Ok(Some(Self {
             opening: directory.salt()?,
+            notes: NotesFile::open(&directory)?,
             lost_writes: state.get().cache == Cache::Lost,
             tracker: RwLock::new(tracker),
             editing: RwLock::new(()),
@@ -289,18 +289,9 @@ impl Volume {
         self.attachments.store(&*self.directory, attachments)
     }
 
-    /// The last host that this copy was about to hand over to.
-    pub fn rival(&self) -> Option<HostName> {
-        let found = Slot::open(&*self.directory, Path::new(RIVAL_FILE));
-        found.ok().flatten().map(|(_, host)| host)
-    }
-
-    /// Call before "go". Only `host` can tell a registry restored from backup how that ended.
-    pub fn note_rival(&self, host: HostName) -> io::Result<()> {
-        if self.rival().as_ref() != Some(&host) {
-            Slot::create(&*self.directory, Path::new(RIVAL_FILE), &host)?;
-        }
-        Ok(())
+    /// What this copy remembers for a registry that is restored from a backup.
+    pub fn notes(&self) -> &NotesFile {
+        &self.notes
     }
 
     /// Whether [`Volume::witness`] has anything to do.

@@ -53,7 +53,8 @@ impl Copy {
             tracker.sync_image().and_then(|()| tracker.reset_view(ledger, Runs::new()))
         })?;
         volume.edit(&data(3)).and_then(|()| volume.commit())?;
-        volume.edit(&data(9)).and_then(|()| volume.note_rival("birch".parse().expect("a name")))?;
+        volume.edit(&data(9))?;
+        volume.notes().update(|notes| notes.record_version = 1)?;
         Ok(copy)
     }
 
@@ -75,7 +76,7 @@ impl Copy {
             let _ = frozen.read(0..volume.size_bytes().min(4096));
         }
         volume.replica().resign()?;
-        let _ = (volume.rival(), volume.durable_position());
+        let _ = (volume.notes().get(), volume.durable_position());
         if volume.size_bytes() >= SIZE_BYTES {
             volume.edit(&data(5)).and_then(|()| volume.witness())?;
         }

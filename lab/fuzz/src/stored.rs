@@ -1,4 +1,4 @@
-//! Every file of a copy: identity, state, rival, intent log, stage, journal, spill and its index.
+//! Every file of a copy: identity, state, notes, intent log, stage, journal, spill and its index.
 
 use std::path::Path;
 use std::{fmt, io};

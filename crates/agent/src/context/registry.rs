@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_api::ClientError;
-use tidewater_api::agent::{Located, RegistryMark, SwapRequest};
+use tidewater_api::agent::{Located, RecordMark, RegistryMark, SwapRequest};
 use tidewater_ownership::{Change, DiskId, DiskName, HostName};
 
 use super::{Backoff, Briefing, Context};
@@ -41,9 +41,11 @@ impl Context {
         disk: DiskId,
         change: Change,
         rivals: Vec<HostName>,
+        noted: RecordMark,
         is_urgent: bool,
     ) -> Option<(bool, Briefing)> {
-        let mut request = SwapRequest { disk, change, seen: RegistryMark::default(), rivals };
+        let mut request =
+            SwapRequest { disk, change, seen: RegistryMark::default(), rivals, noted };
         let mut backoff = Backoff::up_to(SWAP_PAUSE_MAX);
         let mut has_warned = false;
         loop {

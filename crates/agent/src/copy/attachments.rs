@@ -65,7 +65,9 @@ pub(super) async fn take_over_when_asked(copy: Arc<Copy>) {
     loop {
         let attachment = copy.volume.gate().wanted_takeover().await;
         let change = Change::TakeOver { copy: copy.id(), attachment };
-        let Some((won, briefing)) = copy.context.swap(disk, change, Vec::new(), true).await else {
+        let Some((won, briefing)) =
+            copy.context.swap(disk, change, Vec::new(), Default::default(), true).await
+        else {
             return;
         };
         copy.volume.gate().learn_attachments(&briefing.record.attachments());

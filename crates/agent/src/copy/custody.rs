@@ -2,8 +2,10 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use tidewater_api::agent::RecordMark;
 use tidewater_ownership::{Action, Change, Custody, Epoch, Event, Memory, Record, Role, Standing};
 use tidewater_volume::{crash, unblock};
 use tokio::sync::oneshot;
@@ -53,6 +55,7 @@ impl Copy {
         let unbroken_since = record.map(|record| record.unbroken_since);
         let is_replica = record.is_some_and(|record| record.role(self.id()) != Some(Role::Owner));
         let actions = custody.step(event);
+        self.is_claiming.store(custody.is_asking_for_epoch(), Ordering::Relaxed);
         for action in &actions {
             match action {
                 Action::Remember(memory) => self.remember(*memory).await,
@@ -147,15 +150,13 @@ impl Copy {
         async move {
             let record = self.news.record();
             let known = record.iter().flat_map(|record| replicas(record));
-            let mut rivals: Vec<_> = known.map(|holder| holder.host.clone()).collect();
-            if matches!(change, Change::Claim { .. }) {
-                let volume = Arc::clone(&self.volume);
-                rivals.extend(unblock(move || volume.rival()).await);
-            }
+            let notes = self.volume.notes().get();
+            let rivals = known.chain(&notes.replicas).map(|holder| holder.host.clone()).collect();
+            let noted = RecordMark { generation: notes.generation, version: notes.record_version };
             let disk = self.volume.identity().disk;
             let is_urgent = self.has_opened() || !matches!(change, Change::Claim { .. });
             let Some((won, briefing)) =
-                self.context.swap(disk, change.clone(), rivals, is_urgent).await
+                self.context.swap(disk, change.clone(), rivals, noted, is_urgent).await
             else {
                 return;
             };

@@ -78,6 +78,7 @@ async fn obey(copy: &Arc<Copy>, briefing: &Briefing) {
         }
     }
     copy.handle(Event::Saw(record.clone())).await;
+    copy.align_notes(briefing).await;
 
     let memory = copy.volume.memory();
     // A record from before this copy won the disk would have it drop the standbys it inherited.

@@ -24,8 +24,6 @@ const VERDICT_PATIENCE: Range<Duration> = Duration::from_millis(2200)..Duration:
 enum HandoffAbort {
     #[error("the source cannot reach a controller: {0}")]
     NoController(String),
-    #[error("the source cannot store the destination's name: {0}")]
-    SaveTarget(std::io::Error),
     #[error("the stream to the destination ended or fell behind")]
     StreamEnded,
     #[error("the move or the disk's epoch changed")]
@@ -135,12 +133,8 @@ impl Handoff {
         let epoch = copy.volume.memory().won;
         let located = copy.context.locate(&copy.volume.identity().name).await;
         copy.news.learn(located.map_err(|error| HandoffAbort::NoController(error.to_string()))?);
-        let (volume, rival) =
-            (Arc::clone(&copy.volume), self.job().ok_or(HandoffAbort::Superseded)?.to.host);
-        let noted = unblock(move || volume.note_rival(rival));
-        let (noted, prepared) = tokio::join!(noted, mirror.prepare(epoch));
-        noted.map_err(HandoffAbort::SaveTarget)?;
-        prepared.ok_or(HandoffAbort::StreamEnded)?;
+        self.job().ok_or(HandoffAbort::Superseded)?;
+        mirror.prepare(epoch).await.ok_or(HandoffAbort::StreamEnded)?;
         let (job, record) = self.job().zip(copy.news.record()).ok_or(HandoffAbort::Superseded)?;
 
         let mut status = mirror.status();

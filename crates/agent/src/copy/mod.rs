@@ -11,6 +11,7 @@ mod follower;
 mod growth;
 mod handoff;
 mod intake;
+mod notes;
 mod outgoing;
 mod rebuild;
 mod standby;

@@ -132,6 +132,7 @@ impl Sender {
             (_, Answer::Ahead(ahead)) => return Err(ahead.into()),
             _ => return Err(Error::Fenced),
         };
+        copy.note_replica(to).await?;
         let (mirror, stop) = (Arc::clone(&self.mirror), self.stop.clone());
         let route = SocketRoute::new(&connection, copy.context.config.uplink.is_some());
         let revoked = copy.context.security.revoked(connection.peer());

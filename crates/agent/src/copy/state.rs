@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -25,6 +25,8 @@ pub(crate) struct Copy {
     pub volume: Arc<Volume>,
     /// Held while an event's actions are carried out, so that they happen in order.
     pub(super) custody: tokio::sync::Mutex<Custody>,
+    /// Whether `custody` waits for the verdict of a swap for an epoch. Only reports read it.
+    pub(super) is_claiming: AtomicBool,
     pub tenure: watch::Sender<Tenure>,
     /// Ends every task of the copy.
     pub(super) stopped: CancellationToken,
@@ -106,6 +108,7 @@ impl Copy {
             news: news.clone(),
             volume: Arc::new(volume),
             custody: custody.into(),
+            is_claiming: false.into(),
             tenure: watch::Sender::new(Tenure::Unknown),
             stopped: CancellationToken::new(),
             error: None.into(),
@@ -192,6 +195,5 @@ impl Copy {
 
 /// The copies that an owner mirrors to.
 pub(super) fn replicas(record: &Record) -> impl Iterator<Item = &Holder> {
-    let job = record.moving.iter().filter(|job| job.admitted && !record.is_promotion(job));
-    record.standby_holders().chain(job.map(|job| &job.to))
+    record.replicas()
 }

@@ -51,6 +51,8 @@ pub enum AlertKind {
     OwnerWaiting,
     /// A retired copy may hold flushed writes that no other copy has, and waits for an operator.
     CopyKept,
+    /// A host has a copy that may own its disk, and the registry knows nothing of that copy.
+    CopyUnknown,
 
     // What the trouble above does to standbys and moves.
     /// A standby that had a point has lost it.
@@ -77,6 +79,7 @@ impl AlertKind {
         Self::CopyError,
         Self::OwnerWaiting,
         Self::CopyKept,
+        Self::CopyUnknown,
         Self::StandbyReseeding,
         Self::StandbyError,
         Self::StandbyLag,

@@ -2,20 +2,26 @@
 //!
 //! Each round mends what one host's report shows to be wrong. Once a round finds nothing, the
 //! host counts as heard, and its disks thaw. Until then no swap on them is judged.
+//!
+//! A disk stays frozen beyond that while a replica may have taken it from its recorded owner, which
+//! `view/rivals.rs` decides.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
 
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_ownership::{
-    Change, Epoch, Holder, HostName, Origin, Record, Reign, Retired, Standing,
+    Change, CopyId, Epoch, Holder, HostName, KeepReason, Move, Origin, Record, Reign, Retired,
+    Role, Standing,
 };
 
 use crate::clock;
 use crate::controller::Controller;
 use crate::failure::Answer;
-use crate::fleet::{Doubt, Presence};
-use crate::store::{Edit, Heard, NameEntry, Versioned};
-use crate::view::{Cluster, Credit, Verdict, new_holder};
+use crate::fleet::{Doubt, Presence, UP_SECONDS};
+use crate::store::{Edit, Heard, NameEntry, Tombstone, Versioned};
+use crate::view::{Cluster, Credit, RIVALS_MAX, Verdict, keep, new_holder};
 
-const RESTORED: &str = "the registry was restored from a backup";
+const ENDED: &str = "it had ended before the registry was restored from a backup";
 
 /// Catches up, and begins a new generation if any of `doubts`, all raised before the call, stands.
 pub(crate) async fn settle_doubts(controller: &Controller, doubts: &[Doubt]) -> Answer<()> {
@@ -33,24 +39,37 @@ pub(super) fn adopt(cluster: &Cluster) -> Vec<Edit> {
     // These wait too: if the claim is true, they must not win an epoch.
     let disputed: Vec<_> =
         cluster.disputes().map(|(record, _)| record.owner.host.clone()).collect();
-    let mut edits = Vec::new();
+    let contested = cluster.catalog.records(&cluster.catalog.index.contested);
+    let mut edits: Vec<_> =
+        contested.filter_map(|record| rule_out_rivals(cluster, record)).collect();
     for host in cluster.awaited_hosts() {
         let Some(presence) = cluster.testimony(host) else { continue };
         let (mut mends, mut is_pending) = (Vec::new(), disputed.contains(host));
         for copy in presence.copies.values() {
-            if cluster.catalog.tombstones.contains_key(&copy.disk) {
+            if let Some(tombstone) = cluster.catalog.tombstones.get(&copy.disk) {
+                if !tombstone.covers(copy) {
+                    mends.push(keep_despite_deletion(cluster, host, copy, tombstone));
+                }
                 continue;
             }
-            if cluster.verdict(copy) == Some(Verdict::Pending) {
+            // A kept copy may have a higher epoch than the owner, so the owner gets time to report.
+            let is_early = copy.kept.is_some()
+                && !cluster.catalog.disks.contains_key(&copy.disk)
+                && cluster.seconds_listening() < UP_SECONDS;
+            if is_early || cluster.verdict(copy) == Some(Verdict::Pending) {
                 is_pending = true;
                 continue;
             }
-            // This needs no credit: a host can fail its own replica in any case.
-            if let Some(mend) = relieve(cluster, host, copy) {
+            // This needs no credit: a host can put its own copy out of use in any case.
+            let kept = || keep_copy(cluster, host, copy);
+            let is_named = cluster.catalog.disks.get(&copy.disk).is_some_and(|record| {
+                record.copies().any(|(holder, _)| holder.copy == copy.copy && holder.host == *host)
+            });
+            if is_named && let Some(mend) = kept().or_else(|| relieve(cluster, host, copy)) {
                 mends.push(mend);
                 continue;
             }
-            let Some(mend) = adopt_copy(cluster, host, copy) else { continue };
+            let Some(mend) = kept().or_else(|| adopt_copy(cluster, host, copy)) else { continue };
             match cluster.credit(host, copy) {
                 Credit::Believed => mends.push(mend),
                 Credit::Unfounded => {
@@ -60,7 +79,10 @@ pub(super) fn adopt(cluster: &Cluster) -> Vec<Edit> {
             }
         }
         if mends.is_empty() && !is_pending {
-            mends = distrust(cluster, host);
+            mends = replace_absent_replicas(cluster, host, presence);
+        }
+        if mends.is_empty() && !is_pending {
+            mends = distrust(cluster, host, Heard::In(cluster.catalog.mark().generation));
         }
         edits.extend(mends);
     }
@@ -68,15 +90,14 @@ pub(super) fn adopt(cluster: &Cluster) -> Vec<Edit> {
 }
 
 /// Takes back what the backup says about the disks that `host` owns, and may be untrue by now.
-/// If there is nothing to take back, marks the host as heard.
-pub(crate) fn distrust(cluster: &Cluster, host: &HostName) -> Vec<Edit> {
+/// If there is nothing to take back, ends the wait for the host by storing `heard`.
+pub(crate) fn distrust(cluster: &Cluster, host: &HostName, heard: Heard) -> Vec<Edit> {
     let owned = cluster.catalog.on_host(host).filter(|record| record.owner.host == *host);
     let mends: Vec<_> =
         owned.filter_map(|it| distrust_record(cluster, it, cluster.presence(host))).collect();
     if !mends.is_empty() {
         return mends;
     }
-    let heard = Heard::In(cluster.catalog.mark().generation);
     vec![cluster.edit().put(host, &heard).note(format!("the records agree with {host} again"))]
 }
 
@@ -106,35 +127,119 @@ fn distrust_record(
             },
         ));
     }
-    let job = record.moving.as_ref()?;
+    let mut unlisted = cluster.reported_rivals(record);
+    unlisted.retain(|rival| !record.rivals.contains(rival));
+    let has_resumed = record.resumed_from(cluster.catalog.mark().generation).is_some();
+    if !unlisted.is_empty() && record.rivals.len() < RIVALS_MAX && !record.deleted && !has_resumed {
+        let note = "a replica may have taken it over since the backup";
+        return Some(amend(cluster.edit(), record, note, |record| record.rivals.extend(unlisted)));
+    }
+    // An evacuation would take an aborted move for an operator's wish to leave the disk where it is.
+    let job = record.moving.as_ref().filter(|job| job.evacuation.is_none())?;
     let is_forgotten = job.admitted
         && cluster.is_serving(record)
         && owner.is_some_and(|owner| !owner.moves.contains_key(&job.id));
-    let fail = Change::Fail { id: job.id, reason: RESTORED.to_owned() };
-    (job.may_seize || is_forgotten).then(|| change(cluster, record, fail)).flatten()
+    is_forgotten.then(|| end_move(cluster, record, job)).flatten()
+}
+
+/// Ends a move that had ended after the backup, and would otherwise start again.
+fn end_move(cluster: &Cluster, record: &Versioned<Record>, job: &Move) -> Option<Edit> {
+    let ended = cluster.change(cluster.edit(), record, &[Change::Abort(job.id)], Some(ENDED));
+    ended.ok().map(|(edit, _)| edit)
+}
+
+/// Stops waiting for the rivals that are now known not to have won.
+fn rule_out_rivals(cluster: &Cluster, record: &Versioned<Record>) -> Option<Edit> {
+    let mut remaining = record.rivals.clone();
+    remaining.retain(|rival| cluster.may_have_won(record, rival));
+    let note = "a replica has turned out not to have taken it over";
+    (remaining != record.rivals)
+        .then(|| amend(cluster.edit(), record, note, |record| record.rivals = remaining))
+}
+
+/// Lets the recorded owner win an epoch without the hosts that have yet to report.
+pub(crate) fn overrule_wait(cluster: &Cluster, record: &Versioned<Record>) -> Edit {
+    let note = "its owner no longer waits for the hosts that have not reported since the restore";
+    amend(cluster.edit(), record, note, |record| record.resume(cluster.catalog.mark().generation))
+}
+
+/// Keeps a copy that the lost registry had kept, or that has served beside the recorded owner.
+fn keep_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Edit> {
+    let record = cluster.catalog.disks.get(&copy.disk)?;
+    let won = copy.memory.won;
+    let is_rival = record.has_diverged(copy.copy, won, cluster.catalog.mark().generation)
+        || (Cluster::serves_alone(copy) && record.owner.copy != copy.copy && won <= record.epoch);
+    let reason = copy.kept.or(is_rival.then_some(KeepReason::Diverged))?;
+    let is_discarded = copy.kept.is_some() && record.role(copy.copy) == Some(Role::Discarded);
+    if is_discarded || record.keep_reason(copy.copy).is_some() {
+        return None;
+    }
+    let holder = Holder { host: host.clone(), copy: copy.copy };
+    change(cluster, record, keep(&holder, won.max(copy.durable.epoch), reason))
+}
+
+/// Brings back the record of a deleted disk, to list a copy that the deletion was not meant for.
+fn keep_despite_deletion(
+    cluster: &Cluster,
+    host: &HostName,
+    copy: &CopyReport,
+    tombstone: &Versioned<Tombstone>,
+) -> Edit {
+    let holder = Holder { host: host.clone(), copy: copy.copy };
+    let mut record =
+        Record::new(copy.disk, copy.name.clone(), copy.size_bytes, origin_of(copy), holder.clone());
+    record.deleted = true;
+    record.epoch = copy.memory.won;
+    record.owner_since = tombstone.last_owner.map(|(_, since)| since);
+    let kept = Some(KeepReason::DeletedWhileAway);
+    record.retired.push(Retired { kept, ..retirement(cluster, holder, copy, false) });
+    let edit = cluster.edit().expect(&copy.disk, Some(tombstone)).delete::<Tombstone>(&copy.disk);
+    let note = format!("the copy of the deleted disk {} on {host} is kept", copy.name);
+    edit.replace(&record.id, None, &record).note(note)
+}
+
+/// Gives new ids to the replicas that the records put on `host`, and that are not there. Its agent
+/// would make them again, and an empty copy would then pass for proof that the old one never won.
+fn replace_absent_replicas(cluster: &Cluster, host: &HostName, presence: &Presence) -> Vec<Edit> {
+    let replace = |record: &Versioned<Record>| {
+        let holder = record.replicas().find(|holder| holder.host == *host)?;
+        let replacement = replacement_id(cluster, record, host);
+        let is_there = presence.copies.contains_key(&holder.copy) && !cluster.is_missing(holder);
+        if is_there || holder.copy == replacement {
+            return None;
+        }
+        change(cluster, record, Change::Reseed { holder: holder.clone(), replacement })
+    };
+    cluster.catalog.on_host(host).filter_map(replace).collect()
+}
+
+/// The id of the copy that replaces a disk's replica on `host` in this generation. It is derived
+/// and not random, so that a later round can tell that the replacement has been made.
+fn replacement_id(cluster: &Cluster, record: &Record, host: &HostName) -> CopyId {
+    let mut hasher = DefaultHasher::new();
+    (cluster.catalog.mark().generation, record.id, host).hash(&mut hasher);
+    CopyId(hasher.finish())
 }
 
 /// Takes a replica's part from a copy that has since owned the disk or been retired, and so will
-/// never take a stream again. A standby gets a new copy on the same host, and a move fails.
+/// never take a stream again. A new copy on the same host takes that part, unless it is the
+/// destination of an operator's move: that move had ended.
 fn relieve(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Edit> {
     let is_spent = copy.memory.won > Epoch::UNBORN || copy.memory.standing != Standing::Live;
     let record = cluster.catalog.disks.get(&copy.disk);
     let record = record.filter(|record| is_spent && cluster.reign(copy).epoch <= record.epoch)?;
     let holder = Holder { host: host.clone(), copy: copy.copy };
-    if let Some(job) = record.moving.as_ref().filter(|job| job.to == holder) {
-        return change(cluster, record, Change::Fail { id: job.id, reason: RESTORED.to_owned() });
+    let job = record.moving.as_ref().filter(|job| job.to == holder && job.evacuation.is_none());
+    if let Some(job) = job {
+        return end_move(cluster, record, job);
     }
-    record.standby_holders().find(|it| **it == holder)?;
-    let note = format!("its standby on {host} has been something else since, and starts over");
-    Some(amend(cluster.edit(), record, &note, |record| {
-        let Some(standby) = &mut record.standby else { return };
-        if standby.holder == holder {
-            (standby.holder, standby.in_sync_from) = (new_holder(host), None);
-        } else {
-            standby.replacement = Some(new_holder(host));
-        }
-        record.retired.push(retirement(cluster, holder, copy, false));
-    }))
+    let replacement = replacement_id(cluster, record, host);
+    let reseed = Change::Reseed { holder: holder.clone(), replacement };
+    let mut mended = record.apply(&reseed, clock::unix_seconds()).ok()?.record;
+    mended.retired.retain(|retired| retired.holder != holder);
+    mended.retired.push(retirement(cluster, holder, copy, false));
+    let note = format!("its replica on {host} has been something else since, and starts over");
+    Some(amend(cluster.edit(), record, &note, |record| *record = mended))
 }
 
 fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Edit> {
@@ -159,7 +264,14 @@ fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<E
             unbroken_since,
             size_bytes: copy.size_bytes,
         };
-        return change(cluster, record, adopt);
+        // The owner that it displaces has writes of its own, if it still acknowledges any.
+        let displaced =
+            cluster.testimony(&record.owner.host).filter(|_| record.owner.copy != copy.copy);
+        let displaced = displaced.and_then(|presence| presence.copies.get(&record.owner.copy));
+        let kept = displaced.filter(|owner| Cluster::serves_alone(owner));
+        let kept = kept.map(|owner| keep(&record.owner, owner.memory.won, KeepReason::Diverged));
+        let changes: Vec<_> = std::iter::once(adopt).chain(kept).collect();
+        return cluster.change(cluster.edit(), record, &changes, None).ok().map(|(edit, _)| edit);
     }
     if copy.size_bytes > record.size_bytes && record.role(copy.copy).is_some() {
         let grow = |record: &mut Record| record.size_bytes = copy.size_bytes;
@@ -194,17 +306,22 @@ fn retirement(cluster: &Cluster, holder: Holder, copy: &CopyReport, discard: boo
     Retired { holder, owned, since: clock::unix_seconds(), discard, kept: None }
 }
 
-/// For a disk that was made after the backup.
-fn recreate(cluster: &Cluster, owner: Holder, copy: &CopyReport) -> Edit {
-    let origin = match copy.imported_path.clone() {
+fn origin_of(copy: &CopyReport) -> Origin {
+    match copy.imported_path.clone() {
         Some(path) => Origin::Import { copy: copy.copy, path, is_declared_raw: false },
         None => Origin::Zeroes,
-    };
+    }
+}
+
+/// For a disk that was made after the backup.
+fn recreate(cluster: &Cluster, owner: Holder, copy: &CopyReport) -> Edit {
+    let origin = origin_of(copy);
     let mut record = Record::new(copy.disk, copy.name.clone(), copy.size_bytes, origin, owner);
     Reign { epoch: record.epoch, unbroken_since: record.unbroken_since, .. } = cluster.reign(copy);
     if copy.memory.standing == Standing::Stale {
         record.unbroken_since = Epoch::UNBORN;
     }
+    record.owner_since = Some(record.epoch);
     record.rebuilt_in = Some(cluster.catalog.mark().generation);
     let Some(namesake) = cluster.catalog.named(&copy.name) else {
         return cluster.edit().create(&record);

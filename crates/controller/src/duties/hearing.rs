@@ -31,7 +31,9 @@ fn receive(
     let wants_every_copy = report.changed_since.is_some()
         && fleet.hosts.get(host).is_none_or(|earlier| !earlier.is_base_of(&report));
     if !wants_every_copy {
-        if catalog.hosts.get(host).is_none_or(|it| it.registration != report.registration) {
+        if catalog.hosts.get(host).is_none_or(|it| it.registration != report.registration)
+            || catalog.is_removed(host)
+        {
             return Reception::Returned(Box::new(report));
         }
         if fleet.hear(catalog, host, report) || catalog.awaits(host) {

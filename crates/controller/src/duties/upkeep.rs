@@ -46,6 +46,17 @@ pub(super) fn edits(cluster: &Cluster, stillborn: &[(DiskId, String)]) -> Vec<Ed
             edits.extend(cluster.revise(record, &[Change::ReplaceStandby { with: ready.copy }]));
         }
     }
+    for record in catalog.records(&catalog.index.deleted) {
+        if let Some(keep) = cluster.keep_unreached_copy(record) {
+            edits.extend(cluster.revise(record, &[keep]));
+        }
+    }
+    for host in cluster.removed_hosts() {
+        match cluster.removal_steps(host) {
+            Ok(steps) => edits.extend(steps),
+            Err(error) => tracing::warn!(%host, %error, "cannot clear up after a removed host"),
+        }
+    }
     for record in to_rebuild(cluster) {
         let copy = new_holder(&record.owner.host).copy;
         edits.extend(cluster.revise(record, &[Change::Rebuild { copy }]));

@@ -1,10 +1,10 @@
-//! Reports that are ahead of the catalog.
+//! Reports that contradict the catalog.
 //!
 //! Mostly the mirror is just a moment behind. But a doubt that still stands once the mirror has
 //! caught up proves that the registry has gone backwards.
 
 use tidewater_api::agent::{RegistryMark, Report};
-use tidewater_ownership::{DiskId, Epoch, HostName};
+use tidewater_ownership::{CopyId, DiskId, Epoch, HostName, Role};
 
 use crate::store::Catalog;
 
@@ -12,27 +12,44 @@ use crate::store::Catalog;
 pub(crate) struct Doubt {
     pub host: HostName,
     pub seen: RegistryMark,
-    won: Vec<(DiskId, Epoch)>,
+    /// The host's copies that have won an epoch which their records do not give them.
+    wins: Vec<Win>,
+}
+
+#[derive(Debug)]
+struct Win {
+    disk: DiskId,
+    copy: CopyId,
+    epoch: Epoch,
+}
+
+impl Win {
+    /// Only a copy that the record puts on `host` is believed.
+    fn contradicts(&self, catalog: &Catalog, host: &HostName) -> bool {
+        let Some(record) = catalog.disks.get(&self.disk) else { return false };
+        let is_news = self.epoch > record.epoch
+            || record.has_diverged(self.copy, self.epoch, catalog.mark().generation);
+        is_news
+            && !record.deleted
+            && record.keep_reason(self.copy).is_none()
+            && record.copies().any(|(holder, role)| {
+                holder.copy == self.copy && holder.host == *host && role != Role::Discarded
+            })
+    }
 }
 
 impl Doubt {
     pub(crate) fn raised_by(catalog: &Catalog, host: &HostName, report: &Report) -> Option<Self> {
-        // Only a copy that the record puts on this host is believed.
-        let ahead = report.copies.iter().filter(|copy| {
-            catalog.disks.get(&copy.disk).is_some_and(|record| {
-                copy.memory.won > record.epoch
-                    && record.keep_reason(copy.copy).is_none()
-                    && record.copies().any(|(it, _)| it.copy == copy.copy && it.host == *host)
-            })
-        });
-        let won = ahead.map(|copy| (copy.disk, copy.memory.won)).collect();
-        Some(Self { host: host.clone(), seen: report.seen, won }).filter(|it| it.stands(catalog))
+        let wins = report.copies.iter();
+        let wins =
+            wins.map(|copy| Win { disk: copy.disk, copy: copy.copy, epoch: copy.memory.won });
+        let wins = wins.filter(|win| win.contradicts(catalog, host)).collect();
+        Some(Self { host: host.clone(), seen: report.seen, wins })
+            .filter(|doubt| doubt.stands(catalog))
     }
 
     pub(crate) fn stands(&self, catalog: &Catalog) -> bool {
-        let has_won_more = self.won.iter().any(|(disk, won)| {
-            catalog.disks.get(disk).is_some_and(|record| *won > record.epoch && !record.deleted)
-        });
+        let has_won_more = self.wins.iter().any(|win| win.contradicts(catalog, &self.host));
         let generation = catalog.generation.as_ref();
         (has_won_more && !catalog.awaits(&self.host))
             || generation.is_some_and(|it| it.is_disproved_by(self.seen, catalog.revision))

@@ -55,6 +55,7 @@ impl Presence {
             copy.error.is_some()
                 || copy.waiting.is_some()
                 || copy.ahead_of_owner.is_some()
+                || copy.is_claiming
                 || matches!(copy.state, CopyState::Quarantined | CopyState::Missing)
         });
         Self {

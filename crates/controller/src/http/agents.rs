@@ -95,10 +95,17 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> Answer<Edit>
         HostEntry { registration: new.clone(), cordoned: known.is_some_and(|it| it.cordoned) };
     let mut edit =
         cluster.edit().replace(host, known, &entry).note(format!("{host} joins as {new:?}"));
-    let was_removed = cluster.catalog.heard.get(host).is_some_and(|it| it.value == Heard::Removed);
-    let knows_nothing = known.is_none() && report.seen == RegistryMark::default();
-    if was_removed || (knows_nothing && cluster.catalog.awaits(host)) {
-        edit = edit.put(host, &Heard::In(cluster.catalog.mark().generation));
+    let generation = cluster.catalog.mark().generation;
+    let heard = cluster.catalog.heard.get(host).map(|heard| heard.value);
+    let knows_nothing =
+        known.is_none() && report.seen == RegistryMark::default() && report.copies.is_empty();
+    if heard == Some(Heard::RemovedIn { generation, was_heard: true })
+        || (knows_nothing && cluster.catalog.awaits(host))
+    {
+        edit = edit.put(host, &Heard::In(generation));
+    } else if cluster.catalog.is_removed(host) {
+        // If the registry has been restored, this host's copies have yet to be held against it.
+        edit = edit.delete::<Heard>(host);
     }
     Ok(edit)
 }

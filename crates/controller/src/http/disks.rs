@@ -11,6 +11,7 @@ use super::errands::{Commission, Progress};
 use super::in_use::{await_guest_counts, expect_unused};
 use super::reply::{REPORT_PATIENCE, Reply, Routes, Shared, after, page};
 use crate::controller::Caller;
+use crate::duties::plan_once;
 use crate::failure::Failure;
 use crate::view::Cluster;
 
@@ -89,6 +90,14 @@ async fn delete_disk(
         left.all(|(holder, role)| role != Role::Discarded || !cluster.is_up(&holder.host))
     };
     controller.briefly(REPORT_PATIENCE, is_released).await;
+    // If the owner's host has turned out to be down, this keeps its copy before the host can return.
+    let is_unreached = controller.read(|cluster| {
+        let record = cluster.catalog.disks.get(&deleted.id);
+        record.is_some_and(|record| cluster.keep_unreached_copy(record).is_some())
+    });
+    if is_unreached && let Err(error) = plan_once(&controller).await {
+        tracing::warn!(%disk, %error, "cannot plan after deleting a disk");
+    }
     Ok(Json(deleted))
 }
 

@@ -1,7 +1,7 @@
 //! Overruling an owner that waits for another host before it serves.
 
-use axum::Json;
 use axum::extract::{Path, State};
+use axum::{Extension, Json};
 use tidewater_api::Disk;
 use tidewater_api::agent::Errand;
 use tidewater_ownership::DiskName;
@@ -9,6 +9,8 @@ use utoipa_axum::routes;
 
 use super::errands::{Commission, Progress};
 use super::reply::{REPORT_PATIENCE, Reply, Routes, Shared};
+use crate::controller::Caller;
+use crate::duties::overrule_wait;
 use crate::failure::Failure;
 use crate::view::Cluster;
 
@@ -20,30 +22,41 @@ pub(super) fn routes() -> Routes {
 /// which only that host holds. If so, that host's copy is kept when it returns.
 #[utoipa::path(post, path = "/v1/disks/{disk}/force-start", tag = "disks", params(("disk" = String, Path)),
     responses((status = OK, body = Disk)))]
-async fn force_start_disk(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<Disk> {
+async fn force_start_disk(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(disk): Path<DiskName>,
+) -> Reply<Disk> {
     controller.await_hosts().await;
     let refuse = |why: &str| Failure::conflict(format!("cannot force {disk} to start: {why}"));
-    let waiting_owner = controller.read_current(|cluster| {
+    let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
-        match cluster.owner_wait(record) {
-            Some(_) => Ok(record.owner.clone()),
-            None => Err(refuse(
+        if cluster.owner_wait(record).is_none() {
+            return Err(refuse(
                 "its owner is not waiting for another host. `tidewater alerts` says what else may \
                  be wrong",
-            )),
+            ));
         }
+        // The registry itself holds an owner back after a restore. Any other wait is the agent's.
+        let edit = match cluster.wait_after_restore(record) {
+            Some(_) => overrule_wait(cluster, record),
+            None => cluster.edit(),
+        };
+        Ok((edit, (record.owner.clone(), cluster.reported_wait(record).is_some())))
     });
-    let owner = waiting_owner.await?;
-    let errand = Commission::new(&controller, &owner.host, Errand::ForceStart(owner.copy))
-        .ok_or_else(|| refuse("its owner is busy with too many others. Try again later"))?;
-    let outcome = controller.until(|cluster| match errand.progress(cluster) {
-        Progress::Done(outcome) => Some(outcome.map_err(|why| refuse(&why))),
-        Progress::Running if cluster.is_up(&owner.host) => None,
-        Progress::Running | Progress::Forgotten => {
-            Some(Err(Failure::unavailable(format!("{} did not answer", owner.host))))
-        }
-    });
-    outcome.await?;
+    let (owner, is_agent_waiting) = decision.await?;
+    if is_agent_waiting {
+        let errand = Commission::new(&controller, &owner.host, Errand::ForceStart(owner.copy))
+            .ok_or_else(|| refuse("its owner is busy with too many others. Try again later"))?;
+        let outcome = controller.until(|cluster| match errand.progress(cluster) {
+            Progress::Done(outcome) => Some(outcome.map_err(|why| refuse(&why))),
+            Progress::Running if cluster.is_up(&owner.host) => None,
+            Progress::Running | Progress::Forgotten => {
+                Some(Err(Failure::unavailable(format!("{} did not answer", owner.host))))
+            }
+        });
+        outcome.await?;
+    }
     tracing::warn!(%disk, owner = %owner.host, "an operator has overruled an owner's wait");
     let is_serving =
         |cluster: &Cluster| cluster.record(&disk).is_ok_and(|record| cluster.is_serving(record));

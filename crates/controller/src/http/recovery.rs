@@ -127,7 +127,11 @@ fn choose_source<'a>(
     if is_shut && from == Some(&record.owner.host) {
         return Ok(described(&record.owner, CopyRole::Owner, None));
     }
-    let is_stale = |it: &&Retired| it.owned.is_some() && !it.discard;
+    // A restored registry retires a standby that it does not know, and that copy still has a point.
+    let is_stale = |retired: &&Retired| {
+        !retired.discard
+            && (retired.owned.is_some() || cluster.point_taken_at(&retired.holder).is_some())
+    };
     let stale = record.retired.iter().filter(is_stale).filter(|it| !cluster.is_missing(&it.holder));
     let named = stale.clone().filter(|it| Some(&it.holder.host) == from);
     if let Some(newest) = named.max_by_key(|it| it.owned) {

@@ -15,7 +15,7 @@ use super::reply::{Reply, Routes, Shared};
 use crate::controller::{CONFLICTS_MAX, Controller};
 use crate::failure::{Answer, Failure};
 use crate::store::{Edit, Generation, NameEntry, Versioned};
-use crate::view::no_such_disk;
+use crate::view::{Cluster, no_such_disk};
 
 /// Less than an agent waits before it asks another controller too, which would double the work.
 const TURN_PATIENCE: Duration = Duration::from_millis(600);
@@ -45,7 +45,9 @@ async fn swap(
     for _ in 0..CONFLICTS_MAX {
         let ((generation, head), record) =
             tokio::try_join!(present(&controller), store.get::<Record>(&request.disk))?;
-        if generation.is_disproved_by(request.seen, head) {
+        let has_gone_back = request.noted.generation == generation.number
+            && record.as_ref().is_some_and(|record| record.value.version < request.noted.version);
+        if generation.is_disproved_by(request.seen, head) || has_gone_back {
             let spoiled = generation.number.max(request.seen.generation);
             store.begin_generation_for(&host, spoiled).await?;
             continue;
@@ -81,9 +83,18 @@ fn expect_heard(
     request: &SwapRequest,
     record: Option<&Record>,
 ) -> Answer<()> {
-    let named = record.into_iter().flat_map(Record::copies).map(|(holder, _)| &holder.host);
-    let mut involved = named.chain(&request.rivals).chain([host]);
-    let awaited = controller.read(|it| involved.find(|host| it.catalog.awaits(host)));
+    let awaited = controller.read(|Cluster { catalog, .. }| {
+        if catalog.awaits(host) {
+            return Some(host);
+        }
+        // The wait for other hosts is over for good once it has ended, or has been overruled.
+        let generation = catalog.mark().generation;
+        if record.is_some_and(|record| record.resumed_from(generation).is_some()) {
+            return None;
+        }
+        let frozen = record.and_then(|record| catalog.freezing(record));
+        frozen.or_else(|| request.rivals.iter().find(|rival| catalog.awaits(rival)))
+    });
     awaited.map_or(Ok(()), |awaited| Err(unheard(awaited)))
 }
 

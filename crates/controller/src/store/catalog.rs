@@ -37,6 +37,8 @@ pub(crate) struct Index {
     by_host: HashMap<HostName, BTreeSet<DiskId>>,
     by_vm: HashMap<String, BTreeSet<DiskId>>,
     pub unborn: BTreeSet<DiskId>,
+    /// Deleted disks of which some copy is left.
+    pub deleted: BTreeSet<DiskId>,
     pub moving: BTreeSet<DiskId>,
     pub protected: BTreeSet<DiskId>,
     pub rehoming: BTreeSet<DiskId>,
@@ -44,6 +46,8 @@ pub(crate) struct Index {
     pub retaining: BTreeSet<DiskId>,
     /// Disks, deleted ones included, with a copy that only an operator may discard.
     pub keeping: BTreeSet<DiskId>,
+    /// Disks whose owner may have lost them to a replica before the registry was restored.
+    pub contested: BTreeSet<DiskId>,
     pub history: BTreeSet<(Timestamp, MoveId)>,
     /// For each evacuation, each disk's latest move.
     pub evacuated: HashMap<String, BTreeMap<DiskId, (Timestamp, MoveId)>>,
@@ -223,13 +227,28 @@ impl Catalog {
             let heard = self.heard.get(host).map(|heard| heard.value);
             generation.restored
                 && heard != Some(Heard::In(generation.number))
-                && heard != Some(Heard::Removed)
+                && !self.is_removed(host)
         })
+    }
+
+    /// Whether an operator has removed `host`, and it has not reported since.
+    pub(crate) fn is_removed(&self, host: &HostName) -> bool {
+        let heard = self.heard.get(host).map(|heard| heard.value);
+        matches!(heard, Some(Heard::Removed | Heard::RemovedIn { .. }))
+    }
+
+    /// Whether `host` was removed in this generation. One that was removed before the backup may
+    /// have joined again since.
+    pub(crate) fn was_removed_since_restore(&self, host: &HostName) -> bool {
+        let heard = self.heard.get(host).map(|heard| heard.value);
+        matches!(heard, Some(Heard::RemovedIn { generation, .. }) if generation == self.mark().generation)
     }
 
     /// A host that keeps `record` frozen.
     pub(crate) fn freezing<'a>(&self, record: &'a Record) -> Option<&'a HostName> {
-        record.copies().map(|(holder, _)| &holder.host).find(|host| self.awaits(host))
+        let awaited =
+            record.copies().map(|(holder, _)| &holder.host).find(|host| self.awaits(host));
+        awaited.or(record.rivals.first().map(|rival| &rival.host))
     }
 }
 
@@ -244,10 +263,12 @@ impl Index {
         }
         let sets = [
             (&mut self.unborn, record.epoch == Epoch::UNBORN && !record.deleted),
+            (&mut self.deleted, record.deleted),
             (&mut self.moving, record.moving.is_some()),
             (&mut self.protected, record.standby.is_some()),
             (&mut self.rehoming, record.standby_holders().count() > 1),
             (&mut self.retaining, record.retired.iter().any(Retired::is_expendable)),
+            (&mut self.contested, !record.rivals.is_empty()),
             (&mut self.keeping, record.kept_copies().next().is_some()),
         ];
         for (set, belongs) in sets {

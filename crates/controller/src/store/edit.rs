@@ -88,6 +88,10 @@ impl Edit {
     ) -> Result<(Self, Record), Refusal> {
         let mut record = read.value.clone();
         for change in changes {
+            let restored = catalog.generation.as_ref().filter(|generation| generation.restored);
+            if let Some(generation) = restored.filter(|_| change.prize().is_some()) {
+                record.resume(generation.number);
+            }
             let Applied { record: next, ended } = record.apply(change, clock::unix_seconds())?;
             if let Some((job, outcome)) = ended {
                 let ending = ending(outcome, reason, heard(job.id));
@@ -110,9 +114,7 @@ impl Edit {
         }
         self = self.expect(&record.id, Some(read));
         let edit = match record.is_gone() {
-            true => self
-                .delete::<Record>(&record.id)
-                .put(&record.id, &Tombstone { at: Timestamp::now() }),
+            true => self.delete::<Record>(&record.id).put(&record.id, &Tombstone::of(&record)),
             false => self.put(&record.id, &record),
         };
         Ok((edit, record))

@@ -7,10 +7,10 @@ use std::ops::Deref;
 use jiff::Timestamp;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidewater_api::agent::{Registration, RegistryMark, Revocation};
+use tidewater_api::agent::{CopyReport, Registration, RegistryMark, Revocation};
 use tidewater_api::{EvacuationState, Problem};
 use tidewater_ownership::{
-    CopyId, DiskId, DiskName, HostName, Move, MoveId, Position, Record, Tally,
+    CopyId, DiskId, DiskName, Epoch, HostName, Move, MoveId, Position, Record, Tally,
 };
 use tidewater_registry::Revision;
 
@@ -73,6 +73,24 @@ pub(crate) struct NameEntry(pub DiskId);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Tombstone {
     pub at: Timestamp,
+    /// The disk's last owner, and the first epoch that it held. Older versions did not record it.
+    #[serde(default)]
+    pub last_owner: Option<(CopyId, Epoch)>,
+}
+
+impl Tombstone {
+    pub(crate) fn of(record: &Record) -> Self {
+        let last_owner = Some((record.owner.copy, record.first_epoch_of_owner()));
+        Self { at: Timestamp::now(), last_owner }
+    }
+
+    /// Whether the deletion was meant for `copy`. It was not if that copy had taken the disk over
+    /// without the knowledge of a restored registry.
+    pub(crate) fn covers(&self, copy: &CopyReport) -> bool {
+        let won = copy.memory.won;
+        self.last_owner
+            .is_none_or(|(owner, since)| copy.copy == owner || won == Epoch::UNBORN || won < since)
+    }
 }
 
 /// Written with the record when a move starts, and again when it ends. In between, the record
@@ -174,5 +192,8 @@ impl Generation {
 pub(crate) enum Heard {
     /// The records were brought up to its report in this generation.
     In(u64),
+    /// An operator removed the host, under a version that did not record when.
     Removed,
+    /// An operator removed the host in `generation`, before or after it `was_heard` in that one.
+    RemovedIn { generation: u64, was_heard: bool },
 }

@@ -145,6 +145,16 @@ impl Cluster {
         let Some(presence) = self.presence(host) else { return };
         let expires_at = presence.certificate_expires_at.map(clock::from_unix_seconds);
         firing.about_certificate(Some(host), expires_at);
+        for copy in self.unknown_owners(host) {
+            let message = format!(
+                "{host} has a copy of {} that won epoch {}, and the registry knows nothing of it. \
+                 If the registry was restored or rolled back, run `tidewater registry \
+                 new-generation`. If not, revoke and remove {host}",
+                copy.name, copy.memory.won
+            );
+            let key = (AlertKind::CopyUnknown, Some(copy.name.clone()), Some(host.clone()));
+            firing.0.insert(key, message);
+        }
         for copy in presence.troubled.iter().filter_map(|copy| presence.copies.get(copy)) {
             self.check_copy(host, copy, firing);
         }

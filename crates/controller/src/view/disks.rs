@@ -25,7 +25,7 @@ impl Cluster {
             fenced: fenced.cloned().collect(),
             moving: record.moving.as_ref().map(|job| job.id),
             serving: self.is_serving(record),
-            waiting: self.owner_wait(record).cloned(),
+            waiting: self.owner_wait(record),
             allocated_bytes: owner.map_or(0, |copy| copy.allocated_bytes),
             write_bytes_per_second: owner.map_or(0, |copy| copy.write_bytes_per_second),
             recovered_from: None,

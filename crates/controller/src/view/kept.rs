@@ -30,7 +30,9 @@ impl Cluster {
     /// be the best that is left.
     pub(crate) fn may_lack_owner(&self, record: &Record) -> bool {
         let state = self.copy_report(&record.owner).map(|copy| copy.state);
-        self.is_owner_lost(record) || state == Some(CopyState::Stale)
+        self.is_owner_lost(record)
+            || state == Some(CopyState::Stale)
+            || self.owner_wait(record).is_some()
     }
 
     /// The changes that delete a disk. An operator who deletes a disk on a dead host has given it
@@ -41,11 +43,27 @@ impl Cluster {
         let newest = std::iter::once(&record.owner).chain(standbys);
         let away = newest.filter(|holder| {
             record.epoch > Epoch::UNBORN
+                && !(record.is_written_off() && **holder == record.owner)
                 && self.catalog.hosts.contains_key(&holder.host)
                 && !self.is_up(&holder.host)
         });
         let keeps = away.map(|holder| keep(holder, record.epoch, KeepReason::DeletedWhileAway));
         std::iter::once(Change::Delete).chain(keeps).collect()
+    }
+
+    /// The change that keeps a deleted disk's last copy, if its host turns out to have been down.
+    /// A host that has just died still counts as up when the disk is deleted.
+    pub(crate) fn keep_unreached_copy(&self, record: &Record) -> Option<Change> {
+        let host = &record.owner.host;
+        let is_unreached = record.deleted
+            && record.epoch > Epoch::UNBORN
+            && !record.is_written_off()
+            && record.retired.iter().any(|retired| {
+                retired.holder == record.owner && retired.discard && retired.kept.is_none()
+            })
+            && self.catalog.hosts.contains_key(host)
+            && self.is_known_down(host);
+        is_unreached.then(|| keep(&record.owner, record.epoch, KeepReason::DeletedWhileAway))
     }
 
     /// Every kept copy, with its disk's record and the reason why it is kept.

@@ -10,7 +10,9 @@ mod moves;
 mod news;
 mod orders;
 mod promotion;
+mod removal;
 mod revise;
+mod rivals;
 mod snapshot;
 mod space;
 mod standbys;
@@ -20,6 +22,7 @@ mod verdicts;
 pub(crate) use kept::keep;
 pub(crate) use promotion::PromotionObstacle;
 pub(crate) use revise::{GIVE_UP_SECONDS, new_holder, new_move};
+pub(crate) use rivals::RIVALS_MAX;
 pub(crate) use testimony::Credit;
 use tidewater_api::OwnerWait;
 use tidewater_api::agent::{CopyReport, CopyState};
@@ -89,8 +92,13 @@ impl Cluster {
         self.is_up(&record.owner.host) && state == Some(CopyState::Serving)
     }
 
-    /// What the disk's owner says that it is waiting for, unless that host has gone silent.
-    pub(crate) fn owner_wait(&self, record: &Record) -> Option<&OwnerWait> {
+    /// What the disk's owner is waiting for, unless that host has gone silent.
+    pub(crate) fn owner_wait(&self, record: &Record) -> Option<OwnerWait> {
+        self.reported_wait(record).cloned().or_else(|| self.wait_after_restore(record))
+    }
+
+    /// The wait that the owner's agent reports, and that only an order to that agent can end.
+    pub(crate) fn reported_wait(&self, record: &Record) -> Option<&OwnerWait> {
         let wait = self.copy_report(&record.owner)?.waiting.as_ref();
         wait.filter(|_| self.is_up(&record.owner.host))
     }

@@ -15,7 +15,13 @@ impl Cluster {
         let peers = self.catalog.peers(&records);
         let errands = self.fleet.errands.get(host).into_iter().flatten();
         let held = self.presence(host).into_iter().flat_map(|it| it.copies.values());
-        let deleted = held.map(|it| it.disk).filter(|it| self.catalog.tombstones.contains_key(it));
+        let tombstones = &self.catalog.tombstones;
+        let (covered, spared): (Vec<_>, Vec<_>) = held
+            .filter_map(|copy| Some((copy.disk, tombstones.get(&copy.disk)?.covers(copy))))
+            .partition(|(_, is_covered)| *is_covered);
+        // An agent deletes all of its copies of a disk at once.
+        let deleted = covered.into_iter().map(|(disk, _)| disk);
+        let deleted = deleted.filter(|disk| spared.iter().all(|(other, _)| other != disk));
         let mut orders = Orders {
             token: 0,
             mark: self.catalog.mark(),

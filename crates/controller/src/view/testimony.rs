@@ -8,7 +8,6 @@ use tidewater_ownership::{HostName, Record};
 
 use super::Cluster;
 use crate::fleet::Presence;
-use crate::store::Heard;
 
 /// Whether a reported copy may change the record of its disk, or take the name of another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,15 +29,15 @@ impl Cluster {
     pub(crate) fn credit(&self, host: &HostName, copy: &CopyReport) -> Credit {
         let Some(record) = self.contested(host, copy) else { return Credit::Believed };
         let is_same_disk = record.id == copy.disk;
-        let is_a_claim = self.reign(copy).epoch > record.epoch || !is_same_disk;
+        let is_newer = self.reign(copy).epoch > record.epoch && copy.kept.is_none();
+        let is_a_claim = is_newer || !is_same_disk;
         // No host can make another's record vanish, so this loss was real. The record names only
         // whoever reported first, and its owner can't vouch for the copies that it has left behind.
         if !is_a_claim && record.rebuilt_in == Some(self.catalog.mark().generation) {
             return Credit::Believed;
         }
         let Some(owner) = self.testimony(&record.owner.host) else {
-            let heard = self.catalog.heard.get(&record.owner.host);
-            let is_removed = heard.is_some_and(|heard| heard.value == Heard::Removed);
+            let is_removed = self.catalog.is_removed(&record.owner.host);
             return if is_removed { Credit::Believed } else { Credit::Pending };
         };
         let named = record.copies().find(|(it, _)| it.copy == copy.copy).map(|(it, _)| &it.host);
@@ -46,9 +45,15 @@ impl Cluster {
         // Only its standby can have won without a serving owner's knowing.
         let is_standby = owner.standbys.contains_key(&copy.copy)
             && (is_named || (is_same_disk && named.is_none()));
+        // The owner has also noted which replicas could have taken the disk from it.
+        let noted = owner.copies.get(&record.owner.copy).into_iter().flat_map(|copy| &copy.rivals);
+        let is_rival = is_same_disk
+            && noted
+                .chain(&record.rivals)
+                .any(|rival| rival.copy == copy.copy && rival.host == *host);
         match owner.copies.get(&record.owner.copy).map(|it| it.state) {
             None | Some(CopyState::Stale | CopyState::Missing) => Credit::Believed,
-            _ if is_standby => Credit::Believed,
+            _ if is_standby || is_rival => Credit::Believed,
             _ if self.is_serving(record) => Credit::Unfounded,
             _ if is_named => Credit::Believed,
             _ if is_a_claim => Credit::Disputed,

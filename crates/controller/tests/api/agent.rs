@@ -78,7 +78,18 @@ impl Agent {
     ) -> Result<SwapAnswer, ClientError> {
         let rivals = rivals.iter().map(|host| host.parse().unwrap()).collect();
         let seen = self.state.lock().seen;
-        self.client.swap(&self.name, &SwapRequest { disk: record.id, change, seen, rivals }).await
+        self.client
+            .swap(
+                &self.name,
+                &SwapRequest {
+                    disk: record.id,
+                    change,
+                    seen,
+                    rivals,
+                    noted: RecordMark::default(),
+                },
+            )
+            .await
     }
 }
 
@@ -221,6 +232,7 @@ impl State {
                 change,
                 seen: self.seen,
                 rivals: Vec::new(),
+                noted: RecordMark::default(),
             };
             swaps.extend(changes.into_iter().map(request));
         }
@@ -309,6 +321,9 @@ fn new_copy(record: &Record, copy: CopyId, role: Role) -> CopyReport {
         attachments: Default::default(),
         cannot_open: false,
         last_heard: None,
+        rivals: Vec::new(),
+        is_claiming: false,
+        kept: None,
         waiting: None,
         ahead_of_owner: None,
         point_taken_at: (role == Role::Standby)

@@ -15,7 +15,7 @@ on_both_registries! {
     verification_is_an_errand_for_the_owner,
     a_second_agent_under_one_name_is_refused_but_a_restarted_one_is_welcome,
     heartbeats_write_nothing_and_witnessed_positions_never_fall,
-    a_host_is_removed_only_when_it_is_down_and_owns_nothing,
+    a_host_is_removed_only_when_it_is_down_and_its_disks_are_written_off,
 }
 
 fn request(disk: &str, size_bytes: u64, host: &str) -> CreateDisk {
@@ -157,16 +157,19 @@ async fn heartbeats_write_nothing_and_witnessed_positions_never_fall(cluster: Cl
     assert!(cluster.client.status().await.unwrap().revision - before <= 2);
 }
 
-async fn a_host_is_removed_only_when_it_is_down_and_owns_nothing(mut cluster: Cluster) {
+async fn a_host_is_removed_only_when_it_is_down_and_its_disks_are_written_off(
+    mut cluster: Cluster,
+) {
     cluster.create("db", "ash").await;
     cluster.create("log", "birch").await;
     cluster.protect("db", Some("birch"), false).await;
     assert_refused(cluster.client.remove_host(&name("birch")).await, "is up");
     cluster.stop_until_down("birch").await;
-    assert_refused(cluster.client.remove_host(&name("birch")).await, "still owns");
+    let only_copy = cluster.record("log").await.owner.copy;
 
-    cluster.client.delete_disk(&name("log")).await.unwrap();
     cluster.client.remove_host(&name("birch")).await.unwrap();
+    let written_off = cluster.record("log").await;
+    assert!(written_off.is_written_off() && written_off.keep_reason(only_copy).is_some());
     assert_eq!(cluster.client.status().await.unwrap().hosts, 3);
     assert_eq!(cluster.record("db").await.copies().count(), 1);
 }

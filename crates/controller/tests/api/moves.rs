@@ -6,6 +6,7 @@ use crate::agent::{ALLOCATED_BYTES, PAUSE_MICROS};
 use crate::cluster::{Cluster, assert_refused, move_to, name, until};
 
 on_both_registries! {
+    a_move_to_a_host_that_is_removed_fails_only_when_it_gives_up,
     a_held_move_waits_in_ready_and_its_tally_outlives_the_leader,
     an_abort_and_a_handoff_never_both_win,
     ready_is_never_shown_from_an_old_report_and_bytes_sent_never_falls,
@@ -240,4 +241,31 @@ async fn a_capped_rack_grants_its_uplink_to_those_who_send(cluster: Cluster) {
     cluster.client.start_move(&move_to("log", "beech")).await.unwrap();
     granted("ash", 5_000_000).await;
     granted("aspen", 5_000_000).await;
+}
+
+async fn a_move_to_a_host_that_is_removed_fails_only_when_it_gives_up(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.create("log", "ash").await;
+    cluster.protect("log", Some("birch"), false).await;
+    cluster.decline_handoffs(true);
+    let mut ids = Vec::new();
+    for disk in ["db", "log"] {
+        let request = StartMove { give_up_seconds: Some(1000), ..move_to(disk, "birch") };
+        ids.push(cluster.client.start_move(&request).await.unwrap().id);
+    }
+    cluster.stop_until_down("birch").await;
+    cluster.client.remove_host(&name("birch")).await.unwrap();
+    for id in &ids {
+        assert_eq!(cluster.client.show_move(*id).await.unwrap().state, MoveState::Copying);
+    }
+
+    cluster.agents["ash"].script(|report| {
+        report.moves.iter_mut().for_each(|job| job.peer_silent_seconds = 1000.0);
+    });
+    for id in ids {
+        cluster.move_until(id, MoveState::Failed).await;
+    }
+    for disk in ["db", "log"] {
+        until(async || (cluster.record(disk).await.copies().count() == 1).then_some(())).await;
+    }
 }

@@ -16,10 +16,14 @@ on_both_registries! {
     a_destination_that_may_have_won_is_kept_until_a_witness_reports,
     a_destination_that_only_asked_is_not_given_the_disk,
     a_standby_that_has_owned_the_disk_since_starts_over,
-    a_move_to_a_copy_that_has_been_retired_since_fails,
+    a_move_that_was_aborted_after_the_backup_is_aborted_again,
     a_promotion_that_is_committed_anew_does_not_revive_its_first_successor,
     no_guest_is_told_of_a_loss_while_its_disks_owner_has_yet_to_report,
     a_disk_that_the_backup_has_unborn_is_not_made_again,
+    a_move_that_is_under_way_at_the_backup_carries_on_with_a_new_copy,
+    a_removed_host_that_returns_with_the_disk_gets_it_if_nobody_has_served_since,
+    a_second_winner_of_an_epoch_is_kept_though_nobody_tells_of_the_rollback,
+    an_owner_that_no_record_knows_raises_an_alert,
 }
 
 async fn thawed(cluster: &Cluster, former_generation: u64) {
@@ -70,10 +74,9 @@ async fn a_restored_listing_in_sync_allows_no_promotion(mut cluster: Cluster) {
     assert_refused(cluster.client.promote_standby(&name("db")).await, "frozen");
     assert_refused(cluster.client.delete_disk(&name("db")).await, "frozen");
 
-    assert_refused(cluster.client.remove_host(&name("ash")).await, "still owns");
+    cluster.client.remove_host(&name("ash")).await.unwrap();
     assert_refused(cluster.client.promote_standby(&name("db")).await, "not in sync");
     cluster.client.delete_disk(&name("db")).await.unwrap();
-    cluster.client.remove_host(&name("ash")).await.unwrap();
 }
 
 async fn a_registry_that_is_lost_for_good_is_rebuilt_from_the_hosts(mut cluster: Cluster) {
@@ -233,7 +236,7 @@ async fn a_standby_that_has_owned_the_disk_since_starts_over(mut cluster: Cluste
     assert_eq!(record.standby.unwrap().holder.host, promoted.host);
 }
 
-async fn a_move_to_a_copy_that_has_been_retired_since_fails(mut cluster: Cluster) {
+async fn a_move_that_was_aborted_after_the_backup_is_aborted_again(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
     let held = StartMove { hold: true, ..move_to("db", "birch") };
     let id = cluster.client.start_move(&held).await.unwrap().id;
@@ -246,7 +249,7 @@ async fn a_move_to_a_copy_that_has_been_retired_since_fails(mut cluster: Cluster
     cluster.agents["ash"].script(|report| report.copies[0].state = agent::CopyState::Closed);
     cluster.restore(Some(&backup)).await;
     thawed(&cluster, generation).await;
-    assert_eq!(cluster.client.show_move(id).await.unwrap().state, MoveState::Failed);
+    assert_eq!(cluster.client.show_move(id).await.unwrap().state, MoveState::Aborted);
 }
 
 async fn a_promotion_that_is_committed_anew_does_not_revive_its_first_successor(
@@ -316,4 +319,70 @@ async fn a_disk_that_the_backup_has_unborn_is_not_made_again(mut cluster: Cluste
     cluster.agent("birch").start();
     cluster.disk_until("db", |disk| disk.owner == owner.host && disk.serving).await;
     assert_eq!(cluster.record("db").await.owner, owner);
+}
+
+async fn a_move_that_is_under_way_at_the_backup_carries_on_with_a_new_copy(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let held = StartMove { hold: true, ..move_to("db", "birch") };
+    let id = cluster.client.start_move(&held).await.unwrap().id;
+    cluster.move_until(id, MoveState::Ready).await;
+    let first = cluster.record("db").await.moving.unwrap().to;
+    let (generation, backup) = generation_and_backup(&cluster).await;
+
+    cluster.agent("birch").stop().await;
+    cluster.agents["birch"].state.lock().copies.clear();
+    cluster.restore(Some(&backup)).await;
+    cluster.agent("birch").start();
+    thawed(&cluster, generation).await;
+    assert_ne!(cluster.record("db").await.moving.unwrap().to, first);
+    cluster.client.complete_move(id).await.unwrap();
+    cluster.move_until(id, MoveState::Completed).await;
+}
+
+async fn a_removed_host_that_returns_with_the_disk_gets_it_if_nobody_has_served_since(
+    mut cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    let source = cluster.record("db").await.owner.copy;
+    let (_, backup) = generation_and_backup(&cluster).await;
+    cluster.relocate("db", "birch").await;
+    until_stale(&cluster, "ash", source).await;
+    cluster.agent("birch").stop().await;
+    cluster.restore(Some(&backup)).await;
+    cluster.client.remove_host(&name("birch")).await.unwrap();
+
+    cluster.agent("birch").start();
+    cluster.disk_until("db", |disk| disk.owner.as_str() == "birch" && disk.serving).await;
+}
+
+async fn a_second_winner_of_an_epoch_is_kept_though_nobody_tells_of_the_rollback(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    let record = cluster.record("db").await;
+    let standby = record.standby.as_ref().unwrap().holder.copy;
+    assert!(cluster.agents["ash"].swap(&record, claim(&record), &[]).await.unwrap().won);
+    let won = record.epoch.next();
+    cluster.agents["ash"].state.lock().copies.get_mut(&record.owner.copy).unwrap().memory.won = won;
+
+    // The standby won the same epoch, before the store was rolled back.
+    until(async || {
+        let mut birch = cluster.agents["birch"].state.lock();
+        birch.copies.get_mut(&standby).map(|copy| copy.memory.won = won)
+    })
+    .await;
+    until(async || cluster.alert(AlertKind::CopyKept).await).await;
+    assert!(cluster.record("db").await.keep_reason(standby).is_some());
+}
+
+async fn an_owner_that_no_record_knows_raises_an_alert(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let record = cluster.record("db").await;
+    let mut stranger = cluster.agents["ash"].state.lock().copies[&record.owner.copy].clone();
+    stranger.copy = CopyId(1);
+    cluster.agents["birch"].state.lock().copies.insert(stranger.copy, stranger);
+    until(async || cluster.alert(AlertKind::CopyUnknown).await).await;
+    assert_eq!(cluster.record("db").await, record);
+
+    cluster.client.new_generation().await.unwrap();
+    until(async || cluster.alert(AlertKind::CopyKept).await).await;
 }

@@ -57,6 +57,18 @@ impl Record {
         Ok(())
     }
 
+    pub(super) fn reseed(
+        &mut self,
+        holder: &Holder,
+        replacement: CopyId,
+        now: UnixSeconds,
+    ) -> Result<(), Refusal> {
+        require(self.replicas().any(|replica| replica == holder), Refusal::Copy(holder.copy))?;
+        self.replace_copy(holder, replacement)?;
+        self.retire(holder.clone(), None, now);
+        Ok(())
+    }
+
     /// Gives every part that `old` has in the disk to a new copy on the same host.
     fn replace_copy(&mut self, old: &Holder, new: CopyId) -> Result<(), Refusal> {
         require(self.role(new).is_none(), Refusal::Copy(new))?;
@@ -89,7 +101,7 @@ impl Record {
 
     pub(super) fn discard_kept(&mut self, copy: CopyId) -> Result<(), Refusal> {
         let retired = self.retired_mut(copy)?;
-        require(retired.kept.take().is_some(), Refusal::Copy(copy))?;
+        require(retired.kept.is_some(), Refusal::Copy(copy))?;
         retired.discard = true;
         Ok(())
     }

@@ -18,7 +18,7 @@ impl Record {
         let ended = self.end_any_move(Outcome::Aborted(Some(cause)), now);
         self.discard_standbys(now);
         self.retire(self.owner.clone(), Some(self.epoch), now);
-        self.retired.iter_mut().for_each(|retired| retired.discard = retired.kept.is_none());
+        self.retired.iter_mut().for_each(|retired| retired.discard |= retired.kept.is_none());
         self.deleted = true;
         ended
     }

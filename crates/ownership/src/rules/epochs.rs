@@ -77,18 +77,23 @@ impl Record {
             ended = match self.moving.take_if(|job| job.to == *owner) {
                 Some(job) => Some((job, Outcome::Completed(Tally::default()))),
                 None => {
-                    let reason = "the registry was restored from a backup".to_owned();
-                    self.end_any_move(Outcome::Failed(reason), now)
+                    let cause = "it had ended before the registry was restored from a backup";
+                    self.end_any_move(Outcome::Aborted(Some(cause.to_owned())), now)
                 }
             };
             if self.standby_holders().any(|holder| holder.host == owner.host) {
-                self.discard_standbys(now);
+                // None is discarded: one that has yet to report may have owned the disk since.
+                for holder in self.standby_holders().cloned().collect::<Vec<_>>() {
+                    self.retire(holder, None, now);
+                }
+                self.standby = None;
             }
             self.retired.retain(|retired| retired.holder != *owner);
             self.rebuilding.take_if(|holder| holder == owner);
             let old = std::mem::replace(&mut self.owner, owner.clone());
             self.retire(old, Some(self.epoch), now);
         }
+        self.resumed = None;
         self.size_bytes = self.size_bytes.max(size_bytes);
         self.epoch = Epoch(epoch.0 - 1);
         self.advance(self.epoch, false)?;

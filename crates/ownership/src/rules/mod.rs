@@ -30,6 +30,14 @@ impl Record {
         let mut record = self.clone();
         record.version += 1;
         let ended = record.change(change, now)?;
+        if record.owner != self.owner {
+            // No copy has won an epoch in the place of an owner that is written off.
+            let has_won = record.epoch > self.epoch;
+            record.owner_since = Some(if has_won { record.epoch } else { record.epoch.next() });
+        }
+        if record.owner != self.owner || record.deleted {
+            record.rivals.clear();
+        }
         if record.in_sync().is_none()
             && let Some(unfinished) = record.rebuilding.take()
         {
@@ -79,6 +87,7 @@ impl Record {
             Change::ReplaceStandby { with } => self.replace_standby(*with, now)?,
             Change::Rebuild { copy } => self.rebuild(*copy)?,
 
+            Change::Reseed { holder, replacement } => self.reseed(holder, *replacement, now)?,
             Change::Discard { copy } => self.discard(*copy)?,
             Change::Keep { holder, owned, reason, replacement } => {
                 self.keep(holder, *owned, *reason, *replacement, now)?

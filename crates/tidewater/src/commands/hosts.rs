@@ -2,7 +2,7 @@
 
 use clap::Subcommand;
 use serde_json::json;
-use tidewater_api::{Client, HostFilter};
+use tidewater_api::{Client, DiskFilter, HostFilter};
 use tidewater_ownership::HostName;
 
 use super::values::Cap;
@@ -20,7 +20,7 @@ pub(crate) enum HostCommand {
     Cordon { host: HostName },
     /// Let disks be placed on a host again, such as after its evacuation
     Uncordon { host: HostName },
-    /// Forget a host that is down and owns no disk, with the copies that it held
+    /// Forget a host that is gone for good, and write off the disks that only it had
     Remove { host: HostName },
     /// Refuse every certificate issued to a host until now
     Revoke { host: HostName },
@@ -33,7 +33,20 @@ impl HostCommand {
             Self::Cordon { host } => output.show(&client.cordon_host(&host).await?),
             Self::Uncordon { host } => output.show(&client.uncordon_host(&host).await?),
             Self::Remove { host } => {
-                output.answer(&client.remove_host(&host).await?, format!("Removed {host}."))
+                let filter = DiskFilter { host: Some(host.clone()), ..DiskFilter::default() };
+                let disks = client.disks(&filter).await?;
+                let removed = client.remove_host(&host).await?;
+                let owned = disks.iter().filter(|disk| disk.owner == host);
+                let names: Vec<_> = owned.map(|disk| disk.name.as_str()).collect();
+                let mut text = format!("Removed {host}.");
+                if !names.is_empty() {
+                    text += &format!(
+                        " These disks are written off, and unavailable: {}. If {host} returns, its \
+                         copies of them are kept for `tidewater disk recover`.",
+                        names.join(", ")
+                    );
+                }
+                output.answer(&removed, text)
             }
             Self::Revoke { host } => {
                 client.revoke_host(&host).await?;

@@ -51,6 +51,7 @@ async fn a_verdict_of_the_lost_registry_is_void_once_the_restored_one_has_taken_
         }
     });
     let change = Change::Supplant { copy: CopyId(2), from: Epoch(1) };
-    let (won, briefing) = context.swap(DiskId::nil(), change, Vec::new(), true).await.unwrap();
+    let (won, briefing) =
+        context.swap(DiskId::nil(), change, Vec::new(), Default::default(), true).await.unwrap();
     assert_eq!((won, briefing.generation), (false, 2));
 }

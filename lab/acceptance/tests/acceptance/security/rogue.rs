@@ -96,5 +96,11 @@ impl<'a> Rogue<'a> {
 }
 
 pub(super) fn swap(record: &Record, change: Change) -> SwapRequest {
-    SwapRequest { disk: record.id, change, seen: RegistryMark::default(), rivals: Vec::new() }
+    SwapRequest {
+        disk: record.id,
+        change,
+        seen: RegistryMark::default(),
+        rivals: Vec::new(),
+        noted: Default::default(),
+    }
 }

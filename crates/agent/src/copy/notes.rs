@@ -1,0 +1,82 @@
+//! Keeps the notes from which a restored registry learns who else may own the disk.
+//!
+//! A replica can take the disk only from an owner that has streamed to it. So an owner notes each
+//! replica durably before it sends the first byte, and forgets it only when the registry says that
+//! it is a replica no longer.
+
+use std::io;
+use std::sync::Arc;
+
+use tidewater_ownership::{Holder, Standing};
+use tidewater_volume::{Notes, unblock};
+
+use super::state::Copy;
+use crate::context::Briefing;
+
+impl Copy {
+    /// Notes durably that `replica` could take the disk from this copy.
+    pub(super) async fn note_replica(&self, replica: &Holder) -> io::Result<()> {
+        let Some(Briefing { generation, record, .. }) = self.news.briefing() else {
+            return Err(io::Error::other("the disk's record is unknown"));
+        };
+        let replica = replica.clone();
+        self.update_notes(move |notes| {
+            if !notes.replicas.contains(&replica) {
+                notes.replicas.push(replica.clone());
+                notes.generation = generation;
+                notes.record_version = record.version;
+            }
+        })
+        .await
+    }
+
+    /// Forgets the replicas that `briefing` rules out, and remembers if it keeps this copy. After a
+    /// failure the old notes stay, and the next briefing tries again.
+    pub(super) async fn align_notes(&self, briefing: &Briefing) {
+        let record = Arc::clone(&briefing.record);
+        let kept = record.keep_reason(self.id());
+        // Only orders prove that a restored registry has read these notes. Only they have witnesses.
+        let is_conclusive = briefing.witnessed.is_some()
+            && self.has_opened()
+            && record.owner.copy == self.id()
+            && record.epoch == self.volume.memory().won;
+        let updated = self.update_notes(move |notes| {
+            notes.kept = notes.kept.or(kept);
+            if is_conclusive {
+                notes.replicas.retain(|noted| {
+                    record.replicas().chain(&record.rivals).any(|listed| listed == noted)
+                });
+            }
+        });
+        if let Err(error) = updated.await {
+            tracing::warn!(%error, "cannot store the copy's notes");
+        }
+    }
+
+    /// The replicas that could have taken the disk from this copy without its knowledge.
+    pub(super) fn rivals(&self) -> Vec<Holder> {
+        if self.volume.memory().standing != Standing::Live {
+            return Vec::new();
+        }
+        let mut replicas = self.volume.notes().get().replicas;
+        // An open gate means that no handoff is undecided. That leaves a seizure, which only the
+        // sync standby that guests wait for can make.
+        if self.volume.gate().is_open() {
+            let sync_standby = self.volume.lockstep().standby();
+            replicas.retain(|replica| Some(replica.copy) == sync_standby);
+        }
+        replicas
+    }
+
+    async fn update_notes(&self, change: impl Fn(&mut Notes) + Send + 'static) -> io::Result<()> {
+        let before = self.volume.notes().get();
+        let mut after = before.clone();
+        change(&mut after);
+        // Nearly every call changes nothing, and those need no thread.
+        if after == before {
+            return Ok(());
+        }
+        let volume = Arc::clone(&self.volume);
+        unblock(move || volume.notes().update(change)).await
+    }
+}

@@ -1,0 +1,79 @@
+//! Taking a removed host out of the records that name it, without losing what only it may hold.
+
+use tidewater_ownership::{Change, Epoch, HostName, KeepReason, Record};
+
+use super::{Cluster, keep};
+use crate::failure::{Answer, Failure};
+use crate::store::Edit;
+
+impl Cluster {
+    /// The next step for each record that `host`, which is gone for good, must still leave.
+    ///
+    /// The host stays named for its kept copies, as the missing owner of the disks that were written
+    /// off, and as the destination of moves until these give up.
+    pub(crate) fn removal_steps(&self, host: &HostName) -> Answer<Vec<Edit>> {
+        let mut edits = Vec::new();
+        for record in self.catalog.on_host(host) {
+            let changes = self.next_removal_changes(record, host);
+            if !changes.is_empty() {
+                let changed = self.change(self.edit(), record, &changes, None);
+                edits.push(changed.map_err(Failure::conflict)?.0);
+            }
+        }
+        Ok(edits)
+    }
+
+    /// The removed hosts that some record still names.
+    pub(crate) fn removed_hosts(&self) -> impl Iterator<Item = &HostName> {
+        self.catalog.heard.keys().filter(|host| {
+            !self.catalog.hosts.contains_key(host)
+                && self.catalog.is_removed(host)
+                && self.catalog.count_on(host) > 0
+        })
+    }
+
+    fn next_removal_changes(&self, record: &Record, host: &HostName) -> Vec<Change> {
+        if record.attached.contains(host) {
+            return vec![Change::Detach(host.clone())];
+        }
+        if record.owner.host == *host && !record.deleted && !record.is_written_off() {
+            return vec![match record.epoch {
+                Epoch::UNBORN => Change::Delete,
+                epoch => keep(&record.owner, epoch, KeepReason::HostRemoved),
+            }];
+        }
+        if let Some(keep) = self.keep_unreached_copy(record).filter(|_| record.owner.host == *host)
+        {
+            return vec![keep];
+        }
+        let may_be_newest = !record.deleted && self.may_lack_owner(record);
+        let mut retired =
+            record.retired.iter().filter(|retired| retired.discard || retired.kept.is_none());
+        if let Some(retired) = retired.find(|retired| retired.holder.host == *host) {
+            let copy = retired.holder.copy;
+            return vec![match retired.owned {
+                _ if retired.discard => Change::Release { copy },
+                Some(owned) if may_be_newest => {
+                    keep(&retired.holder, owned, KeepReason::HostRemoved)
+                }
+                _ => Change::Discard { copy },
+            }];
+        }
+        let Some(standby) = &record.standby else { return Vec::new() };
+        if standby.replacement.as_ref().is_some_and(|holder| holder.host == *host) {
+            return vec![Change::RehomeStandby(None)];
+        }
+        let is_destination = record.moving.as_ref().is_some_and(|job| record.is_promotion(job));
+        if standby.holder.host != *host || is_destination {
+            return Vec::new();
+        }
+        let mut changes = vec![match &standby.replacement {
+            Some(replacement) => Change::ReplaceStandby { with: replacement.copy },
+            None => Change::RemoveStandby,
+        }];
+        if may_be_newest {
+            changes.push(keep(&standby.holder, record.epoch, KeepReason::HostRemoved));
+        }
+        changes
+    }
+}

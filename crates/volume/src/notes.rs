@@ -1,0 +1,73 @@
+//! What a copy remembers for a registry that is restored from a backup, or lost.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidewater_ownership::{CopyId, Holder, HostName, KeepReason};
+
+use crate::storage::{Directory, Slot};
+
+const NOTES_FILE: &str = "notes";
+/// Older versions noted only the last host that the copy was about to hand over to.
+const OLD_RIVAL_FILE: &str = "rival";
+
+/// The facts about a copy that only the registry would otherwise hold.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notes {
+    /// The replicas that this copy has streamed to, and that could still take the disk from it.
+    pub replicas: Vec<Holder>,
+    /// The registry's generation, and the version of the disk's record, when a replica was last
+    /// added. A record with a lower version in that generation has been rolled back.
+    pub generation: u64,
+    pub record_version: u64,
+    /// Set once the record keeps this copy until an operator discards it.
+    pub kept: Option<KeepReason>,
+}
+
+/// A copy's [`Notes`] as they are on the device. Reading them never waits for a sync.
+#[derive(Debug)]
+pub struct NotesFile {
+    directory: Arc<dyn Directory>,
+    durable: Mutex<Notes>,
+    /// Held while the file is replaced, so that no update overwrites a later one.
+    writing: Mutex<()>,
+}
+
+impl NotesFile {
+    pub(crate) fn open(directory: &Arc<dyn Directory>) -> io::Result<Self> {
+        let notes = match Slot::open(&**directory, Path::new(NOTES_FILE))? {
+            Some((_, notes)) => notes,
+            None => {
+                let old = Slot::<HostName>::open(&**directory, Path::new(OLD_RIVAL_FILE))?;
+                // The old file does not say which copy it was, and no copy has this id.
+                let replica = old.map(|(_, host)| Holder { host, copy: CopyId(0) });
+                Notes { replicas: replica.into_iter().collect(), ..Notes::default() }
+            }
+        };
+        Ok(Self {
+            directory: Arc::clone(directory),
+            durable: Mutex::new(notes),
+            writing: Mutex::new(()),
+        })
+    }
+
+    /// The notes as they were last made durable.
+    pub fn get(&self) -> Notes {
+        self.durable.lock().clone()
+    }
+
+    /// Makes `change` durable. A change that alters nothing costs no I/O.
+    pub fn update(&self, change: impl FnOnce(&mut Notes)) -> io::Result<()> {
+        let _writing = self.writing.lock();
+        let mut notes = self.get();
+        change(&mut notes);
+        if notes != self.get() {
+            Slot::create(&*self.directory, Path::new(NOTES_FILE), &notes)?;
+            *self.durable.lock() = notes;
+        }
+        Ok(())
+    }
+}

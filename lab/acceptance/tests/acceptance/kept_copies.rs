@@ -1,0 +1,153 @@
+//! A host is given up for lost, and returns with the only copy of a disk.
+
+use anyhow::{Result, ensure};
+use tidewater_acceptance::Connection;
+use tidewater_device::Request;
+use tidewater_rig::{Cluster, PATIENCE, StandbyState, wait_for, wait_until};
+
+use crate::stage::{GIB, Stage, story};
+
+/// Fills the disk's first sector with `mark`, durably, once the copy on `host` serves.
+pub(crate) fn write_mark(cluster: &Cluster, disk: &str, host: &str, mark: u8) -> Result<()> {
+    wait_for("the copy to take a write", PATIENCE, || {
+        let connection = Connection::open(&cluster.node(host).copy_uri(disk))?;
+        connection.write(0, &[mark; 512])?;
+        connection.execute(Request::Flush).map(drop)
+    })
+}
+
+/// The first byte of the disk, once the copy on `host` serves.
+pub(crate) fn read_mark(cluster: &Cluster, disk: &str, host: &str) -> Result<u8> {
+    wait_for("the copy to serve", PATIENCE, || {
+        Ok(Connection::open(&cluster.node(host).copy_uri(disk))?.read(0, 512)?[0])
+    })
+}
+
+/// Waits for an alert of this kind whose message contains `saying`.
+pub(crate) fn await_alert(cluster: &Cluster, kind: &str, saying: &str) -> Result<()> {
+    wait_for(&format!("the alert {kind}"), PATIENCE, || {
+        let alerts = cluster.cli().alerts()?;
+        let is_firing =
+            alerts.iter().any(|alert| alert.kind == kind && alert.message.contains(saying));
+        ensure!(is_firing, "{alerts:?}");
+        Ok(())
+    })
+}
+
+pub(crate) fn await_no_alerts(cluster: &Cluster) -> Result<()> {
+    wait_for("every alert to end", PATIENCE, || {
+        let alerts = cluster.cli().alerts()?;
+        ensure!(alerts.is_empty(), "{alerts:?}");
+        Ok(())
+    })
+}
+
+fn lose_host(cluster: &Cluster, host: &str) -> Result<()> {
+    cluster.node(host).kill();
+    await_alert(cluster, "host_down", host)
+}
+
+/// `host` returns with a copy of `db` that holds `mark`. That copy stays until it is discarded.
+fn copy_survives_return(cluster: &Cluster, host: &str, mark: u8) -> Result<()> {
+    cluster.node(host).start()?;
+    cluster.wait_until_up()?;
+    await_alert(cluster, "copy_kept", &format!("disk recover db --as NEW --from {host}"))?;
+    cluster.cli().disk_recover("db", "again", &["--from", host])?;
+    assert_eq!(read_mark(cluster, "again", host)?, mark);
+    Ok(())
+}
+
+#[test]
+fn removing_a_host_writes_its_disks_off_and_keeps_their_copies_for_its_return() -> Result<()> {
+    story(|cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        write_mark(cluster, "db", "ash", 7)?;
+        let image = cluster.image("db", "ash")?;
+        lose_host(cluster, "ash")?;
+        cluster.operate("host remove ash")?;
+        assert_eq!(cluster.operate("disk show db")?["serving"], false);
+
+        copy_survives_return(cluster, "ash", 7)?;
+        let written_off = Connection::open(&cluster.node("ash").copy_uri("db"));
+        ensure!(written_off.and_then(|connection| connection.read(0, 512)).is_err(), "it serves");
+        cluster.cli().disk_delete("db")?;
+        ensure!(image.exists(), "deleting the disk deleted the kept copy");
+        cluster.operate("disk discard-copy db --host ash")?;
+        wait_until("the copy to go", PATIENCE, || Ok(!image.exists()))?;
+        await_no_alerts(cluster)
+    })
+}
+
+#[test]
+fn a_disk_that_is_deleted_while_its_host_is_away_can_be_recovered_under_a_reused_name() -> Result<()>
+{
+    story(|cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        write_mark(cluster, "db", "ash", 7)?;
+        lose_host(cluster, "ash")?;
+        cluster.cli().disk_delete("db")?;
+        cluster.operate("host remove ash")?;
+        cluster.cli().disk_create("db", GIB, "birch")?;
+        await_no_alerts(cluster)?;
+        copy_survives_return(cluster, "ash", 7)
+    })
+}
+
+/// The host has died so recently that it still counts as up.
+#[test]
+fn a_disk_that_is_deleted_just_after_its_host_has_died_is_kept_too() -> Result<()> {
+    story(|cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        write_mark(cluster, "db", "ash", 7)?;
+        cluster.node("ash").kill();
+        cluster.cli().disk_delete("db")?;
+        copy_survives_return(cluster, "ash", 7)
+    })
+}
+
+#[test]
+fn the_standby_on_a_removed_host_is_kept_if_the_owner_is_lost_too() -> Result<()> {
+    story(|cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        write_mark(cluster, "db", "ash", 7)?;
+        cluster.operate("standby add db --to birch")?;
+        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster.node("birch").kill();
+        lose_host(cluster, "ash")?;
+        await_alert(cluster, "host_down", "birch")?;
+        cluster.operate("host remove birch")?;
+        cluster.operate("host remove ash")?;
+        cluster.cli().disk_delete("db")?;
+
+        cluster.node("ash").wipe()?;
+        cluster.node("ash").start()?;
+        copy_survives_return(cluster, "birch", 7)
+    })
+}
+
+#[test]
+fn a_damaged_standby_keeps_its_image_while_no_owner_can_send_it_again() -> Result<()> {
+    story(|cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        write_mark(cluster, "db", "ash", 7)?;
+        cluster.operate("standby add db --to birch")?;
+        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        let image = cluster.image("db", "birch")?;
+        cluster.node("ash").kill();
+        cluster.node("birch").stop()?;
+        let state = image.with_file_name("state");
+        let damage = [0xff; 16384];
+        std::fs::write(&state, damage)?;
+        cluster.node("birch").start()?;
+        wait_until("the standby to start over", PATIENCE, || {
+            Ok(std::fs::read(&state).is_ok_and(|bytes| bytes != damage))
+        })?;
+        let mut first_byte = [0];
+        std::io::Read::read_exact(&mut std::fs::File::open(&image)?, &mut first_byte)?;
+        assert_eq!(first_byte, [7]);
+
+        cluster.node("ash").start()?;
+        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster.operate("disk verify db").map(drop)
+    })
+}
