@@ -11,13 +11,13 @@ groups:
         annotations:
           summary: The standby of {{ $labels.disk }} is more than 5 s behind.
       - alert: TidewaterDataAtRisk
-        expr: max by (kind) (tidewater_alerts{kind=~"copy_.*|standby_reseeding|registry_frozen"}) > 0
+        expr: max by (kind) (tidewater_alerts{kind=~"copy_.*|standby_lost|standby_reseeding|registry_frozen"}) > 0
         labels:
           severity: critical
         annotations:
           summary: Run `tidewater alerts` to see what to do about {{ $labels.kind }}.
       - alert: TidewaterNeedsAttention
-        expr: max by (kind) (tidewater_alerts{kind=~"standby_error|host_down|move_stuck|certificate_expiry"}) > 0
+        expr: max by (kind) (tidewater_alerts{kind=~"standby_error|standby_shares_rack|host_down|move_stuck|certificate_expiry"}) > 0
         labels:
           severity: warning
         annotations:

@@ -8,7 +8,9 @@ use std::time::Duration;
 pub enum BadQuantity {
     #[error("write a whole number of bytes, such as 4096, 4K, 512M, 1.5G or 2T")]
     Size,
-    #[error("write a rate above zero, in bits or bytes a second, such as 25Gbit or 300MB")]
+    #[error(
+        "write a rate above zero with its unit, bits or bytes a second, such as 25Gbit or 300MB"
+    )]
     Rate,
     #[error("write a time above zero, such as 30s, 10m, 2h or 90d")]
     Duration,
@@ -26,7 +28,7 @@ pub fn parse_size(text: &str) -> Result<u64, BadQuantity> {
     size().ok_or(BadQuantity::Size)
 }
 
-/// In bytes a second. `300M` and `300Mb` could mean bits or bytes, so they are refused.
+/// In bytes a second. `300`, `300M` and `300Mb` could mean bits or bytes, so they are refused.
 pub fn parse_rate(text: &str) -> Result<u64, BadQuantity> {
     let rate = || {
         let (number, unit) = Decimal::split(text.strip_suffix("/s").unwrap_or(text))?;
@@ -36,7 +38,7 @@ pub fn parse_rate(text: &str) -> Result<u64, BadQuantity> {
         } else if let Some(prefix) = unit.strip_suffix("iB") {
             (prefix, 1024, 1)
         } else {
-            (unit.strip_suffix('B').or(unit.is_empty().then_some(""))?, 1000, 1)
+            (unit.strip_suffix('B')?, 1000, 1)
         };
         let (count, _) = number.times(base.pow(power(&prefix.to_ascii_lowercase())?))?;
         Some(count / per_byte).filter(|&rate| rate > 0)
@@ -142,10 +144,10 @@ mod tests {
     #[test]
     fn rates_are_decimal_and_never_ambiguous() {
         let good = [("25Gbit", 3_125_000_000), ("300MB", 300_000_000), ("0.5gbit/s", 62_500_000)];
-        for (text, rate) in good.into_iter().chain([("1MiB", 1 << 20), ("1000", 1000)]) {
+        for (text, rate) in good.into_iter().chain([("1MiB", 1 << 20), ("1000B", 1000)]) {
             assert_eq!(parse_rate(text), Ok(rate), "{text}");
         }
-        for text in ["", "0", "0MB", "1bit", "300M", "300Mb", "fast"] {
+        for text in ["", "0", "100", "100/s", "0MB", "1bit", "300M", "300Mb", "fast"] {
             assert_eq!(parse_rate(text), Err(BadQuantity::Rate), "{text}");
         }
     }

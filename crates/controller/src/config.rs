@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use jiff::SignedDuration;
+use tidewater_api::units::parse_duration;
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "controller_config")]
@@ -17,15 +18,47 @@ pub struct Config {
     #[arg(long, value_name = "NAME:PORT")]
     pub advertise: Option<String>,
     /// How long a disk's old copy is kept after a move, for a trip back or a recovery
-    #[arg(long, value_name = "DURATION", default_value = "24h")]
+    #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = parse_retention)]
     pub keep_stale: SignedDuration,
     /// How long the copy of a move that did not complete is kept, for another try
-    #[arg(long, value_name = "DURATION", default_value = "10m")]
+    #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = parse_retention)]
     pub keep_abandoned: SignedDuration,
     /// How long moves and evacuations are shown after they end
-    #[arg(long, value_name = "DURATION", default_value = "168h")]
+    #[arg(long, value_name = "DURATION", default_value = "168h", value_parser = parse_retention)]
     pub keep_history: SignedDuration,
     /// Alertmanagers to push alerts to, such as http://10.0.0.9:9093
     #[arg(long = "alertmanager", value_name = "URL", value_delimiter = ',')]
     pub alertmanagers: Vec<reqwest::Url>,
+}
+
+/// Reads how long something is kept, such as `0s`, `1h 30m` or `7d`. The unit must be given, since
+/// a number of days that was read as seconds would delete copies early.
+fn parse_retention(text: &str) -> Result<SignedDuration, BadRetention> {
+    if !text.ends_with(char::is_alphabetic) {
+        return Err(BadRetention);
+    }
+    let duration = match parse_duration(text) {
+        Ok(duration) => SignedDuration::try_from(duration),
+        Err(_) => text.parse(),
+    };
+    duration.ok().filter(|duration| !duration.is_negative()).ok_or(BadRetention)
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("write a time with its unit, such as 30s, 10m, 24h or 7d")]
+struct BadRetention;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_retention_has_a_unit_and_is_not_negative() {
+        for (text, minutes) in [("0s", 0), ("1h 30m", 90), ("7d", 7 * 24 * 60)] {
+            assert_eq!(parse_retention(text).unwrap(), SignedDuration::from_mins(minutes));
+        }
+        for text in ["", "7", "-1h", "1h ago", "soon"] {
+            assert!(parse_retention(text).is_err(), "{text}");
+        }
+    }
 }

@@ -10,7 +10,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_api::Disk;
-use tidewater_ownership::{DiskName, HostName};
+use tidewater_ownership::{DiskName, HostName, MoveId};
 use tidewater_registry::Revision;
 use tidewater_transport::Security;
 use tokio::sync::{Notify, Semaphore, watch};
@@ -21,7 +21,7 @@ use crate::failure::{Answer, Failure};
 use crate::fleet::UP_SECONDS;
 use crate::inbox::Inbox;
 use crate::store::{Edit, RequestEntry, Store};
-use crate::view::Cluster;
+use crate::view::{Cluster, LAST_REPORT_TIMEOUT};
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a waiting request looks at soft state, which changes too often to announce.
@@ -137,12 +137,20 @@ impl Controller {
         self.read(look)
     }
 
-    /// Like [`Controller::read`], once the figures of the moves that have ended are in the registry.
-    /// Otherwise the next leader could show lower ones, for good.
-    pub(crate) async fn read_moves<T>(&self, look: impl Fn(&Cluster) -> Answer<T>) -> Answer<T> {
+    /// Like [`Controller::read`], once the figures of the moves that have ended are final in the
+    /// registry. No later report and no later leader can then change what was shown. A reader that
+    /// shows a single move names it as `only`, so as not to wait for others.
+    pub(crate) async fn read_moves<T>(
+        &self,
+        only: Option<MoveId>,
+        look: impl Fn(&Cluster) -> Answer<T>,
+    ) -> Answer<T> {
+        let deadline = Instant::now() + LAST_REPORT_TIMEOUT;
         for _ in 0..CONFLICTS_MAX {
+            let time_left = deadline.saturating_duration_since(Instant::now());
+            self.briefly(time_left, |cluster| !cluster.awaits_last_report(only)).await;
             let seen = self.read(|cluster| {
-                let unstored = cluster.final_tallies();
+                let unstored = cluster.final_tallies(only);
                 if unstored.is_empty() { Ok(look(cluster)) } else { Err(unstored) }
             });
             match seen {

@@ -55,6 +55,8 @@ pub enum AlertKind {
     CopyUnknown,
 
     // What the trouble above does to standbys and moves.
+    /// A disk has no standby any more, because the standby's host was removed.
+    StandbyLost,
     /// A standby that had a point has lost it.
     StandbyReseeding,
     /// The stream to a standby keeps failing.
@@ -63,6 +65,10 @@ pub enum AlertKind {
     StandbyLag,
     /// A move's two hosts have had no contact for a minute.
     MoveStuck,
+
+    // Risks that have not done any harm yet.
+    /// A standby is in its owner's rack, although the cluster has another rack.
+    StandbySharesRack,
 }
 
 impl AlertKind {
@@ -80,10 +86,12 @@ impl AlertKind {
         Self::OwnerWaiting,
         Self::CopyKept,
         Self::CopyUnknown,
+        Self::StandbyLost,
         Self::StandbyReseeding,
         Self::StandbyError,
         Self::StandbyLag,
         Self::MoveStuck,
+        Self::StandbySharesRack,
     ];
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use jiff::Timestamp;
+use jiff::fmt::rfc2822::DateTimeParser;
 use reqwest::Url;
 use serde_json::{Value, json};
 use tidewater_api::Alert;
@@ -46,7 +47,7 @@ pub(crate) fn refresh_alerts(controller: &Controller) {
 }
 
 async fn push(controller: &Controller, base: &Url) {
-    let url = format!("{}/api/v2/alerts", base.as_str().trim_end_matches('/'));
+    let base = base.as_str().trim_end_matches('/');
     let (mut pushed, mut pushed_at) = (BTreeMap::<AlertKey, Alert>::new(), Instant::now());
     loop {
         sleep(CHECK_INTERVAL / 2).await;
@@ -57,14 +58,10 @@ async fn push(controller: &Controller, base: &Url) {
         }) else {
             continue;
         };
-        let now = Timestamp::now();
         let resolved = pushed.iter().filter(|(key, _)| !firing.contains_key(key));
-        let body: Vec<_> = (firing.values().map(|alert| posting(alert, now + ALERT_LIFETIME)))
-            .chain(resolved.map(|(_, alert)| posting(alert, now)))
-            .collect();
-        let answer = controller.peers.post(&url).timeout(PUSH_TIMEOUT).json(&body).send().await;
-        match answer.and_then(reqwest::Response::error_for_status) {
-            Ok(_) => (pushed, pushed_at) = (firing, Instant::now()),
+        let resolved: Vec<_> = resolved.map(|(_, alert)| alert).collect();
+        match post(controller, base, firing.values(), resolved).await {
+            Ok(()) => (pushed, pushed_at) = (firing, Instant::now()),
             Err(error) => {
                 tracing::warn!(%error, "cannot push alerts");
                 sleep(PUSH_TIMEOUT).await;
@@ -73,7 +70,32 @@ async fn push(controller: &Controller, base: &Url) {
     }
 }
 
-fn posting(alert: &Alert, ends_at: Timestamp) -> Value {
+/// Tells the Alertmanager at `base` which alerts are firing and which have been resolved.
+///
+/// An Alertmanager compares an alert's end with its own clock. The times are therefore taken from
+/// that clock: those of a controller that ran slow would resolve each alert as it arrived.
+async fn post(
+    controller: &Controller,
+    base: &str,
+    firing: impl IntoIterator<Item = &Alert>,
+    resolved: Vec<&Alert>,
+) -> reqwest::Result<()> {
+    let health = controller.peers.get(format!("{base}/-/healthy")).timeout(PUSH_TIMEOUT);
+    let now = date_of(&health.send().await?).unwrap_or_else(Timestamp::now);
+    let firing = firing.into_iter().map(|alert| posting(alert, now, now + ALERT_LIFETIME));
+    let body: Vec<_> =
+        firing.chain(resolved.into_iter().map(|alert| posting(alert, now, now))).collect();
+    let request = controller.peers.post(format!("{base}/api/v2/alerts")).timeout(PUSH_TIMEOUT);
+    request.json(&body).send().await?.error_for_status()?;
+    Ok(())
+}
+
+/// The time on the server's clock, if its answer gives one.
+fn date_of(answer: &reqwest::Response) -> Option<Timestamp> {
+    DateTimeParser::new().parse_timestamp(answer.headers().get(reqwest::header::DATE)?).ok()
+}
+
+fn posting(alert: &Alert, now: Timestamp, ends_at: Timestamp) -> Value {
     let mut labels =
         json!({ "alertname": format!("tidewater_{}", alert.kind), "kind": alert.kind });
     if let Some(disk) = &alert.disk {
@@ -83,5 +105,6 @@ fn posting(alert: &Alert, ends_at: Timestamp) -> Value {
         labels["host"] = json!(host);
     }
     let annotations = json!({ "summary": alert.message });
-    json!({ "labels": labels, "annotations": annotations, "startsAt": alert.since, "endsAt": ends_at })
+    let starts_at = alert.since.min(now);
+    json!({ "labels": labels, "annotations": annotations, "startsAt": starts_at, "endsAt": ends_at })
 }

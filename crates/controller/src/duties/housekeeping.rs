@@ -30,7 +30,7 @@ pub(super) async fn run(controller: &Controller) {
         sleep(TICK).await;
         forget_ended_moves(&mut controller.cluster.write());
         let edits = controller.read(|cluster| {
-            let mut edits = cluster.final_tallies();
+            let mut edits = cluster.late_tallies();
             // The next leader tells from the registry whether a standby that is down has a point.
             let protected = cluster.catalog.records(&cluster.catalog.index.protected);
             let newly_seeded: HashSet<_> = protected

@@ -43,6 +43,13 @@ impl EventLog {
         self.events.push_back(event);
     }
 
+    /// Whether `cursor` has the form of one that this or another leader's log gave out.
+    pub(crate) fn is_cursor(cursor: &str) -> bool {
+        cursor.split_once('-').is_some_and(|(id, index)| {
+            u64::from_str_radix(id, 16).is_ok() && index.parse::<usize>().is_ok()
+        })
+    }
+
     pub(crate) fn after(&self, cursor: Option<&str>) -> Events {
         let end = self.dropped + self.events.len();
         let prefix = format!("{:x}-", self.id);

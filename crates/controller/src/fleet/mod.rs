@@ -81,6 +81,8 @@ pub(crate) struct Progress {
     pub contact: Seconds,
     /// When it last sent anything.
     pub advanced: Seconds,
+    /// When this leader learnt that it has ended.
+    pub ended: Option<Seconds>,
     pub announced: Option<MoveState>,
 }
 
@@ -90,6 +92,7 @@ pub(crate) struct PendingErrand {
     pub outcome: Option<Result<Verified, String>>,
 }
 
+/// Only a new leader goes by the wall clock, to choose the ended moves that it listens for.
 fn is_recent(ending: &Ending) -> bool {
     clock::age(ending.at) < TALLY_PATIENCE
 }
@@ -116,7 +119,9 @@ impl Fleet {
         let ended = catalog.moves.values().filter(|it| it.ending.as_ref().is_some_and(is_recent));
         let (mut progress, mut tallies) = (HashMap::new(), Tallies::default());
         for (from, job) in jobs.chain(ended.map(|entry| (&entry.from, &entry.job))) {
-            progress.insert(job.id, Progress::new(0.0));
+            let ended =
+                catalog.moves.get(&job.id).and_then(|entry| entry.ending.as_ref()).map(|_| 0.0);
+            progress.insert(job.id, Progress { ended, ..Progress::new(0.0) });
             tallies.track(catalog, from, job, 0.0);
         }
         Self {
@@ -151,11 +156,15 @@ impl Fleet {
     }
 
     pub(crate) fn forget_ended_moves(&mut self, catalog: &Catalog) {
-        self.progress.retain(|id, _| {
-            catalog.moves.get(id).is_some_and(|it| it.ending.as_ref().is_none_or(is_recent))
+        let oldest_kept = self.now() - TALLY_PATIENCE.as_secs_f64();
+        self.progress.retain(|id, progress| {
+            catalog.moves.contains_key(id) && progress.ended.is_none_or(|at| at > oldest_kept)
         });
         self.tallies.retain(|id, count| {
-            let is_open = |ending: &Ending| is_recent(ending) || count.exceeds(ending.tally);
+            let is_open = |ending: &Ending| {
+                self.progress.contains_key(&id)
+                    || (!ending.is_tally_final && count.exceeds(ending.tally))
+            };
             catalog.moves.get(&id).is_some_and(|it| it.ending.as_ref().is_none_or(is_open))
         });
     }
@@ -374,6 +383,11 @@ impl Fleet {
     ) {
         let now = self.now();
         let old_job = before.and_then(|record| record.moving.as_ref());
+        let new_id = after.and_then(|record| Some(record.moving.as_ref()?.id));
+        let ended_job = old_job.filter(|job| Some(job.id) != new_id);
+        if let Some(progress) = ended_job.and_then(|job| self.progress.get_mut(&job.id)) {
+            progress.ended = Some(now);
+        }
         if let Some((record, job)) = after.and_then(|it| Some((it, it.moving.as_ref()?))) {
             let old_job = old_job.filter(|old| old.id == job.id);
             let progress = self.progress.entry(job.id).or_insert(Progress::new(now));
@@ -423,6 +437,7 @@ impl Progress {
             since: now,
             contact: now,
             advanced: now,
+            ended: None,
             announced: None,
         }
     }

@@ -96,6 +96,7 @@ async fn detach_disk(
     Path((disk, host)): Path<(DiskName, HostName)>,
 ) -> Reply<Disk> {
     controller.await_hosts().await;
+    controller.read_current(|cluster| cluster.expect_host(&host)).await?;
     let asked_at = controller.read(|cluster| cluster.fleet.now());
     // A guest that has only just come, or just left, is in no report yet.
     let is_vacant = |cluster: &Cluster| {

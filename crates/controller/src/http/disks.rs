@@ -33,6 +33,7 @@ async fn list_disks(
     let range = after(&paging, |cursor| cursor.parse::<DiskName>().ok())?;
     controller.await_figures().await;
     let disks = controller.read_current(|cluster| {
+        cluster.check_disk_filter(&filter)?;
         let ids = cluster.catalog.names.range(range).map(|(_, id)| &id.0);
         let records = cluster.catalog.records(ids).filter(|it| matches(it, &filter));
         Ok(page(&paging, records.map(|it| cluster.disk(it)), |disk| disk.name.to_string()))

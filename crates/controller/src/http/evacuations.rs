@@ -30,7 +30,7 @@ pub(super) fn routes() -> Routes {
 async fn list_evacuations(State(controller): Shared) -> Reply<Vec<Evacuation>> {
     controller.catch_up().await?;
     controller.await_tallies().await;
-    let all = controller.read_moves(|cluster| {
+    let all = controller.read_moves(None, |cluster| {
         let entries = cluster.catalog.evacuations.values();
         Ok(entries.map(|it| Evacuation { moves: Vec::new(), ..cluster.evacuation(it) }).collect())
     });
@@ -45,7 +45,7 @@ async fn list_evacuations(State(controller): Shared) -> Reply<Vec<Evacuation>> {
 async fn show_evacuation(State(controller): Shared, Path(id): Path<String>) -> Reply<Evacuation> {
     controller.catch_up().await?;
     controller.await_tallies().await;
-    controller.read_moves(|it| Ok(Json(it.evacuation(it.evacuation_entry(&id)?)))).await
+    controller.read_moves(None, |it| Ok(Json(it.evacuation(it.evacuation_entry(&id)?)))).await
 }
 
 /// Cordons hosts, and moves every disk and standby off them. If one evacuation already covers
@@ -86,7 +86,8 @@ async fn planned(controller: &Controller, id: &str) -> Reply<Evacuation> {
     plan_once(controller).await?;
     // Again, for what conflicted with the first round's cordons or with an agent's swap.
     plan_once(controller).await?;
-    controller.read(|cluster| Ok(Json(cluster.evacuation(cluster.evacuation_entry(id)?))))
+    let show = |cluster: &Cluster| Ok(Json(cluster.evacuation(cluster.evacuation_entry(id)?)));
+    controller.read_moves(None, show).await
 }
 
 fn propose(cluster: &Cluster, request: &StartEvacuation) -> Answer<EvacuationEntry> {
@@ -96,13 +97,9 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> Answer<EvacuationEnt
         hosts.insert(host);
     }
     for rack in &request.racks {
-        let mut members =
-            cluster.catalog.hosts.iter().filter(|(_, it)| it.registration.rack == *rack).peekable();
-        members.peek().ok_or_else(|| {
-            Failure::not_found(format!(
-                "no host is in rack {rack}. `tidewater host list` shows the racks"
-            ))
-        })?;
+        cluster.expect_rack(rack)?;
+        let members =
+            cluster.catalog.hosts.iter().filter(|(_, host)| host.registration.rack == *rack);
         hosts.extend(members.map(|(host, _)| host));
     }
     if hosts.is_empty() {

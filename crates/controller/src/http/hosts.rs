@@ -33,6 +33,9 @@ async fn list_hosts(
     let range = after(&paging, |cursor| cursor.parse::<HostName>().ok())?;
     controller.await_hosts().await;
     let hosts = controller.read_current(|cluster| {
+        if let Some(rack) = &filter.rack {
+            cluster.expect_rack(rack)?;
+        }
         let hosts = cluster.catalog.hosts.range(range);
         let hosts = hosts.filter(|(_, it)| {
             filter.rack.as_ref().is_none_or(|rack| it.registration.rack == *rack)

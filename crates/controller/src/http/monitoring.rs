@@ -12,6 +12,7 @@ use super::reply::{Reply, Routes, Shared};
 use crate::controller::Caller;
 use crate::duties::refresh_alerts;
 use crate::failure::{Answer, Failure};
+use crate::fleet::EventLog;
 use crate::store::Backup;
 
 const REGISTRY_SILENCE_MAX: Duration = Duration::from_secs(5);
@@ -67,13 +68,19 @@ async fn alerts(State(controller): Shared) -> Reply<Vec<Alert>> {
 async fn events(
     State(controller): Shared,
     Query(EventCursor { after }): Query<EventCursor>,
-) -> Json<Events> {
+) -> Reply<Events> {
+    if let Some(cursor) = after.as_ref().filter(|cursor| !EventLog::is_cursor(cursor)) {
+        return Err(Failure::invalid(format!(
+            "{cursor:?} is not a cursor. `tidewater events --once` gives one"
+        )));
+    }
     let news = controller.until(|cluster| {
         let news = cluster.fleet.events.after(after.as_deref());
         (Some(&news.cursor) != after.as_ref()).then_some(news)
     });
     let news = tokio::time::timeout(EVENT_PATIENCE, news).await;
-    Json(news.unwrap_or_else(|_| controller.read(|it| it.fleet.events.after(after.as_deref()))))
+    let no_news = |_| controller.read(|cluster| cluster.fleet.events.after(after.as_deref()));
+    Ok(Json(news.unwrap_or_else(no_news)))
 }
 
 /// The whole registry at one revision.

@@ -1,7 +1,5 @@
 //! Starting, showing and steering single moves.
 
-use std::time::Duration;
-
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use tidewater_api::{Move, MoveFilter, MoveState, Page, Paging, SetRate, StartMove};
@@ -10,14 +8,10 @@ use utoipa_axum::routes;
 
 use super::destination;
 use super::reply::{Reply, Routes, Shared, after, page};
-use crate::clock;
 use crate::controller::{Caller, Controller};
 use crate::failure::{Answer, Failure};
 use crate::planner::Purpose;
-use crate::view::{Cluster, GIVE_UP_SECONDS, new_move};
-
-/// How long a completed move is held back for its source's last word, which has the pause.
-const TALLY_PATIENCE: Duration = Duration::from_millis(300);
+use crate::view::{GIVE_UP_SECONDS, new_move};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -42,7 +36,8 @@ async fn list_moves(
     })?;
     controller.catch_up().await?;
     controller.await_tallies().await;
-    let listed = controller.read_moves(|cluster| {
+    let listed = controller.read_moves(None, |cluster| {
+        cluster.check_move_filter(&filter)?;
         let catalog = &cluster.catalog;
         let entries =
             catalog.index.history.range(range).filter_map(|(_, id)| catalog.moves.get(id));
@@ -66,18 +61,11 @@ async fn list_moves(
 async fn show_move(State(controller): Shared, Path(id): Path<MoveId>) -> Reply<Move> {
     controller.catch_up().await?;
     controller.await_tallies().await;
-    let has_last_word = |cluster: &Cluster| {
-        let ending = cluster.catalog.moves.get(&id).and_then(|entry| entry.ending.as_ref());
-        ending.is_none_or(|it| {
-            it.state != MoveState::Completed || clock::age(it.at).unsigned_abs() > TALLY_PATIENCE
-        }) || cluster.fleet.progress.get(&id).is_none_or(|progress| progress.handed_over)
-    };
-    controller.briefly(TALLY_PATIENCE, has_last_word).await;
     shown(&controller, id).await
 }
 
 async fn shown(controller: &Controller, id: MoveId) -> Reply<Move> {
-    let shown = controller.read_moves(|cluster| {
+    let shown = controller.read_moves(Some(id), |cluster| {
         let entry = cluster.move_entry(id)?;
         let report =
             cluster.under_way(entry).and_then(|(record, job)| cluster.move_report(record, job));

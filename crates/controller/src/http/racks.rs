@@ -32,6 +32,10 @@ async fn set_rack_uplink(
 ) -> Reply<Rack> {
     let name = rack.as_str();
     let decision = controller.decide(&caller, |cluster| {
+        // A cap outlasts its rack's last host, and can still be changed or lifted then.
+        if !cluster.catalog.racks.contains_key(name) {
+            cluster.expect_rack(name)?;
+        }
         let edit = match bytes_per_second {
             Some(0) => {
                 return Err(Failure::invalid(

@@ -38,6 +38,9 @@ async fn recover_disk(
     };
     controller.briefly(REPORT_PATIENCE, has_stood_down).await;
     let decision = controller.decide(&caller, |cluster| {
+        if let Some(host) = &request.from {
+            cluster.expect_host(host)?;
+        }
         let kept = request.from.as_ref().and_then(|host| cluster.kept_copy(&disk, host));
         let (old, (source, from)) = match kept.filter(|(_, kept)| !cluster.is_missing(&kept.holder))
         {

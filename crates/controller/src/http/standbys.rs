@@ -14,7 +14,7 @@ use super::reply::{Reply, Routes, Shared};
 use crate::controller::Caller;
 use crate::failure::{Answer, Failure};
 use crate::planner::Purpose;
-use crate::store::{Edit, Versioned};
+use crate::store::{Edit, LostStandby, Versioned};
 use crate::view::{Cluster, PromotionObstacle, new_holder, new_move};
 
 /// How long an owner that is up gets to show that it is alive and serving.
@@ -58,7 +58,7 @@ async fn add_standby(
     controller.read(|cluster| Ok(Json(cluster.disk(cluster.record(&disk)?))))
 }
 
-/// Deletes the standby.
+/// Deletes the standby. For a disk that lost its standby with a host, ends the alert about that.
 #[utoipa::path(delete, path = "/v1/disks/{disk}/standby", tag = "standbys", params(("disk" = String, Path)),
     responses((status = OK, body = Disk)))]
 async fn remove_standby(
@@ -66,8 +66,16 @@ async fn remove_standby(
     Extension(caller): Extension<Caller>,
     Path(disk): Path<DiskName>,
 ) -> Reply<Disk> {
-    let remove = [Change::RemoveStandby];
-    controller.decide(&caller, |it| Ok((it.revise(it.record(&disk)?, &remove)?, ()))).await?;
+    let decision = controller.decide(&caller, |cluster| {
+        let record = cluster.record(&disk)?;
+        if record.standby.is_none() && cluster.catalog.lost_standbys.contains_key(&record.id) {
+            let edit = cluster.edit().expect(&record.id, Some(record));
+            let note = format!("{disk} needs no standby");
+            return Ok((edit.delete::<LostStandby>(&record.id).note(note), ()));
+        }
+        Ok((cluster.revise(record, &[Change::RemoveStandby])?, ()))
+    });
+    decision.await?;
     controller.read(|cluster| Ok(Json(cluster.disk(cluster.record(&disk)?))))
 }
 

@@ -21,6 +21,7 @@ pub(crate) struct Catalog {
     pub disks: HashMap<DiskId, Versioned<Record>>,
     pub names: BTreeMap<DiskName, Versioned<NameEntry>>,
     pub tombstones: BTreeMap<DiskId, Versioned<Tombstone>>,
+    pub lost_standbys: BTreeMap<DiskId, Versioned<LostStandby>>,
     pub moves: HashMap<MoveId, Versioned<MoveEntry>>,
     pub evacuations: BTreeMap<String, Versioned<EvacuationEntry>>,
     pub hosts: BTreeMap<HostName, Versioned<HostEntry>>,
@@ -115,6 +116,7 @@ impl Catalog {
             }
             NameEntry::PREFIX => _ = set(&mut self.names, change)?,
             Tombstone::PREFIX => _ = set(&mut self.tombstones, change)?,
+            LostStandby::PREFIX => _ = set(&mut self.lost_standbys, change)?,
             WitnessEntry::PREFIX => _ = set(&mut self.witnesses, change)?,
             RequestEntry::PREFIX => _ = set(&mut self.requests, change)?,
             _ => {}
@@ -194,6 +196,17 @@ impl Catalog {
 
     pub(crate) fn rack_of(&self, host: &HostName) -> Option<&str> {
         Some(&self.hosts.get(host)?.registration.rack)
+    }
+
+    /// Whether the hosts are in more than one rack.
+    pub(crate) fn has_several_racks(&self) -> bool {
+        let mut racks = self.hosts.values().map(|host| &host.registration.rack);
+        racks.next().is_some_and(|first| racks.any(|rack| rack != first))
+    }
+
+    /// When the latest move that `evacuation` made of `disk` was started.
+    pub(crate) fn latest_start(&self, evacuation: &str, disk: DiskId) -> Option<Timestamp> {
+        Some(self.index.evacuated.get(evacuation)?.get(&disk)?.0)
     }
 
     pub(crate) fn peers<'a>(

@@ -1,5 +1,7 @@
 //! Transactions that keep a record, its name and its move's history in step.
 
+use std::time::Duration;
+
 use jiff::Timestamp;
 use tidewater_api::MoveState;
 use tidewater_ownership::{Applied, Change, MoveId, Outcome, Record, Refusal, Tally};
@@ -103,7 +105,15 @@ impl Edit {
                 self = self.put(&entry.job.id, &entry);
             }
             if let Change::StartMove(job) = change {
-                self = self.replace(&job.id, None, &MoveEntry::new(&record, job.clone(), None));
+                let mut entry = MoveEntry::new(&record, job.clone(), None);
+                // An evacuation tells a disk's latest move by this time, so the time must rise
+                // even if the wall clock has been set back.
+                let evacuation = job.evacuation.as_ref();
+                if let Some(latest) = evacuation.and_then(|id| catalog.latest_start(id, record.id))
+                {
+                    entry.started_at = entry.started_at.max(latest + Duration::from_micros(1));
+                }
+                self = self.replace(&job.id, None, &entry);
             }
             let job = record.moving.as_ref().or(next.moving.as_ref()).map(|job| job.id);
             self = self.note_about(&record, job, format!("{change:?}"));
@@ -111,6 +121,10 @@ impl Edit {
         }
         if record.deleted && !read.deleted {
             self = self.delete::<NameEntry>(&record.name);
+        }
+        let needs_no_standby = record.standby.is_some() || record.deleted;
+        if needs_no_standby && catalog.lost_standbys.contains_key(&record.id) {
+            self = self.delete::<LostStandby>(&record.id);
         }
         self = self.expect(&record.id, Some(read));
         let edit = match record.is_gone() {
@@ -131,5 +145,5 @@ fn ending(outcome: Outcome, reason: Option<&str>, heard: Tally) -> Ending {
         Outcome::Aborted(cause) => (MoveState::Aborted, cause.or(reason.map(str::to_owned)), heard),
         Outcome::Failed(reason) => (MoveState::Failed, Some(reason), heard),
     };
-    Ending { state, error, tally, at: Timestamp::now() }
+    Ending { state, error, tally, is_tally_final: false, at: Timestamp::now() }
 }

@@ -39,6 +39,7 @@ entries! {
     "disk" / DiskId => Record,
     "name" / DiskName => NameEntry,
     "deleted" / DiskId => Tombstone,
+    "lost-standby" / DiskId => LostStandby,
     "move" / MoveId => MoveEntry,
     "evacuation" / str => EvacuationEntry,
     "host" / HostName => HostEntry,
@@ -93,6 +94,13 @@ impl Tombstone {
     }
 }
 
+/// Says that a disk lost its standby when `host` was removed. The entry lasts until the disk gets
+/// another standby or is deleted, or until an operator says that the disk needs none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LostStandby {
+    pub host: HostName,
+}
+
 /// Written with the record when a move starts, and again when it ends. In between, the record
 /// knows better than `job`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -125,6 +133,9 @@ pub(crate) struct Ending {
     pub state: tidewater_api::MoveState,
     pub error: Option<String>,
     pub tally: Tally,
+    /// Whether `tally` may have been shown to an operator, after which it never changes.
+    #[serde(default)]
+    pub is_tally_final: bool,
     pub at: Timestamp,
 }
 

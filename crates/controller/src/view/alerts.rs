@@ -83,6 +83,7 @@ impl Cluster {
             }
         }
         self.check_kept_copies(&mut firing);
+        self.check_lost_standbys(&mut firing);
         // One that has reported may be waiting for what a silent one knows.
         if let Some(first) = self.awaited_hosts().min_by_key(|host| self.testimony(host).is_some())
         {
@@ -106,10 +107,40 @@ impl Cluster {
     }
 
     pub(crate) fn check_standbys(&self, disks: &[DiskId], firing: &mut Firing) {
+        // In a cluster of one rack there is no better place for a standby.
+        let has_several_racks = self.catalog.has_several_racks();
         for record in self.catalog.records(disks) {
             if let Some(standby) = &record.standby {
                 self.check_standby(record, &standby.holder, firing);
+                if has_several_racks {
+                    self.check_standby_rack(record, &standby.holder, firing);
+                }
             }
+        }
+    }
+
+    fn check_standby_rack(&self, record: &Record, standby: &Holder, firing: &mut Firing) {
+        let (disk, owner, host) = (&record.name, &record.owner.host, &standby.host);
+        let owners_rack = self.catalog.rack_of(owner);
+        if let Some(rack) = self.catalog.rack_of(host).filter(|rack| owners_rack == Some(rack)) {
+            let message = format!(
+                "{disk} on {owner} and its standby on {host} are both in rack {rack}, so one \
+                 failure could take both. Move the disk to another rack, or remove the standby and \
+                 add it in another"
+            );
+            firing.about_disk(AlertKind::StandbySharesRack, record, host, message);
+        }
+    }
+
+    fn check_lost_standbys(&self, firing: &mut Firing) {
+        for (id, lost) in &self.catalog.lost_standbys {
+            let Some(record) = self.catalog.disks.get(id) else { continue };
+            let (disk, host) = (&record.name, &lost.host);
+            let message = format!(
+                "{disk} has had no standby since {host} was removed. Run `tidewater standby add \
+                 {disk}`, or `tidewater standby remove {disk}` if it needs none"
+            );
+            firing.about_disk(AlertKind::StandbyLost, record, host, message);
         }
     }
 

@@ -27,7 +27,9 @@ impl Cluster {
             serving: self.is_serving(record),
             waiting: self.owner_wait(record),
             allocated_bytes: owner.map_or(0, |copy| copy.allocated_bytes),
-            write_bytes_per_second: owner.map_or(0, |copy| copy.write_bytes_per_second),
+            write_bytes_per_second: owner
+                .filter(|_| self.is_up(&record.owner.host))
+                .map_or(0, |copy| copy.write_bytes_per_second),
             recovered_from: None,
         }
     }

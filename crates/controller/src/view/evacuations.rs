@@ -28,8 +28,11 @@ impl Remains<'_> {
 
 impl Cluster {
     pub(crate) fn evacuation_entry(&self, id: &str) -> Answer<&Versioned<EvacuationEntry>> {
-        let missing =
-            || Failure::not_found(format!("there is no evacuation {id}. Check the list of them"));
+        let missing = || {
+            Failure::not_found(format!(
+                "there is no evacuation {id}. `tidewater evacuation list` shows them all"
+            ))
+        };
         self.catalog.evacuations.get(id).ok_or_else(missing)
     }
 
@@ -99,12 +102,12 @@ impl Cluster {
         let remains = self.remains(entry);
         plan.disks.retain(|disk| remains.disks.contains_key(&disk.id));
         plan.disks.sort_by_key(|disk| disk.job.as_ref().map(|job| job.rank));
-        let queued = plan.disks.iter().filter_map(|disk| {
-            let record = remains.disks.get(&disk.id).filter(|record| record.moving.is_none())?;
-            let job = new_move(record, &disk.job.as_ref()?.to);
-            let shown = self.show_move(&MoveEntry::new(record, job, None));
-            Some(Move { state: MoveState::Queued, bytes_remaining: disk.allocated_bytes, ..shown })
-        });
+        let mut queued = Vec::new();
+        for disk in &mut plan.disks {
+            let record = remains.disks.get(&disk.id).filter(|record| record.moving.is_none());
+            queued.extend(record.and_then(|record| self.rehearse_move(record, disk)));
+        }
+        let bytes_remaining = plan.disks.iter().map(planner::Disk::bytes_remaining);
         let homeless = plan.waiting.iter().filter_map(|(disk, wait)| {
             let record = remains.disks.get(disk).or(remains.standbys.get(disk))?;
             matches!(wait, Wait::NoDestination(_) | Wait::NoStandbyHost(_))
@@ -112,12 +115,26 @@ impl Cluster {
         });
         let mut rehearsal = Evacuation {
             state: EvacuationState::Planned,
+            bytes_remaining: bytes_remaining.fold(0, u64::saturating_add),
             seconds_left: planner::seconds_left(&sites, &plan.disks),
             ..self.evacuation(entry)
         };
         rehearsal.moves.extend(queued);
         rehearsal.blocked.extend(homeless);
         rehearsal
+    }
+
+    /// The move that the plan has for `disk`. A destination that holds a stale copy or the standby
+    /// is sent only what differs. That is not known beforehand, so the move is counted as what the
+    /// copy there lacks in size, and the plan's own figure is lowered to match.
+    fn rehearse_move(&self, record: &Record, disk: &mut planner::Disk) -> Option<Move> {
+        let to = disk.job.as_ref()?.to.clone();
+        let bytes_remaining = disk.bytes_needed_on(&to);
+        disk.job.as_mut()?.bytes_remaining = bytes_remaining;
+        let waiting = (bytes_remaining < disk.allocated_bytes)
+            .then(|| format!("plus whatever differs from the copy that {to} has"));
+        let shown = self.show_move(&MoveEntry::new(record, new_move(record, &to), None));
+        Some(Move { state: MoveState::Queued, bytes_remaining, waiting, ..shown })
     }
 
     /// Until it ends, these include the moves that operators have started themselves.

@@ -3,6 +3,7 @@
 mod alerts;
 mod disks;
 mod evacuations;
+mod filters;
 mod grants;
 mod hosts;
 mod kept;
@@ -20,6 +21,7 @@ mod testimony;
 mod verdicts;
 
 pub(crate) use kept::keep;
+pub(crate) use moves::LAST_REPORT_TIMEOUT;
 pub(crate) use promotion::PromotionObstacle;
 pub(crate) use revise::{GIVE_UP_SECONDS, new_holder, new_move};
 pub(crate) use rivals::RIVALS_MAX;

@@ -1,14 +1,23 @@
 //! Moves as operators see them. The registry says whether a move has ended, and how; only the
 //! states in between come from its source's report.
 
+use std::time::Duration;
+
 use tidewater_api::agent::{MoveReport, Phase};
 use tidewater_api::{Move, MoveState};
 use tidewater_ownership::{self as ownership, MoveId, Record, Tally};
 
 use super::Cluster;
 use crate::failure::{Answer, Failure};
-use crate::fleet::{FRESH_SECONDS, Seconds};
+use crate::fleet::{FRESH_SECONDS, Progress, Seconds};
 use crate::store::{Edit, Ending, MoveEntry, Versioned};
+
+/// A shorter silence is not shown. A new stream that waits for the link counts as silent for its
+/// first 1.5 s, so this must be longer than that.
+const NO_CONTACT_SECONDS: Seconds = 2.0;
+/// How long a completed move is held back for its source's last report, which has the pause. The
+/// source sends that report as soon as it learns of the handoff.
+pub(crate) const LAST_REPORT_TIMEOUT: Duration = Duration::from_millis(300);
 
 impl Cluster {
     pub(crate) fn move_entry(&self, id: MoveId) -> Answer<&Versioned<MoveEntry>> {
@@ -94,6 +103,7 @@ impl Cluster {
         let count = self.fleet.tallies.get(entry.job.id);
         match &entry.ending {
             None => count.map(|it| it.kept).unwrap_or_default(),
+            Some(ending) if ending.is_tally_final => ending.tally,
             Some(ending) => count.map_or(ending.tally, |it| ending.tally.higher(it.heard)),
         }
     }
@@ -126,17 +136,45 @@ impl Cluster {
         }
     }
 
-    /// Stores what has been heard of moves since they ended: only the source knows the pause.
-    pub(crate) fn final_tallies(&self) -> Vec<Edit> {
-        let ended = self.fleet.tallies.iter().filter_map(|(id, _)| {
+    /// The ended moves whose figures a host's report could still raise.
+    fn unsettled_moves(&self) -> impl Iterator<Item = (&Versioned<MoveEntry>, &Ending)> {
+        self.fleet.tallies.iter().filter_map(|(id, _)| {
             let entry = self.catalog.moves.get(&id)?;
-            let (ending, tally) = (entry.ending.as_ref()?, self.tally(entry));
-            (tally != ending.tally).then(|| {
-                let ending = Some(Ending { tally, ..ending.clone() });
-                self.edit().replace(&id, Some(entry), &MoveEntry { ending, ..entry.value.clone() })
-            })
-        });
-        ended.collect()
+            Some((entry, entry.ending.as_ref().filter(|ending| !ending.is_tally_final)?))
+        })
+    }
+
+    fn store_tally(&self, entry: &Versioned<MoveEntry>, ending: &Ending, is_final: bool) -> Edit {
+        let ending =
+            Ending { tally: self.tally(entry), is_tally_final: is_final, ..ending.clone() };
+        let changed = MoveEntry { ending: Some(ending), ..entry.value.clone() };
+        self.edit().replace(&entry.job.id, Some(entry), &changed)
+    }
+
+    /// Stores what has been heard of moves since they ended: only the source knows the pause.
+    pub(crate) fn late_tallies(&self) -> Vec<Edit> {
+        let raised = self.unsettled_moves().filter(|(entry, end)| self.tally(entry) != end.tally);
+        raised.map(|(entry, ending)| self.store_tally(entry, ending, false)).collect()
+    }
+
+    /// Fixes the figures of the ended moves for good, or only those of the move `only`.
+    pub(crate) fn final_tallies(&self, only: Option<MoveId>) -> Vec<Edit> {
+        let moves = self.unsettled_moves();
+        let wanted = moves.filter(|(entry, _)| only.is_none_or(|id| id == entry.job.id));
+        wanted.map(|(entry, ending)| self.store_tally(entry, ending, true)).collect()
+    }
+
+    /// Whether any move, or the move `only`, has just completed and its source has yet to report.
+    pub(crate) fn awaits_last_report(&self, only: Option<MoveId>) -> bool {
+        let is_awaited = |progress: &Progress| {
+            let deadline = progress.ended.map(|ended| ended + LAST_REPORT_TIMEOUT.as_secs_f64());
+            !progress.handed_over && deadline.is_some_and(|deadline| self.fleet.now() < deadline)
+        };
+        self.unsettled_moves().any(|(entry, ending)| {
+            only.is_none_or(|id| id == entry.job.id)
+                && ending.state == MoveState::Completed
+                && self.fleet.progress.get(&entry.job.id).is_some_and(is_awaited)
+        })
     }
 
     pub(crate) fn show_move(&self, entry: &MoveEntry) -> Move {
@@ -211,7 +249,7 @@ impl Cluster {
         let silent_seconds = self.silent_seconds(record, job);
         if self.leading && self.is_known_down(&record.owner.host) {
             Some(format!("{} is down", record.owner.host))
-        } else if self.leading && silent_seconds >= 1.0 {
+        } else if self.leading && silent_seconds >= NO_CONTACT_SECONDS {
             Some(format!("no contact with {} for {silent_seconds:.0} s", job.to.host))
         } else if self.move_report(record, job).is_some_and(|report| report.is_yielding) {
             let (from, to) = (&record.owner.host, &job.to.host);

@@ -4,7 +4,7 @@ use tidewater_ownership::{Change, Epoch, HostName, KeepReason, Record};
 
 use super::{Cluster, keep};
 use crate::failure::{Answer, Failure};
-use crate::store::Edit;
+use crate::store::{Edit, LostStandby};
 
 impl Cluster {
     /// The next step for each record that `host`, which is gone for good, must still leave.
@@ -17,7 +17,11 @@ impl Cluster {
             let changes = self.next_removal_changes(record, host);
             if !changes.is_empty() {
                 let changed = self.change(self.edit(), record, &changes, None);
-                edits.push(changed.map_err(Failure::conflict)?.0);
+                let (mut edit, after) = changed.map_err(Failure::conflict)?;
+                if record.standby.is_some() && after.standby.is_none() && !after.deleted {
+                    edit = edit.put(&record.id, &LostStandby { host: host.clone() });
+                }
+                edits.push(edit);
             }
         }
         Ok(edits)

@@ -58,7 +58,9 @@ impl Cluster {
             can_promote: obstacle.is_none(),
             promotion_obstacle: obstacle.map(|obstacle| obstacle.to_string()),
             bytes_remaining: report.map_or(0, |report| report.bytes_remaining),
-            bytes_per_second: report.map_or(0, |report| report.bytes_per_second),
+            bytes_per_second: report
+                .filter(|_| self.is_up(&record.owner.host))
+                .map_or(0, |report| report.bytes_per_second),
             moving_to: standby.replacement.as_ref().map(|holder| holder.host.clone()),
             error: self.standby_error(record, holder).cloned(),
         })

@@ -14,6 +14,8 @@ on_both_registries! {
     a_disk_that_is_rebuilt_in_place_is_not_said_to_have_moved,
     alerts_say_what_to_do_and_reach_the_metrics,
     a_host_that_is_down_is_listed_before_the_alerts_that_it_causes,
+    a_disk_on_a_host_that_is_down_shows_no_write_rate,
+    a_finished_moves_figures_do_not_change_once_they_have_been_shown,
 }
 
 fn repository() -> &'static Path {
@@ -93,6 +95,28 @@ async fn a_host_that_is_down_is_listed_before_the_alerts_that_it_causes(mut clus
     let alerts = cluster.client.alerts().await.unwrap();
     let kinds: Vec<_> = alerts.iter().map(|alert| alert.kind).collect();
     assert_eq!(kinds, [AlertKind::HostDown, AlertKind::StandbyLag]);
+}
+
+async fn a_disk_on_a_host_that_is_down_shows_no_write_rate(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.agents["ash"].script(|report| report.copies[0].write_bytes_per_second = 1000);
+    cluster.disk_until("db", |disk| disk.write_bytes_per_second == 1000).await;
+    cluster.stop_until_down("ash").await;
+    assert_eq!(cluster.client.disk(&name("db")).await.unwrap().write_bytes_per_second, 0);
+}
+
+async fn a_finished_moves_figures_do_not_change_once_they_have_been_shown(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let shown = cluster.relocate("db", "birch").await;
+    cluster.agents["ash"].script(|report| {
+        report.free_bytes = 7;
+        report.moves.iter_mut().for_each(|late| late.tally.bytes_sent += 1);
+    });
+    until(async || (cluster.host("ash").await.free_bytes == 7).then_some(())).await;
+    assert_eq!(cluster.client.show_move(shown.id).await.unwrap(), shown);
+
+    cluster.replace_leader().await;
+    assert_eq!(cluster.move_until(shown.id, MoveState::Completed).await, shown);
 }
 
 #[test]

@@ -13,7 +13,7 @@ on_both_registries! {
     the_destination_counts_for_a_source_that_is_out_of_reach,
     a_sources_last_word_counts_with_the_next_leader,
     a_count_is_shown_once_it_is_kept_but_one_stuck_keeper_does_not_hold_it_back,
-    an_ending_that_no_keeper_was_heard_for_is_flagged_and_then_mended,
+    an_ending_that_no_keeper_was_heard_for_is_flagged_and_its_figures_stand,
     a_move_needs_a_destination_with_room,
     a_move_without_its_peer_fails_after_its_time,
     a_stale_copy_seeds_the_trip_back_or_a_recovery_and_expires,
@@ -119,14 +119,16 @@ async fn the_destination_counts_for_a_source_that_is_out_of_reach(mut cluster: C
 async fn a_sources_last_word_counts_with_the_next_leader(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
     cluster.agent("ash").script(|report| report.moves.clear());
-    let completed = cluster.relocate("db", "birch").await;
-    assert_eq!(completed.bytes_sent, 0);
+    // The finished move is not looked at yet, since that would make its figures final.
+    cluster.decline_handoffs(true);
+    let id = cluster.client.start_move(&move_to("db", "birch")).await.unwrap().id;
+    cluster.decline_handoffs(false);
+    cluster.disk_until("db", |disk| disk.owner.as_str() == "birch").await;
 
     cluster.kill_controllers().await;
-    cluster.start_controllers().await;
     cluster.agent("ash").script(|_| {});
-    let shown = async || cluster.client.show_move(completed.id).await.ok();
-    until(async || shown().await.filter(|it| it.bytes_sent == 1000)).await;
+    cluster.start_controllers().await;
+    assert_eq!(cluster.move_until(id, MoveState::Completed).await.bytes_sent, 1000);
 }
 
 async fn a_count_is_shown_once_it_is_kept_but_one_stuck_keeper_does_not_hold_it_back(
@@ -146,7 +148,9 @@ async fn a_count_is_shown_once_it_is_kept_but_one_stuck_keeper_does_not_hold_it_
     until(async || is_told().is_none().then_some(())).await;
 }
 
-async fn an_ending_that_no_keeper_was_heard_for_is_flagged_and_then_mended(mut cluster: Cluster) {
+async fn an_ending_that_no_keeper_was_heard_for_is_flagged_and_its_figures_stand(
+    mut cluster: Cluster,
+) {
     cluster.create("db", "ash").await;
     let id = cluster.client.start_move(&held("db", "birch")).await.unwrap().id;
     cluster.move_until(id, MoveState::Ready).await;
@@ -159,7 +163,7 @@ async fn an_ending_that_no_keeper_was_heard_for_is_flagged_and_then_mended(mut c
 
     cluster.agent("aspen").start();
     let shown = async || cluster.client.show_move(id).await.ok().filter(|it| !it.is_unheard);
-    assert_eq!(until(shown).await.bytes_sent, 1000);
+    assert_eq!(until(shown).await.bytes_sent, 0);
 }
 
 async fn a_move_needs_a_destination_with_room(cluster: Cluster) {

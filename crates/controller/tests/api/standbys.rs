@@ -19,6 +19,8 @@ on_both_registries! {
     lag_is_unknown_when_no_host_has_measured_it_whatever_the_point_is_dated,
     a_standby_that_is_down_is_behind_if_it_has_a_point_and_seeding_if_not_under_any_leader,
     a_standby_says_whether_it_can_be_promoted_and_promotion_agrees,
+    a_standby_that_goes_with_its_host_raises_an_alert_until_an_operator_acts,
+    a_standby_in_its_owners_rack_raises_an_alert,
 }
 
 async fn a_standby_goes_to_another_rack_and_swaps_roles_on_promotion(cluster: Cluster) {
@@ -272,4 +274,32 @@ async fn a_standby_says_whether_it_can_be_promoted_and_promotion_agrees(mut clus
     assert_eq!((standby.state, standby.can_promote), (StandbyState::Behind, true));
     let promoted = cluster.client.promote_standby(&name("safe")).await.unwrap();
     assert_eq!(promoted.standby.unwrap().promotion_obstacle.unwrap(), "ash is down");
+}
+
+async fn a_standby_that_goes_with_its_host_raises_an_alert_until_an_operator_acts(
+    mut cluster: Cluster,
+) {
+    for disk in ["deleted", "protected", "spared"] {
+        cluster.create(disk, "ash").await;
+        cluster.protect(disk, Some("birch"), false).await;
+    }
+    cluster.stop_until_down("birch").await;
+    cluster.client.remove_host(&name("birch")).await.unwrap();
+    cluster.replace_leader().await;
+    let alerts = until(async || cluster.client.alerts().await.ok()).await;
+    let kinds: Vec<_> = alerts.iter().map(|alert| alert.kind).collect();
+    assert_eq!(kinds, [AlertKind::StandbyLost; 3]);
+
+    cluster.client.delete_disk(&name("deleted")).await.unwrap();
+    cluster.protect("protected", Some("beech"), false).await;
+    cluster.client.remove_standby(&name("spared")).await.unwrap();
+    assert_eq!(cluster.alert(AlertKind::StandbyLost).await, None);
+}
+
+async fn a_standby_in_its_owners_rack_raises_an_alert(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    assert_eq!(cluster.alert(AlertKind::StandbySharesRack).await, None);
+    cluster.relocate("db", "beech").await;
+    assert_eq!(cluster.alert(AlertKind::StandbySharesRack).await.unwrap().disk, Some(name("db")));
 }

@@ -204,11 +204,6 @@ impl Outbound {
         self.flight.silence(now)
     }
 
-    /// Whether the peer has answered all that was sent.
-    pub fn is_at_rest(&self) -> bool {
-        self.flight.is_empty()
-    }
-
     /// The latest time for the next turn, if nothing happens before.
     pub fn deadline(&self, now: Instant) -> Instant {
         match self.preparation {

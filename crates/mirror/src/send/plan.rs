@@ -226,8 +226,9 @@ impl<'a> Planner<'a> {
             let mut gauges = mirror.gauges.lock();
             (gauges.passes, gauges.bytes_sent) = (ledger.passes, ledger.bytes_sent);
             (gauges.bytes_remaining, gauges.is_yielding) = (bytes_remaining, is_yielding);
-            // A stream that waits its turn on the link has a peer all the same.
-            if outbound.is_at_rest() && self.stream.is_established() {
+            // A stream that waits its turn on the link has a peer all the same, as long as the peer
+            // has answered every frame that was sent.
+            if outbound.silence(now).is_zero() && self.stream.is_established() {
                 gauges.heard_at = now;
             }
             if let Some(as_of) = outbound.standby_as_of() {

@@ -195,7 +195,7 @@ pub(crate) enum StandbyCommand {
         #[arg(long)]
         sync: bool,
     },
-    /// Stop keeping a standby, and delete it
+    /// Stop keeping a standby, and delete it. Also ends a `standby_lost` alert
     Remove { disk: DiskName },
     /// Make the standby the owner. Refused unless no flushed write can be lost
     Promote { disk: DiskName },

@@ -1,8 +1,8 @@
 //! `evacuate` and `evacuation`.
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
-use tidewater_api::{Client, Evacuation, EvacuationState, StartEvacuation};
+use tidewater_api::{Blocked, Client, Evacuation, EvacuationState, StartEvacuation};
 use tidewater_ownership::HostName;
 
 use super::hook::Hook;
@@ -19,7 +19,7 @@ pub(crate) struct Evacuate {
     /// A rack, for all its hosts. May be repeated
     #[arg(long = "rack", value_name = "RACK", group = "what")]
     racks: Vec<String>,
-    /// Show the plan and how long it should take, and change nothing
+    /// Show the plan and how long it should take, and change nothing. Exits 1 if a disk is blocked
     #[arg(long, conflicts_with_all = ["wait", "exec"])]
     dry_run: bool,
     /// Keep each move `ready` until `move complete` or `move abort`
@@ -51,8 +51,21 @@ impl Evacuate {
             all_at_once: self.all_at_once,
             give_up_seconds: self.give_up.seconds(),
         };
-        follow(client, client.evacuate(&request).await?, self.waiting, self.exec, output).await
+        let evacuation = client.evacuate(&request).await?;
+        if self.dry_run {
+            return show_plan(&evacuation, output);
+        }
+        follow(client, evacuation, self.waiting, self.exec, output).await
     }
+}
+
+/// Prints the answer to a dry run, and fails if any disk is blocked, as the real order would.
+fn show_plan(plan: &Evacuation, output: &Output) -> anyhow::Result<()> {
+    output.show(plan)?;
+    if let Some(Blocked { disk, reason }) = plan.blocked.first() {
+        bail!("{disk} could not be evacuated, since {reason}");
+    }
+    Ok(())
 }
 
 #[derive(Debug, Subcommand)]

@@ -27,7 +27,8 @@ pub(crate) struct GiveUp {
 
 impl GiveUp {
     pub(super) fn seconds(self) -> Option<u64> {
-        self.give_up.map(|time| time.as_secs().max(1))
+        // Rounded up, so that a move is never given up early.
+        self.give_up.map(|time| time.as_secs() + u64::from(time.subsec_nanos() > 0))
     }
 }
 

@@ -60,5 +60,5 @@ pub(super) fn moment(at: Timestamp) -> String {
 }
 
 pub(super) fn took(started_at: Timestamp, ended_at: Option<Timestamp>) -> Option<String> {
-    Some(show_seconds(ended_at?.duration_since(started_at).as_secs_f64()))
+    Some(show_seconds(ended_at?.duration_since(started_at).as_secs_f64().max(0.0)))
 }

@@ -82,9 +82,10 @@ impl ForPeople for Evacuation {
         if real && !self.moves.is_empty() {
             parts.push(self.moves.for_people());
         } else if !self.moves.is_empty() {
-            let plan = self.moves.iter();
-            let plan =
-                plan.map(|job| cells![job.disk, job.from, job.to, show_size(job.bytes_remaining)]);
+            let plan = self.moves.iter().map(|job| {
+                let note = job.waiting.as_deref().unwrap_or_default();
+                cells![job.disk, job.from, job.to, show_size(job.bytes_remaining), note]
+            });
             parts.push(table(&["DISK", "FROM", "TO", "TO SEND"], plan));
         }
         if !self.blocked.is_empty() {

@@ -1,11 +1,13 @@
 //! Wall clocks that are wrong, or that jump. Nothing that is promised may depend on them.
 
+use std::fs;
+use std::process::Command;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_rig::{Cluster, PATIENCE, Standby, StandbyState, wait_until};
+use tidewater_rig::{Cluster, MoveState, PATIENCE, Run, Standby, StandbyState, wait_until};
 
-use crate::stage::{Stage, play, three_hosts};
+use crate::stage::{Stage, active_move, play, three_hosts};
 
 fn standby(cluster: &Cluster) -> Result<Standby> {
     cluster.cli().disk("db")?.standby.context("db has no standby")
@@ -56,5 +58,60 @@ fn a_new_standby_does_not_show_the_age_of_its_disk_as_lag() -> Result<()> {
         let added = added.context("db has no standby")?;
         ensure!(added.lag_seconds <= started.elapsed().as_secs_f64() + 1.0, "{added:?}");
         Ok(())
+    })
+}
+
+#[test]
+fn an_evacuation_knows_a_disks_latest_move_after_the_controllers_clock_is_set_back() -> Result<()> {
+    play(three_hosts()?.adjustable_clocks(), |cluster| {
+        cluster.small_disk("db", "ash")?;
+        cluster.operate("host cordon cedar")?;
+        let evacuation = cluster.cli().evacuate(&["--host", "ash", "--hold", "--give-up", "5s"])?;
+        let first = cluster.cli().wait_for_move(&evacuation.moves[0].id, MoveState::Ready)?;
+        cluster.node("controller-0").set_clock_offset(-600)?;
+        cluster.node("birch").kill();
+        cluster.cli().wait_for_move(&first.id, MoveState::Failed)?;
+        cluster.node("birch").start()?;
+
+        let second = active_move(cluster)?;
+        cluster.cli().move_complete(&second.id, &["--wait"])?;
+        let ended = cluster.operate(&format!("evacuation show {} --wait", evacuation.id))?;
+        ensure!(ended["moves"][0]["id"] == second.id, "{ended}");
+        Ok(())
+    })
+}
+
+#[test]
+fn an_alertmanager_keeps_the_alerts_of_a_controller_with_a_slow_clock() -> Result<()> {
+    play(three_hosts()?.adjustable_clocks(), |cluster| {
+        let address = format!("{}:17406", cluster.client().address());
+        let directory = cluster.sandbox().path("");
+        let config = "route: {receiver: nobody}\nreceivers: [{name: nobody}]";
+        fs::write(directory.join("alertmanager.yml"), config)?;
+        let mut command = Command::new("prometheus-alertmanager");
+        command
+            .args([
+                "--config.file=alertmanager.yml",
+                "--storage.path=.",
+                "--cluster.listen-address=",
+            ])
+            .arg(format!("--web.listen-address={address}"))
+            .current_dir(directory);
+        let _alertmanager = cluster.sandbox().spawn("alertmanager", &mut command)?;
+        let controller = cluster.node("controller-0");
+        controller.kill();
+        controller.set_clock_offset(-600)?;
+        controller
+            .start_with(|command| _ = command.arg(format!("--alertmanager=http://{address}")))?;
+
+        let is_firing = || {
+            let url = format!("http://{address}/api/v2/alerts");
+            let alerts = Command::new("curl").args(["-fsS", "--noproxy", "*", &url]).run()?;
+            Ok(alerts.contains("host_down"))
+        };
+        cluster.node("birch").kill();
+        wait_until("the alert to fire", PATIENCE, is_firing)?;
+        cluster.node("birch").start()?;
+        wait_until("the alert to clear", PATIENCE, || Ok(!is_firing()?))
     })
 }

@@ -100,6 +100,26 @@ fn an_empty_host_is_evacuated_at_once() -> Result<()> {
 }
 
 #[test]
+fn a_dry_run_does_not_count_what_a_stale_copy_holds_and_fails_if_a_disk_is_blocked() -> Result<()> {
+    story(|cluster| {
+        let filled_bytes = cluster.small_disk("db", "ash")?.layout.filled_bytes();
+        cluster.move_to("db", "birch")?;
+        cluster.operate("host cordon cedar")?;
+        wait_until("birch to report the disk's size", PATIENCE, || {
+            Ok(cluster.operate("disk show db")?["allocated_bytes"].as_u64() >= Some(filled_bytes))
+        })?;
+        let plan = cluster.cli().evacuate(&["--host", "birch", "--dry-run"])?;
+        assert!(plan.moves[0].bytes_remaining < filled_bytes / 2, "{plan:?}");
+        assert_eq!(plan.other["bytes_remaining"], plan.moves[0].bytes_remaining);
+
+        cluster.operate("host cordon ash")?;
+        let (code, plan) = finish(cluster.begin("evacuate --host birch --dry-run")?)?;
+        assert_eq!((code, plan["blocked"][0]["disk"].as_str()), (Some(1), Some("db")));
+        Ok(())
+    })
+}
+
+#[test]
 fn a_dry_run_shows_the_plan_and_changes_nothing() -> Result<()> {
     story(|cluster| {
         cluster.small_disk("db", "ash")?;

@@ -115,7 +115,9 @@ fn a_full_standby_keeps_its_last_point_and_an_alert_says_why() -> Result<()> {
 
         fs::remove_file(ballast)?;
         wait_until("the standby to catch up", PATIENCE, || has_fresh_blocks(cluster, "birch"))?;
-        wait_until("the alerts to clear", PATIENCE, || Ok(cluster.cli().alerts()?.is_empty()))?;
+        wait_until("only the alert about the rack to be left", PATIENCE, || {
+            Ok(cluster.alert_kinds()? == ["standby_shares_rack"])
+        })?;
         guest.verify(&cluster.node("birch").copy_uri("db"))
     })
 }

@@ -139,7 +139,7 @@ fn a_host_is_removed_only_once_it_is_down_and_owns_nothing() -> Result<()> {
         cluster.operate("host remove ash")?;
         assert!(cluster.cli().hosts()?.iter().all(|host| host.name != "ash"));
         assert!(cluster.cli().disk("db")?.copy_on("ash").is_none());
-        assert_eq!(cluster.cli().alerts()?.len(), 0);
+        assert_eq!(cluster.alert_kinds()?, ["standby_lost"]);
 
         // If it turns up after all, it joins as any host would, and its old copy serves nobody.
         cluster.node("ash").start()?;

@@ -117,6 +117,32 @@ fn a_limit_can_be_lifted_while_the_move_runs() -> Result<()> {
 }
 
 #[test]
+fn a_move_that_waits_for_its_limit_is_in_contact_and_is_not_given_up() -> Result<()> {
+    story(|cluster| {
+        let disk = cluster.cli().disk_create("db", 64 * MIB, "ash")?;
+        let id =
+            cluster.cli().move_start("db", &["--to", "birch", "--hold", "--give-up", "4s"])?.id;
+        cluster.cli().wait_for_move(&id, MoveState::Ready)?;
+        cluster.operate(&format!("move limit {id} 50kB"))?;
+
+        // The first write uses up six seconds of the limit, and the second has to wait for that.
+        let guest = Connection::open(&disk.attach_uri)?;
+        for bytes in [320 << 10, 4096] {
+            let sent_before = cluster.cli().move_show(&id)?.bytes_sent;
+            let data: Vec<_> = (0..bytes).map(|_| fastrand::u8(..)).collect();
+            guest.write(0, &data)?;
+            wait_until("the write to be sent", PATIENCE, || {
+                let job = cluster.cli().move_show(&id)?;
+                let waiting = job.other["waiting"].as_str().unwrap_or_default();
+                assert!(!job.state.is_final() && !waiting.contains("no contact"), "{job:?}");
+                Ok(job.bytes_sent >= sent_before + bytes)
+            })?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
 fn holes_and_zeroes_are_neither_sent_nor_stored() -> Result<()> {
     story(|cluster| {
         let guest = cluster.disk_with("db", "ash", Layout::scattered(2 * TIB, 8 * MIB))?;

@@ -46,7 +46,9 @@ fn an_emptied_or_rolled_back_owner_catches_up_from_its_sync_standby() -> Result<
             write_in_sync(cluster, &guest)?;
         }
         cluster.cli().disk_verify("db")?;
-        wait_until("the alerts to clear", PATIENCE, || Ok(cluster.cli().alerts()?.is_empty()))
+        wait_until("only the alert about the rack to be left", PATIENCE, || {
+            Ok(cluster.alert_kinds()? == ["standby_shares_rack"])
+        })
     })
 }
 

@@ -46,6 +46,8 @@ pub(crate) trait Stage {
     fn small_disk(&self, disk: &str, host: &str) -> Result<Guest>;
     fn disk_with(&self, disk: &str, host: &str, layout: Layout) -> Result<Guest>;
     fn move_to(&self, disk: &str, host: &str) -> Result<Move>;
+    /// The kinds of the alerts that are firing, in the order in which they are listed.
+    fn alert_kinds(&self) -> Result<Vec<String>>;
     /// A held move that is `ready`.
     fn hold(&self, disk: &str, host: &str) -> Result<Move>;
     fn image(&self, disk: &str, host: &str) -> Result<PathBuf>;
@@ -82,6 +84,10 @@ impl Stage for Cluster {
         let job = self.cli().move_start(disk, &["--to", host, "--wait"])?;
         ensure!(job.state == MoveState::Completed, "--wait exited 0 with {job:?}");
         Ok(job)
+    }
+
+    fn alert_kinds(&self) -> Result<Vec<String>> {
+        Ok(self.cli().alerts()?.into_iter().map(|alert| alert.kind).collect())
     }
 
     fn hold(&self, disk: &str, host: &str) -> Result<Move> {

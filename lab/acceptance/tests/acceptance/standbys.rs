@@ -42,8 +42,8 @@ fn a_standby_in_another_rack_lives_through_a_move() -> Result<()> {
 #[test]
 fn after_a_swap_of_roles_the_former_owner_is_never_shown_as_seeding() -> Result<()> {
     story(|cluster| {
-        let guest = protected_disk(cluster, &["--to", "birch"])?;
-        let mut writing = guest.start(&cluster.node("cedar").follow_uri("db"), Pattern::Random)?;
+        let guest = protected_disk(cluster, &["--to", "cedar"])?;
+        let mut writing = guest.start(&cluster.node("birch").follow_uri("db"), Pattern::Random)?;
         for _ in 0..5 {
             let promoted = cluster.cli().standby_promote("db")?;
             cluster.move_to("db", "ash")?;
@@ -55,7 +55,7 @@ fn after_a_swap_of_roles_the_former_owner_is_never_shown_as_seeding() -> Result<
         }
         writing.stop()?;
         ensure!(!cluster.node("controller-0").log()?.contains("kind=standby_"), "an alert fired");
-        catches_up(cluster, "birch", &guest)
+        catches_up(cluster, "cedar", &guest)
     })
 }
 
