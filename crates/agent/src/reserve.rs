@@ -13,8 +13,10 @@ use crate::host::Host;
 
 /// How often the reserve is topped up. A guest's write that needs space does not wait for this.
 const INTERVAL: Duration = Duration::from_secs(1);
-/// Tracking one disk on a full file system takes up to 3 MiB, and two disks move at a time.
-const BASE_BYTES: u64 = 8 << 20;
+/// On a full file system, the logs of a tracked disk took 2.7 MiB under the longest writes.
+const LOG_BYTES: u64 = 4 << 20;
+/// Two disks move at a time, and a host may own them before its reserve is next resized.
+const BASE_BYTES: u64 = 2 * LOG_BYTES;
 /// A host stages at most 128 MiB of writes, and half of the reserve may be pledged to them.
 const STAGING_BYTES_MAX: u64 = 256 << 20;
 
@@ -41,15 +43,18 @@ impl Space {
     }
 }
 
-/// The size of the reserve on a host whose guests' disks take `owned_bytes`.
-fn wanted_bytes(owned_bytes: u64, capacity_bytes: u64) -> u64 {
+/// The size of the reserve, given the space that is taken by each disk which the host owns.
+fn wanted_bytes(disks: &[u64], capacity_bytes: u64) -> u64 {
+    let owned_bytes: u64 = disks.iter().sum();
+    // Any disk may have a standby. On a full host its guest can only overwrite what it has.
+    let log_bytes: u64 = disks.iter().map(|bytes| LOG_BYTES.min(*bytes)).sum();
     // With less than this, fast writers would often have to allocate their blocks one at a time.
     let staging_bytes = (owned_bytes / 16).min(STAGING_BYTES_MAX);
     // At worst an intent log lists every other 4 KiB block of a disk, in about ten bytes each.
     let intent_bytes = owned_bytes / 1024;
     // A small file system gives up a sixteenth, or an eighth if the base would not fit otherwise.
     let affordable_bytes = (capacity_bytes / 16).max(BASE_BYTES.min(capacity_bytes / 8));
-    (BASE_BYTES + staging_bytes + intent_bytes).min(affordable_bytes)
+    (BASE_BYTES + log_bytes + staging_bytes + intent_bytes).min(affordable_bytes)
 }
 
 /// Sets the least amount aside before any copy is opened, unless an earlier run has left more.
@@ -62,7 +67,7 @@ pub(crate) fn prepare(context: &Context) -> io::Result<()> {
              those, the agent cannot use its reserve. The guide says how to prevent that"
         );
     }
-    let least_bytes = context.config.reserve.unwrap_or(wanted_bytes(0, space.capacity_bytes));
+    let least_bytes = context.config.reserve.unwrap_or(wanted_bytes(&[], space.capacity_bytes));
     context.reserve.resize(least_bytes.max(context.reserve.held_bytes()))
 }
 
@@ -90,10 +95,10 @@ fn resize(host: &Host) -> io::Result<()> {
     let Context { config, reserve, .. } = &*host.context;
     let mut owners = host.copies();
     owners.retain(|copy| copy.may_own() && !copy.volume.gate().is_refusing());
-    let owned_bytes = owners.iter().map(|copy| copy.volume.image().allocated_bytes()).sum();
-    let in_proportion = wanted_bytes(owned_bytes, Space::of(&config.data)?.capacity_bytes);
+    let disks: Vec<_> = owners.iter().map(|copy| copy.volume.image().allocated_bytes()).collect();
+    let in_proportion = wanted_bytes(&disks, Space::of(&config.data)?.capacity_bytes);
     let mut bytes = config.reserve.unwrap_or(in_proportion);
-    // Until every copy knows whether it owns its disk, the sum above may be far too low.
+    // Until every copy knows whether it owns its disk, the list above may be far too short.
     let is_opening = host.disks().iter().any(|disk| !disk.opened.is_cancelled());
     if is_opening || host.copies().iter().any(|copy| copy.is_undecided()) {
         bytes = bytes.max(reserve.wanted_bytes());
@@ -110,10 +115,10 @@ mod tests {
 
     #[test]
     fn the_reserve_grows_with_what_a_host_owns_and_spares_a_small_file_system() {
-        assert_eq!(wanted_bytes(0, 20 * TIB), 8 * MIB);
-        assert_eq!(wanted_bytes(2 * TIB, 20 * TIB), (8 + 256 + 2048) * MIB);
-        assert_eq!(wanted_bytes(200 * MIB, 256 * MIB), 16 * MIB);
-        assert_eq!(wanted_bytes(40 * MIB, 64 * MIB), 8 * MIB);
-        assert_eq!(wanted_bytes(8 * MIB, 16 * MIB), 2 * MIB);
+        assert_eq!(wanted_bytes(&[], 20 * TIB), 8 * MIB);
+        assert_eq!(wanted_bytes(&[2 * TIB], 20 * TIB), (8 + 4 + 256 + 2048) * MIB);
+        assert_eq!(wanted_bytes(&[200 * MIB], 256 * MIB), 16 * MIB);
+        assert_eq!(wanted_bytes(&[40 * MIB], 64 * MIB), 8 * MIB);
+        assert_eq!(wanted_bytes(&[8 * MIB], 16 * MIB), 2 * MIB);
     }
 }

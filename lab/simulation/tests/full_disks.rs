@@ -69,6 +69,26 @@ fn once_the_reserve_is_in_use_only_writes_that_need_new_blocks_are_refused() {
 }
 
 #[test]
+fn overwrites_and_restarts_do_not_use_the_reserve_up_however_long_they_go_on() {
+    seeds(0..2, || {
+        let limits = Limits { log_step_bytes: 4096, ..Limits::default() };
+        let mut world = World::new(64, 0..0, limits);
+        world.write(0..64);
+        world.connect(Destination);
+        world.disk(None).fill();
+        for _ in 0..30 {
+            for _ in 0..200 {
+                world.write(0..1);
+                world.volume(None).commit().unwrap();
+            }
+            world.crash(None, Fault::Kill);
+            assert!(world.reserve().held_bytes() > 3 << 20, "the logs reuse their blocks");
+        }
+        world.hand_over(Destination);
+    });
+}
+
+#[test]
 fn with_no_reserve_a_write_is_acknowledged_only_once_it_has_its_blocks() {
     tell(|world| {
         world.reserve().resize(0).unwrap();

@@ -188,6 +188,15 @@ pub(crate) fn is_corrupt(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::InvalidData
 }
 
+/// Opens a file of records that is about to be started over with a new salt, or makes it. A file
+/// that is left from before keeps its blocks, which a full file system might never give back.
+pub(crate) fn reuse_or_create(directory: &dyn Directory, name: &Path) -> io::Result<Arc<dyn File>> {
+    match directory.open(name)? {
+        Some(file) => Ok(file),
+        None => directory.reserve().spend(0, || directory.create(name)),
+    }
+}
+
 /// Whether `error` says that the file system, or this user's quota on it, is full.
 pub fn is_out_of_space(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)

@@ -18,13 +18,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{File, Reserve, corrupt, is_out_of_space};
-use crate::edit::in_memory;
+use crate::edit::{in_memory, pieces};
 
 const HEADER_BYTES: usize = 28;
 const BODY_BYTES_MAX: usize = 64 << 20;
-/// A file that grows out of the reserve takes this much more than it needs, which is enough for
-/// some sixty small writes. On ext4 each draw waits for a commit of the file system's journal.
-const ALLOCATE_AHEAD_BYTES: u64 = 256 << 10;
+/// A file grows out of the reserve in steps of this size. On ext4 each step waits for the file
+/// system's journal, so it should hold many small writes. But with steps of a megabyte, a process
+/// that was filling a tmpfs took the freed space faster than it could be used.
+const DRAW_BYTES: u64 = 128 << 10;
 
 #[derive(Debug)]
 pub struct Writer {
@@ -123,8 +124,11 @@ impl Writer {
         match (self.file.write_at(parts, offset), &self.reserve) {
             (Err(error), Some(reserve)) if is_out_of_space(&error) && reserve.held_bytes() > 0 => {
                 let length: u64 = parts.iter().map(|part| part.len() as u64).sum();
-                let bytes = length + ALLOCATE_AHEAD_BYTES;
-                reserve.spend(bytes, || self.file.allocate(offset..offset + bytes))?;
+                let start = offset - offset % DRAW_BYTES;
+                let end = (offset + length).next_multiple_of(DRAW_BYTES);
+                for piece in pieces(start..end, DRAW_BYTES) {
+                    reserve.spend(DRAW_BYTES, || self.file.allocate(piece.clone()))?;
+                }
                 self.file.write_at(parts, offset)
             }
             (result, _) => result,

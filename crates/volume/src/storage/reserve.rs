@@ -13,9 +13,9 @@ use crate::edit::BLOCK_BYTES;
 /// The name of the reserve's file, in the directory that is given to [`Reserve::open`].
 pub const RESERVE_FILE: &str = "reserve";
 
-/// This much is freed on top of what an operation writes, for the file system's own metadata. It
-/// is a guess at what XFS needs to make a file, and if it is too little, more attempts follow.
-const METADATA_BYTES: u64 = 256 << 10;
+/// This much is freed on top of what an operation writes, for the file system's own metadata, and
+/// twice as much at each further attempt. It starts low because another process may take the rest.
+const METADATA_BYTES: u64 = 16 << 10;
 /// How often space is freed for one operation. This bounds what is lost to a process that takes
 /// every block as soon as it is free.
 const ATTEMPTS_MAX: usize = 8;
@@ -89,6 +89,12 @@ impl Reserve {
         self.held_bytes() >= self.wanted_bytes()
     }
 
+    /// Whether less than a quarter is left. That is kept for finishing what has been acknowledged,
+    /// and for moving disks away, so guests' new writes may not use it.
+    pub(crate) fn is_nearly_spent(&self) -> bool {
+        self.held_bytes() < self.wanted_bytes() / 4
+    }
+
     /// Gives the reserve a new size. If there is too little room, it takes what there is and fails.
     pub fn resize(&self, wanted_bytes: u64) -> io::Result<()> {
         let _resizing = self.resizing.lock();
@@ -111,11 +117,11 @@ impl Reserve {
             return result;
         }
         let _resizing = self.resizing.lock();
-        for _ in 0..ATTEMPTS_MAX {
+        for attempt in 0..ATTEMPTS_MAX {
             if self.held_bytes() == 0 || !result.as_ref().is_err_and(is_out_of_space) {
                 break;
             }
-            let left_bytes = self.held_bytes().saturating_sub(bytes + METADATA_BYTES);
+            let left_bytes = self.held_bytes().saturating_sub(bytes + (METADATA_BYTES << attempt));
             self.shrink_to(whole_blocks(left_bytes))?;
             result = operation();
         }

@@ -15,7 +15,7 @@ use super::view::View;
 use crate::crash;
 use crate::edit::Runs;
 use crate::state::StateFile;
-use crate::storage::{Directory, Writer};
+use crate::storage::{Directory, Writer, reuse_or_create};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
@@ -91,12 +91,19 @@ impl Intents {
         self.current.is_none()
     }
 
+    /// Whether the image must be synced now, and not in its own time, because a shorter log is
+    /// waiting for that while this one grows out of the host's reserve.
+    pub(crate) fn is_sync_urgent(&self, synced: Option<u64>) -> bool {
+        let is_waiting = |successor: &Successor| synced < Some(successor.sequence);
+        self.successor.as_ref().is_some_and(is_waiting) && !self.directory.reserve().is_whole()
+    }
+
     /// Makes `entries` durable.
     pub(crate) fn record(&mut self, entries: &[Entry]) -> io::Result<()> {
         let broken = || io::Error::other("the intent log could not be written");
         let mut writer = self.current.take().ok_or_else(broken)?;
         append(&mut writer, entries)?;
-        writer.prepare(self.directory.limits().log_step_bytes)?;
+        self.prepare(&mut writer)?;
         writer.sync()?;
         self.current = Some(writer);
         self.successor.take_if(|successor| append(&mut successor.writer, entries).is_err());
@@ -142,6 +149,14 @@ impl Intents {
         Ok(())
     }
 
+    /// Writing zeroes ahead only makes syncs faster, so it is not worth space from the reserve.
+    fn prepare(&self, writer: &mut Writer) -> io::Result<()> {
+        if !self.directory.reserve().is_whole() {
+            return Ok(());
+        }
+        writer.prepare(self.directory.limits().log_step_bytes)
+    }
+
     /// How far the log may outgrow twice its snapshot. On a full file system it grows out of the
     /// host's reserve, so it is kept as short as is practical.
     fn slack_bytes(&self) -> u64 {
@@ -149,17 +164,15 @@ impl Intents {
         if self.directory.reserve().is_whole() {
             limits.log_slack_bytes
         } else {
-            limits.log_slack_bytes.min(limits.log_step_bytes)
+            limits.log_slack_bytes.min(limits.log_step_bytes / 4)
         }
     }
 
     fn begin(&self, views: &[Arc<View>], sequence: u64) -> io::Result<Successor> {
         let odd = self.state.get().intents.is_some_and(|salt| salt % 2 == 0);
         let salt = self.directory.salt()? << 1 | u64::from(odd);
-        let reserve = self.directory.reserve();
-        let file = reserve.spend(0, || self.directory.create(&file_name(salt)))?;
-        let mut writer = Writer::new(file, salt);
-        writer.set_reserve(Some(reserve));
+        let mut writer = Writer::new(reuse_or_create(&*self.directory, &file_name(salt))?, salt);
+        writer.set_reserve(Some(self.directory.reserve()));
         append(&mut writer, &[Entry::Begin { stage_salt: self.stage_salt, sequence }])?;
         for view in views {
             let ledger = view.backlog().ledger();
@@ -172,7 +185,7 @@ impl Intents {
     fn switch_to(&mut self, successor: Successor, synced: Option<u64>) -> io::Result<()> {
         let Successor { mut writer, salt, .. } = successor;
         append(&mut writer, synced.map(|sequence| Entry::Synced { sequence }).as_slice())?;
-        writer.prepare(self.directory.limits().log_step_bytes)?;
+        self.prepare(&mut writer)?;
         writer.sync()?;
         self.directory.sync()?;
         crash::point("log-before-switch");
@@ -181,8 +194,11 @@ impl Intents {
         self.state.update(|state| state.intents = Some(salt))?;
         self.snapshot_bytes = writer.length();
         self.current = Some(writer);
-        // The switch has happened, whatever becomes of this. Left behind, the old log is ignored.
-        let _ = self.directory.remove(Path::new(&file_name(salt ^ 1)));
+        // On a full file system the old log stays, so that the next one can have its blocks.
+        if self.directory.reserve().is_whole() {
+            // The switch has happened, whatever becomes of this. Left behind, the old log is ignored.
+            let _ = self.directory.remove(Path::new(&file_name(salt ^ 1)));
+        }
         Ok(())
     }
 }

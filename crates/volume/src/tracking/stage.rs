@@ -10,8 +10,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use crate::edit::{Edit, overlap};
-use crate::storage::{Directory, File, Pledge, Reader, Reserve, Writer, corrupt, is_out_of_space};
+use crate::edit::{BLOCK_BYTES, Edit, overlap};
+use crate::storage::{
+    Directory, File, Pledge, Reader, Reserve, Writer, corrupt, is_out_of_space, reuse_or_create,
+};
 
 pub(crate) const STAGE_FILES: [&str; 2] = ["stage.0", "stage.1"];
 
@@ -136,11 +138,10 @@ fn writer(files: &[Arc<dyn File>; 2], salt: u64, sequence: u64) -> Writer {
 }
 
 impl StageFiles {
-    /// Makes empty files, whose first batch follows `applied`.
+    /// Starts the files over. Their first batch follows `applied`.
     pub(crate) fn create(directory: &dyn Directory, salt: u64, applied: u64) -> io::Result<Self> {
         let reserve = directory.reserve();
-        let [even, odd] =
-            STAGE_FILES.map(|name| reserve.spend(0, || directory.create(Path::new(name))));
+        let [even, odd] = STAGE_FILES.map(|name| reuse_or_create(directory, Path::new(name)));
         let files = [even?, odd?];
         let sequence = applied + 1;
         Ok(Self { writer: writer(&files, salt, sequence), files, salt, sequence, reserve })
@@ -156,7 +157,15 @@ impl StageFiles {
             self.sequence = sequence;
         }
         let is_first = self.writer.length() == 0;
-        self.writer.set_reserve(is_first.then(|| Arc::clone(&self.reserve)));
+        if !is_first && !self.reserve.is_whole() {
+            // Any free space is owed to the reserve, or has just been freed from it for another file.
+            let allocated_bytes = self.files[half(sequence)].allocated_bytes()?;
+            if self.writer.length() + edit.weight() + BLOCK_BYTES > allocated_bytes {
+                return Ok(None);
+            }
+        }
+        let may_draw = is_first && (edit.payload().is_empty() || !self.reserve.is_nearly_spent());
+        self.writer.set_reserve(may_draw.then(|| Arc::clone(&self.reserve)));
         match self.writer.append(&edit.bytes(), edit.payload()) {
             Ok(()) => Ok(Some(self.writer.length())),
             Err(error) if is_out_of_space(&error) && !is_first => Ok(None),

@@ -336,17 +336,24 @@ impl Tracker {
             view.backlog().record(edits, (sequence, log.weight));
             view.notify();
         }
-        let synced = {
-            let mut front = self.front.lock();
-            front.stage.applied();
-            front.applied = sequence;
-            front.synced
-        };
+        let mut front = self.front.lock();
+        front.stage.applied();
+        front.applied = sequence;
+        drop(front);
         self.sync_soon();
-        if let Err(error) = log.intents.compact(&views, sequence, synced) {
+        if let Err(error) = self.compact(log, &views, sequence) {
             tracing::warn!(%error, "cannot shorten the intent log");
         }
         Ok(())
+    }
+
+    /// Does a little towards a shorter intent log. Call when batch `applied` has just been applied.
+    fn compact(&self, log: &mut Log, views: &[Arc<View>], applied: u64) -> io::Result<()> {
+        let synced = || self.front.lock().synced;
+        if log.intents.is_sync_urgent(synced()) {
+            self.sync_image()?;
+        }
+        log.intents.compact(views, applied, synced())
     }
 
     fn record(&self, log: &mut Log, entry: Entry) -> io::Result<()> {
@@ -407,7 +414,7 @@ impl Tracker {
 
 fn remove_files(directory: &dyn Directory) {
     for name in STAGE_FILES.map(Into::into).into_iter().chain([0, 1].map(file_name)) {
-        // Left behind, it is ignored, and replaced when tracking next starts.
+        // Left behind, it is ignored, and started over when tracking next starts.
         let _ = directory.remove(Path::new(&name));
     }
 }
