@@ -198,9 +198,8 @@ impl Disk {
             };
             if record.imported_path(seed.id()).is_some() {
                 // That image is its operator's, and is only read.
-                let volume = unblock(move || shelf.create_empty(&record, id)).await?;
-                volume.seed_from(&seed.volume);
-                return Ok(volume);
+                let image = seed.volume.identity().image.clone();
+                return unblock(move || shelf.create_from_import(&record, id, &image)).await;
             }
             let is_sound = self.close(seed.id()).await;
             let (seed, heir) =

@@ -57,6 +57,20 @@ impl Shelf {
         self.create(self.clear(copy)?, record, copy)
     }
 
+    /// An empty replica that may take matching blocks from the imported image at `image`.
+    pub(crate) fn create_from_import(
+        &self,
+        record: &Record,
+        copy: CopyId,
+        image: &Path,
+    ) -> io::Result<Volume> {
+        let volume = self.create_empty(record, copy)?;
+        if let Err(error) = volume.seed_from(image) {
+            tracing::warn!(%error, "cannot reuse the imported image, so its blocks will be sent");
+        }
+        Ok(volume)
+    }
+
     /// A replica that starts from the image of `seed`, a copy that is closed and discarded.
     /// The sender compares by hash, unless `heir` says what the image is.
     pub(crate) fn create_from_seed(

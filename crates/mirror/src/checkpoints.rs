@@ -38,6 +38,8 @@ pub(crate) struct Checkpoints {
 pub(crate) struct RunUp {
     patient_until: Instant,
     started: Instant,
+    /// When this round's checkpoint left the stream's queue, where large writes can keep it for long.
+    sent_at: Instant,
     /// `Brake::written`, when this round and the one before it started.
     written: (u64, u64),
     last: Option<Duration>,
@@ -105,6 +107,7 @@ impl RunUp {
         Self {
             patient_until: now + PATIENCE,
             started: now,
+            sent_at: now,
             written: (written, written),
             last: None,
             rounds: 0,
@@ -112,10 +115,15 @@ impl RunUp {
         }
     }
 
+    /// This round's checkpoint is going to the socket.
+    pub(crate) fn checkpoint_sent(&mut self, now: Instant) {
+        self.sent_at = now;
+    }
+
     /// A round's sync has ended. Says whether another is worth it. `travel` is how much of a
     /// round the link accounts for.
     pub(crate) fn goes_on(&mut self, written: u64, travel: Duration, now: Instant) -> bool {
-        let took = now.saturating_duration_since(self.started);
+        let took = now.saturating_duration_since(self.sent_at.max(self.started));
         let has_shrunk = self.last.is_none_or(|last| took < last * 3 / 4);
         let must_slow = !has_shrunk && took >= LONG_SYNC && self.bytes_per_second.is_none();
         if must_slow {

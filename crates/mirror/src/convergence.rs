@@ -28,6 +28,12 @@ pub(crate) enum Mode {
 pub(crate) struct Observation {
     pub pass: u64,
     pub bytes_remaining: u64,
+    /// Until the first pass has reached the end of the disk, `bytes_remaining` is an estimate.
+    pub is_swept: bool,
+    /// The data that the guest has added ahead of the first pass, which that pass had to copy too.
+    pub added_bytes: u64,
+    /// The data that the first pass has left for the second on purpose.
+    pub deferred_bytes: u64,
     /// With this little left, another pass would gain nothing.
     pub little_bytes: u64,
     pub rewrites: f64,
@@ -54,11 +60,17 @@ impl Convergence {
         let Observation { pass, bytes_remaining, .. } = seen;
         let is_new_pass = self.pass.is_none_or(|(current, _)| current != pass);
         let found = is_new_pass.then(|| self.pass.replace((pass, bytes_remaining))).flatten();
-        let has_stopped_shrinking = found.is_some_and(|(_, bytes)| bytes_remaining > bytes / 2);
+        let has_stopped_shrinking = found.is_some_and(|(ended, bytes)| match ended {
+            // A pass is judged by what the guest dirtied during it, against all that it covered.
+            0 | 1 => {
+                bytes_remaining.saturating_sub(seen.deferred_bytes) > (bytes + seen.added_bytes) / 2
+            }
+            _ => bytes_remaining > bytes / 2,
+        });
         let is_free = !seen.is_outrun && seen.rewrites <= REWRITES_MAX;
         // Only the first pass measures rewrites.
         let may_retry = pass <= 1 && self.retry.is_some_and(|(at, _)| now >= at);
-        if has_stopped_shrinking || bytes_remaining <= seen.little_bytes {
+        if has_stopped_shrinking || (seen.is_swept && bytes_remaining <= seen.little_bytes) {
             self.mode = Mode::Converging;
         } else if self.mode == Mode::Eager && !is_free {
             let failed = self.retry.filter(|(tried_at, _)| now < *tried_at + FAIR_TRY);
@@ -82,7 +94,16 @@ mod tests {
         steps.map(|(pass, gib, rewrites, is_outrun)| {
             let (bytes_remaining, little_bytes) = (gib << 30, 32 << 20);
             now += Duration::from_millis(200);
-            let seen = Observation { pass, bytes_remaining, little_bytes, rewrites, is_outrun };
+            let seen = Observation {
+                pass,
+                bytes_remaining,
+                is_swept: pass > 1 || gib == 0,
+                added_bytes: 0,
+                deferred_bytes: 0,
+                little_bytes,
+                rewrites,
+                is_outrun,
+            };
             convergence.observe(seen, now)
         })
     }

@@ -24,6 +24,7 @@ pub(crate) enum Meaning {
         weight: u64,
     },
     Claim,
+    Checkpoint,
     Comparison,
     /// If the point is durable, the standby has all that was acknowledged before `as_of`.
     Point {
@@ -112,10 +113,12 @@ impl Flight {
         self.planned += 1;
     }
 
-    /// The next frame is going to the socket.
-    pub(crate) fn sending(&mut self, now: Instant) {
-        self.entries[self.sent].sent_at = Some(now);
+    /// The next frame is going to the socket. Returns what that frame means.
+    pub(crate) fn sending(&mut self, now: Instant) -> Meaning {
+        let entry = &mut self.entries[self.sent];
+        entry.sent_at = Some(now);
         self.sent += 1;
+        entry.meaning
     }
 
     /// The oldest frame has been applied. `None` if none was sent.

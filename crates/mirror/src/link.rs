@@ -22,7 +22,7 @@ const STEP_BYTES_MIN: f64 = 16384.0;
 /// Bulk copies past this place in the order share what is left.
 const PLACES: usize = 3;
 /// Bulk copy is guaranteed one byte for this many that go ahead of it.
-const BULK_GUARANTEE: f64 = 7.0;
+pub(crate) const BULK_GUARANTEE: u64 = 7;
 
 /// A copy's rank, and something unique to it. Copies of one rank share their turn.
 pub(crate) type Rank = (u64, u64);
@@ -157,7 +157,7 @@ impl Link {
         // What is never held back must not run up a debt that bulk copy could not pay.
         let floor = if bucket.discovery.is_some() && !is_bulk { -2.5 * step } else { f64::MIN };
         bucket.level = (bucket.level - bytes).max(floor.min(bucket.level));
-        let earned = if is_bulk { -bytes } else { bytes / BULK_GUARANTEE };
+        let earned = if is_bulk { -bytes } else { bytes / BULK_GUARANTEE as f64 };
         bucket.credit = (bucket.credit + earned).clamp(0.0, 4.0 * step);
         let earned = if class == Class::Forwarded { -bytes } else { bytes };
         bucket.forwarding_credit = (bucket.forwarding_credit + earned).clamp(0.0, 4.0 * step);

@@ -61,6 +61,19 @@ impl Edit {
         self.payload().len() as u64 + 32
     }
 
+    /// Cuts this edit into edits that have at most `bytes_max` of payload each, and copies nothing.
+    pub fn split(self, bytes_max: u64) -> impl Iterator<Item = Self> {
+        let mut rest = Some(self);
+        std::iter::from_fn(move || match rest.take()? {
+            Self::Data { offset, mut data } if data.len() as u64 > bytes_max => {
+                let first = Self::Data { offset, data: data.split_to(in_memory(bytes_max)) };
+                rest = Some(Self::Data { offset: offset + bytes_max, data });
+                Some(first)
+            }
+            last => Some(last),
+        })
+    }
+
     /// Puts an edit together again from a log's record, unless that makes no sense.
     pub(crate) fn from_record(bytes: Range<u64>, payload: Bytes) -> Option<Self> {
         let length = bytes.end.saturating_sub(bytes.start);

@@ -36,15 +36,20 @@ impl Volume {
         hung_up: impl Future<Output = ()>,
     ) -> Result<Reply, Error> {
         let admitted = async {
+            let mut admission = None;
             if request.is_write() {
+                let bytes = match &request {
+                    Request::Write { data, .. } => data.len() as u64,
+                    _ => 0,
+                };
                 // Outside the gate, so that a handoff never waits for a guest that is held back.
-                self.brake.admit(|| self.hurry()).await;
+                admission = self.brake.admit(bytes, || self.hurry()).await;
             }
-            self.gate().enter(requester, request.is_write()).await
+            self.gate().enter(requester, request.is_write()).await.map(|pass| (pass, admission))
         };
-        let pass = tokio::select! {
+        let (pass, admission) = tokio::select! {
             biased;
-            pass = admitted => pass?,
+            admitted = admitted => admitted?,
             () = hung_up => return Err(Error::Severed("the guest has gone".into())),
         };
         self.requests.fetch_add(1, Ordering::Relaxed);
@@ -73,6 +78,7 @@ impl Volume {
             // It changes nothing, so a handoff need not wait for it. The new owner syncs for itself.
             Request::Flush => drop(pass),
         }
+        drop(admission);
         if durably {
             self.flushes.fetch_add(1, Ordering::Relaxed);
             let flushed = self.elsewhere(Volume::flush);

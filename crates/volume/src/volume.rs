@@ -1,14 +1,15 @@
 //! A copy's life: made, opened after a crash, tracked, and closed.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_ownership::{
-    Attachments, CopyId, FileEvidence, Memory, Position, ReplicaAhead, RestartHistory, StartGrounds,
+    Attachments, CopyId, Epoch, FileEvidence, Memory, Position, ReplicaAhead, RestartHistory,
+    StartGrounds,
 };
 
 use crate::attachments::AttachmentsFile;
@@ -23,6 +24,8 @@ use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile};
 use crate::storage::{Directory, File, Slot};
 use crate::tracking::{Brake, Tracker};
 use crate::waits::Waits;
+
+const SEED_FILE: &str = "seed";
 
 #[derive(Debug)]
 pub struct Volume {
@@ -127,6 +130,12 @@ impl Volume {
         }
         let image = Arc::new(image);
         let replica = Replica::recover(&directory, &state, &image)?;
+        if replica.point().is_none()
+            && state.get().memory.won == Epoch::UNBORN
+            && let Err(error) = open_seed(&*directory, &replica)
+        {
+            tracing::warn!(%error, "cannot reuse the imported image, so its blocks will be sent");
+        }
         let brake = Arc::new(Brake::default());
         let (attachments, stored_attachments) = AttachmentsFile::open(&*directory)?;
         let tracker = Tracker::recover(&directory, &state, &image, &brake, history.evidence())?;
@@ -157,10 +166,12 @@ impl Volume {
         }))
     }
 
-    /// Lets a new replica take from `older`'s image the blocks that the sender's hashes vouch for,
-    /// until it has a point, owns the disk, or is closed.
-    pub fn seed_from(&self, older: &Self) {
-        self.replica.set_seed(&older.image);
+    /// Lets a new replica take from the imported image at `path` the blocks that the sender's
+    /// hashes vouch for, until it has a point or owns the disk. The path is stored, because the
+    /// copy that knew it is deleted long before the replica has been filled.
+    pub fn seed_from(&self, path: &Path) -> io::Result<()> {
+        Slot::create(&*self.directory, Path::new(SEED_FILE), &path.to_path_buf())?;
+        open_seed(&*self.directory, &self.replica)
     }
 
     pub fn identity(&self) -> &Identity {
@@ -429,6 +440,18 @@ impl Volume {
         self.writes.fetch_add(1, Ordering::Relaxed);
         self.written_bytes.fetch_add(edit.payload().len() as u64, Ordering::Relaxed);
     }
+}
+
+/// Gives `replica` the image that was named to [`Volume::seed_from`], if there was one and it still
+/// exists. It may have changed since, which is safe because only blocks with the right hash are used.
+fn open_seed(directory: &dyn Directory, replica: &Replica) -> io::Result<()> {
+    if let Some((_, path)) = Slot::<PathBuf>::open(directory, Path::new(SEED_FILE))?
+        && let Some(file) = directory.open(&path)?
+    {
+        let size_bytes = file.length()?;
+        replica.set_seed(&Arc::new(Image::new(file, size_bytes, None)));
+    }
+    Ok(())
 }
 
 fn cache_of(directory: &dyn Directory, identity: &Identity) -> Cache {

@@ -4,6 +4,7 @@
 //! copy, then perhaps marks a point or a checkpoint, all under one lock of the backlog. Frames must
 //! be sent in the order in which they were planned.
 
+mod first_pass;
 mod handoff;
 mod rest;
 mod turn;
@@ -19,6 +20,7 @@ use tidewater_volume::{
     Backlog, COUNT_MAX, Checkpoint, Claim, Ledger, Progress, Runs, Tracker, View, Volume,
 };
 
+use self::first_pass::{FirstPass, Measurement};
 pub use self::rest::Rest;
 use crate::checkpoints::{Checkpoints, RunUp, highest_used_number};
 use crate::convergence::{Convergence, Mode};
@@ -81,8 +83,9 @@ pub struct Outbound {
     convergence: Convergence,
     /// `None` for a move's destination, which keeps no points.
     standby: Option<Points>,
-    /// An estimate of the data that the first pass has yet to reach.
-    unswept_bytes: u64,
+    first_pass: FirstPass,
+    /// What copying may still claim as its share of the writes that have been mirrored.
+    copy_share_bytes: u64,
     checkpoints: Checkpoints,
     /// How much of `Brake::written` has been planned, and how much has arrived.
     planned_weight: u64,
@@ -149,14 +152,18 @@ impl Outbound {
         let Ledger { lineage, bytes_sent, .. } = backlog.ledger();
         let weight = backlog.applied_weight();
         let last_cut = backlog.last_cut();
+        let written_ahead_bytes = backlog.written_ahead_bytes();
         drop(backlog);
+        let allocated_bytes = volume.image().allocated_bytes();
+        let measurement = Measurement { allocated_bytes, written_ahead_bytes };
 
         let mut key = Key::default();
         getrandom::fill(&mut key).map_err(|error| io::Error::other(error.to_string()))?;
         let resumed_from = shared.map_or(0, |checkpoint| checkpoint.number);
         let number = highest_used_number(volume.memory().won, last_cut, resumed_from);
         let mut outbound = Self {
-            unswept_bytes: view.unswept_data_bytes()?,
+            first_pass: FirstPass::new(view.unswept_data_bytes()?, measurement, now),
+            copy_share_bytes: 0,
             volume: Arc::clone(volume),
             tracker,
             reader: Arc::new(Reader { view: Arc::clone(&view), key, packer: Packer::default() }),
@@ -197,7 +204,11 @@ impl Outbound {
 
     /// Call as each item, in order, goes to the socket.
     pub fn sending(&mut self, now: Instant) {
-        self.flight.sending(now);
+        if let (Meaning::Checkpoint, Preparation::Syncing(run_up)) =
+            (self.flight.sending(now), &mut self.preparation)
+        {
+            run_up.checkpoint_sent(now);
+        }
     }
 
     pub fn silence(&self, now: Instant) -> Duration {
@@ -216,7 +227,8 @@ impl Outbound {
 
     pub fn bytes_remaining(&self) -> u64 {
         let backlog = self.view.backlog();
-        let unswept = if backlog.unswept().is_empty() { 0 } else { self.unswept_bytes };
+        let unswept =
+            if backlog.unswept().is_empty() { 0 } else { self.first_pass.unswept_bytes() };
         unswept + backlog.dirty_bytes()
     }
 
@@ -305,7 +317,13 @@ impl Outbound {
                 self.volume.lockstep().confirm(self.view.peer(), progress);
             }
             (Meaning::Prepared, ..) => self.preparation = Preparation::Answered,
-            (Meaning::Nothing | Meaning::Comparison | Meaning::Point { .. }, ..) => {}
+            (
+                Meaning::Nothing
+                | Meaning::Checkpoint
+                | Meaning::Comparison
+                | Meaning::Point { .. },
+                ..,
+            ) => {}
         }
         Ok(())
     }

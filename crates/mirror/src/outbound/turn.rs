@@ -8,14 +8,19 @@ use tidewater_volume::{Backlog, Edit, Point, Progress};
 
 use crate::convergence::{Mode, Observation};
 use crate::flight::Meaning;
+use crate::link::BULK_GUARANTEE;
 use crate::message::{Blocks, Message};
 
+use super::first_pass::Measurement;
 use super::{HEARTBEAT, Item, Outbound, POINT_BYTES, Pace, Preparation, STALL};
 
+/// The most that copying saves up of its share. It is about the share of a full feed of 64 MiB.
+const COPY_SHARE_BYTES_MAX: u64 = 8 << 20;
+
 impl Outbound {
-    /// Plans whatever is due. `unix_millis` only labels points. Returns the bytes claimed for
-    /// copying.
-    pub fn turn(&mut self, now: Instant, unix_millis: u64, pace: &Pace) -> io::Result<u64> {
+    /// Plans whatever is due. `unix_millis` only labels points.
+    pub fn turn(&mut self, now: Instant, unix_millis: u64, pace: &Pace) -> io::Result<()> {
+        self.measure_first_pass(now);
         self.choose_mode(now, pace);
         if let Some(points) = &mut self.standby {
             let wanted = self.volume.lockstep().wanted(self.view.peer());
@@ -27,16 +32,24 @@ impl Outbound {
         let claim_bytes = (pace.may_copy && self.wants_to_copy()).then_some(pace.frame_bytes);
         let is_due = claim_bytes.is_some() || now >= self.next_heartbeat() || self.has_news();
         if !is_due || !self.flight.has_room() {
-            return Ok(0);
+            return Ok(());
         }
-        let claimed = self.take_turn(now, unix_millis, pace, claim_bytes, false)?;
+        self.take_turn(now, unix_millis, pace, claim_bytes, false)?;
         if self.flight.is_empty() && now >= self.heartbeat_at {
             self.plan(Message::Ping.into(), Meaning::Nothing);
         }
         if self.standby.as_ref().is_none_or(|points| points.is_catching_up) {
             self.heartbeat_at = now + HEARTBEAT;
         }
-        Ok(claimed)
+        Ok(())
+    }
+
+    fn measure_first_pass(&mut self, now: Instant) {
+        let written_ahead_bytes = self.view.backlog().written_ahead_bytes();
+        if self.first_pass.needs_measuring(written_ahead_bytes, now) {
+            let allocated_bytes = self.volume.image().allocated_bytes();
+            self.first_pass.measured(Measurement { allocated_bytes, written_ahead_bytes }, now);
+        }
     }
 
     fn choose_mode(&mut self, now: Instant, pace: &Pace) {
@@ -52,7 +65,16 @@ impl Outbound {
         // Writes ahead of the first pass cost the link nothing.
         let is_outrun =
             self.planned_weight - self.arrived_weight >= window || backlog.fed_bytes() >= window;
-        let seen = Observation { pass, bytes_remaining, little_bytes: window, rewrites, is_outrun };
+        let seen = Observation {
+            pass,
+            bytes_remaining,
+            is_swept: backlog.unswept().is_empty(),
+            added_bytes: self.first_pass.added_bytes(),
+            deferred_bytes: self.first_pass.deferred_bytes(),
+            little_bytes: window,
+            rewrites,
+            is_outrun,
+        };
         let mode = self.convergence.observe(seen, now);
         // After a stall, a guest that is far ahead would be held until the peer had caught up.
         if mode == Mode::Passes || (self.is_stalled && is_ahead) {
@@ -85,7 +107,7 @@ impl Outbound {
         pace: &Pace,
         claim_bytes: Option<u64>,
         is_forced: bool,
-    ) -> io::Result<u64> {
+    ) -> io::Result<()> {
         let as_of = self.tracker.applied_until();
         let view = Arc::clone(&self.view);
         let backlog = &mut *view.backlog();
@@ -97,16 +119,22 @@ impl Outbound {
         let fed_bytes = self.plan_feed(backlog, pace.frame_bytes);
 
         // However much the guest writes, copying gets a share of the stream.
-        let mut wanted = claim_bytes.map_or(0, |bytes| bytes.max(fed_bytes / 7));
-        let mut claimed = 0;
+        let share = fed_bytes / BULK_GUARANTEE;
+        let mut wanted = claim_bytes.map_or(0, |bytes| bytes.max(share));
+        if self.convergence.mode() == Mode::Converging && backlog.has_bulk() {
+            // A guest that is held back fills the link for good, so the link may never be free at
+            // a moment when the flight has room. The share is therefore saved up and taken anyway.
+            self.copy_share_bytes = COPY_SHARE_BYTES_MAX.min(self.copy_share_bytes + share);
+            if !is_forced && self.checkpoints.may_copy() {
+                wanted = wanted.max(self.copy_share_bytes / pace.frame_bytes * pace.frame_bytes);
+            }
+        }
         while wanted > 0 && backlog.has_bulk() {
             let claim = view.claim(backlog, pace.frame_bytes)?;
             let bytes = claim.data_bytes();
             wanted = wanted.saturating_sub(pace.frame_bytes);
-            self.unswept_bytes = self.unswept_bytes.saturating_sub(bytes + claim.deferred_bytes);
-            if !claim.compare {
-                claimed += bytes;
-            }
+            self.copy_share_bytes = self.copy_share_bytes.saturating_sub(pace.frame_bytes);
+            self.first_pass.count_claim(bytes, claim.deferred_bytes);
             if let Some(verification) = &mut self.verification {
                 verification.note_sent(claim.runs());
             }
@@ -118,7 +146,7 @@ impl Outbound {
             self.plan_point(backlog, now, unix_millis, as_of, is_forced);
         }
         self.plan_checkpoint(backlog, now, is_forced && !self.is_prepared());
-        Ok(claimed)
+        Ok(())
     }
 
     fn plan_feed(&mut self, backlog: &mut Backlog, frame_bytes: u64) -> u64 {
@@ -135,15 +163,26 @@ impl Outbound {
         }
         self.planned_weight = applied;
 
-        let (mut blocks, mut bytes, mut left) = (Blocks::default(), 0, total);
+        // A frame is paid for after it is sent, so a long one would leave its link deep in debt.
+        let mut blocks = Blocks::default();
+        let mut bytes = 0;
+        let mut left = total;
         for edit in edits {
-            (bytes, left) = (bytes + edit.weight(), left - edit.weight());
-            blocks.push(edit);
-            if bytes >= frame_bytes || left == 0 {
-                let frame = std::mem::take(&mut blocks).into();
-                self.plan(frame, Meaning::Writes { weight: applied - left });
-                bytes = 0;
+            let left_after = left - edit.weight();
+            for part in edit.split(frame_bytes) {
+                if bytes >= frame_bytes {
+                    let frame = std::mem::take(&mut blocks).into();
+                    self.plan(frame, Meaning::Writes { weight: applied - left });
+                    bytes = 0;
+                }
+                bytes += part.weight();
+                left -= part.payload().len() as u64;
+                blocks.push(part);
             }
+            left = left_after;
+        }
+        if bytes > 0 {
+            self.plan(blocks.into(), Meaning::Writes { weight: applied });
         }
         total
     }
@@ -187,7 +226,7 @@ impl Outbound {
             backlog.cut(number);
             self.plan(
                 Message::Checkpoint(self.checkpoint(backlog, number)).into(),
-                Meaning::Nothing,
+                Meaning::Checkpoint,
             );
         }
     }

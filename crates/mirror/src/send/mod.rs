@@ -34,8 +34,8 @@ const ESTABLISHED_AFTER: Duration = Duration::from_millis(1500);
 
 enum Queued {
     Ready(Frame),
-    /// With what its link was charged for it.
-    Reading(JoinHandle<io::Result<Frame>>, u64),
+    /// With what its links were charged for it, unless it has yet to wait for them.
+    Reading(JoinHandle<io::Result<Frame>>, Option<u64>),
 }
 
 struct Stream<'a> {
@@ -126,7 +126,12 @@ impl Stream<'_> {
                     }
                     (frame, 0)
                 }
-                Queued::Reading(reading, charged) => (reading.await??, charged),
+                Queued::Reading(reading, Some(charged)) => (reading.await??, charged),
+                Queued::Reading(reading, None) => {
+                    let frame = reading.await??;
+                    self.budget.wait_to_feed().await;
+                    (frame, 0)
+                }
             };
             self.outbound.borrow_mut().sending(Instant::now());
             let bytes = writer.write(&frame.message, &frame.payload).await?;

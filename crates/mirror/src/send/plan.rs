@@ -135,9 +135,9 @@ impl<'a> Planner<'a> {
             if !self.verified.is_empty() && self.prepared.is_none() && self.squeeze.is_none() {
                 self.advance_verification(outbound.verify(now, unix_millis, &pace)?);
             }
-            budget.charge_claim(outbound.turn(now, unix_millis, &pace)?, now);
+            outbound.turn(now, unix_millis, &pace)?;
         }
-        self.hand_on(outbound, now)?;
+        self.hand_on(outbound, &pace, now)?;
 
         // The pause has a sync on this side too, so it is no time for one while commits are late.
         let is_time = |(_, patient_until): &mut (_, Instant)| {
@@ -181,16 +181,24 @@ impl<'a> Planner<'a> {
     }
 
     /// Queues what was planned for the writer, and starts reading what was claimed.
-    fn hand_on(&self, outbound: &mut Outbound, now: Instant) -> io::Result<()> {
+    fn hand_on(&self, outbound: &mut Outbound, pace: &Pace, now: Instant) -> io::Result<()> {
+        let budget = &self.stream.budget;
+        // A turn may claim more than the link has tokens for. The rest is paced as it is sent.
+        let mut may_prepay = pace.may_copy;
         while let Some(item) = outbound.next_item() {
             let queued = match item {
                 Item::Ready(frame) => Queued::Ready(frame),
                 Item::Unread(claim) => {
                     let reader = Arc::clone(outbound.reader());
-                    let charged = if claim.compare { 0 } else { claim.data_bytes() };
-                    self.stream.budget.charge_devices(claim.data_bytes(), now);
+                    let bytes = if claim.compare { 0 } else { claim.data_bytes() };
+                    let prepaid = may_prepay.then_some(bytes);
+                    if may_prepay {
+                        budget.charge_claim(bytes, now);
+                    }
+                    budget.charge_devices(claim.data_bytes(), now);
+                    may_prepay = may_prepay && budget.copy_delay(now).is_zero();
                     let reading = tokio::task::spawn_blocking(move || reader.read(&claim));
-                    Queued::Reading(reading, charged)
+                    Queued::Reading(reading, prepaid)
                 }
             };
             self.queue.send(queued).map_err(|_| io::ErrorKind::BrokenPipe)?;

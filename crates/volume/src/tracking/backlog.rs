@@ -96,6 +96,7 @@ pub struct Backlog {
     /// How many claims have been opened since the guest's last write.
     quiet_claims: u32,
     rewrites: Rewrites,
+    written_ahead_bytes: u64,
 }
 
 impl Backlog {
@@ -121,6 +122,7 @@ impl Backlog {
             read: 0,
             quiet_claims: 0,
             rewrites: Rewrites::default(),
+            written_ahead_bytes: 0,
         }
     }
 
@@ -149,6 +151,11 @@ impl Backlog {
     /// The share of the guest's latest writes behind the first pass that were rewrites.
     pub fn rewrites(&self) -> f64 {
         self.rewrites.share()
+    }
+
+    /// How much data the guest has written, in all, to blocks that the first pass had not reached.
+    pub fn written_ahead_bytes(&self) -> u64 {
+        self.written_ahead_bytes
     }
 
     pub(crate) fn is_quiet(&self) -> bool {
@@ -316,7 +323,10 @@ impl Backlog {
         (self.applied, self.quiet_claims) = (applied, 0);
         self.has_uncut_position |= edits.is_empty();
         for edit in edits {
-            let Some(blocks) = overlap(&edit.blocks(), &(0..self.frontier)) else { continue };
+            let Some(blocks) = overlap(&edit.blocks(), &(0..self.frontier)) else {
+                self.written_ahead_bytes += edit.payload().len() as u64;
+                continue;
+            };
             if self.frontier < self.blocks {
                 // A later pass must read these anyway, and by then they may have been rewritten.
                 if self.dirty.next_run(blocks.clone()).is_some_and(|run| run == blocks) {

@@ -3,7 +3,11 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use tokio::sync::{Mutex, Notify};
+use tokio::sync::{Mutex, MutexGuard, Notify};
+
+/// Smaller writes need not wait for each other to be counted. A connection's 256 requests of this
+/// size add up to 16 MiB, which is a quarter of what a mirror's queue may hold.
+const LARGE_WRITE_BYTES: u64 = 64 << 10;
 
 /// Counts in [`crate::Edit::weight`], from the opening of the volume.
 #[derive(Debug)]
@@ -54,16 +58,19 @@ impl Brake {
         self.written.fetch_add(weight, Ordering::SeqCst);
     }
 
-    /// Waits for room. `hurry` is called before each wait.
-    pub(crate) async fn admit(&self, hurry: impl Fn()) {
+    /// Waits until there is room for a write of `bytes`. `hurry` is called before each wait.
+    ///
+    /// Keep the result until the write has been staged. A large write holds the next one back until
+    /// then, or several could pass the ceiling on the same room and overflow the mirror's queue.
+    pub(crate) async fn admit(&self, bytes: u64, hurry: impl Fn()) -> Option<MutexGuard<'_, ()>> {
         if self.ceiling.load(Ordering::SeqCst) == u64::MAX {
-            return;
+            return None;
         }
-        let _first = self.queue.lock().await;
+        let first = self.queue.lock().await;
         loop {
             let raised = self.raised.notified();
             if self.written() < self.ceiling.load(Ordering::SeqCst) {
-                return;
+                return (bytes > LARGE_WRITE_BYTES).then_some(first);
             }
             hurry();
             let since = Instant::now();
@@ -71,5 +78,29 @@ impl Brake {
             let micros = u64::try_from(since.elapsed().as_micros()).unwrap_or(u64::MAX);
             self.held_micros.fetch_add(micros, Ordering::Relaxed);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::task::{Context, Waker};
+
+    use super::*;
+
+    #[test]
+    fn two_large_writes_cannot_pass_on_the_same_room() {
+        let brake = Brake::default();
+        brake.limit(1);
+        let context = &mut Context::from_waker(Waker::noop());
+        let first = pin!(brake.admit(32 << 20, || {})).poll(context);
+        let mut second = pin!(brake.admit(32 << 20, || {}));
+        assert!(first.is_ready() && second.as_mut().poll(context).is_pending());
+
+        brake.count(32 << 20);
+        drop(first);
+        assert!(second.as_mut().poll(context).is_pending());
+        brake.limit(33 << 20);
+        assert!(second.poll(context).is_ready());
     }
 }

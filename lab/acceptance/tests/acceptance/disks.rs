@@ -64,6 +64,31 @@ fn the_trip_back_to_an_imported_image_sends_only_changes_and_leaves_that_file_al
 }
 
 #[test]
+fn the_trip_back_to_an_imported_image_sends_only_changes_though_its_destination_crashes()
+-> Result<()> {
+    story(|cluster| {
+        let ash = cluster.node("ash");
+        let path = ash.import_dir().join("old.raw");
+        let mut imported = vec![0; 64 << 20];
+        fastrand::fill(&mut imported);
+        fs::write(&path, &imported)?;
+        cluster.cli().disk_import("db", &path, "ash")?;
+        cluster.move_to("db", "birch")?;
+
+        ash.kill();
+        ash.start_with(|command| _ = command.env("TIDEWATER_CRASH_AT", "checkpoint-after-sync"))?;
+        cluster.wait_until_up()?;
+        // At this limit the hashes take seconds, so most of them are sent after the crash.
+        let back = cluster.cli().move_start("db", &["--to", "ash", "--limit", "100kB"])?;
+        wait_until("the destination to crash", PATIENCE, || Ok(ash.exit_status().is_some()))?;
+        ash.start()?;
+        let back = cluster.cli().wait_for_move(&back.id, MoveState::Completed)?;
+        assert!(back.bytes_sent < 2 * MIB, "{back:?}");
+        image::ensure_identical(&path, &cluster.image("db", "ash")?)
+    })
+}
+
+#[test]
 fn under_tls_only_files_in_the_allowed_directories_are_imported() -> Result<()> {
     play(three_hosts()?.tls(true), |cluster| {
         let (allowed, secret) =

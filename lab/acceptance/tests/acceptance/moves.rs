@@ -2,6 +2,8 @@
 
 use std::time::Instant;
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Layout, Pattern};
 use tidewater_device::Request;
@@ -188,5 +190,33 @@ fn placement_passes_over_hosts_that_are_down_or_cordoned() -> Result<()> {
         wait_until("ash to be down", PATIENCE, || Ok(!cluster.cli().hosts()?[0].up))?;
         cluster.operate("move start db --wait")?;
         cluster.ensure_owner("db", "birch", &guest)
+    })
+}
+
+#[test]
+fn a_limited_move_of_a_thin_disk_ends_under_a_guest_that_writes_32_mib_at_a_time() -> Result<()> {
+    story(|cluster| {
+        let disk = cluster.cli().disk_create("db", 64 * GIB, "ash")?;
+        let guest = Connection::open(&disk.attach_uri)?;
+        let mut data = vec![0; 32 << 20];
+        fastrand::fill(&mut data);
+        (0..4).try_for_each(|index| guest.write(index * 32 * MIB, &data))?;
+
+        let job = cluster.cli().move_start("db", &["--to", "birch", "--limit", "50MB"])?;
+        let has_ended = AtomicBool::new(false);
+        let job = std::thread::scope(|scope| {
+            let writing = scope.spawn(|| {
+                while !has_ended.load(Ordering::Relaxed) {
+                    guest.write(0, &data)?;
+                }
+                anyhow::Ok(())
+            });
+            let job = cluster.cli().wait_for_move(&job.id, MoveState::Completed);
+            has_ended.store(true, Ordering::Relaxed);
+            writing.join().expect("the guest does not panic").and(job)
+        })?;
+        // Copying at an eighth of the link would have sent more than 768 MiB.
+        assert!(job.bytes_sent < 640 * MIB, "{job:?}");
+        image::ensure_identical(&cluster.image("db", "ash")?, &cluster.image("db", "birch")?)
     })
 }

@@ -49,8 +49,7 @@ fn a_verification_whose_read_hangs_holds_up_neither_the_guest_nor_a_promotion() 
         guest.start(&owner.copy_uri("db"), Pattern::FlushHeavy)?.stop()?;
         ensure!(verification.try_wait()?.is_none(), "the verification ended without its read");
         cluster.cli().standby_promote("db")?;
-        verification.kill()?;
-        verification.wait()?;
+        ensure!(!verification.wait()?.success(), "a verification that was cut short succeeded");
         cluster.ensure_owner("db", "birch", &guest)
     })
 }
@@ -72,10 +71,11 @@ fn a_guest_stops_waiting_for_a_sync_standby_that_answers_but_cannot_catch_up() -
 
         Connection::open(&owner.copy_uri("db"))?.write(0, &[7; 4096])?;
         ensure!(cluster.cli().disk("db")?.epoch > epoch, "the owner went on without a new epoch");
-        verification.kill()?;
-        verification.wait()?;
         owner.kill();
         wait_until("ash to be down", PATIENCE, || Ok(!cluster.cli().hosts()?[0].up))?;
-        cluster.refusal("standby promote db").map(drop)
+        cluster.refusal("standby promote db")?;
+        owner.start()?;
+        ensure!(!verification.wait()?.success(), "the damage was not reported");
+        Ok(())
     })
 }

@@ -1,0 +1,144 @@
+//! When a move begins to hold its guest back, and whether it gets on once it does.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_mirror::{Inbound, Item, Message, Outbound, Pace};
+use tidewater_ownership::{CopyId, Epoch};
+use tidewater_simulation::{Disk, new_identity};
+use tidewater_volume::{BLOCK_BYTES, Edit, Runs, Volume, pieces};
+
+const MIB: u64 = 1 << 20;
+const FRAME_BYTES: u64 = 64 << 10;
+
+/// A move that is limited to 1 MB a second, so that 150 kB counts as little left to send.
+struct Move {
+    source: Arc<Volume>,
+    outbound: Outbound,
+    pace: Pace,
+    now: Instant,
+    largest_payload: usize,
+    checkpoints: usize,
+}
+
+fn write(volume: &Volume, bytes: Range<u64>) {
+    for piece in pieces(bytes, MIB) {
+        let data = vec![1; usize::try_from(piece.end - piece.start).unwrap()];
+        volume.edit(&Edit::Data { offset: piece.start, data: data.into() }).unwrap();
+    }
+    volume.commit().unwrap();
+}
+
+impl Move {
+    fn of(size_bytes: u64, data: Range<u64>) -> Self {
+        let copy = |id| {
+            let identity = new_identity(CopyId(id));
+            Arc::new(Volume::create(Arc::new(Disk::default()), &identity, size_bytes).unwrap())
+        };
+        let source = copy(1);
+        write(&source, data);
+        let now = Instant::now();
+        let (_, welcome) = Inbound::open(&copy(2), 0).unwrap();
+        let outbound = Outbound::open(&source, CopyId(2), false, &welcome, now).unwrap();
+        let pace = Pace {
+            frame_bytes: FRAME_BYTES,
+            may_copy: true,
+            bytes_per_second: Some(1_000_000),
+            other_moves: 0,
+        };
+        Self { source, outbound, pace, now, largest_payload: 0, checkpoints: 0 }
+    }
+
+    /// An empty disk, whose move has nothing left to copy and so holds its guest back.
+    fn converging() -> Self {
+        let mut job = Self::of(16 * MIB, 0..0);
+        (0..3).for_each(|_| job.exchange());
+        assert!(job.holds_guest_back());
+        job
+    }
+
+    fn exchange(&mut self) {
+        self.exchange_after(Duration::from_millis(100));
+    }
+
+    /// Plans a turn, whose frames wait for the link for `delay`. The peer then answers at once.
+    fn exchange_after(&mut self, delay: Duration) {
+        self.outbound.turn(self.now, 0, &self.pace).unwrap();
+        self.now += delay;
+        while let Some(item) = self.outbound.next_item() {
+            self.outbound.sending(self.now);
+            self.outbound.applied(&Runs::new(), self.now).unwrap();
+            let Item::Ready(frame) = item else { continue };
+            let payload = frame.payload.iter().map(|part| part.len()).sum();
+            self.largest_payload = self.largest_payload.max(payload);
+            if let Message::Checkpoint(checkpoint) = frame.message {
+                self.outbound.saved(checkpoint.number);
+                self.checkpoints += 1;
+            }
+        }
+    }
+
+    fn holds_guest_back(&self) -> bool {
+        self.outbound.ceiling(self.now, &self.pace).is_some()
+    }
+}
+
+#[test]
+fn a_thin_disk_that_fills_ahead_of_the_first_pass_is_not_taken_for_nearly_copied() {
+    let mut job = Move::of(8 * MIB, 0..MIB);
+    write(&job.source, MIB..8 * MIB);
+    for frames_sent in 1..=7 * MIB / FRAME_BYTES {
+        job.exchange();
+        assert!(!job.holds_guest_back(), "held back after {frames_sent} frames");
+    }
+    assert!((MIB / 2..2 * MIB).contains(&job.outbound.bytes_remaining()));
+}
+
+#[test]
+fn a_thin_disk_whose_data_is_all_left_for_the_second_pass_gets_that_pass_at_full_speed() {
+    let mut job = Move::of(1024 * MIB, 0..2 * MIB);
+    while job.outbound.bytes_remaining() > MIB / 2 {
+        job.exchange();
+        assert!(!job.holds_guest_back());
+    }
+    (0..10).for_each(|_| job.exchange());
+    assert!(job.holds_guest_back() && job.outbound.is_level());
+}
+
+#[test]
+fn copying_keeps_its_share_though_the_link_is_never_free_when_a_write_is_planned() {
+    let mut job = Move::converging();
+    write(&job.source, 8 * MIB..9 * MIB);
+    job.exchange();
+    job.outbound.view().backlog().mark(8 * MIB / BLOCK_BYTES..9 * MIB / BLOCK_BYTES);
+    job.pace.may_copy = false;
+    for _ in 0..8 {
+        write(&job.source, 0..MIB);
+        job.exchange();
+    }
+    assert_eq!(job.outbound.bytes_remaining(), 0);
+}
+
+#[test]
+fn a_large_write_goes_in_frames_that_are_short_on_its_link() {
+    let mut job = Move::converging();
+    write(&job.source, 0..2 * MIB);
+    job.exchange();
+    assert_eq!(job.largest_payload as u64, FRAME_BYTES);
+    assert_eq!(job.outbound.trailing_bytes(), 0);
+}
+
+#[test]
+fn time_spent_waiting_for_the_link_is_not_taken_for_a_slow_sync() {
+    let mut job = Move::converging();
+    job.outbound.prepare(Epoch(1));
+    job.exchange();
+    job.checkpoints = 0;
+    while !job.outbound.is_prepared() {
+        write(&job.source, 0..MIB);
+        job.exchange_after(Duration::from_millis(900));
+    }
+    // The last turn cuts a routine checkpoint, after the one round of syncing.
+    assert!(job.checkpoints <= 2, "{} syncs", job.checkpoints);
+}
