@@ -1,0 +1,43 @@
+# Pacing forwarded requests
+
+Date: 2027-01-04. Status: in force.
+
+## The problem
+
+A guest whose disk is on another host has its writes forwarded. They were charged to the links' token buckets but never waited for them.
+Under a rack's cap of 50 MB/s, a guest forwarded 196 MB/s for 4 s. After it had stopped, a 4 KiB write to another disk with a sync standby
+took 11.7 s, because that disk's stream had to wait until the debt was paid.
+
+The missing rule is that no sender may be charged for more than a few milliseconds of a link without waiting again.
+
+## The options
+
+| option | why not, or why |
+| --- | --- |
+| Limit the debt, and forget the rest | Forwarded writes would ignore the cap, and keep the bucket empty for everyone else. |
+| Wait once, then charge the whole request | One request of 32 MiB is 0.7 s of debt at 50 MB/s, and a connection may have hundreds in flight. |
+| Pay in slices of 4 ms, in the same class as mirrored writes | Senders of one class race for tokens, so nothing would guarantee either a share. |
+| Pay in slices, in a class of their own that is guaranteed half of the link (kept) | Neither can starve the other, and a light guest nearly always has credit and does not wait. |
+
+| the same experiment | before | after |
+| --- | --- | --- |
+| forwarded under a cap of 50 MB/s | 196 MB/s | 50 MB/s |
+| the other disk's write afterwards | 11,717 ms | 1 ms |
+
+**What we had overlooked.** The controller divides a rack's cap among its hosts by their moves and standbys alone. Once forwarded writes
+waited, a host with an idle standby in a busy rack would have held its guest to 64 kB/s, and a host with no standby was not capped at
+all. Hosts now report what they want to forward to each other host, and that is granted ahead of moves.
+
+## The same mistake elsewhere
+
+- The data of forwarded reads was not counted at all. The owner now paces it in the same way. A read stops paying after 4 s, because the
+  forwarding host replaces a connection after 8 s of silence, and would otherwise ask for the same read for ever.
+- Mirrored trims have no payload, and skipped the wait. They now wait like writes.
+- A mirrored write went in frames of 1 MiB, which is a second of debt at 1 MB/s. It is now cut to the link's frame size.
+- Copying could claim a seventh of a full feed at once, which is 9 MiB. Only what the link has tokens for is now paid in advance, and
+  the rest is paced as it is sent.
+
+## What is left
+
+A link whose rate was found by trial, without `--uplink`, still holds back only bulk copy, and its debt was already bounded. While no
+controller answers, a host keeps its last grant, and so do its forwarded guests. We did not rerun the benchmarks after this change.
