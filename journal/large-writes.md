@@ -54,7 +54,7 @@ The last row is still slow, because one write takes 3.4 s on that link and each 
 
 A disk that returns to the host where it was imported takes unchanged blocks from the operator's image. The new copy knew of that image
 only in memory, and the old copy's directory is deleted as the move starts. After a crash of the destination, all that had not yet been
-compared was sent: about 48 MiB of 64 in our test, where now less than 2 MiB is. The new copy now stores the path in a file called `seed`.
+compared was sent: about 47 MiB of 64 in our test, where now less than 2 MiB is. The new copy now stores the path in a file called `seed`.
 
 We could have taken the path from the disk's record, which would need no new file. But the record does not say on which host the path
 was valid, and another host may have an unrelated file there. Older versions ignore the new file, and nothing depends on the image being
