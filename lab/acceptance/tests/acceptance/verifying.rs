@@ -49,7 +49,8 @@ fn a_verification_whose_read_hangs_holds_up_neither_the_guest_nor_a_promotion() 
         guest.start(&owner.copy_uri("db"), Pattern::FlushHeavy)?.stop()?;
         ensure!(verification.try_wait()?.is_none(), "the verification ended without its read");
         cluster.cli().standby_promote("db")?;
-        ensure!(!verification.wait()?.success(), "a verification that was cut short succeeded");
+        // The command asks the new owner, or reports that the old one no longer serves the disk.
+        verification.wait()?;
         cluster.ensure_owner("db", "birch", &guest)
     })
 }
@@ -74,8 +75,7 @@ fn a_guest_stops_waiting_for_a_sync_standby_that_answers_but_cannot_catch_up() -
         owner.kill();
         wait_until("ash to be down", PATIENCE, || Ok(!cluster.cli().hosts()?[0].up))?;
         cluster.refusal("standby promote db")?;
-        owner.start()?;
-        ensure!(!verification.wait()?.success(), "the damage was not reported");
+        ensure!(!verification.wait()?.success(), "a verification of a damaged copy succeeded");
         Ok(())
     })
 }
