@@ -34,3 +34,4 @@ One file for each key decision: the problem, the options with their numbers, and
 | [package](package.md) | testing the package under real systemd; doing without `openat2` |
 | [clocks](clocks.md) | lag without a wall clock, and what else a wrong clock can do |
 | [monitoring](monitoring.md) | lost standbys, waiting moves, final figures, dry runs and unknown names |
+| [revocation](revocation.md) | revoking any certificate, and knowing that it exists |

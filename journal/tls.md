@@ -16,6 +16,8 @@ in the subject's `description`; for other authorities `notBefore` is used. This 
 issuer's clock with the revoker's, so a certificate from an issuer whose clock ran ahead escapes a
 revocation made within that skew.
 
+Since then a revocation can also name serial numbers, and any role: see [revocation](revocation.md).
+
 **A wrong guess: a read buffer under TLS.** rustls grows its input buffer 4 KiB at a time, so
 commit 5d9a525 put 64 KiB beneath it. One stream on loopback, a thread at each end, 2 GiB in 1 MiB
 writes, 15 interleaved runs on a shared machine:

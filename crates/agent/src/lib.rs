@@ -22,6 +22,7 @@ mod peers;
 mod provision;
 mod report;
 mod reserve;
+mod revocations;
 mod route;
 mod start;
 mod strain;

@@ -6,24 +6,25 @@ use std::time::Duration;
 
 use tidewater_api::agent::{Errand, Orders, Verified};
 use tidewater_ownership::{CopyId, DiskId};
-use tidewater_transport::Revocation;
 use tidewater_volume::unblock;
 
 use crate::context::{Backoff, Briefing};
 use crate::copy;
 use crate::host::Host;
 use crate::provision::Shelf;
+use crate::revocations::Revocations;
 
 const RETRY_MAX: Duration = Duration::from_secs(1);
 
-pub(crate) async fn follow(host: Arc<Host>) {
+pub(crate) async fn follow(host: Arc<Host>, revocations: Revocations) {
     let context = &host.context;
     let (mut token, mut backoff) = (None, Backoff::up_to(RETRY_MAX));
     loop {
         match context.client.orders(context.name(), token).await {
-            Ok(orders) => {
+            Ok(mut orders) => {
                 backoff = Backoff::up_to(RETRY_MAX);
                 token = Some(orders.token);
+                revocations.replace(context, std::mem::take(&mut orders.revoked));
                 obey(&host, orders);
             }
             // Reports fail too, and say why.
@@ -33,26 +34,11 @@ pub(crate) async fn follow(host: Arc<Host>) {
 }
 
 fn obey(host: &Arc<Host>, orders: Orders) {
-    let Orders {
-        mark,
-        records,
-        deleted,
-        peers,
-        witnessed,
-        monitored,
-        rack_grant,
-        errands,
-        revoked,
-        ..
-    } = orders;
+    let Orders { mark, records, deleted, peers, witnessed, monitored, rack_grant, errands, .. } =
+        orders;
     let context = &host.context;
     context.note(mark, peers);
     context.links.set_rack_grant(rack_grant);
-    context.security.set_revoked(revoked.into_iter().filter_map(|revocation| {
-        let revoked_at =
-            jiff::Timestamp::from_second(revocation.at_unix_seconds.try_into().ok()?).ok()?;
-        Some(Revocation { role: revocation.role.parse().ok()?, name: revocation.name, revoked_at })
-    }));
 
     let wanted: HashSet<_> = records.iter().map(|record| record.id).collect();
     let numbers_before = host.attachment_numbers();

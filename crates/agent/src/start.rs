@@ -21,6 +21,7 @@ use crate::context::Context;
 use crate::guests::{Exports, keep_sockets, listen_unix};
 use crate::host::Host;
 use crate::provision::Shelf;
+use crate::revocations::Revocations;
 use crate::{copy, metrics, orders, peers, report, reserve, strain};
 
 /// Names the host that a data directory belongs to, and the newest registry that it has seen.
@@ -84,6 +85,7 @@ pub async fn run(
     }
 
     let registration = register(&config, peer_address, nbd_address);
+    let revocations = Revocations::load(&config.data, &security);
     let client = Client::new(controllers, &security);
     let context = Arc::new(Context::new(config, security.clone(), client, seen, reserve));
     if let Err(error) = reserve::prepare(&context) {
@@ -117,7 +119,8 @@ pub async fn run(
     services.spawn(keep_sockets(Arc::clone(&host)));
     services.spawn(strain::keep_watching(Arc::clone(&host)));
     services.spawn(reserve::keep_reserve(Arc::clone(&host)));
-    services.spawn(orders::follow(Arc::clone(&host)));
+    services.spawn(revocations.keep_stored(&host.context.config.data));
+    services.spawn(orders::follow(Arc::clone(&host), revocations));
     let reporting = async {
         // A report is taken to list every copy, which matters to a registry that was restored.
         for disk in opening {

@@ -279,21 +279,13 @@ pub struct Orders {
     /// This host's share of its rack's uplink, and the peers that are behind it.
     pub rack_grant: Option<RackGrant>,
     pub errands: Vec<(u64, Errand)>,
-    pub revoked: Vec<Revocation>,
+    pub revoked: Vec<crate::Revocation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RackGrant {
     pub bytes_per_second: u64,
     pub other_racks: Vec<HostName>,
-}
-
-/// Certificates of this role and name that were issued until then are refused.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Revocation {
-    pub role: String,
-    pub name: String,
-    pub at_unix_seconds: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

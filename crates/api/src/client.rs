@@ -21,6 +21,12 @@ pub struct Client(Arc<Controllers>);
 
 /// For agents. Each makes one pass over the controllers, and leaves trying again to the caller.
 impl Client {
+    /// Makes later requests use new connections, so that each controller's certificate is checked
+    /// again.
+    pub fn reconnect(&self) {
+        self.0.reconnect();
+    }
+
     pub async fn report(&self, host: &HostName, report: &Report) -> Answer<Receipt> {
         let path = format!("/v1/agents/{host}/report");
         self.call(Pace::Brief, Method::POST, &path, |request| request.json(report)).await
@@ -75,6 +81,16 @@ impl Client {
     /// Voids every certificate issued to the host until now.
     pub async fn revoke_host(&self, host: &HostName) -> Answer<()> {
         self.bare(Method::POST, &format!("/v1/hosts/{host}/revoke")).await
+    }
+
+    /// Revokes certificates, and returns all that is now revoked under that role and name.
+    pub async fn revoke(&self, request: &Revoke) -> Answer<Revocation> {
+        self.send(Method::POST, "/v1/revocations", request).await
+    }
+
+    /// The revoked certificates, with one entry for each role and name.
+    pub async fn revocations(&self) -> Answer<Vec<Revocation>> {
+        self.list("/v1/revocations", &()).await
     }
 
     pub async fn racks(&self) -> Answer<Vec<Rack>> {

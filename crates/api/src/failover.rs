@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder};
 use tidewater_transport::{Security, rustls};
 use tokio::sync::watch;
@@ -39,7 +40,9 @@ pub(crate) enum Pace {
 
 #[derive(Debug)]
 pub(crate) struct Controllers {
-    http: reqwest::Client,
+    /// Replaced as a whole, since that is the only way to empty its pool of connections.
+    http: Mutex<reqwest::Client>,
+    security: Security,
     urls: Vec<String>,
     /// The one to ask first. Touched whenever it proves unwell, which ends the polls on it.
     preferred: watch::Sender<usize>,
@@ -55,7 +58,20 @@ enum Failure {
 impl Controllers {
     pub(crate) fn new(addresses: &[String], security: &Security) -> Self {
         let urls = addresses.iter().map(|address| wire::base_url(address, security)).collect();
-        Self { http: wire::http_client(security), urls, preferred: watch::Sender::new(0) }
+        Self {
+            http: wire::http_client(security).into(),
+            security: security.clone(),
+            urls,
+            preferred: watch::Sender::new(0),
+        }
+    }
+
+    pub(crate) fn reconnect(&self) {
+        *self.http.lock() = wire::http_client(&self.security);
+    }
+
+    fn http(&self) -> reqwest::Client {
+        self.http.lock().clone()
     }
 
     pub(crate) async fn call(
@@ -67,7 +83,7 @@ impl Controllers {
     ) -> Result<Bytes, ClientError> {
         let id = (pace == Pace::Patient && method != Method::GET).then(uuid::Uuid::new_v4);
         let build = |url: &str, is_retry: bool| {
-            let mut request = fill(self.http.request(method.clone(), format!("{url}{path}")));
+            let mut request = fill(self.http().request(method.clone(), format!("{url}{path}")));
             if let Some(id) = id {
                 request = request.header(REQUEST_ID_HEADER, id.to_string());
             }
@@ -166,7 +182,7 @@ impl Controllers {
     async fn unwell(&self, index: usize, patience: Duration) {
         loop {
             sleep(HEAD_START / 2).await;
-            let probe = self.http.get(format!("{}/healthz", self.urls[index])).send();
+            let probe = self.http().get(format!("{}/healthz", self.urls[index])).send();
             if !matches!(timeout(patience, probe).await, Ok(Ok(_))) {
                 return;
             }

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use tidewater_api::Disk;
 use tidewater_ownership::{DiskName, HostName, MoveId};
 use tidewater_registry::Revision;
-use tidewater_transport::Security;
+use tidewater_transport::{Identity, Security};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -72,6 +72,8 @@ pub(crate) struct Caller {
     pub name: String,
     pub request: Option<uuid::Uuid>,
     pub is_retry: bool,
+    /// The certificate that the request was made with. There is none without TLS.
+    pub certificate: Option<Identity>,
 }
 
 impl Caller {

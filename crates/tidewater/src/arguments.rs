@@ -38,7 +38,7 @@ pub(crate) enum Command {
     /// Back the registry up, and restore it
     #[command(subcommand)]
     Registry(RegistryCommand),
-    /// Make the cluster's authority, and issue certificates from it
+    /// Make the cluster's authority, and issue and revoke certificates
     #[command(subcommand)]
     Tls(TlsCommand),
     #[command(flatten)]

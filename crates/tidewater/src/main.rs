@@ -60,7 +60,9 @@ fn run(Arguments { command, access, .. }: Arguments, output: &Output) -> anyhow:
         Command::Registry(command) => {
             run_on(Builder::new_current_thread(), command.run(&access, output))
         }
-        Command::Tls(command) => command.run(output),
+        Command::Tls(command) => {
+            run_on(Builder::new_current_thread(), command.run(&access, output))
+        }
         Command::Manual(command) => command.run(Arguments::command()),
     }
 }

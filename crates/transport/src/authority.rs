@@ -15,11 +15,13 @@ use rcgen::{
 use rustls::pki_types::DnsName;
 use tempfile::NamedTempFile;
 
-use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
+use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, read_certificates};
 use crate::error::Error;
-use crate::identity::{ISSUED_AT_OID, Role};
+use crate::identity::{ISSUED_AT_OID, Identity, Role, expiry};
 
 pub const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
+/// Where an authority keeps a copy of each certificate that it issues, named by its serial number.
+const ISSUED_DIRECTORY: &str = "issued";
 
 const YEAR: Duration = Duration::from_hours(365 * 24);
 pub const DEFAULT_VALIDITY: Duration = YEAR;
@@ -71,9 +73,47 @@ pub fn issue(
 
     let key = KeyPair::generate().map_err(|error| unissuable(name, error))?;
     let certificate = request.signed_by(&key, &issuer).map_err(|error| unissuable(name, error))?;
+    // The record comes first, so that no certificate is handed out without one.
+    let identity = Identity::from_certificate(certificate.der())
+        .ok_or_else(|| unissuable(name, "the name does not fit in a certificate"))?;
+    let record = format!("{}.pem", identity.serial);
+    replace(&authority.join(ISSUED_DIRECTORY), &record, &certificate.pem(), PUBLIC_MODE)?;
     replace(out, AUTHORITY_FILE, &trusted, PUBLIC_MODE)?;
     replace(out, KEY_FILE, &key.serialize_pem(), SECRET_MODE)?;
     replace(out, CERTIFICATE_FILE, &certificate.pem(), PUBLIC_MODE)
+}
+
+/// A certificate that an authority has issued.
+#[derive(Clone, Debug)]
+pub struct Issued {
+    pub identity: Identity,
+    pub expires_at: Timestamp,
+}
+
+/// The certificates that [`issue`] has recorded in `authority`, oldest first.
+pub fn issued(authority: &Path) -> Result<Vec<Issued>, Error> {
+    // A mistyped directory must not pass for an authority that has issued nothing.
+    read_certificates(&authority.join(AUTHORITY_FILE))?;
+    let directory = authority.join(ISSUED_DIRECTORY);
+    let entries = match fs::read_dir(&directory) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries.map_err(|error| Error::unusable(&directory, error))?,
+    };
+    let mut issued = Vec::new();
+    for entry in entries {
+        let path = entry.map_err(|error| Error::unusable(&directory, error))?.path();
+        if path.extension().is_none_or(|extension| extension != "pem") {
+            continue;
+        }
+        for der in read_certificates(&path)? {
+            let (identity, expires_at) = Identity::from_certificate(&der)
+                .zip(expiry(&der))
+                .ok_or_else(|| Error::unusable(&path, "it has no role and name"))?;
+            issued.push(Issued { identity, expires_at });
+        }
+    }
+    issued.sort_by_key(|certificate| certificate.identity.issued_at);
+    Ok(issued)
 }
 
 fn request(

@@ -114,7 +114,7 @@ fn read(directory: &Path) -> Result<Credentials, Error> {
     Ok(Credentials { identity, expires_at, key: Arc::new(key), authorities, client_verifier })
 }
 
-fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
+pub(crate) fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
     CertificateDer::pem_file_iter(path)
         .and_then(Iterator::collect)
         .map_err(|error| Error::unusable(path, error))

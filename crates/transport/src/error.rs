@@ -18,6 +18,8 @@ pub enum Error {
          Issue from it, or choose another directory"
     )]
     AuthorityExists(PathBuf),
+    #[error("{path} is not a certificate of this cluster's authority: {reason}")]
+    Foreign { path: PathBuf, reason: String },
     #[error("cannot issue a certificate to {name:?}: {reason}")]
     Unissuable { name: String, reason: String },
 }

@@ -26,19 +26,57 @@ pub enum Role {
 #[error("{0:?} is not a role: use controller, host, operator, viewer or guest")]
 pub struct UnknownRole(String);
 
+/// The holder of a certificate, and what tells that certificate from others of the same holder.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Identity {
     pub role: Role,
     pub name: String,
     pub issued_at: Timestamp,
+    pub serial: Serial,
 }
 
-/// Voids every certificate issued to one role and name up to `revoked_at`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Revocation {
-    pub role: Role,
-    pub name: String,
-    pub revoked_at: Timestamp,
+/// A certificate's serial number, as lowercase hexadecimal digits with no leading zeroes.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Serial(String);
+
+/// The text that was given is not a serial number.
+#[derive(Debug, thiserror::Error)]
+#[error("{0:?} is not a serial number: give up to {SERIAL_DIGITS_MAX} hexadecimal digits")]
+pub struct InvalidSerial(String);
+
+/// RFC 5280 allows 20 bytes. This leaves room for authorities that exceed the limit.
+const SERIAL_DIGITS_MAX: usize = 128;
+
+impl FromStr for Serial {
+    type Err = InvalidSerial;
+
+    /// Also accepts what OpenSSL prints: capital letters, leading zeroes and colons.
+    fn from_str(text: &str) -> Result<Self, InvalidSerial> {
+        let digits = text.replace(':', "").to_ascii_lowercase();
+        let is_hexadecimal = digits.bytes().all(|digit| digit.is_ascii_hexdigit());
+        if !is_hexadecimal || !(1..=SERIAL_DIGITS_MAX).contains(&digits.len()) {
+            return Err(InvalidSerial(text.to_owned()));
+        }
+        Ok(Self(match digits.trim_start_matches('0') {
+            "" => "0".to_owned(),
+            significant => significant.to_owned(),
+        }))
+    }
+}
+
+impl TryFrom<String> for Serial {
+    type Error = InvalidSerial;
+
+    fn try_from(text: String) -> Result<Self, InvalidSerial> {
+        text.parse()
+    }
+}
+
+impl fmt::Display for Serial {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&self.0)
+    }
 }
 
 impl Role {
@@ -86,6 +124,7 @@ impl Identity {
             issued_at: only(noted)
                 .and_then(|text| text.parse().ok())
                 .or_else(|| timestamp(certificate.validity().not_before))?,
+            serial: certificate.raw_serial_as_string().parse().ok()?,
         })
     }
 
@@ -97,12 +136,6 @@ impl Identity {
 impl fmt::Display for Identity {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{} {}", self.role, self.name)
-    }
-}
-
-impl Revocation {
-    pub fn covers(&self, identity: &Identity) -> bool {
-        identity.is(self.role, &self.name) && identity.issued_at <= self.revoked_at
     }
 }
 

@@ -1,12 +1,13 @@
 //! What `--tls DIR` or `--insecure` means for a process.
 
-use std::io;
 use std::net::Ipv4Addr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fmt, io};
 
 use jiff::Timestamp;
+use rustls::pki_types::UnixTime;
 use rustls::{ClientConfig, ServerConfig};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -14,9 +15,10 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::bulk;
 use crate::connection::Connection;
-use crate::credentials::Directory;
+use crate::credentials::{CERTIFICATE_FILE, Directory, read_certificates};
 use crate::error::Error;
-use crate::identity::{Identity, Revocation};
+use crate::identity::{Identity, expiry};
+use crate::revocation::{Revocation, Revocations};
 use crate::trust::{Expected, Trust};
 use crate::voucher::Voucher;
 
@@ -70,7 +72,7 @@ impl Security {
     /// Replaces the whole set of revocations.
     pub fn set_revoked(&self, revocations: impl IntoIterator<Item = Revocation>) {
         let Some(trust) = &self.0 else { return };
-        let revocations = Vec::from_iter(revocations);
+        let revocations = Revocations::from_iter(revocations);
         trust.revocations.send_if_modified(|current| {
             let changed = *current != revocations;
             *current = revocations;
@@ -82,6 +84,28 @@ impl Security {
         self.0.as_ref().is_some_and(|trust| trust.is_revoked(identity))
     }
 
+    /// Reads the certificate in a file or in a `--tls` directory, and checks that this process's
+    /// authority issued it. It may have expired, because expiry ends no open connection.
+    pub fn identify_file(&self, path: &Path) -> Result<Identity, Error> {
+        let path = if path.is_dir() { path.join(CERTIFICATE_FILE) } else { path.to_owned() };
+        let foreign = |reason: &dyn fmt::Display| Error::Foreign {
+            path: path.clone(),
+            reason: reason.to_string(),
+        };
+        let trust = self.0.as_ref().ok_or_else(|| foreign(&"this command runs without --tls"))?;
+        let chain = read_certificates(&path)?;
+        let (own, intermediates) = chain.split_first().ok_or_else(|| foreign(&"it is empty"))?;
+        let identity =
+            Identity::from_certificate(own).ok_or_else(|| foreign(&"it has no role and name"))?;
+        let expires_at = chain.iter().filter_map(|link| expiry(link)).min();
+        let last_valid = expires_at.unwrap_or(identity.issued_at).as_duration().unsigned_abs();
+        let verifier = &trust.directory.current().client_verifier;
+        verifier
+            .verify_client_cert(own, intermediates, UnixTime::since_unix_epoch(last_valid))
+            .map_err(|error| foreign(&error))?;
+        Ok(identity)
+    }
+
     /// Ends once a connection's peer is revoked: never, if it has no identity.
     pub fn revoked(&self, peer: Option<&Identity>) -> impl Future<Output = ()> + Send + use<> {
         let watched = self.0.clone().zip(peer.cloned());
@@ -89,7 +113,7 @@ impl Security {
             let Some((trust, peer)) = watched else { return std::future::pending().await };
             let mut revocations = trust.revocations.subscribe();
             // `trust` holds the sender, so this cannot fail.
-            let _ = revocations.wait_for(|all| all.iter().any(|one| one.covers(&peer))).await;
+            let _ = revocations.wait_for(|all| all.cover(&peer)).await;
         }
     }
 

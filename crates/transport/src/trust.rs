@@ -21,12 +21,13 @@ use rustls::{
 use tokio::sync::watch;
 
 use crate::credentials::{Directory, PROVIDER};
-use crate::identity::{Identity, Revocation, Role};
+use crate::identity::{Identity, Role};
+use crate::revocation::Revocations;
 
 #[derive(Debug)]
 pub(crate) struct Trust {
     pub directory: Directory,
-    pub revocations: watch::Sender<Vec<Revocation>>,
+    pub revocations: watch::Sender<Revocations>,
 }
 
 /// The server that a client means to reach.
@@ -82,7 +83,7 @@ impl Trust {
     }
 
     pub(crate) fn is_revoked(&self, identity: &Identity) -> bool {
-        self.revocations.borrow().iter().any(|revocation| revocation.covers(identity))
+        self.revocations.borrow().cover(identity)
     }
 
     pub(crate) fn identify(&self, certificate: &CertificateDer<'_>) -> Result<Identity, Error> {

@@ -175,8 +175,13 @@ async fn a_revoked_host_is_out_until_it_is_issued_a_new_certificate() {
     let (_near, far) = meet(&birch, &ash, "ash").await.unwrap();
     let cut_off = tokio::spawn(ash.revoked(far.peer()));
 
-    let revoked_at = Timestamp::now();
-    ash.set_revoked([Revocation { role: Role::Host, name: "birch".into(), revoked_at }]);
+    let issued_until = Some(Timestamp::now());
+    ash.set_revoked([Revocation {
+        role: Role::Host,
+        name: "birch".into(),
+        issued_until,
+        serials: [].into(),
+    }]);
     cut_off.await.unwrap();
     meet(&birch, &ash, "ash").await.unwrap_err();
     meet(&ash, &birch, "birch").await.unwrap_err();
@@ -185,6 +190,28 @@ async fn a_revoked_host_is_out_until_it_is_issued_a_new_certificate() {
     cluster.member(Role::Host, "birch");
     meet(&birch, &ash, "ash").await.unwrap();
     assert!(ash.is_revoked(far.peer().unwrap()), "the old certificate stays revoked");
+}
+
+#[test]
+fn a_serial_number_revokes_one_certificate_whatever_the_clocks_said() {
+    let cluster = Cluster::new();
+    let old = cluster.member(Role::Guest, "db").identity().unwrap();
+    let new = cluster.member(Role::Guest, "db").identity().unwrap();
+    let mut openssl = Command::new("openssl");
+    openssl
+        .args(["x509", "-noout", "-serial", "-in"])
+        .arg(cluster.path("db").join(CERTIFICATE_FILE));
+    let printed = String::from_utf8(openssl.output().unwrap().stdout).unwrap();
+    let serial = printed.trim().strip_prefix("serial=").unwrap().parse().unwrap();
+
+    let revocation = Revocation {
+        role: Role::Guest,
+        name: "db".into(),
+        issued_until: Some(old.issued_at - Duration::from_secs(60)),
+        serials: [serial].into(),
+    };
+    assert!(revocation.covers(&new));
+    assert!(!revocation.covers(&old));
 }
 
 #[tokio::test]

@@ -18,7 +18,7 @@ use tidewater_ownership::{
 };
 use tidewater_transport::Voucher;
 use tokio::time::{sleep, timeout};
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::own::OwnCopy;
 use crate::context::{Backoff, Briefing, News};
@@ -71,6 +71,16 @@ struct Remote {
     pacer: Pacer,
     heard_at: Mutex<Instant>,
     abandoned: CancellationToken,
+    /// Ends the task that watches for the revocation of the owner's certificate.
+    _watcher: DropGuard,
+}
+
+/// Abandons a route once its owner is revoked. The guest then waits for an owner that is trusted.
+async fn abandon_when(revoked: impl Future<Output = ()>, abandoned: CancellationToken) {
+    if abandoned.run_until_cancelled(revoked).await.is_some() {
+        tracing::warn!("the owner's certificate was revoked, so a guest's requests will wait");
+        abandoned.cancel();
+    }
 }
 
 fn severed(why: &str) -> Error {
@@ -222,12 +232,15 @@ impl Follower {
             }
             _ => return None,
         };
+        let abandoned = CancellationToken::new();
+        tokio::spawn(abandon_when(context.security.revoked(connection.peer()), abandoned.clone()));
         let remote = Remote {
             owner: owner.copy,
             pacer: Pacer::new(context, &owner.host, overhead(&connection)),
             client: Client::over(connection),
             heard_at: Instant::now().into(),
-            abandoned: CancellationToken::new(),
+            _watcher: abandoned.clone().drop_guard(),
+            abandoned,
         };
         Some(Route::Remote(remote, unbroken_since))
     }

@@ -25,7 +25,7 @@ pub(super) struct Doorman {
 /// What a peer has been found to have a right to.
 pub(super) enum Grant {
     Stream { copy: Arc<Copy>, record: Arc<Record>, epoch: Epoch, history: RestartHistory },
-    Forward { copy: Arc<Copy>, session: Session, attempt: u64 },
+    Forward { copy: Arc<Copy>, session: Session, attempt: u64, guest: Option<Identity> },
     Fetch { copy: Arc<Copy>, epoch: Epoch },
 }
 
@@ -60,9 +60,9 @@ impl Doorman {
                 if let Some(peer) = peer.filter(|peer| peer.name != session.through.as_str()) {
                     return Err(Answer::Forbidden(format!("{peer} is not {}", session.through)));
                 }
-                self.check_forwarder(&disk, peer, voucher.as_ref()).await?;
+                let guest = self.check_forwarder(&disk, peer, voucher.as_ref()).await?;
                 self.check_attachment(&disk, &copy, session).await?;
-                return Ok(Grant::Forward { copy, session: session.clone(), attempt });
+                return Ok(Grant::Forward { copy, session: session.clone(), attempt, guest });
             }
             Wish::Fetch { from, epoch } => {
                 let is_due = |record: &Record| {
@@ -116,13 +116,14 @@ impl Doorman {
         Ok((disk, copy))
     }
 
+    /// Returns the guest that the forwarding host vouches for, if its voucher is valid.
     async fn check_forwarder(
         &self,
         disk: &Disk,
         peer: Option<&Identity>,
         voucher: Option<&Voucher>,
-    ) -> Result<(), Answer> {
-        let Some(Identity { name: host, .. }) = peer else { return Ok(()) };
+    ) -> Result<Option<Identity>, Answer> {
+        let Some(Identity { name: host, .. }) = peer else { return Ok(None) };
         let guest = voucher.map(|voucher| self.host.context.security.vouched_for(voucher));
         let is_allowed = |record: &Record| {
             matches!(&guest, Some(Ok(guest)) if may_open(Some(guest), &record.name))
@@ -130,7 +131,7 @@ impl Doorman {
         };
         let record = self.record(disk, is_allowed).await?;
         if is_allowed(&record) {
-            return Ok(());
+            return Ok(guest.and_then(Result::ok));
         }
         let refusal = no_part(host, &record.name);
         Err(Answer::Forbidden(match guest {

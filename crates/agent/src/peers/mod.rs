@@ -28,8 +28,8 @@ pub(crate) async fn serve(listener: Listener, host: Arc<Host>) {
                     Some((connection, Grant::Stream { copy, record, epoch, history })) => {
                         copy::take_stream(copy, &record, epoch, history, connection).await
                     }
-                    Some((connection, Grant::Forward { copy, session, attempt })) => {
-                        sessions.forward(connection, copy, session, attempt).await
+                    Some((connection, Grant::Forward { copy, session, attempt, guest })) => {
+                        sessions.forward(connection, copy, session, attempt, guest).await
                     }
                     Some((connection, Grant::Fetch { copy, epoch })) => {
                         copy::lend_point(copy, epoch, connection).await

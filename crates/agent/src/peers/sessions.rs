@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_ownership::CopyId;
-use tidewater_transport::{Connection, on_own_thread};
+use tidewater_transport::{Connection, Identity, on_own_thread};
 use tokio_util::sync::CancellationToken;
 
 use crate::copy::{Copy, Tenure};
@@ -49,6 +49,7 @@ impl Sessions {
         copy: Arc<Copy>,
         session: Session,
         number: u64,
+        guest: Option<Identity>,
     ) -> io::Result<()> {
         let requester = session.requester;
         let key = (copy.id(), session);
@@ -65,7 +66,14 @@ impl Sessions {
         };
         let Some(turn) = stop.run_until_cancelled(turn.lock()).await else { return Ok(()) };
         let pacer = Pacer::new(&copy.context, &key.1.through, overhead(&connection));
-        let revoked = copy.context.security.revoked(connection.peer());
+        let host_revoked = copy.context.security.revoked(connection.peer());
+        let guest_revoked = copy.context.security.revoked(guest.as_ref());
+        let revoked = async {
+            tokio::select! {
+                () = host_revoked => {}
+                () = guest_revoked => {}
+            }
+        };
         let size_bytes = copy.volume.size_bytes();
         let device = PacedReads::new(OwnCopy::new(copy, requester), pacer);
         let served = on_own_thread("forwarded", connection, async move |mut connection| {

@@ -5,12 +5,14 @@ mod evacuations;
 mod hosts;
 mod monitoring;
 mod moves;
+mod revocations;
 
 pub use disks::*;
 pub use evacuations::*;
 pub use hosts::*;
 pub use monitoring::*;
 pub use moves::*;
+pub use revocations::*;
 
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};

@@ -17,6 +17,42 @@ pub(super) async fn run<Term: Future<Output = ()>>(
 ) {
     // A controller stands only once it could serve orders.
     let _ = controller.mirrored.subscribe().wait_for(Option::is_some).await;
+    loop {
+        // A revoked controller can serve nobody, so it must not keep the others from leading.
+        tokio::select! {
+            biased;
+            () = until_own_certificate(controller, Certificate::Revoked) => {}
+            () = stand_for_election(controller, &lead) => {}
+        }
+        tracing::error!(
+            "this controller's certificate is revoked, so it will neither serve nor lead. Issue a \
+             new one into its --tls directory"
+        );
+        set_leading(controller, false);
+        until_own_certificate(controller, Certificate::Valid).await;
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Certificate {
+    Valid,
+    Revoked,
+}
+
+/// This polls, because a renewal is noticed only by looking at the files.
+async fn until_own_certificate(controller: &Controller, wanted: Certificate) {
+    let security = &controller.security;
+    let is_revoked = || security.identity().is_some_and(|own| security.is_revoked(&own));
+    while is_revoked() != (wanted == Certificate::Revoked) {
+        sleep(LOOK_INTERVAL).await;
+    }
+}
+
+/// Never ends. Dropping it withdraws this controller from the election.
+async fn stand_for_election<Term: Future<Output = ()>>(
+    controller: &Controller,
+    lead: impl Fn() -> Term,
+) {
     let campaign = controller.store.registry.campaign(&controller.address);
     loop {
         tokio::select! {

@@ -3,10 +3,8 @@
 use std::time::Duration;
 
 use tidewater_registry::{Changes, Watch};
-use tidewater_transport::{Revocation, Role};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::clock;
 use crate::controller::Controller;
 use crate::failure::Answer;
 use crate::store::{Catalog, News};
@@ -88,11 +86,8 @@ fn apply(controller: &Controller, changes: Changes) {
 }
 
 fn revoke(controller: &Controller, catalog: &Catalog) {
-    controller.security.set_revoked(catalog.revocations.values().map(|it| Revocation {
-        role: Role::Host,
-        name: it.name.clone(),
-        revoked_at: clock::from_unix_seconds(it.at_unix_seconds),
-    }));
+    let revocations = catalog.revocations.values();
+    controller.security.set_revoked(revocations.map(|entry| (&entry.value).into()));
 }
 
 /// A watch on a store that was put back in time just stays silent, so this has to ask.

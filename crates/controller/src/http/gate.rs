@@ -11,7 +11,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use tidewater_api::wire::{REQUEST_ID_HEADER, RETRY_HEADER, base_url};
-use tidewater_transport::Role;
+use tidewater_transport::{Identity, Role};
 use tokio::time::{Instant, timeout};
 
 use super::access::{self, Venue};
@@ -22,6 +22,8 @@ use crate::failure::{Answer, Failure};
 
 /// `ROLE NAME` of whoever a controller passes a request on for. Only controllers are believed.
 const CALLER_HEADER: &str = "tidewater-caller";
+/// `SERIAL ISSUED_AT` of that caller's certificate, so that the leader can tell if it is revoked.
+const CERTIFICATE_HEADER: &str = "tidewater-caller-certificate";
 /// Marks the answer of a controller that was taken for the leader, and is not.
 const NOT_LEADER: StatusCode = StatusCode::MISDIRECTED_REQUEST;
 const BODY_BYTES_MAX: usize = 512 << 10;
@@ -85,6 +87,7 @@ pub(super) async fn admit(
         }
     }
 
+    refuse_if_revoked(&controller, &parts, &caller).await?;
     parts.extensions.insert(caller);
     // Soft state is dropped with the office, so an answer counts only if the term outlasts it.
     let leads = venue != Venue::Here && *leader.borrow_and_update() == Leader::This;
@@ -101,6 +104,32 @@ pub(super) async fn admit(
     }
 }
 
+/// The handshake is not enough. It may have come before this controller had read the registry, or
+/// have been made with another controller that has fallen behind.
+async fn refuse_if_revoked(controller: &Controller, parts: &Parts, caller: &Caller) -> Answer<()> {
+    let Some(certificate) = &caller.certificate else { return Ok(()) };
+    // The health check and the metrics must answer while the registry is out of reach.
+    if parts.uri.path().starts_with("/v1/") {
+        controller.reach(Default::default()).await?;
+    }
+    if controller.security.is_revoked(certificate) {
+        return Err(Failure::forbidden(format!("the certificate of {certificate} is revoked")));
+    }
+    Ok(())
+}
+
+/// The certificate of the caller that another controller passes a request on for. A controller of
+/// an earlier version does not send it.
+fn forwarded_certificate(headers: &HeaderMap, role: Role, name: &str) -> Option<Identity> {
+    let (serial, issued_at) = header(headers, CERTIFICATE_HEADER)?.split_once(' ')?;
+    Some(Identity {
+        role,
+        name: name.to_owned(),
+        issued_at: issued_at.parse().ok()?,
+        serial: serial.parse().ok()?,
+    })
+}
+
 fn header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
     headers.get(name)?.to_str().ok()
 }
@@ -112,13 +141,18 @@ fn authorize(parts: &Parts) -> Answer<Caller> {
     if !method.is_safe() && parts.headers.contains_key(ORIGIN) {
         return Err(Failure::forbidden("a web page may change nothing. Use the command line"));
     }
+    let mut certificate = peer.cloned();
     let name = match peer {
         None => "anyone".to_owned(),
         Some(peer) => {
             let passed_on =
                 header(&parts.headers, CALLER_HEADER).filter(|_| peer.role == Role::Controller);
             let (role, name) = match passed_on.and_then(|caller| caller.split_once(' ')) {
-                Some((role, name)) => (role.parse().map_err(Failure::invalid)?, name),
+                Some((role, name)) => {
+                    let role = role.parse().map_err(Failure::invalid)?;
+                    certificate = forwarded_certificate(&parts.headers, role, name);
+                    (role, name)
+                }
                 None => (peer.role, peer.name.as_str()),
             };
             if !access::allows(role, name, method, path) {
@@ -137,7 +171,12 @@ fn authorize(parts: &Parts) -> Answer<Caller> {
         // Passing a request on may take more than one try.
         None => uuid::Uuid::new_v4(),
     };
-    Ok(Caller { name, request: Some(request), is_retry: parts.headers.contains_key(RETRY_HEADER) })
+    Ok(Caller {
+        name,
+        request: Some(request),
+        is_retry: parts.headers.contains_key(RETRY_HEADER),
+        certificate,
+    })
 }
 
 /// `None` if the leader gave no answer.
@@ -156,6 +195,9 @@ async fn forward(
         .header(REQUEST_ID_HEADER, caller.request?.to_string());
     if let Some(content_type) = parts.headers.get(CONTENT_TYPE) {
         request = request.header(CONTENT_TYPE, content_type);
+    }
+    if let Some(Identity { serial, issued_at, .. }) = &caller.certificate {
+        request = request.header(CERTIFICATE_HEADER, format!("{serial} {issued_at}"));
     }
     if caller.is_retry {
         request = request.header(RETRY_HEADER, "1");

@@ -1,15 +1,12 @@
-//! Showing, cordoning and revoking hosts.
+//! Showing and cordoning hosts.
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use tidewater_api::agent::Revocation;
 use tidewater_api::{Host, HostFilter, Page, Paging};
 use tidewater_ownership::HostName;
-use tidewater_transport::Role;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared, after, page};
-use crate::clock;
 use crate::controller::{Caller, Controller};
 use crate::failure::Failure;
 use crate::store::HostEntry;
@@ -19,7 +16,6 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(list_hosts))
         .routes(routes!(cordon_host))
         .routes(routes!(uncordon_host))
-        .routes(routes!(revoke_host))
 }
 
 /// Hosts, by name.
@@ -87,25 +83,4 @@ async fn set_cordon(
         Ok((edit, cluster.host(host, &changed)))
     });
     decision.await.map(Json)
-}
-
-/// Voids every certificate that was issued to a host until now.
-#[utoipa::path(post, path = "/v1/hosts/{host}/revoke", tag = "hosts", params(("host" = String, Path)),
-    responses((status = OK)))]
-async fn revoke_host(
-    State(controller): Shared,
-    Extension(caller): Extension<Caller>,
-    Path(host): Path<HostName>,
-) -> Reply<()> {
-    // The time is kept in whole seconds. So it is rounded up, to cover all that was issued before
-    // the request, and waited for, to cover nothing that is issued after the answer.
-    let decision = controller.decide(&caller, |cluster| {
-        let at_unix_seconds = clock::unix_seconds() + 1;
-        let revocation =
-            Revocation { role: Role::Host.to_string(), name: host.to_string(), at_unix_seconds };
-        Ok((cluster.edit().put(&host, &revocation).note(format!("{host} is revoked")), ()))
-    });
-    decision.await?;
-    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-    Ok(Json(()))
 }

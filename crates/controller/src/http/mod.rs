@@ -21,6 +21,7 @@ mod recovery;
 mod removal;
 mod reply;
 mod resizing;
+mod revocations;
 mod server;
 mod standbys;
 mod swaps;
@@ -57,6 +58,7 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
         .merge(hosts::routes())
         .merge(removal::routes())
         .merge(racks::routes())
+        .merge(revocations::routes())
         .merge(disks::routes())
         .merge(force_start::routes())
         .merge(creation::routes())

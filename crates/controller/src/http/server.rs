@@ -37,20 +37,31 @@ pub(super) async fn serve(listener: TcpListener, router: Router, security: Secur
         let _ = rustix::net::sockopt::set_tcp_user_timeout(&connection, UNREAD_TIMEOUT_MILLIS);
         let (router, security, lobby) = (router.clone(), security.clone(), lobby.clone());
         connections.spawn(async move {
-            let origin = connection.origin();
-            match lobby.admit(origin, security.accept(connection)).await {
-                // A guest will only be refused, so it never gets a place that an agent may need.
-                Ok(connection) if connection.peer().is_some_and(|it| it.role == Role::Guest) => {
-                    let refusal = async {
-                        converse(connection, router, &security).await;
-                        Ok(())
-                    };
-                    let _ = lobby.admit(origin, refusal).await;
-                }
-                Ok(connection) => converse(connection, router, &security).await,
-                Err(error) => tracing::debug!(%error, "a client failed its handshake"),
+            // Clients such as the command line know of no revocations, so a controller itself
+            // closes the connections on which it has shown a certificate that is revoked.
+            let own_revocation = security.revoked(security.identity().as_ref());
+            tokio::select! {
+                biased;
+                () = own_revocation => {}
+                () = attend(connection, router, &security, &lobby) => {}
             }
         });
+    }
+}
+
+async fn attend(connection: Connection, router: Router, security: &Security, lobby: &Lobby) {
+    let origin = connection.origin();
+    match lobby.admit(origin, security.accept(connection)).await {
+        // A guest will only be refused, so it never gets a place that an agent may need.
+        Ok(connection) if connection.peer().is_some_and(|it| it.role == Role::Guest) => {
+            let refusal = async {
+                converse(connection, router, security).await;
+                Ok(())
+            };
+            let _ = lobby.admit(origin, refusal).await;
+        }
+        Ok(connection) => converse(connection, router, security).await,
+        Err(error) => tracing::debug!(%error, "a client failed its handshake"),
     }
 }
 

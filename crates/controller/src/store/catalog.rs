@@ -5,7 +5,8 @@ use std::hash::Hash;
 use std::str::FromStr;
 
 use jiff::Timestamp;
-use tidewater_api::agent::{RegistryMark, Revocation};
+use tidewater_api::Revocation;
+use tidewater_api::agent::RegistryMark;
 use tidewater_ownership::{
     CopyId, DiskId, DiskName, Epoch, Holder, HostName, MoveId, Origin, Record, Retired, Role,
 };
@@ -27,7 +28,7 @@ pub(crate) struct Catalog {
     pub hosts: BTreeMap<HostName, Versioned<HostEntry>>,
     pub racks: BTreeMap<String, Versioned<RackEntry>>,
     pub witnesses: BTreeMap<HostName, Versioned<WitnessEntry>>,
-    pub revocations: BTreeMap<HostName, Versioned<Revocation>>,
+    pub revocations: BTreeMap<String, Versioned<Revocation>>,
     pub requests: BTreeMap<uuid::Uuid, Versioned<RequestEntry>>,
     pub heard: BTreeMap<HostName, Versioned<Heard>>,
     pub index: Index,

@@ -7,8 +7,8 @@ use std::ops::Deref;
 use jiff::Timestamp;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidewater_api::agent::{CopyReport, Registration, RegistryMark, Revocation};
-use tidewater_api::{EvacuationState, Problem};
+use tidewater_api::agent::{CopyReport, Registration, RegistryMark};
+use tidewater_api::{EvacuationState, Problem, Revocation};
 use tidewater_ownership::{
     CopyId, DiskId, DiskName, Epoch, HostName, Move, MoveId, Position, Record, Tally,
 };
@@ -45,7 +45,7 @@ entries! {
     "host" / HostName => HostEntry,
     "rack" / str => RackEntry,
     "witness" / HostName => WitnessEntry,
-    "revoked" / HostName => Revocation,
+    "revoked" / str => Revocation,
     "request" / uuid::Uuid => RequestEntry,
     "generation" / str => Generation,
     "heard" / HostName => Heard,

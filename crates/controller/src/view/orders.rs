@@ -42,7 +42,7 @@ impl Cluster {
         let grant = orders.rack_grant.as_ref();
         grant.map(|grant| (grant.bytes_per_second, &grant.other_racks)).hash(&mut hasher);
         orders.errands.iter().for_each(|(id, _)| id.hash(&mut hasher));
-        orders.revoked.iter().for_each(|it| (&it.name, it.at_unix_seconds).hash(&mut hasher));
+        orders.revoked.hash(&mut hasher);
         orders.token = hasher.finish();
         orders
     }

@@ -87,8 +87,12 @@ async fn a_revoked_guest_is_cut_off_and_stays_out() {
     let client = Client::connect(&server.uri("db"), &guest).await.unwrap();
     assert_usable(&client, 512).await;
 
-    let revocation =
-        Revocation { role: Role::Guest, name: "db".into(), revoked_at: Timestamp::now() };
+    let revocation = Revocation {
+        role: Role::Guest,
+        name: "db".into(),
+        issued_until: Some(Timestamp::now()),
+        serials: [].into(),
+    };
     server.security.set_revoked([revocation]);
     until("the disconnection", async || !client.is_connected()).await;
     assert_eq!(client.execute(Request::Flush).await, Err(ClientError::Disconnected));

@@ -22,7 +22,7 @@ pub(crate) enum HostCommand {
     Uncordon { host: HostName },
     /// Forget a host that is gone for good, and write off the disks that only it had
     Remove { host: HostName },
-    /// Refuse every certificate issued to a host until now
+    /// Refuse every certificate issued to a host until now. For other roles, see `tls revoke`
     Revoke { host: HostName },
 }
 

@@ -9,6 +9,7 @@ mod hosts;
 mod manual;
 mod moves;
 mod registry;
+mod revocation;
 mod tls;
 mod values;
 

@@ -8,7 +8,10 @@ use serde_json::json;
 use tidewater_api::units::parse_duration;
 use tidewater_transport::{Role, authority};
 
+use super::revocation::RevokeArguments;
+use crate::access::Access;
 use crate::output::Output;
+use crate::present::ListedCertificate;
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum TlsCommand {
@@ -37,10 +40,19 @@ pub(crate) enum TlsCommand {
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
     },
+    /// List the certificates that an authority has issued
+    List {
+        #[arg(value_name = "CA_DIR")]
+        authority: PathBuf,
+    },
+    /// Have the cluster refuse certificates of any role, and close the connections that use them
+    Revoke(RevokeArguments),
+    /// List what the cluster has revoked
+    Revoked,
 }
 
 impl TlsCommand {
-    pub(crate) fn run(self, output: &Output) -> anyhow::Result<()> {
+    pub(crate) async fn run(self, access: &Access, output: &Output) -> anyhow::Result<()> {
         match self {
             Self::Init { authority } => {
                 authority::init(&authority)?;
@@ -54,6 +66,12 @@ impl TlsCommand {
                 let text = format!("Issued to {role} {name}, in {}.", out.display());
                 output.answer(&json!({ "role": role, "name": name, "directory": out }), text)
             }
+            Self::List { authority } => {
+                let issued = authority::issued(&authority)?.into_iter();
+                output.show(&issued.map(ListedCertificate::from).collect::<Vec<_>>())
+            }
+            Self::Revoke(arguments) => arguments.run(access, output).await,
+            Self::Revoked => output.show(&access.client()?.revocations().await?),
         }
     }
 }

@@ -1,11 +1,13 @@
 //! What people see of each of the API's types.
 
 mod attachment;
+mod certificates;
 mod disks;
 mod hosts;
 mod layout;
 mod monitoring;
 mod moves;
 
+pub(crate) use certificates::ListedCertificate;
 pub(crate) use layout::table;
 pub(crate) use moves::{evacuation_left, move_note};

@@ -6,6 +6,7 @@ mod guests;
 mod hosts;
 mod operators;
 mod reports;
+mod revocation;
 mod rogue;
 
 use std::fmt::Debug;

@@ -1,0 +1,56 @@
+//! Revoking certificates.
+
+use std::collections::BTreeSet;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use tidewater_transport::{Role, Serial};
+use utoipa::ToSchema;
+
+/// A request to revoke certificates of one role and name.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Revoke {
+    /// `controller`, `host`, `operator`, `viewer` or `guest`.
+    #[schema(value_type = String)]
+    pub role: Role,
+    pub name: String,
+    /// The serial numbers of certificates to revoke, in hexadecimal.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub serials: BTreeSet<Serial>,
+    /// Also revokes every other certificate that was issued to this role and name until now.
+    #[serde(default)]
+    pub every_certificate: bool,
+    /// Without this or a serial number, the name must be one that the cluster knows: a host, a
+    /// disk for a guest, or a name that was revoked before.
+    #[serde(default)]
+    pub allow_unknown_name: bool,
+}
+
+/// The revoked certificates of one role and name. The registry stores this, and agents are sent it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct Revocation {
+    #[schema(value_type = String)]
+    pub role: Role,
+    pub name: String,
+    /// Every certificate that was issued until this time is revoked. It is 0 if only the
+    /// certificates in `serials` are.
+    pub at_unix_seconds: u64,
+    /// The serial numbers of certificates that are revoked whenever they were issued.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub serials: BTreeSet<Serial>,
+}
+
+impl From<&Revocation> for tidewater_transport::Revocation {
+    fn from(stored: &Revocation) -> Self {
+        let seconds = i64::try_from(stored.at_unix_seconds).unwrap_or(i64::MAX);
+        let until = Timestamp::from_second(seconds).unwrap_or(Timestamp::MAX);
+        Self {
+            role: stored.role,
+            name: stored.name.clone(),
+            issued_until: (seconds > 0).then_some(until),
+            serials: stored.serials.clone(),
+        }
+    }
+}

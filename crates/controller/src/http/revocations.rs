@@ -1,0 +1,191 @@
+//! Revoking certificates, and listing what has been revoked.
+
+use std::time::Duration;
+
+use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
+use tidewater_api::{Page, Paging, Revocation, Revoke};
+use tidewater_ownership::{DiskName, HostName};
+use tidewater_transport::{Identity, Role};
+use utoipa_axum::routes;
+
+use super::reply::{Reply, Routes, Shared, after, page};
+use crate::clock;
+use crate::controller::{Caller, Controller};
+use crate::failure::{Answer, Failure};
+use crate::store::{Catalog, Edit};
+use crate::view::Cluster;
+
+/// X.509 allows a common name 64 characters, and a disk's name may be longer than that.
+const NAME_BYTES_MAX: usize = 256;
+/// Every host is sent every revocation. This is more than two years of daily certificates.
+const SERIALS_PER_NAME_MAX: usize = 1024;
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(list_revocations, revoke)).routes(routes!(revoke_host))
+}
+
+/// The revoked certificates, with one entry for each role and name.
+#[utoipa::path(get, path = "/v1/revocations", tag = "certificates", params(Paging),
+    responses((status = OK, body = Page<Revocation>)))]
+async fn list_revocations(
+    State(controller): Shared,
+    Query(paging): Query<Paging>,
+) -> Reply<Page<Revocation>> {
+    let range = after(&paging, |cursor| Some(cursor.to_owned()))?;
+    let revocations = controller.read_current(|cluster| {
+        let entries = cluster.catalog.revocations.range(range);
+        let revocations = entries.map(|(_, entry)| entry.value.clone());
+        Ok(page(&paging, revocations, |revocation| entry_id(revocation.role, &revocation.name)))
+    });
+    revocations.await.map(Json)
+}
+
+/// Revokes certificates of any role. Controllers and agents close the connections that use them.
+#[utoipa::path(post, path = "/v1/revocations", tag = "certificates",
+    responses((status = OK, body = Revocation)))]
+async fn revoke(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Json(request): Json<Revoke>,
+) -> Reply<Revocation> {
+    commit(&controller, &caller, &request).await.map(Json)
+}
+
+/// Revokes every certificate that was issued to a host until now.
+#[utoipa::path(post, path = "/v1/hosts/{host}/revoke", tag = "hosts", params(("host" = String, Path)),
+    responses((status = OK)))]
+async fn revoke_host(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(host): Path<HostName>,
+) -> Reply<()> {
+    let request = Revoke {
+        role: Role::Host,
+        name: host.to_string(),
+        serials: Default::default(),
+        every_certificate: true,
+        allow_unknown_name: false,
+    };
+    commit(&controller, &caller, &request).await?;
+    Ok(Json(()))
+}
+
+async fn commit(controller: &Controller, caller: &Caller, request: &Revoke) -> Answer<Revocation> {
+    if request.name.is_empty() || request.name.len() > NAME_BYTES_MAX {
+        return Err(Failure::invalid(format!("give a name of 1 to {NAME_BYTES_MAX} bytes")));
+    }
+    if request.serials.is_empty() && !request.every_certificate {
+        return Err(Failure::invalid("give serial numbers, or ask for every certificate"));
+    }
+    let leader = controller.security.identity();
+    // The time is kept in whole seconds. It is rounded up, to cover all that was issued before the
+    // request, and then waited for, to cover nothing that is issued after the answer.
+    let decision = controller.decide(caller, |cluster| {
+        let next_second = clock::unix_seconds() + 1;
+        decide(cluster, request, next_second, caller.certificate.as_ref(), leader.as_ref())
+    });
+    let revocation = decision.await?;
+    if request.every_certificate {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    Ok(revocation)
+}
+
+/// Adds `request` to what is already revoked under its role and name. Nothing is ever taken away.
+///
+/// The certificates of the caller and of the leading controller cannot be revoked. After any
+/// revocation there is therefore an operator who can reach the cluster, and a controller to answer.
+fn decide(
+    cluster: &Cluster,
+    request: &Revoke,
+    now_unix_seconds: u64,
+    caller: Option<&Identity>,
+    leader: Option<&Identity>,
+) -> Answer<(Edit, Revocation)> {
+    let Revoke { role, name, .. } = request;
+    let id = entry_id(*role, name);
+    let earlier = cluster.catalog.revocations.get(&id);
+    let is_vouched_for = request.allow_unknown_name || !request.serials.is_empty();
+    let is_in_use = [caller, leader].into_iter().flatten().any(|known| known.is(*role, name));
+    if !is_vouched_for && !is_in_use && earlier.is_none() && !knows(&cluster.catalog, *role, name) {
+        return Err(Failure::not_found(format!(
+            "the cluster knows of no {role} {name}, so nothing was revoked. `tidewater tls list \
+             CA_DIR` shows what was issued, and `tidewater tls revoke --help` how to revoke it"
+        )));
+    }
+
+    let mut revocation = earlier.map_or_else(
+        || Revocation {
+            role: *role,
+            name: name.clone(),
+            at_unix_seconds: 0,
+            serials: Default::default(),
+        },
+        |entry| entry.value.clone(),
+    );
+    revocation.serials.extend(request.serials.iter().cloned());
+    if request.every_certificate {
+        revocation.at_unix_seconds = revocation.at_unix_seconds.max(now_unix_seconds);
+    }
+    if revocation.serials.len() > SERIALS_PER_NAME_MAX {
+        return Err(Failure::conflict(format!(
+            "at most {SERIALS_PER_NAME_MAX} serial numbers can be revoked for {role} {name}. Revoke \
+             it by its role and name alone"
+        )));
+    }
+    for (holder, whose) in
+        [(caller, "that this command uses"), (leader, "of the leading controller")]
+    {
+        if holder.is_some_and(|holder| covers(&revocation, holder)) {
+            return Err(Failure::conflict(format!(
+                "that would revoke the certificate {whose}, and could lock everyone out. Replace \
+                 that certificate first, and then revoke the old one with --certificate or --serial"
+            )));
+        }
+    }
+
+    let mut edit = cluster.edit().replace(id.as_str(), earlier, &revocation);
+    if let Some(caller) = caller {
+        // Of two operators who revoke each other at the same moment, only one may succeed.
+        let caller_id = entry_id(caller.role, &caller.name);
+        let about_caller = cluster.catalog.revocations.get(&caller_id);
+        if about_caller.is_some_and(|entry| covers(entry, caller)) {
+            return Err(Failure::forbidden(format!("the certificate of {caller} is revoked")));
+        }
+        edit = edit.expect(caller_id.as_str(), about_caller);
+    }
+    let note = match request.every_certificate {
+        true => format!("every certificate of {role} {name} is revoked"),
+        false => {
+            let serials: Vec<_> = request.serials.iter().map(ToString::to_string).collect();
+            format!("these certificates of {role} {name} are revoked: {}", serials.join(", "))
+        }
+    };
+    Ok((edit.note(note), revocation))
+}
+
+fn covers(revocation: &Revocation, identity: &Identity) -> bool {
+    tidewater_transport::Revocation::from(revocation).covers(identity)
+}
+
+/// Whether the registry has, or has had, something that a certificate of this name would be for.
+fn knows(catalog: &Catalog, role: Role, name: &str) -> bool {
+    match role {
+        Role::Host => name.parse::<HostName>().is_ok_and(|host| {
+            // A host that was removed still has an entry in `heard`.
+            catalog.hosts.contains_key(&host) || catalog.heard.contains_key(&host)
+        }),
+        Role::Guest => name.parse::<DiskName>().is_ok_and(|disk| catalog.names.contains_key(&disk)),
+        Role::Controller | Role::Operator | Role::Viewer => false,
+    }
+}
+
+/// The id of a revocation in the registry. A host's id is its bare name, as it was when only hosts
+/// could be revoked. No host's name has a colon, so the two forms cannot collide.
+fn entry_id(role: Role, name: &str) -> String {
+    match role {
+        Role::Host if name.parse::<HostName>().is_ok() => name.to_owned(),
+        _ => format!("{role}:{name}"),
+    }
+}

@@ -1,0 +1,269 @@
+//! Revoking the certificates of every role.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+use tidewater_acceptance::Connection;
+use tidewater_rig::{Cluster, PATIENCE, Run, Store, built_binary, wait_for, wait_until};
+use tidewater_transport::{Role, Security, authority};
+use tokio::io::AsyncReadExt;
+
+use super::rogue::{Rogue, speak};
+use super::{refused, reissue, showing, tenant, under_tls};
+use crate::stage::{Stage, play, three_hosts, words};
+
+fn authority_of(cluster: &Cluster) -> Result<PathBuf> {
+    Ok(cluster.issue("operator", "rig")?.with_file_name("ca"))
+}
+
+/// Issues one more certificate to a name, into a new directory.
+fn issue_another(cluster: &Cluster, role: Role, name: &str) -> Result<PathBuf> {
+    let out = cluster.sandbox().path(&format!("tls-{}", fastrand::u64(..)));
+    let validity = authority::DEFAULT_VALIDITY;
+    authority::issue(&authority_of(cluster)?, role, name, &[], validity, &out)?;
+    Ok(out)
+}
+
+fn revoke_file(path: &Path) -> String {
+    format!("tls revoke --certificate {}", path.display())
+}
+
+/// Waits until `host` refuses the guest's certificate in `directory`.
+fn wait_for_refusal(cluster: &Cluster, host: &str, directory: &Path) -> Result<()> {
+    let uri = showing(directory, &cluster.node(host).follow_uri("db"));
+    wait_for(&format!("{host} to refuse it"), PATIENCE, || {
+        refused(Connection::open(&uri), "CertificateRevoked")
+    })
+}
+
+#[test]
+fn revoking_something_that_does_not_exist_is_an_error() -> Result<()> {
+    under_tls(|cluster| {
+        let authority = authority_of(cluster)?.display().to_string();
+        let olga = cluster.cli().with_identity(&cluster.issue("operator", "olga")?);
+        let strangers = cluster.sandbox().path("strangers");
+        authority::init(&strangers)?;
+        let validity = authority::DEFAULT_VALIDITY;
+        authority::issue(&strangers, Role::Operator, "olga", &[], validity, &strangers)?;
+
+        for line in [
+            "host revoke birhc".to_owned(),
+            "host revoke olga".to_owned(),
+            "tls revoke --role guest --name db".to_owned(),
+            format!("tls revoke --role operator --name olag --authority {authority}"),
+            format!("tls revoke --role viewer --name olga --authority {authority}"),
+            format!("tls revoke --serial 0badc0de --authority {authority}"),
+            revoke_file(&strangers),
+        ] {
+            cluster.refusal(&line)?;
+        }
+        assert_eq!(cluster.operate("tls revoked")?, Value::Array(Vec::new()));
+
+        // The authority has no record of a certificate that other software issued.
+        cluster.operate("tls revoke --role operator --name olga --force")?;
+        refused(olga.hosts(), "revoked")
+    })
+}
+
+#[test]
+fn a_revoked_operator_or_viewer_is_cut_off_and_stays_out_after_a_restart() -> Result<()> {
+    under_tls(|cluster| {
+        let authority = authority_of(cluster)?.display().to_string();
+        for role in ["operator", "viewer"] {
+            let olga = cluster.cli().with_identity(&cluster.issue(role, "olga")?);
+            let open = Rogue::new(cluster, role, "olga")?.api;
+            speak(async {
+                open.status().await?;
+                cluster.operate(&format!(
+                    "tls revoke --role {role} --name olga --authority {authority}"
+                ))?;
+                refused(open.status().await, "revoked")
+            })?;
+
+            cluster.node("controller-0").restart()?;
+            cluster.wait_until_up()?;
+            refused(olga.hosts(), "revoked")?;
+            reissue(cluster, role, "olga", "")?;
+            olga.hosts()?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn a_revoked_guest_is_cut_off_and_stays_out_of_an_agent_that_restarts_alone() -> Result<()> {
+    under_tls(|cluster| {
+        let (guest, uri) = tenant(cluster, "db", "ash")?;
+        let certificates = cluster.issue("guest", "db")?;
+        let forwarded = showing(&certificates, &cluster.node("birch").follow_uri("db"));
+        let connections = [Connection::open(&uri)?, Connection::open(&forwarded)?];
+
+        cluster.operate("tls revoke --role guest --name db")?;
+        for connection in connections {
+            wait_until("the connection to end", PATIENCE, || Ok(connection.read(0, 512).is_err()))?;
+        }
+        let ash = cluster.node("ash");
+        wait_until("ash to store the revocation", PATIENCE, || {
+            Ok(ash.data_dir().join("revocations.json").exists())
+        })?;
+        cluster.node("controller-0").kill();
+        ash.restart()?;
+        wait_for_refusal(cluster, "ash", &certificates)?;
+
+        cluster.node("controller-0").start()?;
+        reissue(cluster, "guest", "db", "")?;
+        wait_for("the new certificate to work", PATIENCE, || guest.verify(&uri))
+    })
+}
+
+#[test]
+fn one_certificate_is_revoked_by_its_file_or_its_serial_and_its_namesakes_are_not() -> Result<()> {
+    under_tls(|cluster| {
+        let (_, uri) = tenant(cluster, "db", "ash")?;
+        let kept = Connection::open(&uri)?;
+        let by_file = issue_another(cluster, Role::Guest, "db")?;
+        let by_serial = issue_another(cluster, Role::Guest, "db")?;
+        let authority = authority_of(cluster)?;
+        let mut list = Command::new(built_binary()?);
+        let listed = list.args(words("tls list --json")).arg(&authority).run()?;
+        let listed: Vec<Value> = serde_json::from_str(&listed)?;
+        let newest = listed.iter().rfind(|entry| entry["role"] == "guest");
+        let serial = newest.and_then(|entry| entry["serial"].as_str()).context("none is listed")?;
+
+        cluster.operate(&revoke_file(&by_file.join("client-cert.pem")))?;
+        cluster.operate(&format!(
+            "tls revoke --serial {serial} --authority {}",
+            authority.display()
+        ))?;
+        wait_for_refusal(cluster, "ash", &by_file)?;
+        wait_for_refusal(cluster, "ash", &by_serial)?;
+        kept.read(0, 512).map(drop)
+    })
+}
+
+#[test]
+fn the_owner_ends_a_session_that_a_host_forwards_for_a_revoked_guest() -> Result<()> {
+    under_tls(|cluster| {
+        tenant(cluster, "db", "ash")?;
+        let cedar = Rogue::new(cluster, "host", "cedar")?;
+        speak(async {
+            let record = cedar.record("db").await?;
+            let voucher = cedar.meet(&Security::load(cluster.issue("guest", "db")?)?).await?;
+            let session = cedar.forward(&record, Some(voucher.clone())).await;
+            let mut session = session.map_err(anyhow::Error::msg)?;
+
+            cluster.operate("tls revoke --role guest --name db")?;
+            ensure!(session.read_u8().await.is_err(), "the session should have ended");
+            refused(cedar.forward(&record, Some(voucher)).await, "Revoked")
+        })
+    })
+}
+
+#[test]
+fn a_host_stops_forwarding_to_a_revoked_owner_until_it_has_a_new_certificate() -> Result<()> {
+    under_tls(|cluster| {
+        tenant(cluster, "db", "ash")?;
+        let birch = cluster.node("birch");
+        let uri = showing(&cluster.issue("guest", "db")?, &birch.follow_uri("db"));
+        let guest = Connection::open(&uri)?;
+        guest.write(0, &[7; 512])?;
+
+        cluster.operate("host revoke ash")?;
+        wait_until("birch to drop the owner", PATIENCE, || {
+            Ok(birch.log()?.contains("the owner's certificate was revoked"))
+        })?;
+        reissue(cluster, "host", "ash", "")?;
+        assert_eq!(guest.read(0, 512)?, [7; 512][..]);
+        Ok(())
+    })
+}
+
+#[test]
+fn no_operator_can_revoke_the_certificate_that_it_uses_through_any_controller() -> Result<()> {
+    let builder = three_hosts()?.tls(true).store(Store::Etcd { members: 1 }).controllers(2);
+    play(builder, |cluster| {
+        let old = cluster.issue("operator", "olga")?;
+        for controller in ["controller-0", "controller-1"] {
+            let address = cluster.node(controller).listen_address();
+            let olga = cluster.cli().through(address).with_identity(&old);
+            for line in ["tls revoke --role operator --name olga --force", &revoke_file(&old)] {
+                refused(olga.run(&words(line)), "could lock everyone out")?;
+            }
+        }
+
+        let new = cluster.cli().with_identity(&issue_another(cluster, Role::Operator, "olga")?);
+        new.run(&words(&revoke_file(&old)))?;
+        refused(cluster.cli().with_identity(&old).hosts(), "revoked")?;
+        Ok(new.hosts().map(drop)?)
+    })
+}
+
+#[test]
+fn a_controllers_certificate_is_replaced_and_revoked_while_it_leads() -> Result<()> {
+    under_tls(|cluster| {
+        let current = cluster.issue("controller", "controller-0")?;
+        refused(cluster.operate(&revoke_file(&current)), "the leading controller")?;
+
+        let stolen = cluster.sandbox().path("stolen");
+        Command::new("cp").arg("-r").args([&current, &stolen]).run()?;
+        let thief = cluster.cli().with_identity(&stolen);
+        thief.hosts()?;
+        reissue(cluster, "controller", "controller-0", "")?;
+        cluster.operate(&revoke_file(&stolen))?;
+        refused(thief.hosts(), "revoked")?;
+        // The agents' connections had shown them the old certificate, so they connect again.
+        tenant(cluster, "db", "ash").map(drop)
+    })
+}
+
+#[test]
+fn a_revoked_controller_neither_serves_nor_leads_until_it_has_a_new_certificate() -> Result<()> {
+    let builder = three_hosts()?.tls(true).store(Store::Etcd { members: 1 }).controllers(2);
+    play(builder, |cluster| {
+        let first = cluster.node("controller-0");
+        let second = cluster.node("controller-1");
+        second.kill();
+        tenant(cluster, "db", "ash")?;
+        let authority = authority_of(cluster)?.display().to_string();
+        let revoke = "tls revoke --role controller --name controller-1 --authority";
+        cluster.operate(&format!("{revoke} {authority}"))?;
+
+        first.kill();
+        second.start()?;
+        wait_until("the second controller to withdraw", PATIENCE, || {
+            Ok(second.log()?.contains("this controller's certificate is revoked"))
+        })?;
+        let mut health = Command::new("curl");
+        health.current_dir(cluster.issue("viewer", "vera")?);
+        health.args(words("--noproxy * --cacert ca-cert.pem"));
+        health.args(words("--cert client-cert.pem --key client-key.pem"));
+        refused(health.arg(format!("https://{}/healthz", second.listen_address())).run(), "")?;
+
+        reissue(
+            cluster,
+            "controller",
+            "controller-1",
+            &format!("--address {}", second.listen_address().ip()),
+        )?;
+        cluster.wait_until_up()?;
+        health.run().map(drop)
+    })
+}
+
+#[test]
+fn a_revocation_by_name_covers_a_certificate_that_the_authority_has_no_record_of() -> Result<()> {
+    under_tls(|cluster| {
+        let authority = authority_of(cluster)?;
+        let unlisted = issue_another(cluster, Role::Operator, "olga")?;
+        fs::remove_dir_all(authority.join("issued"))?;
+        let listed = issue_another(cluster, Role::Operator, "olga")?;
+
+        let revoke = "tls revoke --role operator --name olga --authority";
+        cluster.operate(&format!("{revoke} {}", authority.display()))?;
+        refused(cluster.cli().with_identity(&listed).hosts(), "revoked")?;
+        refused(cluster.cli().with_identity(&unlisted).hosts(), "revoked")
+    })
+}
