@@ -184,7 +184,8 @@ pub enum KeepReason {
     DeletedWhileAway,
     /// It won an epoch that a restored registry gave to another copy as well.
     Diverged,
-    /// It is a replica that has got further than the owner, which was rolled back.
+    /// It is a replica that has got further than a rolled-back owner, or was dropped before the
+    /// owner could rule that out.
     AheadOfOwner,
 }
 

@@ -263,3 +263,18 @@ fn a_kept_copy_outlasts_every_change_but_an_operators_discard() {
     let discarded = apply(deleted, Change::DiscardKept { copy: BIRCH });
     assert_eq!(discarded.role(BIRCH), Some(Role::Discarded));
 }
+
+#[test]
+fn only_an_epoch_that_was_given_out_twice_marks_a_copy_as_diverged() {
+    const GENERATION: u64 = 7;
+    let mut record = after(&[start_move(FIRST, BIRCH), commit(BIRCH, 1)]);
+    let has_diverged = |record: &Record, won| record.has_diverged(CEDAR, Epoch(won), GENERATION);
+    assert!(!has_diverged(&record, 1), "a predecessor");
+    assert!(has_diverged(&record, 2), "a second winner of the owner's epoch");
+    assert!(!has_diverged(&record, 5), "a successor");
+
+    record.resume(GENERATION);
+    assert!(!has_diverged(&record, 5), "nothing has been given out since the restore");
+    let record = record.apply(&claim(BIRCH, 2, false), 0).unwrap().record;
+    assert!(has_diverged(&record, 5), "epoch 3 has been given out on both branches");
+}

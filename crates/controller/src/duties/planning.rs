@@ -79,6 +79,10 @@ fn carry_out(cluster: &Cluster, as_of: Revision, edit: Edit, decision: &Decision
     let outdated = || Failure::conflict("it has just changed, and is being planned again");
     let record = cluster.catalog.disks.get(&decision.disk);
     let record = record.filter(|record| record.version <= as_of).ok_or_else(outdated)?;
+    // Replacing the replica that an owner waits for would end that wait without an operator's word.
+    if let Some(wait) = cluster.reported_wait(record) {
+        return Err(Failure::conflict(format!("its owner waits {wait}")));
+    }
     let evacuation =
         cluster.catalog.evacuation_of(&record.owner.host).filter(|it| it.version <= as_of);
     let mut changes = Vec::new();

@@ -137,6 +137,10 @@ fn why_promotion_fails(cluster: &Cluster, record: &Record, job: &Move) -> Option
 }
 
 fn why_fail(cluster: &Cluster, record: &Record, job: &Move) -> Option<String> {
+    // Without its destination the owner would stop waiting, and only an operator may decide that.
+    if cluster.reported_wait(record).is_some() {
+        return None;
+    }
     let seconds = job.give_up_seconds;
     if cluster.silent_seconds(record, job) < seconds.max(1) as f64 {
         return None;

@@ -21,7 +21,7 @@ pub(super) fn explain(reason: KeepReason) -> &'static str {
         KeepReason::HostRemoved => "its host was removed while it may have had the newest data",
         KeepReason::DeletedWhileAway => "the disk was deleted while its host was down",
         KeepReason::Diverged => "it served the disk without the knowledge of the restored registry",
-        KeepReason::AheadOfOwner => "it is newer than the owner's copy, which was rolled back",
+        KeepReason::AheadOfOwner => "the owner's copy may have been rolled back to an older state",
     }
 }
 
@@ -33,6 +33,18 @@ impl Cluster {
         self.is_owner_lost(record)
             || state == Some(CopyState::Stale)
             || self.owner_wait(record).is_some()
+    }
+
+    /// The changes that keep each replica which `after` no longer has, if the owner is waiting to
+    /// learn whether that replica is newer.
+    pub(super) fn keep_awaited_replicas(&self, before: &Record, after: &Record) -> Vec<Change> {
+        let Some(wait) = self.reported_wait(before) else { return Vec::new() };
+        let dropped = before.replicas().filter(|replica| {
+            wait.hosts.contains(&replica.host)
+                && after.replicas().all(|remaining| remaining != *replica)
+                && after.keep_reason(replica.copy).is_none()
+        });
+        dropped.map(|replica| keep(replica, before.epoch, KeepReason::AheadOfOwner)).collect()
     }
 
     /// The changes that delete a disk. An operator who deletes a disk on a dead host has given it

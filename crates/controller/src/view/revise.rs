@@ -72,6 +72,8 @@ impl Cluster {
         let apply = |record: Record, change| record.apply(change, 0).map(|applied| applied.record);
         let after = changes.iter().try_fold(record.value.clone(), apply).map_err(refuse)?;
 
+        changes.extend(self.keep_awaited_replicas(record, &after));
+
         let is_new = |(holder, role): &(&Holder, Role)| {
             matches!(role, Role::Incoming | Role::Standby)
                 && record.role(holder.copy).is_none()

@@ -6,6 +6,8 @@ use crate::agent::{ALLOCATED_BYTES, PAUSE_MICROS};
 use crate::cluster::{Cluster, assert_refused, move_to, name, until};
 
 on_both_registries! {
+    a_destination_that_its_owner_waits_for_outlasts_the_give_up_time_and_an_abort,
+    a_stale_copy_is_no_seed_while_the_owners_copy_is_unusable,
     a_move_to_a_host_that_is_removed_fails_only_when_it_gives_up,
     a_held_move_waits_in_ready_and_its_tally_outlives_the_leader,
     an_abort_and_a_handoff_never_both_win,
@@ -272,4 +274,39 @@ async fn a_move_to_a_host_that_is_removed_fails_only_when_it_gives_up(mut cluste
     for disk in ["db", "log"] {
         until(async || (cluster.record(disk).await.copies().count() == 1).then_some(())).await;
     }
+}
+
+async fn a_destination_that_its_owner_waits_for_outlasts_the_give_up_time_and_an_abort(
+    cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    cluster.create("log", "ash").await;
+    let mut ids = Vec::new();
+    for disk in ["db", "log"] {
+        let held = StartMove { hold: true, ..move_to(disk, "birch") };
+        ids.push(cluster.client.start_move(&held).await.unwrap().id);
+    }
+    let record = cluster.record("db").await;
+    cluster.agents["ash"].script(move |report| {
+        report.moves.iter_mut().for_each(|job| job.peer_silent_seconds = 1e6);
+        let owner = report.copies.iter_mut().find(|copy| copy.disk == record.id).unwrap();
+        owner.waiting = Some(OwnerWait { hosts: vec![name("birch")], reason: String::new() });
+    });
+    cluster.move_until(ids[1], MoveState::Failed).await;
+
+    let destination = cluster.record("db").await.moving.expect("it has not failed").to.copy;
+    cluster.client.abort_move(ids[0]).await.unwrap();
+    assert!(cluster.record("db").await.keep_reason(destination).is_some());
+}
+
+async fn a_stale_copy_is_no_seed_while_the_owners_copy_is_unusable(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let stale = cluster.record("db").await.owner.copy;
+    cluster.relocate("db", "birch").await;
+    cluster.agents["birch"].script(|report| report.copies[0].state = agent::CopyState::Quarantined);
+    until(async || cluster.alert(AlertKind::CopyQuarantined).await).await;
+
+    let request = AddStandby { to: Some(name("ash")), sync: false };
+    cluster.client.add_standby(&name("db"), &request).await.unwrap();
+    assert_eq!(cluster.record("db").await.role(stale), Some(tidewater_ownership::Role::Retired));
 }

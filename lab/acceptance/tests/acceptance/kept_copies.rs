@@ -147,7 +147,8 @@ fn a_damaged_standby_keeps_its_image_while_no_owner_can_send_it_again() -> Resul
         assert_eq!(first_byte, [7]);
 
         cluster.node("ash").start()?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        // The standby serves a point only once the owner has seeded it again.
+        assert_eq!(read_mark(cluster, "db", "birch")?, 7);
         cluster.operate("disk verify db").map(drop)
     })
 }
