@@ -45,6 +45,7 @@ Times on a shared machine with 32 cores:
 | build the root | 22 s | 21 s | once |
 | build `cargo-deb` | 32 s | 110 s | once |
 | package, boot two containers, install, move and kill ten times | 20 s | not measured | each run |
+| the same, confined to two cores | 18 s | not measured | each run |
 
 ## Wrong guesses
 
@@ -55,5 +56,5 @@ Times on a shared machine with 32 cores:
 
 ## Not tested
 
-Only a machine with hybrid cgroups has run the containers; the code for a machine with only cgroup v2 has not run. Upgrading and removing the
-package are not tested.
+The containers ran with hybrid cgroups, and once with only cgroup v2 mounted, but never on a machine whose own init is systemd.
+Upgrading and removing the package are not tested.

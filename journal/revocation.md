@@ -56,4 +56,4 @@ whoever has the authority can issue a replacement first.
 - etcd knows nothing of these revocations, so a revoked controller's key can still write to it.
 - Every host is sent every revocation, at about 100 bytes each, and none is ever dropped. A cluster that revoked each departing tenant's
   certificate would need entries that expire, and orders that carry only the changes.
-- No test has a dishonest controller that keeps its connections open, so the agent's reconnection is tested only beside an honest one.
+- An agent that talks only to a thief with a controller's key never hears that the key was revoked.

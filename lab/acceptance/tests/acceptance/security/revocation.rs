@@ -7,9 +7,12 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tidewater_acceptance::Connection;
+use tidewater_api::Revocation;
+use tidewater_api::agent::Orders;
 use tidewater_rig::{Cluster, PATIENCE, Run, Store, built_binary, wait_for, wait_until};
 use tidewater_transport::{Role, Security, authority};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
 
 use super::rogue::{Rogue, speak};
 use super::{refused, reissue, showing, tenant, under_tls};
@@ -265,5 +268,53 @@ fn a_revocation_by_name_covers_a_certificate_that_the_authority_has_no_record_of
         cluster.operate(&format!("{revoke} {}", authority.display()))?;
         refused(cluster.cli().with_identity(&listed).hosts(), "revoked")?;
         refused(cluster.cli().with_identity(&unlisted).hosts(), "revoked")
+    })
+}
+
+/// Reads the head of one HTTP request. It returns `None` if the connection ends first.
+async fn request_head(connection: &mut tidewater_transport::Connection) -> Option<String> {
+    let mut head = Vec::new();
+    while !head.ends_with(b"\r\n\r\n") {
+        head.push(connection.read_u8().await.ok()?);
+    }
+    Some(String::from_utf8_lossy(&head).into_owned())
+}
+
+#[test]
+fn an_agent_asks_a_revoked_controller_for_no_more_orders_on_an_open_connection() -> Result<()> {
+    under_tls(|cluster| {
+        let thief = Security::load(cluster.issue("controller", "stolen")?)?;
+        let revocation = Revocation {
+            role: Role::Controller,
+            name: "stolen".into(),
+            at_unix_seconds: 0,
+            serials: [thief.identity().context("no identity")?.serial].into(),
+        };
+        let orders = Orders { revoked: vec![revocation], ..Orders::default() };
+        let orders = serde_json::to_string(&orders)?;
+        let controller = cluster.node("controller-0");
+        controller.kill();
+
+        // Unlike a real controller, the thief keeps the connection open after it is revoked.
+        speak(async {
+            let listener = TcpListener::bind(controller.listen_address()).await?;
+            let mut connection = loop {
+                let Ok(mut connection) = thief.accept(listener.accept().await?.0.into()).await
+                else {
+                    continue;
+                };
+                if request_head(&mut connection).await.is_some_and(|head| head.contains("/orders"))
+                {
+                    break connection;
+                }
+            };
+            let head = format!("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", orders.len());
+            connection.write_all((head + &orders).as_bytes()).await?;
+            connection.flush().await?;
+            // A report that was already on its way may still use the connection.
+            let next = request_head(&mut connection).await.unwrap_or_default();
+            ensure!(!next.contains("/orders"), "the agent asked again: {next}");
+            Ok(())
+        })
     })
 }
