@@ -49,6 +49,9 @@ pub(super) async fn check(copy: &Arc<Copy>, briefing: &Briefing) -> Finding {
         files: copy.volume.file_evidence(),
         was_monitored: briefing.is_owner_monitored,
     };
+    if evidence.files == FileEvidence::Replaced {
+        tracing::warn!("this copy's files have been replaced since it last served");
+    }
     let mut news = copy.news.subscribe();
     let record_changed = news.wait_for(|newest| {
         newest.as_ref().is_none_or(|newest| {

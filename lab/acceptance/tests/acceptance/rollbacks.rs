@@ -169,6 +169,53 @@ fn a_standby_that_is_ahead_of_a_force_started_disk_is_kept_even_after_a_move() -
 }
 
 #[test]
+fn a_copy_that_is_put_back_without_its_intent_log_does_not_pass_for_newer() -> Result<()> {
+    story(|cluster| {
+        let ash = cluster.node("ash");
+        create_disk(cluster)?;
+        add_standby(cluster, "")?;
+        let directory = cluster.image("db", "ash")?.with_file_name("");
+        let old = copy_owners_directory(cluster)?;
+        write_unwitnessed_and_stop(cluster)?;
+        ash.roll_back(&old)?;
+        Command::new("sh").args(["-c", "rm intents.*"]).current_dir(directory).run()?;
+        cluster.node("birch").start()?;
+        start_all_but_birch(cluster)?;
+        alert(cluster, "copy_quarantined")?;
+        assert_eq!(read(cluster, "birch", "db")?, NEW);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_standby_refuses_an_owner_that_went_back_several_epochs_with_the_registry() -> Result<()> {
+    story(|cluster| {
+        let (ash, controller) = (cluster.node("ash"), cluster.node("controller-0"));
+        create_disk(cluster)?;
+        add_standby(cluster, "")?;
+        controller.kill();
+        let (old_registry, old_owner) = (controller.snapshot()?, copy_owners_directory(cluster)?);
+        controller.start()?;
+        for _ in 0..3 {
+            ash.restart()?;
+            write_and_flush(cluster, "ash", OLD)?;
+        }
+        write_unwitnessed_and_stop(cluster)?;
+        controller.roll_back(&old_registry)?;
+        ash.roll_back(&old_owner)?;
+        start_all_but_birch(cluster)?;
+        ensure_owner_waits_for_birch(cluster)?;
+        cluster.operate("disk force-start db")?;
+        write_and_flush(cluster, "ash", 3)?;
+
+        cluster.node("birch").start()?;
+        alert(cluster, "copy_quarantined")?;
+        assert_eq!(read(cluster, "birch", "db")?, NEW);
+        Ok(())
+    })
+}
+
+#[test]
 fn an_owner_whose_process_alone_died_serves_without_its_standby_or_any_witness() -> Result<()> {
     story(|cluster| {
         create_disk(cluster)?;
@@ -213,6 +260,26 @@ fn after_a_power_cut_an_owner_waits_for_a_dead_peer_only_if_no_controller_saw_it
     })
 }
 
+#[test]
+fn after_a_power_cut_that_a_controller_saw_an_owner_carries_on_without_its_sync_standby()
+-> Result<()> {
+    story_on_devices(|cluster| {
+        create_disk(cluster)?;
+        add_standby(cluster, "--sync")?;
+        write_and_flush(cluster, "ash", NEW)?;
+        cluster.node("ash").cut_power(PowerLoss::Total)?;
+        cluster.node("birch").kill();
+        cluster.node("ash").start()?;
+        assert_eq!(read(cluster, "ash", "db")?, NEW);
+        write_and_flush(cluster, "ash", 3)?;
+
+        cluster.node("birch").start()?;
+        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        assert_eq!(read(cluster, "birch", "db")?, 3);
+        Ok(())
+    })
+}
+
 /// Reverts the owner's device to a moment between a write and its flush.
 fn lose_a_flushed_write(cluster: &Cluster) -> Result<()> {
     let ash = cluster.node("ash");
@@ -225,6 +292,8 @@ fn lose_a_flushed_write(cluster: &Cluster) -> Result<()> {
         anyhow::Ok(std::fs::File::open(&state_file)?.sync_data()?)
     };
     let guest = connect(cluster, "ash", "db")?;
+    // The first raise may be left over from an earlier write.
+    await_raise(&|| write(&guest, NEW))?;
     await_raise(&|| write(&guest, NEW))?;
     let before_flush = ash.snapshot_device()?;
     await_raise(&|| guest.execute(Request::Flush).map(drop))?;
