@@ -37,3 +37,5 @@ One file for each key decision: the problem, the options with their numbers, and
 | [clocks](clocks.md) | lag without a wall clock, and what else a wrong clock can do |
 | [monitoring](monitoring.md) | lost standbys, waiting moves, final figures, dry runs and unknown names |
 | [revocation](revocation.md) | revoking any certificate, and knowing that it exists |
+| [rollback](rollback.md) | when a starting owner waits; how a replica recognizes an owner that was rolled back; a flush moves the position |
+| [checkpoint-numbers](checkpoint-numbers.md) | no number names two checkpoints, even after a peer's rollback |
