@@ -86,7 +86,7 @@ standing still once the gate has drained.
   sync standby, which cannot tell it from a power cut before the flush.
 - A rollback of a disk with no replica, if the controllers lost their memory with it. Replaced files are logged, but served: otherwise
   moving every data directory during a planned shutdown would leave every disk waiting for an operator.
-- A move's destination that stays away until its move has failed is abandoned without having been compared.
+- A move's destination that stays away until its move has failed, while the owner is down or serving, is abandoned without having been compared.
 - A reverted device whose intent log is also damaged. Such a copy jumps ahead in sequence, as it always did, so as not to be
   accused. Files that were replaced no longer get that jump.
 
