@@ -146,10 +146,6 @@ fn why_fail(cluster: &Cluster, record: &Record, job: &Move) -> Option<String> {
         return None;
     }
     let (from, to) = (&record.owner.host, &job.to.host);
-    // Failing the move would end the owner's wait, and that must not rest on a clock.
-    if cluster.reported_wait(record).is_some_and(|wait| wait.hosts.contains(to)) {
-        return None;
-    }
     let error = cluster.move_report(record, job).and_then(|report| report.error.as_ref());
     let cause = error.map(|error| format!(" ({error})")).unwrap_or_default();
     Some(format!("gave up after {seconds} s without contact between {from} and {to}{cause}"))

@@ -18,7 +18,6 @@ on_both_registries! {
     an_ending_that_no_keeper_was_heard_for_is_flagged_and_its_figures_stand,
     a_move_needs_a_destination_with_room,
     a_move_without_its_peer_fails_after_its_time,
-    a_move_is_not_given_up_while_its_source_waits_to_hear_from_the_destination,
     a_stale_copy_seeds_the_trip_back_or_a_recovery_and_expires,
     a_capped_rack_grants_its_uplink_to_those_who_send,
 }
@@ -205,24 +204,6 @@ async fn a_move_without_its_peer_fails_after_its_time(mut cluster: Cluster) {
         );
         assert_eq!(cluster.client.disk(&started.disk).await.unwrap().owner, started.from);
     }
-}
-
-async fn a_move_is_not_given_up_while_its_source_waits_to_hear_from_the_destination(
-    mut cluster: Cluster,
-) {
-    cluster.create("db", "ash").await;
-    cluster.create("log", "ash").await;
-    let awaited = cluster.client.start_move(&held("db", "birch")).await.unwrap();
-    cluster.move_until(awaited.id, MoveState::Ready).await;
-    cluster.agent("ash").script(|report| {
-        report.moves.iter_mut().for_each(|job| job.peer_silent_seconds = 600.0);
-        let wait = OwnerWait { hosts: vec![name("birch")], reason: "of a test".to_owned() };
-        report.copies.iter_mut().for_each(|copy| copy.waiting = Some(wait.clone()));
-    });
-    until(async || cluster.alert(AlertKind::OwnerWaiting).await).await;
-    let other = cluster.client.start_move(&held("log", "beech")).await.unwrap();
-    cluster.move_until(other.id, MoveState::Failed).await;
-    assert!(cluster.record("db").await.moving.is_some());
 }
 
 async fn a_stale_copy_seeds_the_trip_back_or_a_recovery_and_expires(mut cluster: Cluster) {
