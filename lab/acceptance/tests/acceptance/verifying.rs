@@ -70,7 +70,10 @@ fn a_guest_stops_waiting_for_a_sync_standby_that_answers_but_cannot_catch_up() -
             Ok(!owner.is_stall_pending("claim-before-read"))
         })?;
 
+        let count_ended_streams = || anyhow::Ok(owner.log()?.matches("the stream ended").count());
+        let ended_before = count_ended_streams()?;
         Connection::open(&owner.copy_uri("db"))?.write(0, &[7; 4096])?;
+        ensure!(count_ended_streams()? == ended_before, "the guest waited until the stream broke");
         ensure!(cluster.cli().disk("db")?.epoch > epoch, "the owner went on without a new epoch");
         owner.kill();
         wait_until("ash to be down", PATIENCE, || Ok(!cluster.cli().hosts()?[0].up))?;
