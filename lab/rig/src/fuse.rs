@@ -96,7 +96,11 @@ impl Server {
         loop {
             let request = match self.kernel.read(&mut buffer) {
                 Ok(length) => &buffer[..length],
-                Err(error) if error.raw_os_error() == Some(libc::ENODEV) => return Ok(()),
+                Err(error)
+                    if matches!(error.raw_os_error(), Some(libc::ENODEV | libc::ECONNABORTED)) =>
+                {
+                    return Ok(());
+                }
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 Err(error) => return Err(error),
             };

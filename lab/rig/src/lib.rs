@@ -32,6 +32,7 @@ mod network;
 mod node;
 mod place;
 mod process;
+mod registry;
 mod sandbox;
 mod security;
 mod threads;

@@ -1,6 +1,6 @@
 //! Guests: the honest ones, and rogues that try every copy.
 
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, thread::Scope, time::Duration};
 
 use fastrand::Rng;
 
@@ -9,20 +9,46 @@ use crate::{
     sector::ISLAND_SECTORS,
     session::{self, Session},
     stage::{Stage, Subject, sleep_ms},
+    watcher,
 };
 
 /// Long enough to sit out any one fault, so that connections do survive them.
 const PATIENCE: Duration = Duration::from_secs(20);
 
-pub(crate) struct Guest<'a> {
-    pub(crate) stage: &'a Stage<'a>,
-    pub(crate) subject: &'a Subject,
-    pub(crate) random: Rng,
+/// Starts everything that connects to one disk. Each ends once the disk is retired.
+/// A new kind of guest is added here, and its check in `check::check`.
+pub(crate) fn start_all<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    stage: &'scope Stage<'scope>,
+    subject: &'scope Subject,
+    random: &mut Rng,
+) {
+    let mut roles: Vec<fn(Guest<'scope>)> =
+        vec![Guest::follow, Guest::follow, Guest::chase_the_owner];
+    if random.u8(..3) == 0 {
+        roles.push(Guest::keep_a_deep_queue);
+    }
+    for role in roles {
+        let guest = Guest { stage, subject, random: random.fork() };
+        scope.spawn(move || role(guest));
+    }
+    for host in stage.hosts.keys() {
+        let guest = Guest { stage, subject, random: random.fork() };
+        scope.spawn(|| guest.go_rogue(host));
+    }
+    let watcher_random = random.fork();
+    scope.spawn(|| watcher::watch(stage, subject, watcher_random));
+}
+
+struct Guest<'a> {
+    stage: &'a Stage<'a>,
+    subject: &'a Subject,
+    random: Rng,
 }
 
 impl Guest<'_> {
     /// Uses `follow/` through any host, and stays for as long as the connection does, or nearly.
-    pub(crate) fn follow(mut self) {
+    fn follow(mut self) {
         while self.subject.is_in_use() {
             let host = self.stage.any_host(&mut self.random);
             self.attach((host, Export::Follow), 2000);
@@ -30,17 +56,15 @@ impl Guest<'_> {
     }
 
     /// Uses the own copy of whichever host was last seen as the owner, until that refuses.
-    pub(crate) fn chase_the_owner(mut self) {
+    fn chase_the_owner(mut self) {
         while self.subject.is_in_use() {
-            let owner = self.stage.record(&self.subject.name, |history| {
-                history.views.last().map(|view| view.value.owner.clone())
-            });
+            let owner = self.stage.last_view(&self.subject.name).map(|view| view.owner);
             self.attach((&owner.unwrap_or_default(), Export::Copy), 500);
         }
     }
 
     /// Writes to and reads from one host's copy whatever its role, mostly on an old connection.
-    pub(crate) fn go_rogue(mut self, host: &str) {
+    fn go_rogue(mut self, host: &str) {
         while self.subject.is_in_use() {
             sleep_ms(self.random.u64(50..400));
             let opened = Session::open(self.stage, self.subject, (host, Export::Copy), PATIENCE);
@@ -56,6 +80,39 @@ impl Guest<'_> {
                 sleep_ms(self.random.u64(10..150));
             }
         }
+    }
+
+    /// Sends hundreds of requests at a time through `follow/`, and sometimes dies before the answers.
+    fn keep_a_deep_queue(mut self) {
+        while self.subject.is_in_use() {
+            sleep_ms(self.random.u64(10..100));
+            let to = (self.stage.any_host(&mut self.random), Export::Follow);
+            let Ok(mut session) = Session::open(self.stage, self.subject, to, PATIENCE) else {
+                continue;
+            };
+            // Long rests keep the record small, and leave what was written there to be read.
+            while self.subject.is_in_use() && !session.is_broken() {
+                sleep_ms(self.random.u64(..2500));
+                let actions = self.deep_batch();
+                if self.random.u8(..4) == 0 {
+                    let _busy = self.subject.quiet.read();
+                    session.send_and_die(actions);
+                    break;
+                }
+                self.submit(&mut session, actions);
+            }
+        }
+    }
+
+    /// It has no reads, whose data would block the server while the guest is still sending. It
+    /// has no trims either, since one that is never answered would excuse zeroes for ever after.
+    fn deep_batch(&mut self) -> Vec<Action> {
+        let depth = self.random.u32(200..600);
+        let action = |_| match self.random.u8(..100) {
+            0 => Action::Flush,
+            dice => session::write(self.subject, self.sectors(), dice < 5),
+        };
+        (0..depth).map(action).collect()
     }
 
     fn attach(&mut self, to: (&str, Export), batches_max: u32) {

@@ -1,7 +1,12 @@
 //! The record of a run: all that the checker is told.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
+use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 use tidewater_rig::{Disk, Move};
 
@@ -50,6 +55,13 @@ pub struct History {
     pub disks: BTreeMap<String, DiskHistory>,
 }
 
+impl History {
+    /// Each time from the loss of the registry until the hosts had corrected its replacement.
+    pub fn restores(&self) -> impl Iterator<Item = Span> {
+        self.faults.iter().filter(|fault| fault.kind.replaces_registry()).map(|fault| fault.span)
+    }
+}
+
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Fault {
     pub span: Span,
@@ -61,22 +73,88 @@ pub struct Fault {
     pub detail: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize)]
+/// What went wrong. The methods say all that a fault excuses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize, ValueEnum)]
+#[value(rename_all = "verbatim")]
 pub enum FaultKind {
+    /// `kill -9`.
     Kill,
+    /// The whole process is stopped.
     Pause,
+    /// Packets are dropped, in one direction or both.
     Partition,
-    /// Of an agent: the one fault that may lose unflushed writes.
+    /// Of an agent.
     PowerCut,
     /// Of a controller or an etcd member, which hold no writes.
     RegistryPowerCut,
+    /// An agent's data directory is emptied.
     Emptied,
+    /// An agent's data directory goes back to a time when the agent was down.
     RolledBack,
+    /// An agent loses power, and boots from a snapshot of its device that was taken while it ran.
+    DeviceRolledBack,
+    /// The registry is restored from a backup. This lasts until the hosts have corrected it.
+    RegistryRestored,
+    /// The same, with an empty registry.
+    RegistryLost,
+    /// One thread of a process is stopped.
+    ThreadStall,
+    /// An agent's device takes long over each read.
+    SlowReads,
+    /// An agent's device takes long over each write, or each flush.
+    SlowSyncs,
+    /// Reads of an agent's files fail.
+    FailingReads,
+    /// An agent's files can't be written back, so their syncs fail.
+    FailingSyncs,
+    /// Every write or flush of an agent's device fails, until its power is cut.
+    FailingDevice,
+    /// An agent's file system has no free space.
+    FullFileSystem,
+    /// The wall clock of an agent or a controller jumps by minutes.
+    ClockJump,
 }
 
 impl FaultKind {
+    /// Every kind of fault.
+    pub fn all() -> BTreeSet<Self> {
+        Self::value_variants().iter().copied().collect()
+    }
+
+    /// Whether the disks that its node owns may be unavailable afterwards.
     pub fn destroys_storage(self) -> bool {
-        matches!(self, Self::Emptied | Self::RolledBack)
+        matches!(self, Self::Emptied | Self::RolledBack | Self::DeviceRolledBack)
+    }
+
+    /// Whether writes that are unflushed while it lasts may be lost. No fault may lose others.
+    pub fn may_lose_unflushed_writes(self) -> bool {
+        matches!(
+            self,
+            Self::PowerCut | Self::DeviceRolledBack | Self::FailingSyncs | Self::FailingDevice
+        )
+    }
+
+    /// Whether controllers' answers may be stale while it lasts, and moves may be forgotten.
+    pub fn replaces_registry(self) -> bool {
+        matches!(self, Self::RegistryRestored | Self::RegistryLost)
+    }
+
+    /// Whether its node does nothing at all while it lasts.
+    pub fn silences_node(self) -> bool {
+        matches!(self, Self::Kill | Self::Pause | Self::PowerCut) || self.destroys_storage()
+    }
+
+    /// Whether making it takes a device that the rig serves itself.
+    pub fn needs_faulty_device(self) -> bool {
+        matches!(
+            self,
+            Self::SlowReads
+                | Self::SlowSyncs
+                | Self::FailingReads
+                | Self::FailingSyncs
+                | Self::FailingDevice
+                | Self::DeviceRolledBack
+        )
     }
 }
 
@@ -96,6 +174,8 @@ pub struct Seen<T> {
 
 #[derive(Debug, Default, Deserialize, Serialize)]
 pub struct DiskHistory {
+    #[serde(default)]
+    pub size_bytes: u64,
     pub connections: Vec<Connection>,
     pub commands: Vec<Command>,
     pub views: Vec<Seen<Disk>>,

@@ -7,6 +7,7 @@ use clap::{Args, Parser};
 use tidewater_rig::built_binary;
 use tidewater_torture::{
     check::{Counts, check},
+    history::FaultKind,
     outside::Outside,
     run::{Plan, Registry, Report, Saved, run},
 };
@@ -29,6 +30,18 @@ enum Command {
         /// Where to keep the nodes' devices, and the logs. Many clusters need a fast one.
         #[arg(long, value_name = "DIR", default_value_os_t = env::temp_dir())]
         under: PathBuf,
+        /// Make only these kinds of fault. The summary counts each as `faults:KIND`.
+        #[arg(long, value_delimiter = ',', value_name = "KIND", ignore_case = true)]
+        faults: Vec<FaultKind>,
+        /// Make none of these kinds of fault.
+        #[arg(
+            long,
+            value_delimiter = ',',
+            value_name = "KIND",
+            ignore_case = true,
+            hide_possible_values = true
+        )]
+        except: Vec<FaultKind>,
         /// Points for agents to crash at, in a binary with debug assertions.
         #[arg(long, value_delimiter = ',', value_name = "NAME")]
         crash_at: Vec<String>,
@@ -71,18 +84,26 @@ impl Load {
 
 fn main() -> Result<ExitCode> {
     let report = match Command::parse() {
-        Command::Run { load, clusters, registry, tls, under, crash_at, until } => run(&Plan {
-            binary: load.binary()?,
-            seed: load.seed,
-            clusters,
-            registries: registry,
-            tls,
-            under,
-            disks: load.disks,
-            crash_points: crash_at,
-            duration: Duration::from_secs(load.duration),
-            targets: until,
-        })?,
+        Command::Run { load, clusters, registry, tls, under, faults, except, crash_at, until } => {
+            run(&Plan {
+                binary: load.binary()?,
+                seed: load.seed,
+                clusters,
+                registries: registry,
+                tls,
+                under,
+                disks: load.disks,
+                faults: FaultKind::all()
+                    .into_iter()
+                    .filter(|kind| {
+                        (faults.is_empty() || faults.contains(kind)) && !except.contains(kind)
+                    })
+                    .collect(),
+                crash_points: crash_at,
+                duration: Duration::from_secs(load.duration),
+                targets: until,
+            })?
+        }
         Command::Outside { load, outside } => outside.run(
             load.binary()?,
             load.seed,

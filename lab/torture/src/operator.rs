@@ -1,6 +1,11 @@
 //! An operator who keeps one disk busy with random commands, and proves that it recovers.
 
-use std::{collections::HashSet, sync::atomic::Ordering, thread, time::Duration};
+use std::{
+    collections::HashSet,
+    sync::{Arc, atomic::Ordering},
+    thread,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
@@ -9,51 +14,48 @@ use tidewater_rig::{
 };
 
 use crate::{
-    guest::Guest,
+    guest,
     history::{Action, Command, Export, Order, Outcome, RECOVERY, Recovery, Seen, Time},
     nbd,
     sector::{Layout, SMALLEST_DISK_BYTES},
     session::{self, Session},
     stage::{Aim, Phase, Stage, Subject, sleep_ms},
-    watcher,
 };
 
 const PATIENCE: Duration = Duration::from_secs(5);
+
+/// The sizes of disks. The largest is the size that Tidewater is meant for.
+const SIZES: [u64; 4] = [SMALLEST_DISK_BYTES, 64 << 20, 1 << 30, 2 << 40];
 
 /// Creates a disk and works on it until it is deleted, then the next, until the run is over.
 pub(crate) fn operate(stage: &Stage, prefix: &str, mut random: Rng) -> Result<()> {
     let mut recovered_since = None;
     for number in 0.. {
-        if stage.phase() == Phase::Over {
+        let (phase, turn) = stage.await_turn();
+        if phase == Phase::Over {
             break;
         }
-        let size_bytes = SMALLEST_DISK_BYTES << (4 * random.u32(..3));
+        let size_bytes = SIZES[random.usize(..SIZES.len())];
         let layout = Layout { size_bytes, salt: random.u64(..) };
-        let subject = subject(stage, format!("{prefix}-{number}"), layout)?;
+        let subject = Arc::new(subject(stage, format!("{prefix}-{number}"), layout)?);
         let host = stage.any_host(&mut random);
         uncordon(stage, host);
         if stage.ask(|cli| cli.disk_create(&subject.name, size_bytes, host)).value.is_err() {
             sleep_ms(300);
             continue;
         }
-        stage.record(&subject.name, |_| ());
+        stage.record(&subject.name, |history| history.size_bytes = size_bytes);
+        stage.subjects.lock().push(Arc::clone(&subject));
+        drop(turn);
         let mut operator = Operator { stage, subject: &subject, random: random.fork() };
         thread::scope(|scope| {
-            let mut guest = || Guest { stage, subject: &subject, random: random.fork() };
-            for role in [Guest::follow, Guest::follow, Guest::chase_the_owner] {
-                let guest = guest();
-                scope.spawn(move || role(guest));
-            }
-            for host in stage.hosts.keys() {
-                let guest = guest();
-                scope.spawn(|| guest.go_rogue(host));
-            }
-            let watcher_random = random.fork();
-            scope.spawn(|| watcher::watch(stage, &subject, watcher_random));
+            guest::start_all(scope, stage, &subject, &mut random);
             operator.work(&mut recovered_since);
             subject.retired.store(true, Ordering::Relaxed);
         });
+        let _turn = stage.await_turn();
         operator.wind_up();
+        stage.subjects.lock().retain(|other| other.name != subject.name);
     }
     Ok(())
 }
@@ -79,7 +81,8 @@ impl Operator<'_> {
     /// Returns when the disk should be deleted.
     fn work(&mut self, recovered_since: &mut Option<Time>) {
         loop {
-            match self.stage.phase() {
+            let (phase, _turn) = self.stage.await_turn();
+            match phase {
                 Phase::Over => return,
                 Phase::Recovering { since, destroyed } if *recovered_since != Some(since) => {
                     *recovered_since = Some(since);
@@ -173,7 +176,9 @@ impl Operator<'_> {
             (MoveState::Ready, 20..40) => self.complete_at_rest(id),
             (MoveState::Ready, _) => {
                 let to = job.to.context("a ready move has a destination")?;
-                self.stage.offer(Aim::Handoff { from: job.from, to });
+                // A stall is aimed with the paths of the copies, so those must be current.
+                self.stage.view(&job.disk)?;
+                self.stage.offer(Aim::Handoff { disk: job.disk, from: job.from, to });
                 self.complete(id)
             }
             _ => Ok(()),
@@ -211,7 +216,7 @@ impl Operator<'_> {
             let record = session.take_record();
             self.stage.record(&view.name, |history| history.connections.push(record));
         }
-        self.run(&["disk", "delete", &new.name, "--force"])
+        self.delete(&new.name)
     }
 
     /// Reads the whole disk from its owner.
@@ -269,13 +274,26 @@ impl Operator<'_> {
             let _ = self.order(Order::Abort(id.clone()), |cli| cli.move_abort(&id));
         }
         let _ = self.run(&["standby", "remove", &self.subject.name]);
-        let _ = self.run(&["disk", "delete", &self.subject.name]);
+        let _ = self.delete(&self.subject.name);
     }
 
+    /// Its guests have all hung up, but its owner may not have noticed yet.
+    fn delete(&self, disk: &str) -> Result<()> {
+        self.order(Order::Other(format!("disk delete {disk}")), |cli| match cli.disk_delete(disk) {
+            Err(error) if error.is_refusal() && error.message.contains("--force") => {
+                cli.run(&["disk", "delete", disk, "--force"])
+            }
+            result => result,
+        })
+    }
+
+    /// The moves that were unfinished when last seen. A restore may have erased earlier ones.
     fn open_moves(&self) -> Vec<String> {
+        let restored = self.stage.history.lock().restores().last().map_or(0, |span| span.end);
         self.stage.record(&self.subject.name, |history| {
             let mut met = HashSet::new();
-            let jobs = history.moves.iter().rev().map(|seen| &seen.value);
+            let jobs = history.moves.iter().rev().filter(|seen| seen.span.start > restored);
+            let jobs = jobs.map(|seen| &seen.value);
             let open = jobs.filter(|job| met.insert(&job.id) && !job.state.is_final());
             open.map(|job| job.id.clone()).collect()
         })

@@ -9,6 +9,7 @@ use tidewater_rig::{Authority, Cli};
 use crate::{
     check::Counts,
     history::{Fault, FaultKind, NEVER, Span},
+    nemesis::Aftermath,
     run::{Report, await_recovery, with_operators},
     stage::Stage,
 };
@@ -69,11 +70,13 @@ impl Outside {
 
         with_operators(&stage, &prefix, disks, Rng::with_seed(seed), || {
             thread::sleep(duration);
-            await_recovery(&stage, disks, self.destroyed.clone(), || Ok(()));
+            let aftermath = Aftermath { ended: stage.now(), destroyed: self.destroyed.clone() };
+            await_recovery(&stage, disks, aftermath, || Ok(()));
             Ok(())
         })?;
         let report = Report::of(&stage, &self.out.join(format!("{prefix}history.json")))?;
-        let shortfalls = report.counts.shortfalls(&Counts::least().without_faults());
+        let shortfalls =
+            report.counts.shortfalls(&Counts::least().without("faults").without("power-cuts"));
         Ok(Report { seed, shortfalls, ..report })
     }
 }

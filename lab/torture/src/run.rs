@@ -1,6 +1,7 @@
 //! A whole run: clusters side by side, each in rounds of calm, faults and recovery.
 
 use std::{
+    collections::BTreeSet,
     fmt,
     fs::File,
     io::{BufWriter, Write},
@@ -9,15 +10,15 @@ use std::{
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use tidewater_rig::{Cluster, FileSystem, Role, Store, wait_for, wait_until};
 
 use crate::{
     check::{Counts, Violation, check},
-    history::{History, RECOVERY, Recovery},
-    nemesis::Nemesis,
+    history::{FaultKind, History, RECOVERY, Recovery},
+    nemesis::{Aftermath, Nemesis},
     operator::operate,
     stage::{Phase, Stage, sleep_ms},
 };
@@ -41,6 +42,9 @@ pub struct Plan {
     pub tls: bool,
     /// In each cluster, at any one time.
     pub disks: usize,
+    /// The kinds of fault to make. Rollbacks of a device and restores bring along the kills,
+    /// pauses, partitions and power cuts that they need.
+    pub faults: BTreeSet<FaultKind>,
     pub crash_points: Vec<String>,
     /// No round starts after this long.
     pub duration: Duration,
@@ -117,7 +121,11 @@ pub fn run(plan: &Plan) -> Result<Report> {
         clusters.into_iter().map(join).collect::<Result<Vec<Report>>>()
     })?;
     let counts: Counts = reports.iter().map(|report| &report.counts).sum();
-    let shortfalls = counts.shortfalls(plan.targets.as_ref().unwrap_or(&Counts::least()));
+    let mut least = Counts::least();
+    if !plan.faults.contains(&FaultKind::PowerCut) {
+        least = least.without("power-cuts");
+    }
+    let shortfalls = counts.shortfalls(plan.targets.as_ref().unwrap_or(&least));
     let violations = reports.into_iter().flat_map(|report| report.violations).collect();
     Ok(Report { seed: plan.seed, counts, violations, shortfalls })
 }
@@ -134,16 +142,16 @@ fn torture(
     let hosts = agents.map(|agent| (agent.name().into(), agent.nbd_address())).collect();
     let issuer = |disk: &str| plan.tls.then(|| cluster.issue("guest", disk)).transpose();
     let stage = Stage::new(cluster.cli(), hosts, &issuer);
-    let nemesis = Nemesis::new(&cluster, &stage, &plan.crash_points);
+    let nemesis = Nemesis::new(&cluster, &stage, &plan.faults, &plan.crash_points);
 
     let performed = with_operators(&stage, "disk", plan.disks, random.fork(), || {
         loop {
             let start = stage.now();
             sleep_ms(random.u64(1000..3000));
             stage.history.lock().calms.push(stage.since(start));
-            let destroyed = nemesis.round(&mut random)?;
+            let aftermath = nemesis.round(&mut random)?;
             let revive = || cluster.nodes().iter().try_for_each(|node| nemesis.revive(node));
-            let has_recovered = await_recovery(&stage, plan.disks, destroyed, revive);
+            let has_recovered = await_recovery(&stage, plan.disks, aftermath, revive);
             let counts = Counts::of(&stage.history.lock());
             if is_enough(counts) || !has_recovered {
                 return revive();
@@ -164,7 +172,7 @@ fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster>
         Registry::Etcd => (Store::Etcd { members: 3 }, 2),
     };
     let file_system = if random.bool() { FileSystem::Ext4 } else { FileSystem::Xfs };
-    Cluster::builder(&plan.binary)
+    let mut builder = Cluster::builder(&plan.binary)
         .under(&plan.under)
         .host("ash", "north")
         .host("birch", "north")
@@ -173,8 +181,16 @@ fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster>
         .store(store)
         .controllers(controllers)
         .tls(plan.tls)
-        .file_systems(file_system, 1 << 30)
-        .start()
+        .file_systems(file_system, 1 << 30);
+    // Stalls are aimed at handoffs with the help of slow flushes.
+    if plan.faults.iter().any(|&kind| kind.needs_faulty_device() || kind == FaultKind::ThreadStall)
+    {
+        builder = builder.faulty_devices();
+    }
+    if plan.faults.contains(&FaultKind::ClockJump) {
+        builder = builder.adjustable_clocks();
+    }
+    builder.start()
 }
 
 /// Keeps `disks` disks under load for as long as `conduct` runs.
@@ -201,31 +217,27 @@ pub(crate) fn with_operators(
 pub(crate) fn await_recovery(
     stage: &Stage,
     disks: usize,
-    destroyed: Vec<String>,
+    aftermath: Aftermath,
     revive: impl Fn() -> Result<()>,
 ) -> bool {
-    let since = stage.now();
+    let Aftermath { ended: since, destroyed } = aftermath;
     *stage.phase.lock() = Phase::Recovering { since, destroyed };
     let hosts = wait_for("the hosts", RECOVERY, || {
         revive()?;
-        let hosts = stage.ask(|cli| cli.hosts()).value?;
-        for name in stage.hosts.keys() {
-            ensure!(hosts.iter().any(|host| host.up && host.name == *name), "{name} is down");
-        }
-        Ok(())
+        stage.ensure_hosts_are_up()
     });
     let span = stage.since(since);
-    let of_this_round = || -> Vec<bool> {
+    let of_this_round = || -> Vec<Recovery> {
         let history = stage.history.lock();
         let recoveries = history.recoveries.iter().filter(|one| one.span.start == since);
-        recoveries.map(|one| one.still_wrong.is_none()).collect()
+        recoveries.cloned().collect()
     };
     let operators = wait_until("every operator to have a disk", 3 * RECOVERY, || {
         revive()?;
-        Ok(of_this_round().len() == disks)
+        Ok(of_this_round().iter().filter(|one| one.disk.is_some()).count() == disks)
     });
     let still_wrong = hosts.and(operators).err().map(|error| format!("{error:#}"));
     stage.history.lock().recoveries.push(Recovery { span, disk: None, still_wrong });
     *stage.phase.lock() = Phase::Working;
-    of_this_round().into_iter().all(|is_well| is_well)
+    of_this_round().iter().all(|one| one.still_wrong.is_none())
 }

@@ -29,6 +29,14 @@ pub(crate) fn write(subject: &Subject, sectors: Range<u32>, fua: bool) -> Action
     Action::Write { sectors, content: Content::Stamp(stamp), fua }
 }
 
+/// What became of the requests that were in flight when a connection failed with `error`.
+fn unanswered(error: &io::Error) -> Answer {
+    match error.kind() {
+        io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut => Answer::Abandoned,
+        _ => Answer::Dropped,
+    }
+}
+
 impl<'a> Session<'a> {
     /// Whether a host's own copy is `Copy` or `Frozen` is for the server to say.
     pub(crate) fn open(
@@ -74,18 +82,10 @@ impl<'a> Session<'a> {
         ensure!(!self.is_broken, "the connection is broken");
         let first = self.connection.requests.len();
         if let Err(error) = self.exchange(actions, first) {
-            self.is_broken = true;
-            let answer = match error.kind() {
-                io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut => Answer::Abandoned,
-                _ => Answer::Dropped,
-            };
             if error.kind() == io::ErrorKind::InvalidData {
                 self.stage.surprise(format!("{}: {error}", self.connection.host));
             }
-            let requests = self.connection.requests[first..].iter_mut();
-            for request in requests.filter(|request| request.span.end == NEVER) {
-                (request.span.end, request.answer) = (self.stage.now(), answer);
-            }
+            self.give_up(first, unanswered(&error));
         }
         for Request { answer, .. } in &self.connection.requests[first..] {
             ensure!(*answer == Answer::Done, "{} answered {answer:?}", self.connection.host);
@@ -93,14 +93,38 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    fn exchange(&mut self, actions: Vec<Action>, first: usize) -> io::Result<()> {
-        let count = actions.len();
+    /// Sends them all at once, and hangs up without reading any answer, as a guest that dies.
+    pub(crate) fn send_and_die(mut self, actions: Vec<Action>) {
+        let first = self.connection.requests.len();
+        let answer = self
+            .send(actions, first)
+            .map_or_else(|error| unanswered(&error), |()| Answer::Abandoned);
+        self.give_up(first, answer);
+    }
+
+    /// Marks every request from `first` on that has no answer yet.
+    fn give_up(&mut self, first: usize, answer: Answer) {
+        self.is_broken = true;
+        let requests = self.connection.requests[first..].iter_mut();
+        for request in requests.filter(|request| request.span.end == NEVER) {
+            request.span.end = self.stage.now();
+            request.answer = answer;
+        }
+    }
+
+    fn send(&mut self, actions: Vec<Action>, first: usize) -> io::Result<()> {
         for (cookie, action) in (first as u64..).zip(actions) {
             let (header, data) = self.encode(&action, cookie);
             let span = self.stage.since(self.stage.now()).extended(NEVER);
             self.connection.requests.push(Request { span, action, answer: Answer::Dropped });
             self.client.send(&header, &data)?;
         }
+        Ok(())
+    }
+
+    fn exchange(&mut self, actions: Vec<Action>, first: usize) -> io::Result<()> {
+        let count = actions.len();
+        self.send(actions, first)?;
         for _ in 0..count {
             let (cookie, error) = self.client.receive()?;
             let index = usize::try_from(cookie).unwrap_or(usize::MAX);

@@ -12,8 +12,8 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::Result;
-use parking_lot::{Condvar, Mutex, RwLock};
+use anyhow::{Result, ensure};
+use parking_lot::{Condvar, Mutex, RwLock, RwLockReadGuard};
 use rustls::ClientConfig;
 use tidewater_rig::{Cli, CliError, Disk, Move};
 
@@ -32,6 +32,10 @@ pub(crate) struct Stage<'a> {
     pub(crate) issuer: Issuer<'a>,
     pub(crate) history: Mutex<History>,
     pub(crate) phase: Mutex<Phase>,
+    /// The disks that are in use now.
+    pub(crate) subjects: Mutex<Vec<Arc<Subject>>>,
+    /// Operators share it while they give commands.
+    operating: RwLock<()>,
     /// What time 0 was on the clock that stamps the logs.
     pub(crate) began_at: SystemTime,
     began: Instant,
@@ -42,6 +46,8 @@ pub(crate) struct Stage<'a> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
     Working,
+    /// Operators give no commands until the recovery, but guests carry on.
+    OperatorsStopped,
     /// The faults ended at `since`, and each operator must show that its disk has recovered,
     /// unless its owner is among the `destroyed`.
     Recovering {
@@ -54,7 +60,7 @@ pub(crate) enum Phase {
 /// The moment that an operator is about to bring about, for a fault to be aimed at.
 #[derive(Clone, Debug)]
 pub(crate) enum Aim {
-    Handoff { from: String, to: String },
+    Handoff { disk: String, from: String, to: String },
     Promotion { owner: String },
 }
 
@@ -93,6 +99,8 @@ impl<'a> Stage<'a> {
             issuer,
             history: Mutex::default(),
             phase: Mutex::new(Phase::Working),
+            subjects: Mutex::default(),
+            operating: RwLock::default(),
             began_at: SystemTime::now(),
             began: Instant::now(),
             ambush: Mutex::default(),
@@ -110,6 +118,44 @@ impl<'a> Stage<'a> {
 
     pub(crate) fn phase(&self) -> Phase {
         self.phase.lock().clone()
+    }
+
+    /// Keeps operators from starting anything new until the recovery.
+    pub(crate) fn stop_operators(&self) {
+        *self.phase.lock() = Phase::OperatorsStopped;
+    }
+
+    /// Waits until operators have finished what they had started.
+    pub(crate) fn await_stopped_operators(&self) {
+        drop(self.operating.write());
+    }
+
+    /// Waits until operators may give commands. One holds the result while it gives them.
+    pub(crate) fn await_turn(&self) -> (Phase, RwLockReadGuard<'_, ()>) {
+        loop {
+            let turn = self.operating.read();
+            match self.phase() {
+                Phase::OperatorsStopped => drop(turn),
+                phase => return (phase, turn),
+            }
+            sleep_ms(20);
+        }
+    }
+
+    pub(crate) fn subjects(&self) -> Vec<Arc<Subject>> {
+        self.subjects.lock().clone()
+    }
+
+    pub(crate) fn last_view(&self, disk: &str) -> Option<Disk> {
+        self.record(disk, |history| history.views.last().map(|view| view.value.clone()))
+    }
+
+    pub(crate) fn ensure_hosts_are_up(&self) -> Result<()> {
+        let hosts = self.ask(|cli| cli.hosts()).value?;
+        for name in self.hosts.keys() {
+            ensure!(hosts.iter().any(|host| host.up && host.name == *name), "{name} is down");
+        }
+        Ok(())
     }
 
     pub(crate) fn any_host(&self, random: &mut fastrand::Rng) -> &str {

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use tidewater_rig::{built_binary, have_root};
-use tidewater_torture::run::{Plan, Registry, run};
+use tidewater_torture::{
+    history::FaultKind,
+    run::{Plan, Registry, run},
+};
 
 /// It lasts until this much has happened, so a slow machine takes longer and proves as much.
 const TARGETS: &str = "handoffs=150,faults=40,power-cuts=10,standby-images=100,promotions=10,\
@@ -23,6 +26,7 @@ fn promises_hold(registry: Registry, tls: bool) -> anyhow::Result<()> {
         tls,
         under: std::env::temp_dir(),
         disks: 3,
+        faults: FaultKind::all(),
         crash_points: Vec::new(),
         duration: Duration::from_secs(900),
         targets: Some(TARGETS.parse()?),

@@ -26,8 +26,9 @@ impl Counts {
         least.parse().expect("it is well formed")
     }
 
-    pub fn without_faults(mut self) -> Self {
-        self.0.retain(|name, _| name != "faults" && name != "power-cuts");
+    /// The same counts, except the one of this name.
+    pub fn without(mut self, name: &str) -> Self {
+        self.0.remove(name);
         self
     }
 
@@ -41,10 +42,20 @@ impl Counts {
             counts.add(&format!("faults:{:?}", fault.kind), 1);
             counts.add("faults:aimed", fault.detail.contains("aimed").into());
             counts.add("faults:at-crash-points", fault.detail.starts_with("at ").into());
+            counts.add("faults:late-peers", fault.detail.contains("late peer").into());
+            if fault.kind.destroys_storage() || fault.kind.replaces_registry() {
+                let is_other = |other: &&&Fault| {
+                    other.node != fault.node && other.kind != FaultKind::ClockJump
+                };
+                let is_combined =
+                    faults.iter().filter(is_other).any(|other| other.span.overlaps(fault.span));
+                counts.add("faults:losses-during-others", is_combined.into());
+            }
             counts.add("power-cuts", is_cut.into());
         }
         for disk in history.disks.values() {
             counts.add("disks", 1);
+            counts.add("disks:2TiB", (disk.size_bytes >= 2 << 40).into());
             counts.add_commands(disk, &faults);
             disk.connections.iter().for_each(|connection| counts.add_requests(connection));
         }
@@ -89,6 +100,9 @@ impl Counts {
                 _ => {}
             }
         }
+        let abandoned =
+            connection.requests.iter().filter(|request| request.answer == Answer::Abandoned);
+        self.add("deep-queues-abandoned", (abandoned.count() >= 100).into());
         self.add("writes", writes);
         self.add("writes-refused", refused);
         self.add("flushes", flushes);

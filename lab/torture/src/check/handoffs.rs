@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 
 use tidewater_rig::{Move, MoveState};
 
+use super::restores::Restores;
 use crate::history::{DiskHistory, History, NEVER, Order, Outcome, SECOND, Seen, Span, Time};
 
 pub(super) struct Handoffs<'a> {
-    /// For each move, all the sightings of it.
+    pub(super) restores: &'a Restores,
+    /// For each move, all the sightings of it in one registry.
     pub(super) stories: Vec<Vec<&'a Seen<Move>>>,
     promotions: Vec<Span>,
     /// Each host that was ordered emptied, and when that may have taken effect.
@@ -15,12 +17,14 @@ pub(super) struct Handoffs<'a> {
 }
 
 impl<'a> Handoffs<'a> {
-    pub(super) fn new(disk: &'a DiskHistory, history: &'a History) -> Self {
-        let mut stories: BTreeMap<&str, Vec<_>> = BTreeMap::new();
-        for seen in &disk.moves {
-            stories.entry(&seen.value.id).or_default().push(seen);
+    pub(super) fn new(disk: &'a DiskHistory, history: &'a History, restores: &'a Restores) -> Self {
+        let mut stories: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for seen in disk.moves.iter().filter(|seen| !restores.overlap(seen.span)) {
+            let registry = restores.count_before(seen.span.start);
+            stories.entry((registry, &seen.value.id)).or_default().push(seen);
         }
         Self {
+            restores,
             stories: stories.into_values().collect(),
             promotions: disk.promotions().collect(),
             evacuations: evacuations(history).collect(),
@@ -42,7 +46,10 @@ impl<'a> Handoffs<'a> {
         let is_called_off =
             |seen: &&Seen<Move>| matches!(seen.value.state, MoveState::Aborted | MoveState::Failed);
         self.stories.iter().any(|story| {
-            story.iter().any(|seen| fits(&seen.value))
+            let registry = self.restores.count_before(story[0].span.start);
+            // A move that outlives a restore has another story in the new registry.
+            registry >= self.restores.count_before(within.start)
+                && story.iter().any(|seen| fits(&seen.value))
                 && !story.iter().any(is_called_off)
                 && decision(story).overlaps(within)
         })

@@ -22,7 +22,7 @@ pub(super) struct Write<'a> {
     pub(super) acknowledged: Time,
     /// When it was known to be covered by FUA or a flush.
     flushed: Time,
-    /// The start of the first power cut that found it unflushed.
+    /// The start of the first power cut, or failure of syncs, that found it unflushed.
     endangered: Time,
     /// When a flush succeeded on a connection that had to drop if the write was lost.
     vouched: Time,
@@ -118,7 +118,7 @@ impl<'a> Ledger<'a> {
                 .filter(move |fault| wanted(fault.kind))
                 .map(|fault| Span { end: fault.off_since, ..fault.span })
         };
-        let cuts: Vec<_> = spans(|kind| kind == FaultKind::PowerCut).collect();
+        let cuts: Vec<_> = spans(FaultKind::may_lose_unflushed_writes).collect();
         let upsets = spans(FaultKind::destroys_storage).chain(disk.promotions());
         let mut ledger = Self {
             writes: Vec::new(),

@@ -6,6 +6,7 @@ mod ledger;
 mod moves;
 mod ownership;
 mod reads;
+mod restores;
 mod standby;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use crate::history::{Answer, DiskHistory, Export, History, RECOVERY};
 use handoffs::Handoffs;
 use ledger::Ledger;
 use ownership::Owners;
+use restores::Restores;
 use verdict::Findings;
 
 pub fn check(history: &History) -> Vec<Violation> {
@@ -34,13 +36,15 @@ pub fn check(history: &History) -> Vec<Violation> {
             findings.add(Breach::NoRecovery, recovery.span.end, evidence);
         }
     }
+    let restores = Restores::new(history);
     for (name, disk) in &history.disks {
         findings.disk = Some(name.clone());
-        let (owners, handoffs) = (Owners::new(disk), Handoffs::new(disk, history));
+        let owners = Owners::new(disk, &restores);
+        let handoffs = Handoffs::new(disk, history, &restores);
         let ledger = Ledger::new(disk, &history.faults, &owners);
         ownership::check(disk, &owners, &handoffs, &mut findings);
         moves::check(disk, &history.faults, &owners, &handoffs, &mut findings);
-        let points = standby::check(disk, &history.faults, &ledger, &mut findings);
+        let points = standby::check(disk, &history.faults, &restores, &ledger, &mut findings);
         reads::check(disk, &ledger, points, &mut findings);
         check_calms(history, disk, &mut findings);
     }

@@ -5,6 +5,7 @@ use tidewater_rig::{CopyRole, Move, MoveState, StandbyMode, StandbyState};
 use super::{
     handoffs::{Handoffs, decision},
     ownership::Owners,
+    restores::Restores,
     verdict::{Breach, Findings},
 };
 use crate::history::{
@@ -19,7 +20,7 @@ pub(super) fn check(
     findings: &mut Findings,
 ) {
     for story in &handoffs.stories {
-        if let Some((seen, lie)) = find_lie(story, disk, faults, owners) {
+        if let Some((seen, lie)) = find_lie(story, disk, faults, owners, handoffs.restores) {
             let evidence = || format!("{lie}: {:?}; {}", seen.value, owners.describe(seen.span));
             findings.add(Breach::MoveFaked, seen.span.end, evidence);
         }
@@ -29,6 +30,8 @@ pub(super) fn check(
         let between = Span { start: last.span.start, end: view.span.end };
         let goes_there = |job: &Move| job.to.as_ref() == Some(&view.value.owner);
         if last.value.owner != view.value.owner
+            // A restore erases the history of moves.
+            && !handoffs.restores.overlap(between)
             && !handoffs.may_have_promoted(between)
             && !handoffs.may_have_moved(between, goes_there)
         {
@@ -57,6 +60,7 @@ fn find_lie<'a>(
     disk: &DiskHistory,
     faults: &[Fault],
     owners: &Owners,
+    restores: &Restores,
 ) -> Option<(&'a Seen<Move>, &'static str)> {
     let end = *story.iter().find(|seen| seen.value.state.is_final())?;
     let Move { id, state, to, .. } = &end.value;
@@ -69,9 +73,14 @@ fn find_lie<'a>(
     }
     let orders = |order: Order| disk.commands.iter().filter(move |it| it.order == order);
     let is_done = |command: &Command| command.outcome == Outcome::Done;
+    let is_remembered = |command: &Command| {
+        is_done(command) && !restores.overlap(Span { start: command.span.start, end: end.span.end })
+    };
     let life = decision(story);
     let lie = match state {
-        MoveState::Completed if orders(Order::Abort(id.clone())).any(is_done) => "it was aborted",
+        MoveState::Completed if orders(Order::Abort(id.clone())).any(is_remembered) => {
+            "it was aborted"
+        }
         MoveState::Completed if !to.as_ref().is_some_and(|to| owners.may_be(to, life)) => {
             "its destination did not become the owner"
         }
@@ -82,6 +91,7 @@ fn find_lie<'a>(
             let was_promoted = disk.promotions().any(|promotion| promotion.overlaps(life));
             (is_held && !was_promoted).then_some("it was held")?
         }
+        _ if restores.may_have_ended(life, end.span) => return None,
         MoveState::Failed => "no fault lasts as long as `--give-up`",
         _ => {
             let destroyed = faults.iter().filter(|fault| fault.kind.destroys_storage());
@@ -127,11 +137,13 @@ fn must_promote(span: Span, faults: &[Fault], owners: &Owners) -> bool {
     });
     let is_moving = view.copies.iter().any(|copy| copy.role == CopyRole::Incoming);
     let lately = Span { start: span.start.saturating_sub(10 * SECOND), end: span.end };
-    let faults: Vec<_> = faults.iter().filter(|fault| fault.span.overlaps(lately)).collect();
-    // An owner that is only cut off from some may still drop its standby.
+    // No promise rests on a clock, so a clock's jump is no trouble.
+    let faults = faults.iter().filter(|fault| fault.kind != FaultKind::ClockJump);
+    let faults: Vec<_> = faults.filter(|fault| fault.span.overlaps(lately)).collect();
+    // An owner that is only slow, or cut off from some, may still drop its standby.
     let silences_the_owner = |fault: &Fault| {
         fault.node.as_ref() == Some(&view.owner)
-            && fault.kind != FaultKind::Partition
+            && fault.kind.silences_node()
             && fault.span.contains(Span { start: shown.start, end: span.end })
     };
     is_in_sync && !is_moving && matches!(faults[..], [only] if silences_the_owner(only))

@@ -6,11 +6,12 @@ use tidewater_rig::{CopyRole, Disk, Move};
 
 use super::{
     handoffs::Handoffs,
+    restores::Restores,
     verdict::{Breach, Findings},
 };
 use crate::history::{Action, Answer, Connection, DiskHistory, Export, Seen, Span};
 
-/// What `disk show` said, which is never stale.
+/// What `disk show` said, which is never stale, except while the registry is being restored.
 pub(super) struct Owners<'a> {
     pub(super) by_start: Vec<&'a Seen<Disk>>,
     by_end: Vec<&'a Seen<Disk>>,
@@ -18,12 +19,13 @@ pub(super) struct Owners<'a> {
 }
 
 impl<'a> Owners<'a> {
-    pub(super) fn new(disk: &'a DiskHistory) -> Self {
-        let mut by_start: Vec<_> = disk.views.iter().collect();
+    pub(super) fn new(disk: &'a DiskHistory, restores: &Restores) -> Self {
+        let mut by_start: Vec<_> =
+            disk.views.iter().filter(|view| !restores.overlap(view.span)).collect();
+        let of_epoch = by_start.iter().map(|view| (view.value.epoch, &*view.value.owner)).collect();
         let mut by_end = by_start.clone();
         by_start.sort_by_key(|view| view.span.start);
         by_end.sort_by_key(|view| view.span.end);
-        let of_epoch = disk.views.iter().map(|it| (it.value.epoch, &*it.value.owner)).collect();
         Self { by_start, by_end, of_epoch }
     }
 
@@ -48,6 +50,11 @@ impl<'a> Owners<'a> {
     fn may_be_standby(&self, connection: &Connection, handoffs: &Handoffs) -> bool {
         let opening = Span { end: connection.first_success(), ..connection.span };
         let Some(after) = self.after(opening) else { return true };
+        // A restore may have forgotten a standby that was added after the last view.
+        let since_last_view = self.before(opening).map_or(0, |before| before.span.start);
+        if handoffs.restores.overlap(Span { start: since_last_view, end: opening.end }) {
+            return true;
+        }
         // Between two views, it may have swapped roles with its standby and then been replaced.
         if let Some(Seen { span: shown, value: before }) = self.before(opening)
             && before.owner == connection.host
@@ -98,7 +105,7 @@ pub(super) fn check(
     handoffs: &Handoffs,
     findings: &mut Findings,
 ) {
-    for Seen { span, value: view } in &disk.views {
+    for Seen { span, value: view } in owners.by_start.iter().copied() {
         let has_fallen = owners.before(*span).is_some_and(|last| last.value.epoch > view.epoch);
         let owning = view.copies.iter().filter(|copy| copy.role == CopyRole::Owner);
         let mut claimants = owning.map(|copy| &*copy.host).chain([owners.of_epoch[&view.epoch]]);

@@ -7,6 +7,7 @@ use tidewater_rig::{Disk, StandbyState};
 use super::{
     ledger::{Claim, Ledger, Witness},
     reads::Reading,
+    restores::Restores,
     verdict::{Breach, Findings},
 };
 use crate::history::{
@@ -17,10 +18,11 @@ use crate::history::{
 pub(super) fn check<'a>(
     disk: &'a DiskHistory,
     faults: &[Fault],
+    restores: &Restores,
     ledger: &Ledger,
     findings: &mut Findings,
 ) -> Vec<Reading<'a>> {
-    check_alerts(disk, findings);
+    check_alerts(disk, restores, findings);
     let mut readings = Vec::new();
     for connection in disk.connections.iter().filter(|one| !one.export.is_live()) {
         let image = image(connection, findings);
@@ -44,7 +46,9 @@ pub(super) fn check<'a>(
         if let Some(newest) = newest {
             demand(Breach::InconsistentPoint, newest.sent, true, &|| format!("it has {newest}"));
         }
-        if let Some((before, view)) = reported_point(disk, faults, connection) {
+        if let Some((before, view)) = reported_point(disk, faults, connection)
+            && !restores.overlap(view.span)
+        {
             let why = || format!("{:?} was reported at {:?}", view.value.standby, view.span);
             demand(Breach::LagUnderReported, before, false, &why);
         }
@@ -97,7 +101,7 @@ fn reported_point<'a>(
         .then_some((point, view))
 }
 
-fn check_alerts(disk: &DiskHistory, findings: &mut Findings) {
+fn check_alerts(disk: &DiskHistory, restores: &Restores, findings: &mut Findings) {
     let is_lagging = |view: &Seen<Disk>| {
         let standby = view.value.standby.as_ref();
         standby.is_some_and(|it| it.lag_seconds > 5.0 && it.state != StandbyState::Seeding)
@@ -107,6 +111,8 @@ fn check_alerts(disk: &DiskHistory, findings: &mut Findings) {
         let until = disk.views.iter().position(|it| it.span.start > silence.span.end);
         if let Some(around) = from.zip(until).and_then(|(from, until)| disk.views.get(from..=until))
             && around.iter().all(is_lagging)
+            && let [first, .., last] = around
+            && !restores.overlap(Span { start: first.span.start, end: last.span.end })
         {
             let evidence = || format!("{:?} at {:?}", around[0].value.standby, around[0].span);
             findings.add(Breach::AlertMissing, silence.span.end, evidence);

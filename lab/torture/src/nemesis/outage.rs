@@ -1,0 +1,87 @@
+//! The faults that silence a whole node: a kill, a pause, a power cut, or a partition.
+
+use anyhow::Result;
+use fastrand::Rng;
+use tidewater_rig::{Node, PowerLoss, Role};
+
+use super::Nemesis;
+use crate::history::{FaultKind, Time};
+
+/// A node that is silent until this value is given to [`Nemesis::end_outage`].
+#[must_use]
+pub(super) struct Outage<'a> {
+    node: &'a Node,
+    kind: FaultKind,
+    start: Time,
+    /// When the node's process was gone, if the fault ends it.
+    off_since: Option<Time>,
+    pub(super) detail: String,
+}
+
+impl Outage<'_> {
+    /// Includes in the fault what was done to the node since `start`.
+    pub(super) fn extend_back_to(&mut self, start: Time) {
+        self.start = start;
+    }
+}
+
+impl<'a> Nemesis<'a> {
+    /// `kind` is a kill, a pause, a power cut, or a partition from every other node.
+    pub(super) fn begin_outage(
+        &self,
+        node: &'a Node,
+        kind: FaultKind,
+        random: &mut Rng,
+    ) -> Result<Outage<'a>> {
+        self.revive(node)?;
+        let start = self.stage.now();
+        let mut detail = String::new();
+        match kind {
+            FaultKind::Kill => node.kill(),
+            FaultKind::Pause => node.pause()?,
+            FaultKind::PowerCut | FaultKind::RegistryPowerCut => {
+                let loss = any_power_loss(random);
+                node.cut_power(loss)?;
+                detail = format!("{loss:?}");
+            }
+            FaultKind::Partition => {
+                let everyone: Vec<_> = self.cluster.nodes().iter().map(Node::name).collect();
+                self.cluster.partition(&[node.name()], &everyone)?;
+            }
+            other => unreachable!("{other:?} is not an outage"),
+        }
+        let is_off = !matches!(kind, FaultKind::Pause | FaultKind::Partition);
+        Ok(Outage { node, kind, start, off_since: is_off.then(|| self.stage.now()), detail })
+    }
+
+    /// Brings the node back, and records the fault. Ending one partition ends them all.
+    pub(super) fn end_outage(&self, outage: Outage) -> Result<()> {
+        let Outage { node, kind, start, off_since, detail } = outage;
+        match kind {
+            FaultKind::Pause => node.resume()?,
+            FaultKind::Partition => self.cluster.heal()?,
+            _ => node.start()?,
+        }
+        self.record(kind, node, start, off_since, detail);
+        Ok(())
+    }
+
+    /// Kills every controller, so that they all forget what the hosts have reported.
+    pub(super) fn kill_controllers(&self, random: &mut Rng) -> Result<Vec<Outage<'a>>> {
+        let controllers = self.cluster.with_role(Role::Controller);
+        controllers.map(|node| self.begin_outage(node, FaultKind::Kill, random)).collect()
+    }
+
+    /// Silences a host that knows what the others have forgotten, for it to return after them.
+    pub(super) fn delay_peer(&self, node: &'a Node, random: &mut Rng) -> Result<Outage<'a>> {
+        let kinds = [FaultKind::Partition, FaultKind::Pause, FaultKind::Kill, FaultKind::PowerCut];
+        let mut outage = self.begin_outage(node, kinds[random.usize(..kinds.len())], random)?;
+        outage.detail += " of a late peer";
+        Ok(outage)
+    }
+}
+
+pub(super) fn any_power_loss(random: &mut Rng) -> PowerLoss {
+    let seed = random.u64(..);
+    if random.bool() { PowerLoss::Total } else { PowerLoss::Partial { seed } }
+}

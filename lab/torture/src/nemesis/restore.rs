@@ -1,0 +1,109 @@
+//! Loses the registry, or restores it from a backup, while hosts are down.
+//!
+//! One host goes down, and its disks may be promoted elsewhere. Then the registry forgets that.
+//! The host that was down returns first, and one that knows better returns some seconds later.
+//! No host loses its storage in this round, so the hosts are witnesses of all that happened.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+use tidewater_rig::{Node, wait_for};
+
+use super::{Aftermath, Nemesis};
+use crate::{
+    history::{Fault, FaultKind, RECOVERY, Recovery, SECOND, Time},
+    stage::{Aim, sleep_ms},
+};
+
+impl<'a> Nemesis<'a> {
+    /// `kind` says whether there is a backup.
+    pub(super) fn replace_registry(&self, kind: FaultKind, random: &mut Rng) -> Result<Aftermath> {
+        let backup = self.cluster.sandbox().path("registry-backup.json");
+        let backup = (kind == FaultKind::RegistryRestored).then_some(backup);
+        if let Some(backup) = &backup {
+            self.cluster.back_up_registry(backup)?;
+            sleep_ms(random.u64(..3000));
+        }
+        let first = self.await_promotion().unwrap_or_else(|| self.any_agent(random));
+        let owner_of = |disk: &str| self.stage.last_view(disk).map(|view| view.owner);
+        let mut its_disks = self.stage.subjects();
+        its_disks.retain(|disk| owner_of(&disk.name).as_deref() == Some(first.name()));
+        let outages = [FaultKind::Kill, FaultKind::PowerCut, FaultKind::Pause];
+        let first_outage = self.begin_outage(first, outages[random.usize(..3)], random)?;
+        sleep_ms(random.u64(1500..4000));
+
+        // The documents tell operators to wait until the registry has thawed.
+        self.stage.stop_operators();
+        let is_other = |host: &String| host != first.name();
+        let new_owners = its_disks.iter().filter_map(|disk| owner_of(&disk.name)).filter(is_other);
+        let others = self.stage.hosts.keys().filter(|host| is_other(host)).cloned();
+        let late = random.choice(new_owners.collect::<Vec<_>>());
+        let late = late.or_else(|| random.choice(others.collect::<Vec<_>>()));
+        let late =
+            self.delay_peer(self.cluster.node(&late.expect("there are two hosts")), random)?;
+
+        self.cluster.nodes().iter().try_for_each(|node| self.revive(node))?;
+        let start = self.stage.now();
+        self.cluster.replace_registry(backup.as_deref())?;
+        // The registry was the witness of these.
+        self.snapshots.lock().clear();
+        self.end_outage(first_outage)?;
+        sleep_ms(random.u64(2000..6000));
+        self.end_outage(late)?;
+
+        let aftermath = self.aftermath(None);
+        self.await_thaw(aftermath.ended);
+        let span = self.stage.since(start);
+        let fault = Fault { span, kind, off_since: span.end, node: None, detail: String::new() };
+        self.stage.history.lock().faults.push(fault);
+        self.delete_resurrected_disks();
+        Ok(aftermath)
+    }
+
+    /// Waits a few seconds for an operator to promote a standby, and returns that disk's owner.
+    fn await_promotion(&self) -> Option<&'a Node> {
+        let until = self.stage.now() + 4 * SECOND;
+        while self.stage.now() < until {
+            if let Some(Aim::Promotion { owner }) = self.stage.await_aim(Duration::from_secs(1)) {
+                return Some(self.cluster.node(&owner));
+            }
+        }
+        None
+    }
+
+    /// Waits until the hosts have corrected the registry. Its answers are judged from then on.
+    fn await_thaw(&self, faults_ended: Time) {
+        let has_thawed = || {
+            self.stage.ensure_hosts_are_up()?;
+            let alerts = self.stage.ask(|cli| cli.alerts()).value?;
+            let frozen = alerts.iter().find(|alert| alert.kind == "registry_frozen");
+            ensure!(frozen.is_none(), "{frozen:?}");
+            Ok(())
+        };
+        // The registry can't be frozen for a host that it has never heard of, and a host that is
+        // up has made the first of the two reports that correct it.
+        let thawed = wait_for("the registry to thaw", RECOVERY, || {
+            has_thawed()?;
+            sleep_ms(1500);
+            has_thawed()
+        });
+        if let Err(error) = thawed {
+            let span = self.stage.since(faults_ended);
+            let still_wrong = Some(format!("{error:#}"));
+            self.stage.history.lock().recoveries.push(Recovery { span, disk: None, still_wrong });
+        }
+    }
+
+    /// Disks that had been deleted may be listed again. No operator tends them, and they would be
+    /// in the way of evacuations. One that can't be deleted now is tried again after the next time.
+    fn delete_resurrected_disks(&self) {
+        let listed = self.stage.ask(|cli| cli.disks()).value.unwrap_or_default();
+        let subjects = self.stage.subjects();
+        for disk in listed {
+            if subjects.iter().all(|subject| subject.name != disk.name) {
+                self.stage.ask(|cli| cli.disk_delete(&disk.name));
+            }
+        }
+    }
+}

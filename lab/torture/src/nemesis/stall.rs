@@ -1,0 +1,138 @@
+//! Stops one thread of a process, at random or at a step of a handoff.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    path::Path,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use fastrand::Rng;
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    fs::inotify::{self, CreateFlags, WatchFlags},
+};
+use tidewater_rig::{DeviceFault, Node, Operation, Role, Thread};
+
+use super::{Aftermath, Nemesis};
+use crate::{
+    history::{FaultKind, SECOND},
+    stage::{Aim, sleep_ms},
+};
+
+/// Added to each flush while stalls are aimed at handoffs. In memory a step's sync takes less
+/// time than it takes to see that the step has begun and to stop a thread.
+const FLUSH_DELAY: Duration = Duration::from_millis(3);
+
+/// A released handoff reaches its first step well within this time, unless something holds it up.
+const STEP_TIMEOUT: Duration = Duration::from_millis(700);
+
+impl Nemesis<'_> {
+    /// For some seconds, stops a thread of one of the two hosts in every handoff on offer.
+    pub(super) fn stall_handoffs(&self, random: &mut Rng) -> Result<Aftermath> {
+        let until = self.stage.now() + random.u64(6 * SECOND..12 * SECOND);
+        let agents = || self.cluster.with_role(Role::Agent);
+        let slow_flushes = DeviceFault::Slow(Operation::Flush, FLUSH_DELAY);
+        agents().try_for_each(|agent| agent.break_device(slow_flushes.clone()))?;
+        thread::scope(|scope| {
+            let mut stalls = Vec::new();
+            while self.stage.now() < until {
+                let aim = self.stage.await_aim(Duration::from_millis(200));
+                if let Some(Aim::Handoff { disk, from, to }) = aim {
+                    let mut random = random.fork();
+                    // The source has more steps than the destination, and more threads take part.
+                    let node = self.cluster.node(if random.u8(..3) > 0 { &from } else { &to });
+                    stalls.push(scope.spawn(move || self.stall_handoff(node, &disk, &mut random)));
+                }
+            }
+            stalls.into_iter().try_for_each(|stall| stall.join().expect("faults don't panic"))
+        })?;
+        agents().try_for_each(|agent| agent.repair_device().map(drop))?;
+        Ok(self.aftermath(None))
+    }
+
+    pub(super) fn stall_any_thread(
+        &self,
+        node: &Node,
+        hold_ms: u64,
+        note: &str,
+        random: &mut Rng,
+    ) -> Result<()> {
+        if let Some(thread) = choose_thread(node, random) {
+            self.stall(node, &thread, hold_ms.min(10_000), note);
+        }
+        Ok(())
+    }
+
+    /// Each host stores its copy's state at every step that must survive a crash, so those writes
+    /// mark the steps. A random delay instead of them, or after them, reaches the steps between.
+    fn stall_handoff(&self, node: &Node, disk: &str, random: &mut Rng) -> Result<()> {
+        let Some(thread) = choose_thread(node, random) else { return Ok(()) };
+        let view = self.stage.last_view(disk);
+        let image = view.as_ref().and_then(|view| view.copy_on(node.name())).map(|copy| &copy.path);
+        let writes = [0, 1, 1, 1, 2, 3][random.usize(..6)];
+        if let Some(image) = image {
+            await_writes(&image.with_file_name("state"), writes)?;
+        }
+        if writes == 0 || random.u8(..4) == 0 {
+            let scale_ms = 4 << random.u32(..5);
+            sleep_ms(random.u64(..scale_ms));
+        }
+        // Most outlast the source's wait for the destination's answer, which is about 2 s.
+        let hold_ms = match random.u8(..16) {
+            0..3 => random.u64(0..2000),
+            3..15 => random.u64(2000..4500),
+            _ => random.u64(4500..10_000),
+        };
+        let note = format!(" aimed at the handoff of {disk}, after {writes} writes of its state");
+        self.stall(node, &thread, hold_ms, &note);
+        Ok(())
+    }
+
+    fn stall(&self, node: &Node, thread: &Thread, hold_ms: u64, note: &str) {
+        let start = self.stage.now();
+        // The thread may have ended, or be stopped already. Then there is no fault to record.
+        if let Ok(stopped) = thread.stop() {
+            sleep_ms(hold_ms);
+            drop(stopped);
+            self.record(FaultKind::ThreadStall, node, start, None, format!("{thread:?}{note}"));
+        }
+    }
+}
+
+/// Gives every job the same chance, however many threads do it. A thread's job is the first word
+/// of its name. Of those that do one job the newest is preferred, since a move starts new threads.
+fn choose_thread(node: &Node, random: &mut Rng) -> Option<Thread> {
+    // A process that has ended by itself has none, and is reported when it is revived.
+    let threads = node.threads().unwrap_or_default();
+    let mut by_job: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for thread in &threads {
+        by_job.entry(thread.name.split(' ').next()).or_default().push(thread);
+    }
+    let peers = random.choice(by_job.into_values())?;
+    if random.u8(..4) > 0 { peers.last().copied() } else { random.choice(peers) }.cloned()
+}
+
+/// Returns once `file` has been written `count` times, or after `STEP_TIMEOUT`, or at once if
+/// the file is gone.
+fn await_writes(file: &Path, count: u32) -> Result<()> {
+    let deadline = Instant::now() + STEP_TIMEOUT;
+    let watcher = inotify::init(CreateFlags::CLOEXEC)?;
+    match inotify::add_watch(&watcher, file, WatchFlags::MODIFY).map_err(io::Error::from) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        added => added?,
+    };
+    for _ in 0..count {
+        let timeout = Timespec::try_from(deadline.saturating_duration_since(Instant::now()))?;
+        let mut waited_for = [PollFd::new(&watcher, PollFlags::IN)];
+        if rustix::io::retry_on_intr(|| poll(&mut waited_for, Some(&timeout)))? == 0 {
+            break;
+        }
+        rustix::io::read(&watcher, &mut [0; 1024])?;
+    }
+    // Closing the watcher takes the kernel several milliseconds, in which the step would pass.
+    thread::spawn(move || drop(watcher));
+    Ok(())
+}

@@ -1,0 +1,91 @@
+//! Faults of one agent's storage: a device that is slow or fails, and a full file system.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use fastrand::Rng;
+use tidewater_rig::{DeviceFault, Node, Operation};
+
+use super::{Nemesis, outage::any_power_loss};
+use crate::{
+    history::{FaultKind, SECOND},
+    stage::sleep_ms,
+};
+
+impl<'a> Nemesis<'a> {
+    /// A fault that no operation ran into is not recorded: it neither counts nor excuses anything.
+    pub(super) fn break_device(
+        &self,
+        node: &Node,
+        kind: FaultKind,
+        hold_ms: u64,
+        note: &str,
+        random: &mut Rng,
+    ) -> Result<()> {
+        // From a busy drive to one that outlasts every timeout of a handoff: 20 ms to 5 s.
+        let delay = Duration::from_millis(20 << random.u32(..=8));
+        let mut files = node.data_files()?;
+        if random.bool() {
+            files.retain(|_| random.bool());
+        }
+        let in_a_sync = if random.bool() { Operation::Write } else { Operation::Flush };
+        let fault = match kind {
+            FaultKind::SlowReads => DeviceFault::Slow(Operation::Read, delay),
+            FaultKind::SlowSyncs => DeviceFault::Slow(in_a_sync, delay),
+            FaultKind::FailingReads => DeviceFault::FailingIn(Operation::Read, files),
+            FaultKind::FailingSyncs => DeviceFault::FailingIn(Operation::Write, files),
+            FaultKind::FailingDevice => DeviceFault::Failing(in_a_sync),
+            other => unreachable!("a storm does not do {other:?} to a device"),
+        };
+        let what = match &fault {
+            DeviceFault::FailingIn(_, files) => format!("in {} files", files.len()),
+            other => format!("{other:?}"),
+        };
+        let start = self.stage.now();
+        node.break_device(fault)?;
+        // Guests use so little of their disks that all of it would otherwise be cached.
+        let affects_reads = matches!(kind, FaultKind::SlowReads | FaultKind::FailingReads);
+        self.repeat_for(hold_ms, || if affects_reads { node.drop_caches() } else { Ok(()) })?;
+        if kind == FaultKind::FailingDevice {
+            // The file system has probably shut itself down, and only a reboot mends that.
+            node.cut_power(any_power_loss(random))?;
+            let off_since = self.stage.now();
+            node.start()?;
+            self.record(kind, node, start, Some(off_since), format!("{what}{note}"));
+        } else if let hits @ 1.. = node.repair_device()? {
+            self.record(kind, node, start, None, format!("{what}, {hits} times{note}"));
+        }
+        Ok(())
+    }
+
+    /// Keeps the file system full, and sometimes restarts the agent on it.
+    pub(super) fn fill_file_system(
+        &self,
+        node: &'a Node,
+        hold_ms: u64,
+        note: &str,
+        random: &mut Rng,
+    ) -> Result<()> {
+        let start = self.stage.now();
+        self.repeat_for(hold_ms, || node.fill_file_system())?;
+        if random.u8(..3) == 0 {
+            self.end_outage(self.begin_outage(node, FaultKind::Kill, random)?)?;
+            self.repeat_for(1000, || node.fill_file_system())?;
+        }
+        node.free_file_system()?;
+        self.record(FaultKind::FullFileSystem, node, start, None, note.into());
+        Ok(())
+    }
+
+    /// Does `action` at once, and again ten times a second until the time is up.
+    fn repeat_for(&self, hold_ms: u64, action: impl Fn() -> Result<()>) -> Result<()> {
+        let until = self.stage.now() + hold_ms * SECOND / 1000;
+        loop {
+            action()?;
+            sleep_ms(100);
+            if self.stage.now() >= until {
+                return Ok(());
+            }
+        }
+    }
+}
