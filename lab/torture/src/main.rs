@@ -42,7 +42,7 @@ enum Command {
             hide_possible_values = true
         )]
         except: Vec<FaultKind>,
-        /// Points for agents to crash at, in a binary with debug assertions.
+        /// Points for agents to crash or stall at, in a binary with debug assertions.
         #[arg(long, value_delimiter = ',', value_name = "NAME")]
         crash_at: Vec<String>,
         /// End as soon as these counts are reached, and fail if `--duration` ends first.

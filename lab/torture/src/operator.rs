@@ -120,8 +120,12 @@ impl Operator<'_> {
             (0..4, Some(_)) => self.run(&["standby", "remove", name]),
             (4..30, Some(standby)) => {
                 let owner = view.owner.clone();
+                let is_in_sync =
+                    standby.mode == StandbyMode::Sync && standby.state == StandbyState::Current;
                 let is_safe = standby.mode == StandbyMode::Sync || self.random.u8(..4) == 0;
-                if is_safe && self.stage.offer(Aim::Promotion { owner }) {
+                if is_safe
+                    && self.stage.offer(Aim::Promotion { disk: name.clone(), owner, is_in_sync })
+                {
                     sleep_ms(self.random.u64(..600));
                     self.stage.view(name)?;
                 }

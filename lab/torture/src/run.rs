@@ -158,7 +158,10 @@ fn torture(
             }
         }
     });
-    cluster.sandbox().explain(performed)?;
+    // The run fails, but what was recorded until then, here and in other clusters, is still judged.
+    if let Err(error) = performed {
+        stage.surprise(format!("the rig could not go on: {error:#}"));
+    }
     let report = Report::of(&stage, &cluster.sandbox().log_path("history").with_extension("json"))?;
     if !report.passed() {
         cluster.sandbox().keep_logs();

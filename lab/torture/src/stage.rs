@@ -61,7 +61,7 @@ pub(crate) enum Phase {
 #[derive(Clone, Debug)]
 pub(crate) enum Aim {
     Handoff { disk: String, from: String, to: String },
-    Promotion { owner: String },
+    Promotion { disk: String, owner: String, is_in_sync: bool },
 }
 
 #[derive(Default)]

@@ -216,6 +216,14 @@ impl Node {
         self.stall_dir().join(point).exists()
     }
 
+    /// Withdraws a stall that was asked for at `point`. False if it has already begun.
+    pub fn cancel_stall(&self, point: &str) -> Result<bool> {
+        match fs::remove_file(self.stall_dir().join(point)) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(false),
+            removed => Ok(removed.map(|()| true)?),
+        }
+    }
+
     fn stall_dir(&self) -> PathBuf {
         self.sandbox.path(&format!("{}.stalls", self.name))
     }

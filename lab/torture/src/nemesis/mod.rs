@@ -102,11 +102,11 @@ impl<'a> Nemesis<'a> {
     fn choose_round(&self, random: &mut Rng) -> Round {
         use FaultKind::{DeviceRolledBack, RegistryLost, RegistryRestored, ThreadStall};
         let rounds = [
-            (Round::Storm, 10, self.wants_storms()),
-            (Round::StallHandoffs, 4, self.wants(ThreadStall)),
-            (Round::RollBackDevice, 3, self.wants(DeviceRolledBack)),
-            (Round::ReplaceRegistry(RegistryRestored), 1, self.wants(RegistryRestored)),
-            (Round::ReplaceRegistry(RegistryLost), 1, self.wants(RegistryLost)),
+            (Round::Storm, 20, self.wants_storms()),
+            (Round::StallHandoffs, 9, self.wants(ThreadStall)),
+            (Round::RollBackDevice, 5, self.wants(DeviceRolledBack)),
+            (Round::ReplaceRegistry(RegistryRestored), 3, self.wants(RegistryRestored)),
+            (Round::ReplaceRegistry(RegistryLost), 3, self.wants(RegistryLost)),
         ];
         let wanted = rounds.into_iter().filter(|(_, _, is_wanted)| *is_wanted);
         weighted(wanted.map(|(round, weight, _)| (round, weight)), random).unwrap_or(Round::Storm)

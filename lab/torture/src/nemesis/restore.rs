@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 use tidewater_rig::{Node, wait_for};
 
-use super::{Aftermath, Nemesis};
+use super::{Aftermath, Nemesis, weighted};
 use crate::{
     history::{Fault, FaultKind, RECOVERY, Recovery, SECOND, Time},
     stage::{Aim, sleep_ms},
@@ -25,23 +25,20 @@ impl<'a> Nemesis<'a> {
             self.cluster.back_up_registry(backup)?;
             sleep_ms(random.u64(..3000));
         }
-        let first = self.await_promotion().unwrap_or_else(|| self.any_agent(random));
-        let owner_of = |disk: &str| self.stage.last_view(disk).map(|view| view.owner);
-        let mut its_disks = self.stage.subjects();
-        its_disks.retain(|disk| owner_of(&disk.name).as_deref() == Some(first.name()));
-        let outages = [FaultKind::Kill, FaultKind::PowerCut, FaultKind::Pause];
-        let first_outage = self.begin_outage(first, outages[random.usize(..3)], random)?;
-        sleep_ms(random.u64(1500..4000));
+        let promotion = self.await_promotion();
+        let first = promotion.as_ref().map_or_else(|| self.any_agent(random), |(_, owner)| owner);
+        let outages = [(FaultKind::Kill, 3), (FaultKind::PowerCut, 3), (FaultKind::Pause, 1)];
+        let outage = weighted(outages, random).expect("there is a choice");
+        let first_outage = self.begin_outage(first, outage, random)?;
+        let new_owner = promotion.and_then(|(disk, _)| self.await_new_owner(&disk, first));
+        sleep_ms(random.u64(100..1500));
 
         // The documents tell operators to wait until the registry has thawed.
         self.stage.stop_operators();
-        let is_other = |host: &String| host != first.name();
-        let new_owners = its_disks.iter().filter_map(|disk| owner_of(&disk.name)).filter(is_other);
-        let others = self.stage.hosts.keys().filter(|host| is_other(host)).cloned();
-        let late = random.choice(new_owners.collect::<Vec<_>>());
-        let late = late.or_else(|| random.choice(others.collect::<Vec<_>>()));
-        let late =
-            self.delay_peer(self.cluster.node(&late.expect("there are two hosts")), random)?;
+        let others = self.stage.hosts.keys().filter(|host| *host != first.name());
+        let late = new_owner.or_else(|| random.choice(others.cloned().collect::<Vec<_>>()));
+        let late = self.cluster.node(&late.expect("a cluster has more than one host"));
+        let late = self.delay_peer(late, random)?;
 
         self.cluster.nodes().iter().try_for_each(|node| self.revive(node))?;
         let start = self.stage.now();
@@ -61,12 +58,26 @@ impl<'a> Nemesis<'a> {
         Ok(aftermath)
     }
 
-    /// Waits a few seconds for an operator to promote a standby, and returns that disk's owner.
-    fn await_promotion(&self) -> Option<&'a Node> {
-        let until = self.stage.now() + 4 * SECOND;
+    /// Waits a few seconds for an operator who is about to promote a standby that is in sync.
+    /// Returns that disk and its owner.
+    fn await_promotion(&self) -> Option<(String, &'a Node)> {
+        let until = self.stage.now() + 6 * SECOND;
         while self.stage.now() < until {
-            if let Some(Aim::Promotion { owner }) = self.stage.await_aim(Duration::from_secs(1)) {
-                return Some(self.cluster.node(&owner));
+            let aim = self.stage.await_aim(Duration::from_secs(1));
+            if let Some(Aim::Promotion { disk, owner, is_in_sync: true }) = aim {
+                return Some((disk, self.cluster.node(&owner)));
+            }
+        }
+        None
+    }
+
+    /// Waits a few seconds for `disk` to be seen on another host than `old_owner`.
+    fn await_new_owner(&self, disk: &str, old_owner: &Node) -> Option<String> {
+        let until = self.stage.now() + 5 * SECOND;
+        while self.stage.now() < until {
+            match self.stage.last_view(disk) {
+                Some(view) if view.owner != old_owner.name() => return Some(view.owner),
+                _ => sleep_ms(50),
             }
         }
         None

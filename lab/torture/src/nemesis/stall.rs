@@ -29,7 +29,7 @@ const FLUSH_DELAY: Duration = Duration::from_millis(3);
 /// A released handoff reaches its first step well within this time, unless something holds it up.
 const STEP_TIMEOUT: Duration = Duration::from_millis(700);
 
-impl Nemesis<'_> {
+impl<'a> Nemesis<'a> {
     /// For some seconds, stops a thread of one of the two hosts in every handoff on offer.
     pub(super) fn stall_handoffs(&self, random: &mut Rng) -> Result<Aftermath> {
         let until = self.stage.now() + random.u64(6 * SECOND..12 * SECOND);
@@ -42,9 +42,17 @@ impl Nemesis<'_> {
                 let aim = self.stage.await_aim(Duration::from_millis(200));
                 if let Some(Aim::Handoff { disk, from, to }) = aim {
                     let mut random = random.fork();
-                    // The source has more steps than the destination, and more threads take part.
-                    let node = self.cluster.node(if random.u8(..3) > 0 { &from } else { &to });
-                    stalls.push(scope.spawn(move || self.stall_handoff(node, &disk, &mut random)));
+                    let [from, to] = [from, to].map(|host| self.cluster.node(&host));
+                    stalls.push(scope.spawn(move || {
+                        match self.choose_point(from, to, &mut random) {
+                            Some((node, point)) => self.stall_at_point(node, point, &mut random),
+                            // The source has more steps, and more of its threads take part.
+                            None if random.u8(..3) > 0 => {
+                                self.stall_handoff(from, &disk, &mut random)
+                            }
+                            None => self.stall_handoff(to, &disk, &mut random),
+                        }
+                    }));
                 }
             }
             stalls.into_iter().try_for_each(|stall| stall.join().expect("faults don't panic"))
@@ -66,6 +74,40 @@ impl Nemesis<'_> {
         Ok(())
     }
 
+    /// If the run was given crash points, one stall in three is at one that is part of a handoff.
+    fn choose_point(
+        &self,
+        from: &'a Node,
+        to: &'a Node,
+        random: &mut Rng,
+    ) -> Option<(&'a Node, &'a str)> {
+        let points = self.crash_points.iter().filter_map(|point| match point.split('-').next() {
+            Some("source" | "stream") => Some((from, point.as_str())),
+            Some("destination" | "owner") => Some((to, point.as_str())),
+            _ => None,
+        });
+        random.choice(points.collect::<Vec<_>>()).filter(|_| random.u8(..3) == 0)
+    }
+
+    /// Has the agent itself put to sleep the next thread that reaches `point`.
+    fn stall_at_point(&self, node: &'a Node, point: &str, random: &mut Rng) -> Result<()> {
+        // An agent takes one such request at a time.
+        if !self.victims.lock().insert(node.name()) {
+            return Ok(());
+        }
+        let start = self.stage.now();
+        let hold = Duration::from_millis(choose_hold_ms(random));
+        node.stall_at(point, hold)?;
+        thread::sleep(STEP_TIMEOUT);
+        let has_begun = !node.cancel_stall(point)?;
+        self.victims.lock().remove(node.name());
+        if has_begun {
+            thread::sleep(hold);
+            self.record(FaultKind::ThreadStall, node, start, None, format!("at {point} aimed"));
+        }
+        Ok(())
+    }
+
     /// Each host stores its copy's state at every step that must survive a crash, so those writes
     /// mark the steps. A random delay instead of them, or after them, reaches the steps between.
     fn stall_handoff(&self, node: &Node, disk: &str, random: &mut Rng) -> Result<()> {
@@ -80,14 +122,8 @@ impl Nemesis<'_> {
             let scale_ms = 4 << random.u32(..5);
             sleep_ms(random.u64(..scale_ms));
         }
-        // Most outlast the source's wait for the destination's answer, which is about 2 s.
-        let hold_ms = match random.u8(..16) {
-            0..3 => random.u64(0..2000),
-            3..15 => random.u64(2000..4500),
-            _ => random.u64(4500..10_000),
-        };
         let note = format!(" aimed at the handoff of {disk}, after {writes} writes of its state");
-        self.stall(node, &thread, hold_ms, &note);
+        self.stall(node, &thread, choose_hold_ms(random), &note);
         Ok(())
     }
 
@@ -99,6 +135,15 @@ impl Nemesis<'_> {
             drop(stopped);
             self.record(FaultKind::ThreadStall, node, start, None, format!("{thread:?}{note}"));
         }
+    }
+}
+
+/// Most stalls outlast the source's wait for the destination's answer, which is about 2 s.
+fn choose_hold_ms(random: &mut Rng) -> u64 {
+    match random.u8(..16) {
+        0..3 => random.u64(0..2000),
+        3..15 => random.u64(2000..4500),
+        _ => random.u64(4500..10_000),
     }
 }
 

@@ -72,7 +72,7 @@ impl<'a> Nemesis<'a> {
             let is_long = random.u8(..8) == 0;
             let mut hold_ms = random.u64(if is_long { 5000..10_000 } else { 0..2000 });
             let node = match &aim {
-                Some(Aim::Promotion { owner }) => {
+                Some(Aim::Promotion { owner, .. }) => {
                     hold_ms += 2000;
                     self.cluster.node(owner)
                 }
@@ -206,7 +206,7 @@ impl<'a> Nemesis<'a> {
         let node = match (&destruction, &aim) {
             (Destruction::RollBack(node, _), _) => node,
             (_, Some(Aim::Handoff { from, .. })) if random.bool() => self.cluster.node(from),
-            (_, Some(Aim::Handoff { to: host, .. } | Aim::Promotion { owner: host })) => {
+            (_, Some(Aim::Handoff { to: host, .. } | Aim::Promotion { owner: host, .. })) => {
                 self.cluster.node(host)
             }
             (_, None) => self.any_agent(random),

@@ -1,0 +1,99 @@
+//! Each kind of fault excuses what it must, and nothing more.
+
+use super::story::{Story, breaches};
+use crate::{
+    check::Breach::*,
+    history::{Content::*, Export::*, FaultKind, FaultKind::*, Order, Outcome, SECOND, Span},
+};
+
+#[test]
+fn no_fault_may_lose_a_flushed_write_and_only_four_may_lose_an_unflushed_one() {
+    for kind in FaultKind::all() {
+        let lose = |is_flushed| {
+            breaches(|story| {
+                story.write(0, 0, Stamp(1));
+                if is_flushed {
+                    story.flush(0);
+                }
+                story.fault(kind);
+                story.read_afresh("ash", Follow, &[Zero]);
+            })
+        };
+        let is_like_a_cut =
+            [PowerCut, DeviceRolledBack, FailingSyncs, FailingDevice].contains(&kind);
+        assert_eq!(lose(true), [LostWrite], "{kind:?}");
+        assert_eq!(lose(false).is_empty(), is_like_a_cut, "{kind:?}");
+    }
+}
+
+#[test]
+fn a_flush_that_succeeds_while_syncs_fail_must_be_true() {
+    let found = breaches(|story| {
+        let start = story.now;
+        story.write(0, 0, Stamp(1));
+        story.flush(0);
+        story.fault(FailingSyncs);
+        story.history.faults[0].span.start = start;
+        story.read_afresh("ash", Follow, &[Zero]);
+    });
+    assert_eq!(found, [HiddenLoss]);
+}
+
+#[test]
+fn an_epoch_may_be_stale_during_a_restore_but_not_after_it() {
+    let show_an_old_epoch = |is_during| {
+        breaches(|story| {
+            story.show(2, "ash", 0.0);
+            story.fault(RegistryRestored);
+            story.show(1, "ash", 0.0);
+            if is_during {
+                story.history.faults[0].span.end = story.tick().end;
+            }
+            story.show(2, "ash", 0.0);
+        })
+    };
+    assert_eq!(show_an_old_epoch(true), []);
+    assert_eq!(show_an_old_epoch(false), [Epoch]);
+}
+
+#[test]
+fn a_restore_may_fail_only_a_move_that_was_under_way() {
+    let fail = |between: fn(&mut Story)| {
+        breaches(|story| {
+            story.show_move("copying");
+            story.fault(RegistryLost);
+            between(story);
+            story.show_move("failed");
+        })
+    };
+    assert_eq!(fail(|_| {}), []);
+    assert_eq!(fail(|story| story.show_move("copying")), [MoveFaked]);
+    assert_eq!(fail(|story| story.now += 60 * SECOND), [MoveFaked]);
+}
+
+#[test]
+fn a_move_that_a_restore_erased_explains_no_later_change_of_owner() {
+    let found = breaches(|story| {
+        story.show_move("copying");
+        story.fault(RegistryLost);
+        story.show(1, "ash", 0.0);
+        story.show(2, "birch", 0.0);
+    });
+    assert_eq!(found, [OwnerChanged]);
+}
+
+#[test]
+fn a_clock_jump_is_no_reason_to_refuse_a_promotion() {
+    let refuse = |of_the_owner, other| {
+        breaches(|story| {
+            story.fault(of_the_owner);
+            story.fault(other);
+            story.show(1, "ash", 0.0);
+            story.order(Order::Promote, Outcome::Refused("no".into()));
+            story.history.faults[0].span = Span { start: 0, end: story.tick().end };
+        })
+    };
+    assert_eq!(refuse(Pause, ClockJump), [PromotionRefused]);
+    assert_eq!(refuse(Pause, SlowSyncs), []);
+    assert_eq!(refuse(ThreadStall, ClockJump), []);
+}
