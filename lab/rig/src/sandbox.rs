@@ -21,8 +21,8 @@ const JANITOR: &str = r#"
 trap '' INT TERM HUP
 read -r verdict
 kill -s KILL -- "-$2"
-for mount in "$1"/work/*; do
-  if mountpoint -q "$mount"; then umount --lazy "$mount"; fi
+findmnt --list --noheadings --output TARGET | grep -F "$1/work/" | while read -r mount; do
+  umount --lazy --no-canonicalize "$mount"
 done
 if [ "$verdict" = passed ]; then doomed=$1; else doomed=$1/work; fi
 rm -rf "$doomed" || { sleep 1; rm -rf "$doomed"; }

@@ -310,7 +310,9 @@ impl Node {
     /// What the rig did to the files must not be undone by the next power cut.
     fn settle(&self) -> Result<()> {
         if self.mount.is_some() {
-            syncfs(fs::File::open(&self.directory)?)?;
+            let root = fs::File::open(&self.directory)?;
+            // The first call also reports writes that failed under a fault that has since ended.
+            syncfs(&root).or_else(|_earlier| syncfs(&root)).context("cannot sync its files")?;
         }
         Ok(())
     }

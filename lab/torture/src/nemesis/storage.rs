@@ -1,6 +1,6 @@
 //! Faults of one agent's storage: a device that is slow or fails, and a full file system.
 
-use std::time::Duration;
+use std::{thread, time::Duration};
 
 use anyhow::Result;
 use fastrand::Rng;
@@ -43,19 +43,27 @@ impl<'a> Nemesis<'a> {
         };
         let start = self.stage.now();
         node.break_device(fault)?;
-        // Guests use so little of their disks that all of it would otherwise be cached.
-        let affects_reads = matches!(kind, FaultKind::SlowReads | FaultKind::FailingReads);
-        self.repeat_for(hold_ms, || if affects_reads { node.drop_caches() } else { Ok(()) })?;
         if kind == FaultKind::FailingDevice {
+            sleep_ms(hold_ms);
             // The file system has probably shut itself down, and only a reboot mends that.
             node.cut_power(any_power_loss(random))?;
             let off_since = self.stage.now();
             node.start()?;
             self.record(kind, node, start, Some(off_since), format!("{what}{note}"));
-        } else if let hits @ 1.. = node.repair_device()? {
-            self.record(kind, node, start, None, format!("{what}, {hits} times{note}"));
+            return Ok(());
         }
-        Ok(())
+        let affects_reads = matches!(kind, FaultKind::SlowReads | FaultKind::FailingReads);
+        thread::scope(|scope| {
+            // Guests use so little of their disks that all of it would otherwise be cached.
+            // Evicting it may wait for the device, so another thread must end the fault.
+            let evict = || self.repeat_for(hold_ms, || node.drop_caches());
+            let evictor = affects_reads.then(|| scope.spawn(evict));
+            sleep_ms(hold_ms);
+            if let hits @ 1.. = node.repair_device()? {
+                self.record(kind, node, start, None, format!("{what}, {hits} times{note}"));
+            }
+            evictor.map_or(Ok(()), |evictor| evictor.join().expect("faults don't panic"))
+        })
     }
 
     /// Keeps the file system full, and sometimes restarts the agent on it.

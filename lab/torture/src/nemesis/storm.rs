@@ -2,7 +2,7 @@
 
 use std::{thread, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use fastrand::Rng;
 use tidewater_rig::{Node, Role, Snapshot, wait_until};
 
@@ -87,8 +87,9 @@ impl<'a> Nemesis<'a> {
                 let scale_ms = 8 << random.u32(..5);
                 sleep_ms(random.u64(..scale_ms));
                 let note = aim.map(|aim| format!(" aimed at {aim:?}")).unwrap_or_default();
-                self.strike(node, hold_ms, &note, random)?;
+                let struck = self.strike(node, hold_ms, &note, random);
                 self.victims.lock().remove(node.name());
+                struck.with_context(|| format!("in a fault of {}", node.name()))?;
             }
         }
         Ok(())
