@@ -1,7 +1,7 @@
 //! Records what guests and operators send and get back while a cluster suffers faults, and holds
 //! the record against Tidewater's promises. `README.md` lists them, and what is assumed.
 //!
-//! It was written from the promises and the public interface alone, and shares no code with the
+//! It judges by the promises and the public interface alone, and shares no code with the
 //! product, not even an NBD client.
 
 pub mod check;
