@@ -36,6 +36,9 @@ pub enum DeviceFault {
     Failing(Operation),
     /// Reads or writes fail in the blocks that these files have when the fault begins. The file
     /// system's own blocks are spared, so it carries on, and works again when the fault ends.
+    ///
+    /// On ext4 there is an exception. Blocks of a sparse file whose first write failed may give
+    /// read errors once they have left the cache, until they are rewritten or the node reboots.
     FailingIn(Operation, Vec<PathBuf>),
 }
 

@@ -59,7 +59,7 @@ pub(crate) struct LoopMount {
     device: Option<Arc<Device>>,
     /// The loop device that was mounted last.
     loop_device: Mutex<PathBuf>,
-    kind: FileSystem,
+    pub(crate) kind: FileSystem,
     backing: PathBuf,
     mount_point: PathBuf,
 }

@@ -16,7 +16,7 @@ use tempfile::{NamedTempFile, TempPath};
 use super::Node;
 use crate::{
     device::DeviceFault,
-    file_system::{LoopMount, PowerLoss},
+    file_system::{FileSystem, LoopMount, PowerLoss},
 };
 
 /// What a node's device held at one instant. It lacks whatever was only in the page cache.
@@ -33,6 +33,11 @@ impl Node {
     /// Ends the device's fault, and returns how many operations it delayed or failed.
     pub fn repair_device(&self) -> Result<u64> {
         self.loop_mount()?.device()?.set_fault(None)
+    }
+
+    /// The kind of its own file system, if it has one.
+    pub fn file_system(&self) -> Option<FileSystem> {
+        self.mount.as_ref().map(|mount| mount.kind)
     }
 
     /// Every file under the node's data directory.

@@ -48,9 +48,9 @@ impl<'a> Nemesis<'a> {
                             Some((node, point)) => self.stall_at_point(node, point, &mut random),
                             // The source has more steps, and more of its threads take part.
                             None if random.u8(..3) > 0 => {
-                                self.stall_handoff(from, &disk, &mut random)
+                                self.stall_handoff(from, "send", &disk, &mut random)
                             }
-                            None => self.stall_handoff(to, &disk, &mut random),
+                            None => self.stall_handoff(to, "receive", &disk, &mut random),
                         }
                     }));
                 }
@@ -68,7 +68,7 @@ impl<'a> Nemesis<'a> {
         note: &str,
         random: &mut Rng,
     ) -> Result<()> {
-        if let Some(thread) = choose_thread(node, random) {
+        if let Some(thread) = choose_thread(node, None, random) {
             self.stall(node, &thread, hold_ms.min(10_000), note);
         }
         Ok(())
@@ -110,8 +110,16 @@ impl<'a> Nemesis<'a> {
 
     /// Each host stores its copy's state at every step that must survive a crash, so those writes
     /// mark the steps. A random delay instead of them, or after them, reaches the steps between.
-    fn stall_handoff(&self, node: &Node, disk: &str, random: &mut Rng) -> Result<()> {
-        let Some(thread) = choose_thread(node, random) else { return Ok(()) };
+    /// Half the time the thread is one that runs this end of a stream, which are named `stream_job`.
+    fn stall_handoff(
+        &self,
+        node: &Node,
+        stream_job: &str,
+        disk: &str,
+        random: &mut Rng,
+    ) -> Result<()> {
+        let job = random.bool().then_some(stream_job);
+        let Some(thread) = choose_thread(node, job, random) else { return Ok(()) };
         let view = self.stage.last_view(disk);
         let image = view.as_ref().and_then(|view| view.copy_on(node.name())).map(|copy| &copy.path);
         let writes = [0, 1, 1, 1, 2, 3][random.usize(..6)];
@@ -147,16 +155,16 @@ fn choose_hold_ms(random: &mut Rng) -> u64 {
     }
 }
 
-/// Gives every job the same chance, however many threads do it. A thread's job is the first word
+/// Unless `job` is given, every job has the same chance, however many threads do it. A thread's job is the first word
 /// of its name. Of those that do one job the newest is preferred, since a move starts new threads.
-fn choose_thread(node: &Node, random: &mut Rng) -> Option<Thread> {
+fn choose_thread(node: &Node, job: Option<&str>, random: &mut Rng) -> Option<Thread> {
     // A process that has ended by itself has none, and is reported when it is revived.
     let threads = node.threads().unwrap_or_default();
     let mut by_job: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for thread in &threads {
         by_job.entry(thread.name.split(' ').next()).or_default().push(thread);
     }
-    let peers = random.choice(by_job.into_values())?;
+    let peers = by_job.remove(&job).or_else(|| random.choice(by_job.into_values()))?;
     if random.u8(..4) > 0 { peers.last().copied() } else { random.choice(peers) }.cloned()
 }
 

@@ -4,7 +4,7 @@ use std::{thread, time::Duration};
 
 use anyhow::Result;
 use fastrand::Rng;
-use tidewater_rig::{DeviceFault, Node, Operation};
+use tidewater_rig::{DeviceFault, FileSystem, Node, Operation};
 
 use super::{Nemesis, outage::any_power_loss};
 use crate::{
@@ -16,7 +16,7 @@ impl<'a> Nemesis<'a> {
     /// A fault that no operation ran into is not recorded: it neither counts nor excuses anything.
     pub(super) fn break_device(
         &self,
-        node: &Node,
+        node: &'a Node,
         kind: FaultKind,
         hold_ms: u64,
         note: &str,
@@ -63,7 +63,13 @@ impl<'a> Nemesis<'a> {
                 self.record(kind, node, start, None, format!("{what}, {hits} times{note}"));
             }
             evictor.map_or(Ok(()), |evictor| evictor.join().expect("faults don't panic"))
-        })
+        })?;
+        if kind == FaultKind::FailingSyncs && node.file_system() == Some(FileSystem::Ext4) {
+            // ext4 goes on failing reads of some of those blocks until it is mounted anew.
+            sleep_ms(random.u64(..2000));
+            self.end_outage(self.begin_outage(node, FaultKind::PowerCut, random)?)?;
+        }
+        Ok(())
     }
 
     /// Keeps the file system full, and sometimes restarts the agent on it.
