@@ -24,10 +24,10 @@ use crate::{
 
 /// Added to each flush while stalls are aimed at handoffs. In memory a step's sync takes less
 /// time than it takes to see that the step has begun and to stop a thread.
-const FLUSH_DELAY: Duration = Duration::from_millis(3);
+const FLUSH_DELAY: Duration = Duration::from_millis(10);
 
 /// A released handoff reaches its first step well within this time, unless something holds it up.
-const STEP_TIMEOUT: Duration = Duration::from_millis(700);
+const STEP_TIMEOUT: Duration = Duration::from_millis(1200);
 
 impl<'a> Nemesis<'a> {
     /// For some seconds, stops a thread of one of the two hosts in every handoff on offer.
@@ -61,17 +61,8 @@ impl<'a> Nemesis<'a> {
         Ok(self.aftermath(None))
     }
 
-    pub(super) fn stall_any_thread(
-        &self,
-        node: &Node,
-        hold_ms: u64,
-        note: &str,
-        random: &mut Rng,
-    ) -> Result<()> {
-        if let Some(thread) = choose_thread(node, None, random) {
-            self.stall(node, &thread, hold_ms.min(10_000), note);
-        }
-        Ok(())
+    pub(super) fn stall_any_thread(&self, node: &Node, hold_ms: u64, note: &str, random: &mut Rng) {
+        self.stall(node, any_thread(node, random).as_slice(), hold_ms, note);
     }
 
     /// If the run was given crash points, one stall in three is at one that is part of a handoff.
@@ -110,7 +101,7 @@ impl<'a> Nemesis<'a> {
 
     /// Each host stores its copy's state at every step that must survive a crash, so those writes
     /// mark the steps. A random delay instead of them, or after them, reaches the steps between.
-    /// Half the time the thread is one that runs this end of a stream, which are named `stream_job`.
+    /// `stream_job` is the name of the threads that run this host's end of a stream.
     fn stall_handoff(
         &self,
         node: &Node,
@@ -118,8 +109,11 @@ impl<'a> Nemesis<'a> {
         disk: &str,
         random: &mut Rng,
     ) -> Result<()> {
-        let job = random.bool().then_some(stream_job);
-        let Some(thread) = choose_thread(node, job, random) else { return Ok(()) };
+        let threads = if random.bool() {
+            newest_threads(node, stream_job)
+        } else {
+            Vec::from_iter(any_thread(node, random))
+        };
         let view = self.stage.last_view(disk);
         let image = view.as_ref().and_then(|view| view.copy_on(node.name())).map(|copy| &copy.path);
         let writes = [0, 1, 1, 1, 2, 3][random.usize(..6)];
@@ -131,17 +125,18 @@ impl<'a> Nemesis<'a> {
             sleep_ms(random.u64(..scale_ms));
         }
         let note = format!(" aimed at the handoff of {disk}, after {writes} writes of its state");
-        self.stall(node, &thread, choose_hold_ms(random), &note);
+        self.stall(node, &threads, choose_hold_ms(random), &note);
         Ok(())
     }
 
-    fn stall(&self, node: &Node, thread: &Thread, hold_ms: u64, note: &str) {
+    fn stall(&self, node: &Node, threads: &[Thread], hold_ms: u64, note: &str) {
         let start = self.stage.now();
-        // The thread may have ended, or be stopped already. Then there is no fault to record.
-        if let Ok(stopped) = thread.stop() {
+        // A thread may have ended, or be stopped already. If all are, there is no fault to record.
+        let stopped: Vec<_> = threads.iter().filter_map(|thread| thread.stop().ok()).collect();
+        if !stopped.is_empty() {
             sleep_ms(hold_ms);
             drop(stopped);
-            self.record(FaultKind::ThreadStall, node, start, None, format!("{thread:?}{note}"));
+            self.record(FaultKind::ThreadStall, node, start, None, format!("{threads:?}{note}"));
         }
     }
 }
@@ -155,17 +150,23 @@ fn choose_hold_ms(random: &mut Rng) -> u64 {
     }
 }
 
-/// Unless `job` is given, every job has the same chance, however many threads do it. A thread's job is the first word
-/// of its name. Of those that do one job the newest is preferred, since a move starts new threads.
-fn choose_thread(node: &Node, job: Option<&str>, random: &mut Rng) -> Option<Thread> {
-    // A process that has ended by itself has none, and is reported when it is revived.
+/// Gives every job the same chance, however many threads do it. A thread's job is the first word
+/// of its name. A process that has ended by itself has no threads, and is reported when revived.
+fn any_thread(node: &Node, random: &mut Rng) -> Option<Thread> {
     let threads = node.threads().unwrap_or_default();
     let mut by_job: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for thread in &threads {
         by_job.entry(thread.name.split(' ').next()).or_default().push(thread);
     }
-    let peers = by_job.remove(&job).or_else(|| random.choice(by_job.into_values()))?;
-    if random.u8(..4) > 0 { peers.last().copied() } else { random.choice(peers) }.cloned()
+    let of_one_job = random.choice(by_job.into_values())?;
+    random.choice(of_one_job).cloned()
+}
+
+/// Nothing says which thread runs which stream. A move's stream is young, but other disks start
+/// about two a second on each host, so this takes the newest three. Each serves one disk only.
+fn newest_threads(node: &Node, name: &str) -> Vec<Thread> {
+    let threads = node.threads().unwrap_or_default();
+    threads.into_iter().rev().filter(|thread| thread.name == name).take(3).collect()
 }
 
 /// Returns once `file` has been written `count` times, or after `STEP_TIMEOUT`, or at once if

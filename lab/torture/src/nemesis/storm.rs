@@ -110,7 +110,10 @@ impl<'a> Nemesis<'a> {
         match weighted(weights, random) {
             None => Ok(()),
             Some(FaultKind::Partition) => self.partition(node, hold_ms, note, random),
-            Some(FaultKind::ThreadStall) => self.stall_any_thread(node, hold_ms, note, random),
+            Some(FaultKind::ThreadStall) => {
+                self.stall_any_thread(node, hold_ms, note, random);
+                Ok(())
+            }
             Some(FaultKind::FullFileSystem) => self.fill_file_system(node, hold_ms, note, random),
             Some(kind) if kind.needs_faulty_device() => {
                 self.break_device(node, kind, hold_ms, note, random)
