@@ -67,8 +67,8 @@ fn uncordon(stage: &Stage, host: &str) {
 
 fn subject(stage: &Stage, name: String, layout: Layout) -> Result<Subject> {
     let tls = (stage.issuer)(&name)?.as_deref().map(nbd::tls_config).transpose()?;
-    let (next_stamp, quiet, retired) = Default::default();
-    Ok(Subject { name, layout, tls, next_stamp, quiet, retired })
+    let (next_stamp, quiet, is_doomed, retired) = Default::default();
+    Ok(Subject { name, layout, tls, next_stamp, quiet, is_doomed, retired })
 }
 
 struct Operator<'a> {
@@ -235,6 +235,7 @@ impl Operator<'_> {
         let result = wait_for("recovery", left, || {
             let view = self.stage.view(&self.subject.name)?;
             if destroyed.contains(&view.owner) {
+                self.subject.is_doomed.store(true, Ordering::Relaxed);
                 return Ok(false);
             }
             self.ensure_healthy(&view).map(|()| true)

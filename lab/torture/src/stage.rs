@@ -78,6 +78,8 @@ pub(crate) struct Subject {
     pub(crate) next_stamp: AtomicU32,
     /// Guests share it while they have requests out, so its holder has the disk at rest.
     pub(crate) quiet: RwLock<()>,
+    /// Its owner's storage was destroyed, and it will be deleted after a last look.
+    pub(crate) is_doomed: AtomicBool,
     pub(crate) retired: AtomicBool,
 }
 

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    io,
+    os::fd::OwnedFd,
     path::Path,
     thread,
     time::{Duration, Instant},
@@ -13,21 +13,26 @@ use fastrand::Rng;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     fs::inotify::{self, CreateFlags, WatchFlags},
+    io::{Errno, retry_on_intr},
 };
-use tidewater_rig::{DeviceFault, Node, Operation, Role, Thread};
+use tidewater_rig::{DeviceFault, Node, Operation, Role, StoppedThread, Thread};
 
 use super::{Aftermath, Nemesis};
 use crate::{
-    history::{FaultKind, SECOND},
+    history::{Export, FaultKind, SECOND},
+    session::{self, Session},
     stage::{Aim, sleep_ms},
 };
 
 /// Added to each flush while stalls are aimed at handoffs. In memory a step's sync takes less
 /// time than it takes to see that the step has begun and to stop a thread.
-const FLUSH_DELAY: Duration = Duration::from_millis(10);
+const FLUSH_DELAY: Duration = Duration::from_millis(6);
 
-/// A released handoff reaches its first step well within this time, unless something holds it up.
-const STEP_TIMEOUT: Duration = Duration::from_millis(1200);
+/// A released handoff is over well within this time, unless something holds it up.
+const HANDOFF_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// A read that waits this long is taken to be paused. Others take about a millisecond.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl<'a> Nemesis<'a> {
     /// For some seconds, stops a thread of one of the two hosts in every handoff on offer.
@@ -48,9 +53,9 @@ impl<'a> Nemesis<'a> {
                             Some((node, point)) => self.stall_at_point(node, point, &mut random),
                             // The source has more steps, and more of its threads take part.
                             None if random.u8(..3) > 0 => {
-                                self.stall_handoff(from, "send", &disk, &mut random)
+                                self.stall_handoff(from, from, &disk, &mut random)
                             }
-                            None => self.stall_handoff(to, "receive", &disk, &mut random),
+                            None => self.stall_handoff(from, to, &disk, &mut random),
                         }
                     }));
                 }
@@ -89,7 +94,7 @@ impl<'a> Nemesis<'a> {
         let start = self.stage.now();
         let hold = Duration::from_millis(choose_hold_ms(random));
         node.stall_at(point, hold)?;
-        thread::sleep(STEP_TIMEOUT);
+        thread::sleep(HANDOFF_TIMEOUT);
         let has_begun = !node.cancel_stall(point)?;
         self.victims.lock().remove(node.name());
         if has_begun {
@@ -100,39 +105,74 @@ impl<'a> Nemesis<'a> {
     }
 
     /// Each host stores its copy's state at every step that must survive a crash, so those writes
-    /// mark the steps. A random delay instead of them, or after them, reaches the steps between.
-    /// `stream_job` is the name of the threads that run this host's end of a stream.
+    /// mark the steps. A random delay reaches the steps between them.
     fn stall_handoff(
         &self,
+        source: &Node,
         node: &Node,
-        stream_job: &str,
         disk: &str,
         random: &mut Rng,
     ) -> Result<()> {
-        let threads = if random.bool() {
-            newest_threads(node, stream_job)
-        } else {
-            Vec::from_iter(any_thread(node, random))
+        let threads = match random.bool() {
+            true if node.name() == source.name() => newest_threads(node, "send"),
+            true => newest_threads(node, "receive"),
+            false => Vec::from_iter(any_thread(node, random)),
         };
         let view = self.stage.last_view(disk);
-        let image = view.as_ref().and_then(|view| view.copy_on(node.name())).map(|copy| &copy.path);
-        let writes = [0, 1, 1, 1, 2, 3][random.usize(..6)];
-        if let Some(image) = image {
-            await_writes(&image.with_file_name("state"), writes)?;
-        }
-        if writes == 0 || random.u8(..4) == 0 {
-            let scale_ms = 4 << random.u32(..5);
+        let Some(copy) = view.as_ref().and_then(|view| view.copy_on(node.name())) else {
+            return Ok(());
+        };
+        let Some(steps) = Steps::watch(&copy.path.with_file_name("state"))? else { return Ok(()) };
+        let hold_ms = choose_hold_ms(random);
+        if random.u8(..3) == 0 {
+            let count = random.u32(..8);
+            for _ in 0..count {
+                steps.await_next()?;
+            }
+            let scale_ms = 1 << random.u32(..7);
             sleep_ms(random.u64(..scale_ms));
+            self.stall(
+                node,
+                &threads,
+                hold_ms,
+                &format!(" aimed at step {count} of {disk}'s handoff"),
+            );
+            return Ok(());
         }
-        let note = format!(" aimed at the handoff of {disk}, after {writes} writes of its state");
-        self.stall(node, &threads, choose_hold_ms(random), &note);
+        // The steps that decide are those during the guests' pause, and any number of checkpoints
+        // may come before them. So the threads are stopped at each step, and let go again unless
+        // the guests turn out to be paused.
+        let start = self.stage.now();
+        while steps.await_next()? {
+            let stopped = stop_all(&threads);
+            if !stopped.is_empty() && self.is_paused(source, disk) {
+                sleep_ms(hold_ms);
+                drop(stopped);
+                let detail = format!("{threads:?} aimed at the pause of {disk}'s handoff");
+                self.record(FaultKind::ThreadStall, node, start, None, detail);
+                break;
+            }
+        }
         Ok(())
+    }
+
+    /// Whether a read of the source's own copy is kept waiting, rather than served or refused.
+    fn is_paused(&self, source: &Node, disk: &str) -> bool {
+        let subjects = self.stage.subjects();
+        let Some(subject) = subjects.iter().find(|subject| subject.name == disk) else {
+            return false;
+        };
+        // The step that was seen to begin must have had time to finish.
+        thread::sleep(PROBE_TIMEOUT / 2);
+        let to = (source.name(), Export::Copy);
+        Session::open(self.stage, subject, to, PROBE_TIMEOUT).is_ok_and(|mut session| {
+            session.submit(vec![session::read(0..1)]).is_err() && session.is_broken()
+        })
     }
 
     fn stall(&self, node: &Node, threads: &[Thread], hold_ms: u64, note: &str) {
         let start = self.stage.now();
-        // A thread may have ended, or be stopped already. If all are, there is no fault to record.
-        let stopped: Vec<_> = threads.iter().filter_map(|thread| thread.stop().ok()).collect();
+        let stopped = stop_all(threads);
         if !stopped.is_empty() {
             sleep_ms(hold_ms);
             drop(stopped);
@@ -169,24 +209,45 @@ fn newest_threads(node: &Node, name: &str) -> Vec<Thread> {
     threads.into_iter().rev().filter(|thread| thread.name == name).take(3).collect()
 }
 
-/// Returns once `file` has been written `count` times, or after `STEP_TIMEOUT`, or at once if
-/// the file is gone.
-fn await_writes(file: &Path, count: u32) -> Result<()> {
-    let deadline = Instant::now() + STEP_TIMEOUT;
-    let watcher = inotify::init(CreateFlags::CLOEXEC)?;
-    match inotify::add_watch(&watcher, file, WatchFlags::MODIFY).map_err(io::Error::from) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-        added => added?,
-    };
-    for _ in 0..count {
-        let timeout = Timespec::try_from(deadline.saturating_duration_since(Instant::now()))?;
-        let mut waited_for = [PollFd::new(&watcher, PollFlags::IN)];
-        if rustix::io::retry_on_intr(|| poll(&mut waited_for, Some(&timeout)))? == 0 {
-            break;
+/// Leaves out the threads that have ended, or that are stopped already.
+fn stop_all(threads: &[Thread]) -> Vec<StoppedThread> {
+    threads.iter().filter_map(|thread| thread.stop().ok()).collect()
+}
+
+/// The steps of one handoff on one host, seen as writes to a file.
+struct Steps {
+    watcher: OwnedFd,
+    deadline: Instant,
+}
+
+impl Steps {
+    /// `None` if the file is gone.
+    fn watch(file: &Path) -> Result<Option<Self>> {
+        let watcher = inotify::init(CreateFlags::CLOEXEC)?;
+        match inotify::add_watch(&watcher, file, WatchFlags::MODIFY) {
+            Ok(_) => Ok(Some(Self { watcher, deadline: Instant::now() + HANDOFF_TIMEOUT })),
+            Err(Errno::NOENT) => Ok(None),
+            Err(error) => Err(error.into()),
         }
-        rustix::io::read(&watcher, &mut [0; 1024])?;
     }
-    // Closing the watcher takes the kernel several milliseconds, in which the step would pass.
-    thread::spawn(move || drop(watcher));
-    Ok(())
+
+    /// Waits for a write that comes after this call. False once the handoff's time is up.
+    fn await_next(&self) -> Result<bool> {
+        self.take_writes(Duration::ZERO)?;
+        match self.deadline.checked_duration_since(Instant::now()) {
+            Some(left) => self.take_writes(left),
+            None => Ok(false),
+        }
+    }
+
+    /// Whether there were any within `timeout`.
+    fn take_writes(&self, timeout: Duration) -> Result<bool> {
+        let timeout = Timespec::try_from(timeout)?;
+        let mut waited_for = [PollFd::new(&self.watcher, PollFlags::IN)];
+        let is_ready = retry_on_intr(|| poll(&mut waited_for, Some(&timeout)))? > 0;
+        if is_ready {
+            rustix::io::read(&self.watcher, &mut [0; 1024])?;
+        }
+        Ok(is_ready)
+    }
 }
