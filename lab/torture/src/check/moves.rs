@@ -91,8 +91,8 @@ fn find_lie<'a>(
             let was_promoted = disk.promotions().any(|promotion| promotion.overlaps(life));
             (is_held && !was_promoted).then_some("it was held")?
         }
-        _ if restores.may_have_ended(life, end.span) => return None,
         MoveState::Failed => "no fault lasts as long as `--give-up`",
+        _ if restores.may_have_ended(life, end.span) => return None,
         _ => {
             let destroyed = faults.iter().filter(|fault| fault.kind.destroys_storage());
             let destroyed = destroyed.map(|fault| fault.span.extended(30 * SECOND));

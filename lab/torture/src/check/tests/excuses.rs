@@ -57,18 +57,19 @@ fn an_epoch_may_be_stale_during_a_restore_but_not_after_it() {
 }
 
 #[test]
-fn a_restore_may_fail_only_a_move_that_was_under_way() {
-    let fail = |between: fn(&mut Story)| {
+fn a_restore_may_abort_only_a_move_that_was_under_way() {
+    let end = |state, between: fn(&mut Story)| {
         breaches(|story| {
             story.show_move("copying");
             story.fault(RegistryLost);
             between(story);
-            story.show_move("failed");
+            story.show_move(state);
         })
     };
-    assert_eq!(fail(|_| {}), []);
-    assert_eq!(fail(|story| story.show_move("copying")), [MoveFaked]);
-    assert_eq!(fail(|story| story.now += 60 * SECOND), [MoveFaked]);
+    assert_eq!(end("aborted", |_| {}), []);
+    assert_eq!(end("failed", |_| {}), [MoveFaked]);
+    assert_eq!(end("aborted", |story| story.show_move("copying")), [MoveFaked]);
+    assert_eq!(end("aborted", |story| story.now += 60 * SECOND), [MoveFaked]);
 }
 
 #[test]
