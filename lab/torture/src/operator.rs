@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
 use tidewater_rig::{
-    Cli, CliError, CopyRole, Disk, Move, MoveState, StandbyMode, StandbyState, wait_for,
+    Cli, CliError, CopyRole, Disk, Move, MoveState, StandbyMode, StandbyState, wait_for, wait_until,
 };
 
 use crate::{
@@ -182,11 +182,20 @@ impl Operator<'_> {
                 let to = job.to.context("a ready move has a destination")?;
                 // A stall is aimed with the paths of the copies, so those must be current.
                 self.stage.view(&job.disk)?;
-                self.stage.offer(Aim::Handoff { disk: job.disk, from: job.from, to });
-                self.complete(id)
+                let is_struck =
+                    self.stage.offer(Aim::Handoff { disk: job.disk, from: job.from, to });
+                self.complete(id)?;
+                if is_struck && self.random.u8(..4) > 0 { self.watch_move(id) } else { Ok(()) }
             }
             _ => Ok(()),
         }
+    }
+
+    /// Leaves a move alone for a few seconds. Tending it would probably abort it before a fault
+    /// that was aimed at its handoff had outlasted any timeout.
+    fn watch_move(&self, id: &str) -> Result<()> {
+        wait_until("the move to end", PATIENCE, || Ok(self.show_move(id)?.state.is_final()))?;
+        self.audit()
     }
 
     /// Reads all of the disk on both sides of a handoff, with no write between the two.
