@@ -339,7 +339,8 @@ impl Operator<'_> {
     }
 }
 
-fn outcome<T>(result: &Result<T, CliError>) -> Outcome {
+/// What an operator can conclude from a command's ending.
+pub(crate) fn outcome<T>(result: &Result<T, CliError>) -> Outcome {
     match result {
         Ok(_) => Outcome::Done,
         Err(error) if error.is_refusal() => Outcome::Refused(error.message.clone()),

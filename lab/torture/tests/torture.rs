@@ -18,9 +18,6 @@ fn promises_hold(registry: Registry, tls: bool) -> anyhow::Result<()> {
     }
     let seed = fastrand::u32(..).into();
     println!("seed {seed}");
-    // With no backup, an owner can wait for ever for a standby that was removed while it was down.
-    let mut faults = FaultKind::all();
-    faults.remove(&FaultKind::RegistryLost);
     let report = run(&Plan {
         binary: built_binary()?,
         seed,
@@ -29,7 +26,7 @@ fn promises_hold(registry: Registry, tls: bool) -> anyhow::Result<()> {
         tls,
         under: std::env::temp_dir(),
         disks: 3,
-        faults,
+        faults: FaultKind::all(),
         crash_points: Vec::new(),
         duration: Duration::from_secs(900),
         targets: Some(TARGETS.parse()?),

@@ -81,6 +81,7 @@ impl Counts {
                 }
                 Order::Verify => self.add("verifies", 1),
                 Order::Other(what) if what.starts_with("evacuate") => self.add("evacuations", 1),
+                Order::Other(what) if what == "force-start" => self.add("forced-starts", 1),
                 _ => {}
             }
         }

@@ -8,11 +8,13 @@ use std::{sync::atomic::Ordering, time::Duration};
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
+use serde_json::Value;
 use tidewater_rig::{Node, wait_for};
 
 use super::{Aftermath, Nemesis, weighted};
 use crate::{
-    history::{Fault, FaultKind, RECOVERY, Recovery, SECOND, Time},
+    history::{Command, Fault, FaultKind, Order, RECOVERY, Recovery, SECOND, Time},
+    operator::outcome,
     stage::{Aim, sleep_ms},
 };
 
@@ -55,6 +57,9 @@ impl<'a> Nemesis<'a> {
 
         let aftermath = self.aftermath(None);
         self.await_thaw(aftermath.ended);
+        if kind == FaultKind::RegistryLost {
+            self.vouch_for_the_hosts();
+        }
         let span = self.stage.since(start);
         let fault = Fault { span, kind, off_since: span.end, node: None, detail: String::new() };
         self.stage.history.lock().faults.push(fault);
@@ -107,6 +112,28 @@ impl<'a> Nemesis<'a> {
             let span = self.stage.since(faults_ended);
             let still_wrong = Some(format!("{error:#}"));
             self.stage.history.lock().recoveries.push(Recovery { span, disk: None, still_wrong });
+        }
+    }
+
+    /// A registry that started empty can't know that every host has reported. So an owner waits
+    /// for an operator's word if a replica that could have taken its disk has been deleted since.
+    /// The word is given only once every host is up, and only about hosts that have no copy.
+    /// It excuses nothing: if it is ever the cause of a loss, the checker reports that loss.
+    fn vouch_for_the_hosts(&self) {
+        if self.stage.ensure_hosts_are_up().is_err() {
+            return;
+        }
+        for subject in self.stage.subjects() {
+            let Ok(view) = self.stage.view(&subject.name) else { continue };
+            let awaited = view.other.get("waiting").and_then(|wait| wait["hosts"].as_array());
+            let has_no_copy =
+                |host: &Value| host.as_str().is_some_and(|host| view.copy_on(host).is_none());
+            if awaited.is_some_and(|hosts| hosts.iter().all(has_no_copy)) {
+                let answer = self.stage.ask(|cli| cli.run(&["disk", "force-start", &view.name]));
+                let order = Order::Other("force-start".into());
+                let command = Command { span: answer.span, order, outcome: outcome(&answer.value) };
+                self.stage.record(&view.name, |history| history.commands.push(command));
+            }
         }
     }
 

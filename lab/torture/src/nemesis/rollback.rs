@@ -25,6 +25,7 @@ const WITNESS_TIME_MS: u64 = 3500;
 /// A disk whose owner is about to be rolled back.
 struct DiskAtRisk {
     subject: Arc<Subject>,
+    epoch: u64,
     /// The hosts that receive its writes as they happen.
     peers: Vec<String>,
 }
@@ -34,6 +35,8 @@ impl<'a> Nemesis<'a> {
         // An operator who removed a standby or aborted a move would remove a witness.
         self.stage.stop_operators();
         self.stage.await_stopped_operators();
+        // Most moves that are under way end within this time, and would otherwise spoil the round.
+        sleep_ms(500);
         let Ok((node, disks)) = self.choose_owner(random) else { return Ok(self.aftermath(None)) };
         let kills_controllers = random.u8(..3) > 0;
         let has_witness = |disk: &&DiskAtRisk| !kills_controllers || !disk.peers.is_empty();
@@ -55,8 +58,8 @@ impl<'a> Nemesis<'a> {
         let snapshot = node.snapshot_device()?;
         let is_flushed =
             (are_guests_idle || submit(&witnessed, &write)) && submit(&witnessed, &flush);
-        if !is_prepared || !is_flushed {
-            // Nothing is known to have been witnessed. The proof of recovery judges the errors.
+        if !is_prepared || !is_flushed || !self.owns_no_others(node, &disks) {
+            // Some write might have no witness. The proof of recovery judges any errors.
             return Ok(self.aftermath(None));
         }
         sleep_ms(WITNESS_TIME_MS);
@@ -94,7 +97,7 @@ impl<'a> Nemesis<'a> {
                 ready.filter(|job| job.disk == view.name).flat_map(|job| job.to.clone());
             let peers = destinations.chain(standby.map(|standby| standby.host));
             let peers = peers.filter(|peer| *peer != view.owner).collect();
-            disks.push((view.owner, DiskAtRisk { subject, peers }));
+            disks.push((view.owner, DiskAtRisk { subject, epoch: view.epoch, peers }));
         }
         let with_peers: Vec<_> = disks.iter().filter(|(_, disk)| !disk.peers.is_empty()).collect();
         let node = match random.choice(with_peers) {
@@ -103,6 +106,18 @@ impl<'a> Nemesis<'a> {
         };
         let owned = disks.into_iter().filter(|(owner, _)| owner == node.name());
         Ok((node, owned.map(|(_, disk)| disk).collect()))
+    }
+
+    /// False if a move has brought `node` a disk since `disks` were listed. If that was before the
+    /// snapshot, nothing has made sure that the disk's later writes have a witness.
+    fn owns_no_others(&self, node: &Node, disks: &[DiskAtRisk]) -> bool {
+        self.stage.subjects().iter().all(|subject| {
+            self.stage.view(&subject.name).is_ok_and(|view| {
+                let is_listed =
+                    |disk: &DiskAtRisk| disk.subject.name == view.name && disk.epoch == view.epoch;
+                view.owner != node.name() || disks.iter().any(is_listed)
+            })
+        })
     }
 
     /// Sends one request, as a guest that is recorded like any other.
