@@ -96,5 +96,7 @@ standing still once the gate has drained.
   failed at seed 148. A write that was refused for lack of space had still reached the stage, and recovery from the snapshot gave it the very
   number of the empty batch. The position now rises by two. Seeds 0 to 99,999 then passed.
 - The first test of a reverted device passed on the old code, because it took its snapshot before the write's position was stored.
+- The check at first began again at every change of the record. After a restore, `disk force-start` changes the record itself, so in
+  one run its order found no wait to end. Only a change of the epoch or of the copies' parts now interrupts the check.
 - The fingerprint was first read through a method with a default. A wrapper around the directory did not pass it on, and so no
   copy would ever have counted as untouched. The method no longer has a default.

@@ -37,7 +37,7 @@ pub(super) enum Finding {
 }
 
 /// Checks the copy that `briefing` names as the owner. This can take any time, but it ends as soon
-/// as the record changes, since the standby may have been promoted or removed.
+/// as the record gives a copy another part, as when the standby is promoted or removed.
 pub(super) async fn check(copy: &Arc<Copy>, briefing: &Briefing) -> Finding {
     // Only orders name the witnesses, and they follow every change of the record.
     let Some(witnessed) = &briefing.witnessed else { return Finding::NeedsNewerOrders };
@@ -55,7 +55,8 @@ pub(super) async fn check(copy: &Arc<Copy>, briefing: &Briefing) -> Finding {
     let mut news = copy.news.subscribe();
     let record_changed = news.wait_for(|newest| {
         newest.as_ref().is_none_or(|newest| {
-            newest.generation != briefing.generation || newest.record != briefing.record
+            newest.generation != briefing.generation
+                || !has_same_parts(&newest.record, &briefing.record)
         })
     });
     let finding = tokio::select! {
@@ -63,6 +64,16 @@ pub(super) async fn check(copy: &Arc<Copy>, briefing: &Briefing) -> Finding {
         _ = record_changed => Finding::NeedsNewerOrders,
     };
     if copy.may_own() { Finding::NeedsNewerOrders } else { finding }
+}
+
+/// Whether two records agree in all that the check depends on. Other changes must not interrupt a
+/// wait, or its alert would flicker and an operator's order to end it could find none under way.
+fn has_same_parts(one: &Record, other: &Record) -> bool {
+    one.epoch == other.epoch
+        && one.owner == other.owner
+        && one.deleted == other.deleted
+        && one.in_sync() == other.in_sync()
+        && replicas(one).eq(replicas(other))
 }
 
 async fn ask_replicas(copy: &Arc<Copy>, record: &Record, evidence: StartEvidence) -> Finding {
