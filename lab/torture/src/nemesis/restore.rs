@@ -9,7 +9,7 @@ use std::{sync::atomic::Ordering, time::Duration};
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use serde_json::Value;
-use tidewater_rig::{Node, wait_for};
+use tidewater_rig::{CopyRole, Node, wait_for};
 
 use super::{Aftermath, Nemesis, weighted};
 use crate::{
@@ -117,8 +117,8 @@ impl<'a> Nemesis<'a> {
 
     /// A registry that started empty can't know that every host has reported. So an owner waits
     /// for an operator's word if a replica that could have taken its disk has been deleted since.
-    /// The word is given only once every host is up, and only about hosts that have no copy.
-    /// It excuses nothing: if it is ever the cause of a loss, the checker reports that loss.
+    /// The word is given only once every host is up, and only about hosts that have no copy or an
+    /// older one. It excuses nothing: if it ever causes a loss, the checker reports that loss.
     fn vouch_for_the_hosts(&self) {
         if self.stage.ensure_hosts_are_up().is_err() {
             return;
@@ -126,9 +126,11 @@ impl<'a> Nemesis<'a> {
         for subject in self.stage.subjects() {
             let Ok(view) = self.stage.view(&subject.name) else { continue };
             let awaited = view.other.get("waiting").and_then(|wait| wait["hosts"].as_array());
-            let has_no_copy =
-                |host: &Value| host.as_str().is_some_and(|host| view.copy_on(host).is_none());
-            if awaited.is_some_and(|hosts| hosts.iter().all(has_no_copy)) {
+            let has_nothing_newer = |host: &Value| {
+                let mut copies = view.copies.iter().filter(|copy| *host == *copy.host);
+                copies.all(|copy| copy.role == CopyRole::Stale && copy.epoch < view.epoch)
+            };
+            if awaited.is_some_and(|hosts| hosts.iter().all(has_nothing_newer)) {
                 let answer = self.stage.ask(|cli| cli.run(&["disk", "force-start", &view.name]));
                 let order = Order::Other("force-start".into());
                 let command = Command { span: answer.span, order, outcome: outcome(&answer.value) };
