@@ -41,3 +41,4 @@ One file for each key decision: the problem, the options with their numbers, and
 | [checkpoint-numbers](checkpoint-numbers.md) | no number names two checkpoints, even after a peer's rollback |
 | [space](space.md) | a reserve, so that a full host can be evacuated |
 | [volume-bounds](volume-bounds.md) | long checkpoints, locks held over I/O, and queued slices of long writes |
+| [torture-faults](torture-faults.md) | stalls, failing devices, and rollbacks that always have a witness; how soon each known flaw is caught |
