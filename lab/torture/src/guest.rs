@@ -40,13 +40,34 @@ pub(crate) fn start_all<'scope>(
     scope.spawn(|| watcher::watch(stage, subject, watcher_random));
 }
 
+/// Starts a guest on the export that was printed by the command at this position in the record.
+pub(crate) fn start_on_attachment<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    stage: &'scope Stage<'scope>,
+    subject: &'scope Subject,
+    command: usize,
+    random: Rng,
+) {
+    scope.spawn(move || Guest { stage, subject, random }.use_attachment(command));
+}
+
+/// Starts a guest that keeps trying every export that `disk attach` has ever printed for the disk.
+pub(crate) fn start_on_old_attachments<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    stage: &'scope Stage<'scope>,
+    subject: &'scope Subject,
+    random: Rng,
+) {
+    scope.spawn(move || Guest { stage, subject, random }.try_old_attachments());
+}
+
 struct Guest<'a> {
     stage: &'a Stage<'a>,
     subject: &'a Subject,
     random: Rng,
 }
 
-impl Guest<'_> {
+impl<'a> Guest<'a> {
     /// Uses `follow/` through any host, and stays for as long as the connection does, or nearly.
     fn follow(mut self) {
         while self.subject.is_in_use() {
@@ -74,8 +95,7 @@ impl Guest<'_> {
                 if session.is_broken() || !self.subject.is_in_use() {
                     break;
                 }
-                let write = session::write(self.subject, self.sectors(), self.random.bool());
-                let actions = vec![write, session::read(self.sectors())];
+                let actions = self.write_and_read();
                 self.submit(&mut session, actions);
                 sleep_ms(self.random.u64(10..150));
             }
@@ -102,6 +122,86 @@ impl Guest<'_> {
                 self.submit(&mut session, actions);
             }
         }
+    }
+
+    /// Keeps writing to an attachment whatever the answers, on old connections and on new ones,
+    /// until `disk attach` has succeeded a few more times.
+    fn use_attachment(mut self, command: usize) {
+        let successes_to_outlive = self.random.usize(2..8);
+        let is_running = |guest: &Self| {
+            let later = guest.successful_attaches().into_iter().filter(|other| *other > command);
+            guest.subject.is_in_use() && later.count() < successes_to_outlive
+        };
+        // Half of the guests only read at first, so that a migration is under way for a while.
+        let delay = if self.random.bool() { self.random.u64(..2 * SECOND) } else { 0 };
+        let writes_from = self.stage.now() + delay;
+        while is_running(&self) {
+            if let Some((host, mut session)) = self.open_attachment(command) {
+                let mut is_welcome = delay == 0 || session.read_all().is_ok();
+                for _ in 0..self.random.u32(..400) {
+                    if session.is_broken() || !is_running(&self) || self.is_being_detached(&host) {
+                        break;
+                    }
+                    let actions = match self.random.u8(..200) {
+                        _ if self.stage.now() < writes_from => {
+                            vec![session::read(self.sectors()), Action::Flush]
+                        }
+                        // A trim that fails with an I/O error would excuse zeroes for ever after.
+                        _ if !is_welcome => self.write_and_read(),
+                        0 => self.deep_batch(),
+                        _ => self.batch(),
+                    };
+                    is_welcome = self.submit(&mut session, actions);
+                    if !is_welcome || self.random.u8(..3) == 0 {
+                        sleep_ms(self.random.u64(..100));
+                    }
+                }
+            }
+            sleep_ms(self.random.u64(10..200));
+        }
+    }
+
+    /// Connects to attachments of any age, so that old fences are tried after every kind of fault.
+    fn try_old_attachments(mut self) {
+        while self.subject.is_in_use() {
+            sleep_ms(self.random.u64(20..150));
+            let commands = self.successful_attaches();
+            let recent = if self.random.bool() { 12 } else { commands.len() };
+            // The newest is left to its own guest, which may not want to write yet.
+            let command = self.random.choice(commands.into_iter().rev().skip(1).take(recent));
+            if let Some((_, mut session)) = command.and_then(|old| self.open_attachment(old)) {
+                let actions = self.write_and_read();
+                self.submit(&mut session, actions);
+            }
+        }
+    }
+
+    /// The positions in the record of the commands that printed an export.
+    fn successful_attaches(&self) -> Vec<usize> {
+        self.stage.record(&self.subject.name, |history| {
+            let commands = history.attachment_commands.iter().enumerate();
+            commands.filter_map(|(index, command)| command.export.as_ref().map(|_| index)).collect()
+        })
+    }
+
+    /// Returns the attachment's host and a connection, unless that fails or must not be tried now.
+    fn open_attachment(&self, command: usize) -> Option<(String, Session<'a>)> {
+        let host = self.stage.record(&self.subject.name, |history| {
+            history.attachment_commands[command].attach().map(|(host, _)| host.to_owned())
+        });
+        let host = host.filter(|host| !self.is_being_detached(host))?;
+        let to = (host.as_str(), Export::Attached(command));
+        let session = Session::open(self.stage, self.subject, to, PATIENCE).ok()?;
+        Some((host, session))
+    }
+
+    fn is_being_detached(&self, host: &str) -> bool {
+        self.subject.host_being_detached.lock().as_deref() == Some(host)
+    }
+
+    fn write_and_read(&mut self) -> Vec<Action> {
+        let write = session::write(self.subject, self.sectors(), self.random.bool());
+        vec![write, session::read(self.sectors())]
     }
 
     /// It has no reads, whose data would block the server while the guest is still sending. It

@@ -10,6 +10,8 @@ use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 use tidewater_rig::{Disk, Move};
 
+use crate::attachment::AttachmentCommand;
+
 /// Microseconds since the run began, on the one clock that stamps everything.
 pub type Time = u64;
 pub const SECOND: Time = 1_000_000;
@@ -178,6 +180,9 @@ pub struct DiskHistory {
     pub size_bytes: u64,
     pub connections: Vec<Connection>,
     pub commands: Vec<Command>,
+    /// In the order in which they were given.
+    #[serde(default)]
+    pub attachment_commands: Vec<AttachmentCommand>,
     pub views: Vec<Seen<Disk>>,
     pub moves: Vec<Seen<Move>>,
     /// Whether `alerts` listed this disk's lag.
@@ -221,6 +226,8 @@ pub struct Connection {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
 pub enum Export {
     Follow,
+    /// The export that was printed by the command at this position in `attachment_commands`.
+    Attached(usize),
     /// A host's own copy, offered for writing.
     Copy,
     /// A host's own copy, offered read-only: a standby's point.
@@ -232,7 +239,12 @@ pub enum Export {
 impl Export {
     /// Whether it shows the disk as it is now, rather than an earlier point.
     pub fn is_live(self) -> bool {
-        matches!(self, Self::Follow | Self::Copy)
+        self.follows_the_disk() || self == Self::Copy
+    }
+
+    /// Whether it passes requests to the disk's owner, wherever that is.
+    pub fn follows_the_disk(self) -> bool {
+        matches!(self, Self::Follow | Self::Attached(_))
     }
 }
 

@@ -4,6 +4,7 @@
 //! It judges by the promises and the public interface alone, and shares no code with the
 //! product, not even an NBD client.
 
+pub mod attachment;
 pub mod check;
 mod guest;
 pub mod history;
@@ -11,6 +12,7 @@ mod nbd;
 mod nemesis;
 mod operator;
 pub mod outside;
+mod rivals;
 pub mod run;
 mod sector;
 mod session;

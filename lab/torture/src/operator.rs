@@ -16,7 +16,7 @@ use tidewater_rig::{
 use crate::{
     guest,
     history::{Action, Command, Export, Order, Outcome, RECOVERY, Recovery, Seen, Time},
-    nbd,
+    nbd, rivals,
     sector::{Layout, SMALLEST_DISK_BYTES},
     session::{self, Session},
     stage::{Aim, Phase, Stage, Subject, sleep_ms},
@@ -28,7 +28,13 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const SIZES: [u64; 4] = [SMALLEST_DISK_BYTES, 64 << 20, 1 << 30, 2 << 40];
 
 /// Creates a disk and works on it until it is deleted, then the next, until the run is over.
-pub(crate) fn operate(stage: &Stage, prefix: &str, mut random: Rng) -> Result<()> {
+/// With `has_rivals`, a second operator keeps attaching each of those disks to rival hosts.
+pub(crate) fn operate(
+    stage: &Stage,
+    prefix: &str,
+    has_rivals: bool,
+    mut random: Rng,
+) -> Result<()> {
     let mut recovered_since = None;
     for number in 0.. {
         let (phase, turn) = stage.await_turn();
@@ -50,6 +56,10 @@ pub(crate) fn operate(stage: &Stage, prefix: &str, mut random: Rng) -> Result<()
         let mut operator = Operator { stage, subject: &subject, random: random.fork() };
         thread::scope(|scope| {
             guest::start_all(scope, stage, &subject, &mut random);
+            if has_rivals {
+                let rival_random = random.fork();
+                scope.spawn(|| rivals::contest(stage, &subject, rival_random));
+            }
             operator.work(&mut recovered_since);
             subject.retired.store(true, Ordering::Relaxed);
         });
@@ -68,7 +78,18 @@ fn uncordon(stage: &Stage, host: &str) {
 fn subject(stage: &Stage, name: String, layout: Layout) -> Result<Subject> {
     let tls = (stage.issuer)(&name)?.as_deref().map(nbd::tls_config).transpose()?;
     let (next_stamp, quiet, is_doomed, retired) = Default::default();
-    Ok(Subject { name, layout, tls, next_stamp, quiet, is_doomed, retired })
+    let (attaching, host_being_detached) = Default::default();
+    Ok(Subject {
+        name,
+        layout,
+        tls,
+        next_stamp,
+        quiet,
+        is_doomed,
+        retired,
+        attaching,
+        host_being_detached,
+    })
 }
 
 struct Operator<'a> {
@@ -274,8 +295,11 @@ impl Operator<'_> {
         }
         for host in self.stage.hosts.keys() {
             let mut guest =
-                Session::open(self.stage, self.subject, (host, Export::Follow), PATIENCE)?;
+                rivals::open_for_writing(self.stage, self.subject, view, host, PATIENCE)?;
             guest.submit(vec![session::write(self.subject, 0..1, false), Action::Flush])?;
+            // Only one host can write to a disk that is attached, but all can read it.
+            Session::open(self.stage, self.subject, (host, Export::Follow), PATIENCE)?
+                .submit(vec![session::read(0..1)])?;
         }
         self.audit()
     }

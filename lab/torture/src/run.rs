@@ -196,7 +196,8 @@ fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster>
     builder.start()
 }
 
-/// Keeps `disks` disks under load for as long as `conduct` runs.
+/// Keeps `disks` disks under load for as long as `conduct` runs. The first of every three is
+/// attached to rival hosts.
 pub(crate) fn with_operators(
     stage: &Stage,
     prefix: &str,
@@ -206,8 +207,12 @@ pub(crate) fn with_operators(
 ) -> Result<()> {
     thread::scope(|scope| {
         let operators: Vec<_> = (0..disks)
-            .map(|slot| (format!("{prefix}{slot}"), random.fork()))
-            .map(|(prefix, random)| scope.spawn(move || operate(stage, &prefix, random)))
+            .map(|slot| {
+                let prefix = format!("{prefix}{slot}");
+                let has_rivals = slot % 3 == 0;
+                let random = random.fork();
+                scope.spawn(move || operate(stage, &prefix, has_rivals, random))
+            })
             .collect();
         let conducted = conduct();
         *stage.phase.lock() = Phase::Over;

@@ -48,6 +48,11 @@ impl<'a> Session<'a> {
         let name = match export {
             Export::Follow | Export::Recovered => format!("follow/{}", subject.name),
             Export::Copy | Export::Frozen => subject.name.clone(),
+            Export::Attached(command) => stage
+                .record(&subject.name, |history| {
+                    history.attachment_commands[command].export.clone()
+                })
+                .context("the command printed no export")?,
         };
         let address = *stage.hosts.get(host).with_context(|| format!("no address for {host}"))?;
         let span = stage.since(stage.now());

@@ -81,6 +81,10 @@ pub(crate) struct Subject {
     /// Its owner's storage was destroyed, and it will be deleted after a last look.
     pub(crate) is_doomed: AtomicBool,
     pub(crate) retired: AtomicBool,
+    /// Held during each command about its attachments, so that those never overlap.
+    pub(crate) attaching: Mutex<()>,
+    /// The attachments' guests on this host hang up, so that it can be detached.
+    pub(crate) host_being_detached: Mutex<Option<String>>,
 }
 
 impl Subject {

@@ -10,9 +10,11 @@ use std::{
 use anyhow::Context;
 use tidewater_rig::MoveState;
 
+use super::attachments::{Attachments, FenceCause};
+use crate::attachment::AttachmentOrder;
 use crate::history::{
     Action, Answer, Connection, DiskHistory, Export, Fault, FaultKind, History, NEVER, Order,
-    Outcome, SECTORS,
+    Outcome, SECTORS, Span,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -22,7 +24,7 @@ impl Counts {
     /// What any run must show, however short.
     pub fn least() -> Self {
         let least = "writes=1000,flushes=100,reads=100,writes-refused=10,handoffs=5,\
-                     standby-images=5,promotions=1,faults=3,power-cuts=1";
+                     standby-images=5,promotions=1,fences=1,faults=3,power-cuts=1";
         least.parse().expect("it is well formed")
     }
 
@@ -57,6 +59,7 @@ impl Counts {
             counts.add("disks", 1);
             counts.add("disks:2TiB", (disk.size_bytes >= 2 << 40).into());
             counts.add_commands(disk, &faults);
+            counts.add_attachments(disk, &faults);
             disk.connections.iter().for_each(|connection| counts.add_requests(connection));
         }
         counts
@@ -87,6 +90,50 @@ impl Counts {
         }
     }
 
+    /// A fence counts only once an exit status or an acknowledged write has proved it.
+    fn add_attachments(&mut self, disk: &DiskHistory, faults: &[&Fault]) {
+        let attachments = Attachments::new(disk);
+        self.add("attachments", attachments.all.len() as u64);
+        for fence in attachments.all.iter().filter_map(|attachment| attachment.fence) {
+            let name = match fence.cause {
+                FenceCause::Forced => "fences:forced",
+                FenceCause::NewcomerWrote => "fences:by-first-write",
+                FenceCause::Replaced => continue,
+            };
+            let moment = Span { start: fence.since, end: fence.since };
+            let is_under_fault = faults.iter().any(|fault| fault.span.contains(moment));
+            self.add("fences", 1);
+            self.add(name, 1);
+            self.add("fences:under-faults", is_under_fault.into());
+        }
+        for command in &disk.attachment_commands {
+            let name = match (&command.order, &command.outcome) {
+                (AttachmentOrder::Attach(..), Outcome::Refused(_)) => "attaches-refused",
+                (AttachmentOrder::Detach(_), Outcome::Done) => "detaches",
+                (AttachmentOrder::Delete, Outcome::Refused(_)) => "deletes-refused",
+                _ => continue,
+            };
+            self.add(name, 1);
+        }
+        for connection in &disk.connections {
+            let attachment = attachments.of(connection);
+            let fence = attachment.and_then(|attachment| attachment.fence);
+            let requests = connection.requests.iter();
+            let writes = requests.filter(|request| matches!(request.action, Action::Write { .. }));
+            let (name, count) = if attachment.is_some() {
+                let is_fenced = |sent| fence.is_some_and(|fence| fence.since < sent);
+                ("writes-after-fences", writes.filter(|write| is_fenced(write.span.start)).count())
+            } else {
+                let is_attached = |span| attachments.attached_around(span).is_some();
+                (
+                    "writes-plain-while-attached",
+                    writes.filter(|write| is_attached(write.span)).count(),
+                )
+            };
+            self.add(name, count as u64);
+        }
+    }
+
     fn add_requests(&mut self, connection: &Connection) {
         let [mut writes, mut refused, mut flushes, mut reads, mut sectors_read] = [0; 5];
         for request in &connection.requests {
@@ -112,7 +159,7 @@ impl Counts {
         match connection.export {
             Export::Frozen => self.add("standby-images", is_whole.into()),
             Export::Recovered => self.add("recovered-images", is_whole.into()),
-            Export::Follow | Export::Copy => {}
+            Export::Follow | Export::Attached(_) | Export::Copy => {}
         }
     }
 

@@ -8,15 +8,15 @@ use std::{collections::HashMap, fmt};
 
 use super::ownership::Owners;
 use crate::history::{
-    Action, Answer, Connection, Content, DiskHistory, Export, Fault, FaultKind, NEVER, Request,
-    SECTORS, Span, Time,
+    Action, Answer, Connection, Content, DiskHistory, Fault, FaultKind, NEVER, Request, SECTORS,
+    Span, Time,
 };
 
 /// What NBD calls a refusal, as opposed to an I/O error.
-const EPERM: u32 = 1;
+pub(super) const EPERM: u32 = 1;
 
 pub(super) struct Write<'a> {
-    connection: &'a Connection,
+    pub(super) connection: &'a Connection,
     request: &'a Request,
     pub(super) sent: Time,
     pub(super) acknowledged: Time,
@@ -86,7 +86,7 @@ impl<'a> Witness<'a> {
 
     fn answers_for(self, write: &Write) -> bool {
         std::ptr::eq(self.connection, write.connection)
-            || (self.connection.export == Export::Follow && self.since < write.sent)
+            || (self.connection.export.follows_the_disk() && self.since < write.sent)
     }
 }
 
@@ -163,7 +163,7 @@ impl<'a> Ledger<'a> {
         let is_refused = match answer {
             Answer::Error(EPERM) => true,
             Answer::Done => false,
-            _ => connection.export != Export::Follow && !owners.may_be(&connection.host, *span),
+            _ => !connection.export.follows_the_disk() && !owners.may_be(&connection.host, *span),
         };
         let (sent, index) = (span.start, self.writes.len());
         let [acknowledged, flushed, endangered, vouched] = [NEVER; 4];
@@ -246,15 +246,26 @@ impl<'a> Ledger<'a> {
 
     /// A write that the reader is owed, and that must have replaced content of this origin.
     pub(super) fn missing(&self, sector: u32, origin: Origin, claim: Claim) -> Option<&Write<'a>> {
+        self.missing_among(sector, origin.acknowledged, claim, |_| true)
+    }
+
+    /// A write that the reader is owed, among those that were sent after `since` and that `fits`.
+    pub(super) fn missing_among(
+        &self,
+        sector: u32,
+        since: Time,
+        claim: Claim,
+        fits: impl Fn(&Write) -> bool,
+    ) -> Option<&Write<'a>> {
         let writes = &self.acknowledged[sector as usize];
-        let later = &writes[writes.partition_point(|(sent, _)| *sent <= origin.acknowledged)..];
+        let later = &writes[writes.partition_point(|(sent, _)| *sent <= since)..];
         let in_time = later.iter().take_while(|(sent, _)| *sent < claim.before);
         in_time.map(|(_, index)| &self.writes[*index]).find(|write| {
             let due = if claim.only_flushed { write.flushed } else { write.acknowledged };
             let is_safe = !write.is_endangered_by(claim.answered)
                 || write.vouched < claim.before
                 || claim.witness.is_some_and(|witness| witness.answers_for(write));
-            due < claim.before && is_safe
+            due < claim.before && is_safe && fits(write)
         })
     }
 }

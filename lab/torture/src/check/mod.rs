@@ -1,6 +1,8 @@
 //! Holds a history against the promises. Pure: the same history always gets the same verdict.
 
+mod attachments;
 mod counts;
+mod fences;
 mod handoffs;
 mod ledger;
 mod moves;
@@ -15,7 +17,8 @@ mod verdict;
 pub use counts::Counts;
 pub use verdict::{Breach, Violation};
 
-use crate::history::{Answer, DiskHistory, Export, History, RECOVERY};
+use crate::history::{Action, Answer, DiskHistory, History, RECOVERY};
+use attachments::Attachments;
 use handoffs::Handoffs;
 use ledger::Ledger;
 use ownership::Owners;
@@ -46,18 +49,36 @@ pub fn check(history: &History) -> Vec<Violation> {
         moves::check(disk, &history.faults, &owners, &handoffs, &mut findings);
         let points = standby::check(disk, &history.faults, &restores, &ledger, &mut findings);
         reads::check(disk, &ledger, points, &mut findings);
-        check_calms(history, disk, &mut findings);
+        let attachments = Attachments::new(disk);
+        fences::check(disk, &attachments, &restores, &ledger, &mut findings);
+        check_calms(history, disk, &attachments, &mut findings);
     }
     findings.into_violations()
 }
 
 /// With no fault about, a `follow/` guest sees no error and no reconnect, whatever is moved.
-fn check_calms(history: &History, disk: &DiskHistory, findings: &mut Findings) {
-    for connection in disk.connections.iter().filter(|one| one.export == Export::Follow) {
+/// Nor does the guest of a live attachment. Plain writes may fail once a disk has been attached.
+fn check_calms(
+    history: &History,
+    disk: &DiskHistory,
+    attachments: &Attachments,
+    findings: &mut Findings,
+) {
+    for connection in disk.connections.iter().filter(|one| one.export.follows_the_disk()) {
         let mut last_success = None;
         for request in &connection.requests {
+            let is_excused = || match attachments.of(connection) {
+                Some(attachment) => !attachment.is_live(request.span),
+                None => {
+                    matches!(
+                        (&request.action, request.answer),
+                        (Action::Write { .. }, Answer::Error(_))
+                    ) && attachments.may_have_been_attached(request.span.end)
+                }
+            };
             match (request.answer, last_success) {
                 (Answer::Done, _) => last_success = Some(request.span),
+                _ if is_excused() => {}
                 (Answer::Error(_) | Answer::Dropped, Some(success)) => {
                     let mut calms = history.calms.iter();
                     if calms.any(|calm| calm.contains(success) && calm.contains(request.span)) {

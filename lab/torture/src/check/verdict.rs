@@ -38,6 +38,18 @@ pub enum Breach {
     PromotionRefused,
     /// `disk verify` found copies that differ.
     VerifyFailed,
+    /// `disk attach` with no flag succeeded while the disk was attached to another host.
+    SecondAttachment,
+    /// A plain export's write was acknowledged, or landed, while the disk was attached.
+    PlainWriteWhileAttached,
+    /// A request that an attachment sent after it had been fenced succeeded.
+    FencedGuestServed,
+    /// A fenced attachment's write landed after the fence, or over its successor's data.
+    FencedWriteLanded,
+    /// An attachment that nothing can have fenced was refused, or replaced by another.
+    WronglyFenced,
+    /// `disk delete` without `--force` succeeded while the disk was attached.
+    DeletedWhileAttached,
     GuestDisturbed,
     NoRecovery,
     Surprise,

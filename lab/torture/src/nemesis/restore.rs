@@ -141,12 +141,13 @@ impl<'a> Nemesis<'a> {
 
     /// Disks that had been deleted may be listed again. No operator tends them, and they would be
     /// in the way of evacuations. One that can't be deleted now is tried again after the next time.
+    /// The deletion is forced, because the backup may list the disk as attached.
     fn delete_resurrected_disks(&self) {
         let listed = self.stage.ask(|cli| cli.disks()).value.unwrap_or_default();
         let subjects = self.stage.subjects();
         for disk in listed {
             if subjects.iter().all(|subject| subject.name != disk.name) {
-                self.stage.ask(|cli| cli.disk_delete(&disk.name));
+                self.stage.ask(|cli| cli.run(&["disk", "delete", &disk.name, "--force"]));
             }
         }
     }

@@ -13,8 +13,8 @@ use tidewater_rig::{MoveState, Node, StandbyState};
 
 use super::{Aftermath, Nemesis};
 use crate::{
-    history::{Action, Export, FaultKind, SECTORS},
-    session::{self, Session},
+    history::{Action, FaultKind, SECTORS},
+    rivals, session,
     stage::{Subject, sleep_ms},
 };
 
@@ -122,7 +122,9 @@ impl<'a> Nemesis<'a> {
 
     /// Sends one request, as a guest that is recorded like any other.
     fn submit(&self, node: &Node, subject: &Subject, action: Action) -> Result<()> {
-        let to = (node.name(), Export::Follow);
-        Session::open(self.stage, subject, to, Duration::from_secs(5))?.submit(vec![action])
+        let view = self.stage.view(&subject.name)?;
+        let timeout = Duration::from_secs(5);
+        rivals::open_for_writing(self.stage, subject, &view, node.name(), timeout)?
+            .submit(vec![action])
     }
 }

@@ -1,6 +1,7 @@
 //! Each promise is broken by one short history, and kept by its nearest honest neighbour.
 
 mod excuses;
+mod fences;
 mod story;
 
 use self::story::{Story, breaches};

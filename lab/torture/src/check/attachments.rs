@@ -1,0 +1,269 @@
+//! Works out, from commands and their outcomes, what was certain about a disk's attachments.
+//!
+//! A command with an unknown outcome proves nothing, and ends every certainty that it could have
+//! ended. `fences` holds the guests' requests against what remains.
+
+use std::collections::BTreeMap;
+
+use crate::{
+    attachment::{AttachMode, AttachmentCommand, AttachmentOrder},
+    history::{Action, Answer, Connection, DiskHistory, Export, NEVER, Span, Time},
+};
+
+/// One attachment, however often `disk attach` printed it.
+pub(super) struct Attachment<'a> {
+    pub(super) host: &'a str,
+    /// The last part of its export's name.
+    pub(super) name: &'a str,
+    /// The first command that printed it.
+    pub(super) first_command: &'a AttachmentCommand,
+    /// The start of the earliest command that may have made it.
+    made_after: Time,
+    /// When each of its writes was sent and acknowledged.
+    acknowledged_writes: Vec<Span>,
+    /// When it first sent a write, whatever the answer.
+    first_write_sent: Time,
+    /// The earliest proof that it had been fenced.
+    pub(super) fence: Option<Fence>,
+    /// The positions of the attachments that are known to have come after it.
+    pub(super) successors: Vec<usize>,
+    /// The times in which nothing can have fenced or detached it.
+    live: Vec<Span>,
+}
+
+/// The proof that an attachment may never write again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Fence {
+    pub(super) since: Time,
+    pub(super) cause: FenceCause,
+}
+
+/// What proved a fence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum FenceCause {
+    /// `disk attach --force` exited 0 for another host.
+    Forced,
+    /// A later attachment's write was acknowledged.
+    NewcomerWrote,
+    /// `disk attach` made a new attachment with no flag, or on the same host.
+    Replaced,
+}
+
+impl Attachment<'_> {
+    /// Whether nothing can have fenced or detached it at any time in `span`.
+    pub(super) fn is_live(&self, span: Span) -> bool {
+        self.live.iter().any(|live| live.contains(span))
+    }
+
+    /// Whether the first command that printed it is certainly the one that made it.
+    pub(super) fn is_made_by_first_command(&self) -> bool {
+        self.made_after == self.first_command.span.start
+    }
+
+    /// Whether it was certainly made, with no flag, by the first command that printed it.
+    pub(super) fn is_made_exclusively(&self) -> bool {
+        self.is_made_by_first_command()
+            && self.first_command.attach() == Some((self.host, AttachMode::Exclusive))
+    }
+
+    fn is_older_than(&self, other: &Self) -> bool {
+        self.first_command.span.end < other.made_after
+    }
+
+    /// When a write of `other` first proved that `other` had taken this attachment's place.
+    /// Where unknown outcomes hide which is older, the one that wrote first is.
+    fn overtaken_by(&self, other: &Self) -> Option<Time> {
+        if other.is_older_than(self) {
+            return None;
+        }
+        let has_written = self.acknowledged_writes.iter().map(|write| write.end).min();
+        let since = if self.is_older_than(other) { 0 } else { has_written? };
+        let later = other.acknowledged_writes.iter().filter(|write| write.start > since);
+        later.map(|write| write.end).min()
+    }
+}
+
+/// All of one disk's attachments that `disk attach` printed.
+pub(super) struct Attachments<'a> {
+    commands: &'a [AttachmentCommand],
+    /// In the order in which they were first printed.
+    pub(super) all: Vec<Attachment<'a>>,
+    /// For the position of each command that printed an attachment, that attachment's position.
+    by_command: BTreeMap<usize, usize>,
+    /// The times in which the disk was certainly attached to some host. They don't overlap.
+    attached: Vec<Span>,
+}
+
+impl<'a> Attachments<'a> {
+    pub(super) fn new(disk: &'a DiskHistory) -> Self {
+        let mut attachments = Self {
+            commands: &disk.attachment_commands,
+            all: Vec::new(),
+            by_command: BTreeMap::new(),
+            attached: Vec::new(),
+        };
+        attachments.identify();
+        disk.connections.iter().for_each(|connection| attachments.note_writes(connection));
+        attachments.find_fences();
+        attachments.find_live_times();
+        attachments.find_attached_times();
+        attachments
+    }
+
+    /// The position in `all` of the attachment that a connection used.
+    pub(super) fn position_of(&self, connection: &Connection) -> Option<usize> {
+        let Export::Attached(command) = connection.export else { return None };
+        self.by_command.get(&command).copied()
+    }
+
+    /// The attachment that a connection used.
+    pub(super) fn of(&self, connection: &Connection) -> Option<&Attachment<'a>> {
+        self.position_of(connection).map(|position| &self.all[position])
+    }
+
+    /// The whole time around `span` in which the disk was certainly attached.
+    pub(super) fn attached_around(&self, span: Span) -> Option<Span> {
+        self.attached.iter().copied().find(|attached| attached.contains(span))
+    }
+
+    /// Whether any `disk attach` may have taken effect by `time`.
+    pub(super) fn may_have_been_attached(&self, time: Time) -> bool {
+        let attaches = self.commands.iter().filter(|command| command.attach().is_some());
+        attaches.filter_map(AttachmentCommand::effect).any(|effect| effect.start <= time)
+    }
+
+    fn identify(&mut self) {
+        for (index, command) in self.commands.iter().enumerate() {
+            let Some((host, name)) = command.printed() else { continue };
+            let known = self.all.iter().position(|known| (known.host, known.name) == (host, name));
+            self.by_command.insert(index, known.unwrap_or(self.all.len()));
+            if known.is_none() {
+                self.all.push(Attachment {
+                    host,
+                    name,
+                    first_command: command,
+                    made_after: earliest_making(&self.commands[..=index], host),
+                    acknowledged_writes: Vec::new(),
+                    first_write_sent: NEVER,
+                    fence: None,
+                    successors: Vec::new(),
+                    live: Vec::new(),
+                });
+            }
+        }
+    }
+
+    fn note_writes(&mut self, connection: &Connection) {
+        let Some(position) = self.position_of(connection) else { return };
+        let attachment = &mut self.all[position];
+        for request in &connection.requests {
+            if matches!(request.action, Action::Write { .. }) {
+                attachment.first_write_sent = attachment.first_write_sent.min(request.span.start);
+                if request.answer == Answer::Done {
+                    attachment.acknowledged_writes.push(request.span);
+                }
+            }
+        }
+    }
+
+    fn find_fences(&mut self) {
+        for position in 0..self.all.len() {
+            let attachment = &self.all[position];
+            let mut fences = Vec::new();
+            let mut successors = Vec::new();
+            for (other_position, other) in self.all.iter().enumerate() {
+                if other_position == position {
+                    continue;
+                }
+                if let Some(since) = attachment.overtaken_by(other) {
+                    fences.push(Fence { since, cause: FenceCause::NewcomerWrote });
+                    successors.push(other_position);
+                }
+                let replaces = other.host == attachment.host || other.is_made_exclusively();
+                if replaces && other_position > position {
+                    let since = other.first_command.span.end;
+                    fences.push(Fence { since, cause: FenceCause::Replaced });
+                }
+            }
+            for command in self.by_command.keys().map(|index| &self.commands[*index]) {
+                if forces_out(command, attachment.host)
+                    && command.span.start > attachment.first_command.span.end
+                {
+                    fences.push(Fence { since: command.span.end, cause: FenceCause::Forced });
+                }
+            }
+            self.all[position].fence = fences.into_iter().min();
+            self.all[position].successors = successors;
+        }
+    }
+
+    /// An attachment is known to be live once it has been made or forced, since no attachment from
+    /// before then can fence it. That lasts until a command or a newcomer's write may have ended it.
+    fn find_live_times(&mut self) {
+        for (&index, &position) in &self.by_command {
+            let command = &self.commands[index];
+            let attachment = &self.all[position];
+            let host = attachment.host;
+            let is_made = attachment.is_made_by_first_command()
+                && command.span.start == attachment.made_after;
+            if !is_made && command.attach() != Some((host, AttachMode::Force)) {
+                continue;
+            }
+            let detach = AttachmentOrder::Detach(host.into());
+            let by_command = self
+                .first_effect(command, |other| other.order == detach || forces_out(other, host));
+            let newcomers = self.all.iter().filter(|other| {
+                other.host != host && other.first_command.span.start > command.span.start
+            });
+            let end = newcomers.map(|other| other.first_write_sent).fold(by_command, Time::min);
+            self.all[position].live.push(Span { start: command.span.end, end });
+        }
+    }
+
+    /// The disk stays attached until any host is detached, unless another's attachment is live.
+    fn find_attached_times(&mut self) {
+        let may_be_last_detach = |command: &AttachmentCommand| {
+            matches!(command.order, AttachmentOrder::Detach(_))
+                && command.effect().is_some_and(|effect| {
+                    self.all.iter().all(|attachment| !attachment.is_live(effect))
+                })
+        };
+        let mut attached: Vec<Span> = Vec::new();
+        for command in self.by_command.keys().map(|index| &self.commands[*index]) {
+            if attached.last().is_none_or(|last| last.end < command.span.end) {
+                let end = self.first_effect(command, may_be_last_detach);
+                attached.push(Span { start: command.span.end, end });
+            }
+        }
+        self.attached = attached;
+    }
+
+    /// The start of the first command that `fits` and may have taken effect after `command` began.
+    fn first_effect(
+        &self,
+        command: &AttachmentCommand,
+        fits: impl Fn(&AttachmentCommand) -> bool,
+    ) -> Time {
+        let is_later = |other: &&AttachmentCommand| {
+            other.effect().is_some_and(|effect| effect.end >= command.span.start)
+        };
+        let first = self.commands.iter().filter(is_later).find(|other| fits(other));
+        first.map_or(NEVER, |other| other.span.start)
+    }
+}
+
+/// Whether this is a `disk attach --force` for another host than `host`.
+fn forces_out(command: &AttachmentCommand, host: &str) -> bool {
+    command.attach().is_some_and(|(to, mode)| to != host && mode == AttachMode::Force)
+}
+
+/// The start of the earliest command that may have made the attachment which the last of
+/// `commands` printed. It was made after the host's previous attachment was last printed.
+fn earliest_making(commands: &[AttachmentCommand], host: &str) -> Time {
+    let to_host =
+        commands.iter().filter(|command| command.attach().is_some_and(|(to, _)| to == host));
+    let previous = to_host.clone().filter(|command| command.export.is_some()).nth_back(1);
+    let since = previous.map_or(0, |previous| previous.span.end);
+    let mut effects = to_host.filter_map(AttachmentCommand::effect);
+    effects.find(|effect| effect.end > since).map_or(0, |effect| effect.start)
+}

@@ -1,0 +1,256 @@
+//! Histories of rival attachments: each breach, and its nearest honest neighbour.
+
+use super::story::{Story, breaches};
+use crate::{
+    attachment::{
+        AttachMode::{self, Exclusive, Force, Migrating},
+        AttachmentCommand, AttachmentOrder, LATE_EFFECT,
+    },
+    check::{Breach::*, Counts, ledger::EPERM},
+    history::{Answer, Content::*, Export, FaultKind, NEVER, Outcome, Span},
+};
+
+const EIO: u32 = 5;
+
+impl Story {
+    fn give(&mut self, order: AttachmentOrder, outcome: Outcome, export: Option<String>) -> usize {
+        let span = self.tick();
+        let commands = &mut self.disk().attachment_commands;
+        commands.push(AttachmentCommand { span, order, outcome, export });
+        commands.len() - 1
+    }
+
+    /// `disk attach` prints the attachment `number`. Returns a connection to that attachment.
+    fn attach(&mut self, host: &str, mode: AttachMode, number: u32) -> usize {
+        let export = format!("follow/db@{}/{number}", self.now);
+        let order = AttachmentOrder::Attach(host.into(), mode);
+        let command = self.give(order, Outcome::Done, Some(export));
+        self.open(host, Export::Attached(command))
+    }
+
+    fn fail_to_attach(&mut self, host: &str, mode: AttachMode, outcome: Outcome) {
+        self.give(AttachmentOrder::Attach(host.into(), mode), outcome, None);
+    }
+
+    fn detach(&mut self, host: &str, outcome: Outcome) {
+        self.give(AttachmentOrder::Detach(host.into()), outcome, None);
+    }
+}
+
+fn unknown() -> Outcome {
+    Outcome::Unknown(String::new())
+}
+
+fn refused() -> Outcome {
+    Outcome::Refused(String::new())
+}
+
+#[test]
+fn a_second_host_needs_a_flag_unless_the_first_may_have_been_detached() {
+    let attach_birch = |mode, between: fn(&mut Story)| {
+        breaches(|story| {
+            story.attach("ash", Exclusive, 1);
+            between(story);
+            story.attach("birch", mode, 2);
+        })
+    };
+    assert_eq!(attach_birch(Exclusive, |_| {}), [SecondAttachment]);
+    assert_eq!(attach_birch(Migrating, |_| {}), []);
+    assert_eq!(attach_birch(Force, |_| {}), []);
+    assert_eq!(attach_birch(Exclusive, |story| story.detach("ash", Outcome::Done)), []);
+    assert_eq!(attach_birch(Exclusive, |story| story.detach("ash", unknown())), []);
+    assert_eq!(attach_birch(Exclusive, |story| story.detach("ash", refused())), [SecondAttachment]);
+    let detach_another = |story: &mut Story| story.detach("cedar", Outcome::Done);
+    assert_eq!(attach_birch(Exclusive, detach_another), [SecondAttachment]);
+    let maybe_attach = |story: &mut Story| story.fail_to_attach("birch", Migrating, unknown());
+    assert_eq!(attach_birch(Exclusive, maybe_attach), []);
+}
+
+#[test]
+fn a_plain_export_may_not_write_while_the_disk_is_attached() {
+    let write = |answer, then: fn(&mut Story), found| {
+        breaches(|story| {
+            story.attach("ash", Exclusive, 1);
+            story.write(0, 0, Stamp(1)).answer = answer;
+            then(story);
+            story.read_afresh("ash", Export::Follow, &[found]);
+        })
+    };
+    let detach = |story: &mut Story| story.detach("ash", Outcome::Done);
+    assert_eq!(write(Answer::Error(EPERM), |_| {}, Zero), []);
+    assert_eq!(write(Answer::Done, detach, Stamp(1)), [PlainWriteWhileAttached]);
+    assert_eq!(write(Answer::Abandoned, |_| {}, Stamp(1)), [PlainWriteWhileAttached]);
+    assert_eq!(write(Answer::Abandoned, detach, Stamp(1)), []);
+}
+
+#[test]
+fn a_plain_write_from_before_the_attachment_may_not_land_over_its_data() {
+    let find = |found| {
+        breaches(|story| {
+            story.write(0, 0, Stamp(1)).answer = Answer::Abandoned;
+            let guest = story.attach("ash", Exclusive, 1);
+            story.write(guest, 0, Stamp(2));
+            story.read(guest, &[found]);
+        })
+    };
+    assert_eq!(find(Stamp(2)), []);
+    assert_eq!(find(Stamp(1)), [PlainWriteWhileAttached]);
+}
+
+#[test]
+fn a_forced_fence_holds_through_every_fault_once_the_command_has_exited_0() {
+    for fault in FaultKind::all() {
+        let write = |is_forced, answer, found| {
+            breaches(|story| {
+                let old = story.attach("ash", Exclusive, 1);
+                if is_forced {
+                    story.attach("birch", Force, 2);
+                } else {
+                    story.fail_to_attach("birch", Force, unknown());
+                }
+                story.fault(fault);
+                story.write(old, 0, Stamp(1)).answer = answer;
+                story.read_afresh("ash", Export::Follow, &[found]);
+            })
+        };
+        assert_eq!(write(true, Answer::Error(EPERM), Zero), []);
+        assert_eq!(write(true, Answer::Done, Stamp(1)), [FencedGuestServed, FencedWriteLanded]);
+        assert_eq!(write(true, Answer::Error(EIO), Stamp(1)), [FencedWriteLanded]);
+        assert_eq!(write(false, Answer::Done, Stamp(1)), []);
+        assert_eq!(write(false, Answer::Error(EPERM), Zero), []);
+    }
+}
+
+#[test]
+fn a_migration_fences_the_old_guest_at_the_newcomers_first_write() {
+    let old_guest_writes = |newcomer_does: fn(&mut Story, usize), answer| {
+        breaches(|story| {
+            let old = story.attach("ash", Exclusive, 1);
+            let newcomer = story.attach("birch", Migrating, 2);
+            newcomer_does(story, newcomer);
+            story.write(old, 0, Stamp(1)).answer = answer;
+        })
+    };
+    let flush = |story: &mut Story, on| story.flush(on);
+    let write = |story: &mut Story, on| story.write(on, 1, Stamp(2)).answer = Answer::Done;
+    let try_write = |story: &mut Story, on| story.write(on, 1, Stamp(2)).answer = Answer::Dropped;
+    assert_eq!(old_guest_writes(flush, Answer::Done), []);
+    assert_eq!(old_guest_writes(flush, Answer::Error(EPERM)), [WronglyFenced]);
+    assert_eq!(old_guest_writes(write, Answer::Done), [FencedGuestServed]);
+    assert_eq!(old_guest_writes(write, Answer::Error(EPERM)), []);
+    assert_eq!(old_guest_writes(try_write, Answer::Done), []);
+    assert_eq!(old_guest_writes(try_write, Answer::Error(EPERM)), []);
+}
+
+#[test]
+fn an_earlier_write_may_land_but_not_over_the_successors_data() {
+    for mode in [Force, Migrating] {
+        let find = |found: [_; 2]| {
+            breaches(|story| {
+                let old = story.attach("ash", Exclusive, 1);
+                story.write(old, 0, Stamp(1)).answer = Answer::Abandoned;
+                story.write(old, 1, Stamp(2)).answer = Answer::Abandoned;
+                let successor = story.attach("birch", mode, 2);
+                story.write(successor, 0, Stamp(3));
+                story.read(successor, &found);
+            })
+        };
+        assert_eq!(find([Stamp(3), Stamp(2)]), []);
+        assert_eq!(find([Stamp(1), Stamp(2)]), [FencedWriteLanded]);
+    }
+}
+
+#[test]
+fn attachments_of_unknown_age_may_not_write_in_turns() {
+    let write_in_order = |order: &[usize]| {
+        breaches(|story| {
+            story.fail_to_attach("ash", Exclusive, unknown());
+            let guests = [story.attach("birch", Migrating, 2), story.attach("ash", Exclusive, 1)];
+            for (stamp, guest) in (1..).zip(order) {
+                story.write(guests[*guest], 0, Stamp(stamp));
+            }
+        })
+    };
+    assert_eq!(write_in_order(&[1, 1, 0, 0]), []);
+    assert_eq!(write_in_order(&[1, 0, 1]), [FencedGuestServed]);
+}
+
+#[test]
+fn attaching_a_fenced_host_again_does_not_revive_its_old_attachment() {
+    let write_through = |number| {
+        breaches(|story| {
+            story.attach("ash", Exclusive, 1);
+            story.attach("birch", Force, 2);
+            let guest = story.attach("ash", Force, number);
+            story.write(guest, 0, Stamp(1));
+        })
+    };
+    assert_eq!(write_through(3), []);
+    assert_eq!(write_through(1), [FencedGuestServed]);
+}
+
+#[test]
+fn a_live_attachment_is_neither_replaced_nor_disturbed() {
+    let after_attaching = |then: fn(&mut Story, usize)| {
+        breaches(|story| {
+            story.history.calms.push(Span { start: 0, end: NEVER });
+            let guest = story.attach("ash", Exclusive, 1);
+            story.write(guest, 0, Stamp(1));
+            then(story, guest);
+        })
+    };
+    let attach_again = |story: &mut Story, guest| {
+        story.attach("ash", Exclusive, 1);
+        story.write(guest, 0, Stamp(2));
+    };
+    assert_eq!(after_attaching(attach_again), []);
+    let replace = |story: &mut Story, _| {
+        story.attach("ash", Exclusive, 2);
+    };
+    assert_eq!(after_attaching(replace), [WronglyFenced]);
+    let drop_guest = |story: &mut Story, on| story.write(on, 0, Stamp(2)).answer = Answer::Dropped;
+    assert_eq!(after_attaching(drop_guest), [GuestDisturbed]);
+    assert_eq!(after_attaching(|story, guest| story.read(guest, &[Zero])), [LostWrite]);
+}
+
+#[test]
+fn a_command_with_an_unknown_outcome_may_take_effect_late_but_not_for_ever() {
+    let refuse_after = |wait| {
+        breaches(|story| {
+            story.fail_to_attach("birch", Force, unknown());
+            story.now += wait;
+            let guest = story.attach("ash", Force, 1);
+            story.write(guest, 0, Stamp(1)).answer = Answer::Error(EPERM);
+        })
+    };
+    assert_eq!(refuse_after(0), []);
+    assert_eq!(refuse_after(LATE_EFFECT), [WronglyFenced]);
+}
+
+#[test]
+fn an_attached_disk_is_not_deleted_without_force() {
+    let delete = |is_detached, outcome| {
+        breaches(|story| {
+            story.attach("ash", Exclusive, 1);
+            story.detach("ash", if is_detached { Outcome::Done } else { refused() });
+            story.give(AttachmentOrder::Delete, outcome, None);
+        })
+    };
+    assert_eq!(delete(false, refused()), []);
+    assert_eq!(delete(false, Outcome::Done), [DeletedWhileAttached]);
+    assert_eq!(delete(true, Outcome::Done), []);
+}
+
+#[test]
+fn only_proved_fences_are_counted() -> anyhow::Result<()> {
+    let mut story = Story::default();
+    story.attach("ash", Exclusive, 1);
+    story.attach("birch", Force, 2);
+    let newcomer = story.attach("cedar", Migrating, 3);
+    story.write(newcomer, 0, Stamp(1));
+    story.attach("ash", Migrating, 4);
+    story.fail_to_attach("birch", Force, unknown());
+    let targets = "fences=3,fences:forced=1,fences:by-first-write=1".parse()?;
+    assert_eq!(Counts::of(&story.history).shortfalls(&targets), ["2 fences, of 3"]);
+    Ok(())
+}

@@ -1,0 +1,163 @@
+//! A second operator, who attaches one disk to rival hosts and starts a guest on each attachment.
+//!
+//! It works beside the disk's first operator, so its commands race with moves and promotions.
+
+use std::{thread, time::Duration};
+
+use anyhow::{Context, Result};
+use fastrand::Rng;
+use serde::Deserialize;
+use tidewater_rig::{Cli, CliError, Disk};
+
+use crate::{
+    attachment::{AttachMode, AttachmentCommand, AttachmentOrder},
+    guest,
+    history::{Export, Outcome, Seen},
+    operator::outcome,
+    session::Session,
+    stage::{Phase, Stage, Subject, sleep_ms},
+};
+
+/// Gives random commands about the disk's attachments until the disk is retired.
+pub(crate) fn contest(stage: &Stage, subject: &Subject, mut random: Rng) {
+    let operator = RivalOperator { stage, subject };
+    thread::scope(|scope| {
+        guest::start_on_old_attachments(scope, stage, subject, random.fork());
+        while subject.is_in_use() {
+            sleep_ms(random.u64(20..700));
+            let (phase, _turn) = stage.await_turn();
+            if phase != Phase::Working {
+                continue;
+            }
+            if let Some(command) = operator.step(&mut random) {
+                guest::start_on_attachment(scope, stage, subject, command, random.fork());
+            }
+        }
+    });
+}
+
+/// Connects in the way that lets a guest write: through `follow/` on `host` if `view` lists no
+/// attachment, and otherwise through the newest attachment, whose export is asked for again.
+pub(crate) fn open_for_writing<'a>(
+    stage: &'a Stage<'a>,
+    subject: &'a Subject,
+    view: &Disk,
+    host: &str,
+    timeout: Duration,
+) -> Result<Session<'a>> {
+    let Some(attached) = listed_hosts(view, "attached").pop() else {
+        return Session::open(stage, subject, (host, Export::Follow), timeout);
+    };
+    let command = RivalOperator { stage, subject }.attach(attached, AttachMode::Exclusive);
+    let command = command.with_context(|| format!("cannot attach to {attached} again"))?;
+    Session::open(stage, subject, (attached, Export::Attached(command)), timeout)
+}
+
+/// The hosts in the field `attached` or `fenced` of what `disk show` printed.
+fn listed_hosts<'a>(view: &'a Disk, field: &str) -> Vec<&'a str> {
+    let hosts = view.other.get(field).and_then(|hosts| hosts.as_array());
+    hosts.into_iter().flatten().filter_map(|host| host.as_str()).collect()
+}
+
+/// What `disk attach` prints.
+#[derive(Deserialize)]
+struct Printed {
+    nbd_uri: String,
+}
+
+/// Gives the commands and records them. Any may fail under faults, and the checker judges that.
+struct RivalOperator<'a> {
+    stage: &'a Stage<'a>,
+    subject: &'a Subject,
+}
+
+impl RivalOperator<'_> {
+    /// Returns the position in the record of a `disk attach` that succeeded.
+    fn step(&self, random: &mut Rng) -> Option<usize> {
+        let view = self.stage.last_view(&self.subject.name)?;
+        let attached = listed_hosts(&view, "attached");
+        let any_host = self.stage.any_host(random);
+        let attached_host = random.choice(attached.iter().copied()).unwrap_or(any_host);
+        let (host, mode) = match random.u8(..100) {
+            0..25 => (any_host, AttachMode::Force),
+            25..50 => (any_host, AttachMode::Migrating),
+            50..62 => (any_host, AttachMode::Exclusive),
+            62..80 => (attached_host, AttachMode::Exclusive),
+            80..88 => {
+                self.detach(random.choice(listed_hosts(&view, "fenced")).unwrap_or(any_host));
+                return None;
+            }
+            _ => {
+                self.detach(attached_host);
+                return None;
+            }
+        };
+        let command = self.attach(host, mode)?;
+        // The disk is certainly attached now, so the deletion must be refused.
+        let is_detach = |order: &AttachmentOrder| matches!(order, AttachmentOrder::Detach(_));
+        if random.u8(..8) == 0 && !self.may_still_take_effect(is_detach) {
+            let delete = |cli: &Cli| cli.disk_delete(&self.subject.name).map(|()| None);
+            self.give(AttachmentOrder::Delete, delete);
+        }
+        Some(command)
+    }
+
+    /// Returns the command's position in the record if it succeeded.
+    fn attach(&self, host: &str, mode: AttachMode) -> Option<usize> {
+        let mut arguments = vec!["disk", "attach", &self.subject.name, "--host", host];
+        arguments.extend(match mode {
+            AttachMode::Exclusive => None,
+            AttachMode::Migrating => Some("--migrating"),
+            AttachMode::Force => Some("--force"),
+        });
+        self.give(AttachmentOrder::Attach(host.into(), mode), |cli| {
+            let Printed { nbd_uri } = cli.json(&arguments)?;
+            let export = nbd_uri.splitn(4, '/').nth(3).map(str::to_owned);
+            if export.is_none() {
+                self.stage.surprise(format!("`disk attach` printed no export in {nbd_uri}"));
+            }
+            Ok(export)
+        })
+    }
+
+    /// Shuts down the attachments' guests on `host`, which would keep it from being detached.
+    fn detach(&self, host: &str) {
+        // A deletion that arrived late, after this command, would rightly delete the disk.
+        if self.may_still_take_effect(|order| *order == AttachmentOrder::Delete) {
+            return;
+        }
+        *self.subject.host_being_detached.lock() = Some(host.into());
+        sleep_ms(200);
+        let arguments = ["disk", "detach", &self.subject.name, "--host", host];
+        self.give(AttachmentOrder::Detach(host.into()), |cli| cli.run(&arguments).map(|()| None));
+        *self.subject.host_being_detached.lock() = None;
+    }
+
+    /// Whether a command of this kind ended with an unknown outcome a short while ago.
+    fn may_still_take_effect(&self, is_of_kind: impl Fn(&AttachmentOrder) -> bool) -> bool {
+        let now = self.stage.now();
+        self.stage.record(&self.subject.name, |history| {
+            history.attachment_commands.iter().any(|command| {
+                is_of_kind(&command.order) && command.effect().is_some_and(|span| span.end > now)
+            })
+        })
+    }
+
+    /// Runs a command, which returns the export that it printed, and records how it ended.
+    /// Returns its position in the record if it succeeded.
+    fn give(
+        &self,
+        order: AttachmentOrder,
+        run: impl FnOnce(&Cli) -> Result<Option<String>, CliError>,
+    ) -> Option<usize> {
+        let _one_at_a_time = self.subject.attaching.lock();
+        let Seen { span, value } = self.stage.ask(run);
+        let outcome = outcome(&value);
+        let is_done = outcome == Outcome::Done;
+        let command = AttachmentCommand { span, order, outcome, export: value.unwrap_or_default() };
+        self.stage.record(&self.subject.name, |history| {
+            history.attachment_commands.push(command);
+            is_done.then_some(history.attachment_commands.len() - 1)
+        })
+    }
+}
