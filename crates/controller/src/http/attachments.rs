@@ -56,7 +56,11 @@ fn ready_attachment(cluster: &Cluster, disk: &DiskName, host: &HostName) -> Answ
         .and_then(|presence| presence.sockets.get(disk).cloned())
         .ok_or_else(|| Failure::unavailable(format!("{host} has yet to make the socket")))?
         .map_err(|why| {
-            Failure::conflict(format!("{host} {why}. It keeps trying; check its --vhost-dir"))
+            // This is no refusal: the attachment is in the record, and may have fenced a guest.
+            Failure::unavailable(format!(
+                "{disk} is attached to {host}, but {host} {why}. It keeps trying; check its \
+                 --vhost-dir, and run this command again"
+            ))
         })?;
     // A newcomer has fenced nobody yet, so it need not wait for the owner.
     if attachments.writer() == Some(number) && !is_enforced(cluster, record) {

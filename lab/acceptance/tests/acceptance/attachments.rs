@@ -240,3 +240,21 @@ fn the_printed_uris_work_under_tls() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn an_attachment_whose_socket_cannot_be_made_is_not_reported_as_refused() -> Result<()> {
+    story(|cluster| {
+        first_guest(cluster, "birch")?;
+        let obstacle = cluster.node("cedar").data_dir().join("vhost");
+        fs::write(&obstacle, "")?;
+
+        // Exit 1 would tell a script that birch's guest carries on, but that guest is fenced.
+        let failure = cluster.cli().run(&words("disk attach db --host cedar --force")).err();
+        let failure = failure.context("the attachment has no socket")?;
+        ensure!(failure.code == Some(3) && failure.message.contains("--vhost-dir"), failure);
+
+        fs::remove_file(&obstacle)?;
+        let uri = wait_for("the socket", PATIENCE, || attach(cluster, "--host cedar"))?;
+        Connection::open(&uri)?.write(0, &NEW)
+    })
+}
