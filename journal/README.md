@@ -42,3 +42,4 @@ One file for each key decision: the problem, the options with their numbers, and
 | [space](space.md) | a reserve, so that a full host can be evacuated |
 | [volume-bounds](volume-bounds.md) | long checkpoints, locks held over I/O, and queued slices of long writes |
 | [torture-faults](torture-faults.md) | stalls, failing devices, and rollbacks that always have a witness; how soon each known flaw is caught |
+| [torture-rivals](torture-rivals.md) | how the torture rig checks fences when commands have unknown outcomes |

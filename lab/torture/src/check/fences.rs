@@ -105,13 +105,17 @@ fn check_contents(
     for (sector, content) in read.found() {
         let Some(write) = ledger.write_of(content) else { continue };
         let found = || format!("sector {sector} read {start}..{end} held {write}");
-        let mut forbid_hiding = |breach, since, is_later: &dyn Fn(&Write) -> bool| {
-            if is_live && let Some(hidden) = ledger.missing_among(sector, since, claim, is_later) {
-                findings.add(breach, end, || format!("{}, over {hidden}", found()));
-            }
+        // An earlier point of the disk may lack any later write.
+        let hidden_write = |since, is_later: &dyn Fn(&Write) -> bool| {
+            is_live.then(|| ledger.missing_among(sector, since, claim, is_later)).flatten()
         };
         if let Some(attachment) = attachments.of(write.connection) {
             let Some(fence) = attachment.fence else { continue };
+            if write.sent > fence.since {
+                let evidence = || format!("{}, sent after {fence:?}", found());
+                findings.add(Breach::FencedWriteLanded, end, evidence);
+                continue;
+            }
             // Every write of a successor lands after the fence, even the one that makes the fence.
             let is_after_fence = |other: &Write| {
                 let writer = attachments.position_of(other.connection);
@@ -119,18 +123,18 @@ fn check_contents(
                     || writer.is_some_and(|writer| attachment.successors.contains(&writer))
             };
             let since = attachment.first_command.span.start;
-            forbid_hiding(Breach::FencedWriteLanded, since, &is_after_fence);
-            if write.sent > fence.since {
-                let evidence = || format!("{}, sent after {fence:?}", found());
+            if let Some(hidden) = hidden_write(since, &is_after_fence) {
+                let evidence = || format!("{}, over {hidden}", found());
                 findings.add(Breach::FencedWriteLanded, end, evidence);
             }
         } else if let Some(attached) = attached {
             // A plain write that got no answer may land once the disk has been detached again.
-            forbid_hiding(Breach::PlainWriteWhileAttached, attached.start, &|other| {
-                attachments.of(other.connection).is_some()
-            });
+            let is_by_attachment = |other: &Write| attachments.of(other.connection).is_some();
             if write.sent > attached.start {
                 let evidence = || format!("{}, while attached {attached:?}", found());
+                findings.add(Breach::PlainWriteWhileAttached, end, evidence);
+            } else if let Some(hidden) = hidden_write(attached.start, &is_by_attachment) {
+                let evidence = || format!("{}, over {hidden}", found());
                 findings.add(Breach::PlainWriteWhileAttached, end, evidence);
             }
         }
