@@ -111,7 +111,8 @@ impl<'a> Guest<'a> {
                 continue;
             };
             // Long rests keep the record small, and leave what was written there to be read.
-            while self.subject.is_in_use() && !session.is_broken() {
+            while self.subject.is_in_use() && !session.is_broken() && !self.is_being_detached(to.0)
+            {
                 sleep_ms(self.random.u64(..2500));
                 let actions = self.deep_batch();
                 if self.random.u8(..4) == 0 {
@@ -217,6 +218,9 @@ impl<'a> Guest<'a> {
 
     fn attach(&mut self, to: (&str, Export), batches_max: u32) {
         sleep_ms(self.random.u64(10..100));
+        if self.is_being_detached(to.0) {
+            return;
+        }
         let Ok(mut session) = Session::open(self.stage, self.subject, to, PATIENCE) else { return };
         // What a fault lost must be seen before it is overwritten.
         if to.1 == Export::Follow && session.read_all().is_err() {
@@ -225,7 +229,8 @@ impl<'a> Guest<'a> {
         for _ in 0..self.random.u32(..batches_max) {
             let actions = self.batch();
             let is_welcome = self.submit(&mut session, actions) || to.1 == Export::Follow;
-            if session.is_broken() || !is_welcome || !self.subject.is_in_use() {
+            let must_leave = !self.subject.is_in_use() || self.is_being_detached(to.0);
+            if session.is_broken() || !is_welcome || must_leave {
                 return;
             }
             // Bursts, so that a handoff meets requests in flight, but the record stays small.

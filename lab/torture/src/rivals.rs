@@ -120,7 +120,7 @@ impl RivalOperator<'_> {
         })
     }
 
-    /// Shuts down the attachments' guests on `host`, which would keep it from being detached.
+    /// Shuts down the honest guests on `host`, which would keep it from being detached.
     fn detach(&self, host: &str) {
         // A deletion that arrived late, after this command, would rightly delete the disk.
         if self.may_still_take_effect(|order| *order == AttachmentOrder::Delete) {

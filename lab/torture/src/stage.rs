@@ -83,7 +83,7 @@ pub(crate) struct Subject {
     pub(crate) retired: AtomicBool,
     /// Held during each command about its attachments, so that those never overlap.
     pub(crate) attaching: Mutex<()>,
-    /// The attachments' guests on this host hang up, so that it can be detached.
+    /// The honest guests on this host hang up, so that it can be detached.
     pub(crate) host_being_detached: Mutex<Option<String>>,
 }
 

@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 
+use super::restores::Restores;
 use crate::{
-    attachment::{AttachMode, AttachmentCommand, AttachmentOrder},
+    attachment::{AttachMode, AttachmentCommand, AttachmentOrder, LATE_EFFECT},
     history::{Action, Answer, Connection, DiskHistory, Export, NEVER, Span, Time},
 };
 
@@ -86,6 +87,7 @@ impl Attachment<'_> {
 /// All of one disk's attachments that `disk attach` printed.
 pub(super) struct Attachments<'a> {
     commands: &'a [AttachmentCommand],
+    restores: &'a Restores,
     /// In the order in which they were first printed.
     pub(super) all: Vec<Attachment<'a>>,
     /// For the position of each command that printed an attachment, that attachment's position.
@@ -95,9 +97,10 @@ pub(super) struct Attachments<'a> {
 }
 
 impl<'a> Attachments<'a> {
-    pub(super) fn new(disk: &'a DiskHistory) -> Self {
+    pub(super) fn new(disk: &'a DiskHistory, restores: &'a Restores) -> Self {
         let mut attachments = Self {
             commands: &disk.attachment_commands,
+            restores,
             all: Vec::new(),
             by_command: BTreeMap::new(),
             attached: Vec::new(),
@@ -129,7 +132,14 @@ impl<'a> Attachments<'a> {
     /// Whether any `disk attach` may have taken effect by `time`.
     pub(super) fn may_have_been_attached(&self, time: Time) -> bool {
         let attaches = self.commands.iter().filter(|command| command.attach().is_some());
-        attaches.filter_map(AttachmentCommand::effect).any(|effect| effect.start <= time)
+        attaches.filter_map(|command| self.effect(command)).any(|effect| effect.start <= time)
+    }
+
+    /// When a command may have taken effect. One that was refused by a replaced registry may have
+    /// been carried out by the lost one, and the hosts then pass that change on.
+    fn effect(&self, command: &AttachmentCommand) -> Option<Span> {
+        let met_a_restore = || self.restores.overlap(command.span);
+        command.effect().or_else(|| met_a_restore().then(|| command.span.extended(LATE_EFFECT)))
     }
 
     fn identify(&mut self) {
@@ -142,7 +152,7 @@ impl<'a> Attachments<'a> {
                     host,
                     name,
                     first_command: command,
-                    made_after: earliest_making(&self.commands[..=index], host),
+                    made_after: self.earliest_making(index, host),
                     acknowledged_writes: Vec::new(),
                     first_write_sent: NEVER,
                     fence: None,
@@ -151,6 +161,18 @@ impl<'a> Attachments<'a> {
                 });
             }
         }
+    }
+
+    /// The start of the earliest command that may have made the attachment which the command at
+    /// `index` was the first to print. It was made after the host's previous one was last printed.
+    fn earliest_making(&self, index: usize, host: &str) -> Time {
+        let is_to_host =
+            |command: &&AttachmentCommand| command.attach().is_some_and(|(to, _)| to == host);
+        let earlier = self.commands[..index].iter().filter(is_to_host);
+        let previous = earlier.clone().rfind(|command| command.export.is_some());
+        let since = previous.map_or(0, |previous| previous.span.end);
+        let mut effects = earlier.filter_map(|command| self.effect(command));
+        effects.find(|effect| effect.end > since).unwrap_or(self.commands[index].span).start
     }
 
     fn note_writes(&mut self, connection: &Connection) {
@@ -224,7 +246,7 @@ impl<'a> Attachments<'a> {
     fn find_attached_times(&mut self) {
         let may_be_last_detach = |command: &AttachmentCommand| {
             matches!(command.order, AttachmentOrder::Detach(_))
-                && command.effect().is_some_and(|effect| {
+                && self.effect(command).is_some_and(|effect| {
                     self.all.iter().all(|attachment| !attachment.is_live(effect))
                 })
         };
@@ -245,7 +267,7 @@ impl<'a> Attachments<'a> {
         fits: impl Fn(&AttachmentCommand) -> bool,
     ) -> Time {
         let is_later = |other: &&AttachmentCommand| {
-            other.effect().is_some_and(|effect| effect.end >= command.span.start)
+            self.effect(other).is_some_and(|effect| effect.end >= command.span.start)
         };
         let first = self.commands.iter().filter(is_later).find(|other| fits(other));
         first.map_or(NEVER, |other| other.span.start)
@@ -255,15 +277,4 @@ impl<'a> Attachments<'a> {
 /// Whether this is a `disk attach --force` for another host than `host`.
 fn forces_out(command: &AttachmentCommand, host: &str) -> bool {
     command.attach().is_some_and(|(to, mode)| to != host && mode == AttachMode::Force)
-}
-
-/// The start of the earliest command that may have made the attachment which the last of
-/// `commands` printed. It was made after the host's previous attachment was last printed.
-fn earliest_making(commands: &[AttachmentCommand], host: &str) -> Time {
-    let to_host =
-        commands.iter().filter(|command| command.attach().is_some_and(|(to, _)| to == host));
-    let previous = to_host.clone().filter(|command| command.export.is_some()).nth_back(1);
-    let since = previous.map_or(0, |previous| previous.span.end);
-    let mut effects = to_host.filter_map(AttachmentCommand::effect);
-    effects.find(|effect| effect.end > since).map_or(0, |effect| effect.start)
 }

@@ -10,7 +10,10 @@ use std::{
 use anyhow::Context;
 use tidewater_rig::MoveState;
 
-use super::attachments::{Attachments, FenceCause};
+use super::{
+    attachments::{Attachments, FenceCause},
+    restores::Restores,
+};
 use crate::attachment::AttachmentOrder;
 use crate::history::{
     Action, Answer, Connection, DiskHistory, Export, Fault, FaultKind, History, NEVER, Order,
@@ -55,11 +58,12 @@ impl Counts {
             }
             counts.add("power-cuts", is_cut.into());
         }
+        let restores = Restores::new(history);
         for disk in history.disks.values() {
             counts.add("disks", 1);
             counts.add("disks:2TiB", (disk.size_bytes >= 2 << 40).into());
             counts.add_commands(disk, &faults);
-            counts.add_attachments(disk, &faults);
+            counts.add_attachments(disk, &faults, &restores);
             disk.connections.iter().for_each(|connection| counts.add_requests(connection));
         }
         counts
@@ -91,8 +95,8 @@ impl Counts {
     }
 
     /// A fence counts only once an exit status or an acknowledged write has proved it.
-    fn add_attachments(&mut self, disk: &DiskHistory, faults: &[&Fault]) {
-        let attachments = Attachments::new(disk);
+    fn add_attachments(&mut self, disk: &DiskHistory, faults: &[&Fault], restores: &Restores) {
+        let attachments = Attachments::new(disk, restores);
         self.add("attachments", attachments.all.len() as u64);
         for fence in attachments.all.iter().filter_map(|attachment| attachment.fence) {
             let name = match fence.cause {

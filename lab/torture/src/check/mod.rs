@@ -49,7 +49,7 @@ pub fn check(history: &History) -> Vec<Violation> {
         moves::check(disk, &history.faults, &owners, &handoffs, &mut findings);
         let points = standby::check(disk, &history.faults, &restores, &ledger, &mut findings);
         reads::check(disk, &ledger, points, &mut findings);
-        let attachments = Attachments::new(disk);
+        let attachments = Attachments::new(disk, &restores);
         fences::check(disk, &attachments, &restores, &ledger, &mut findings);
         check_calms(history, disk, &attachments, &mut findings);
     }

@@ -228,6 +228,23 @@ fn a_command_with_an_unknown_outcome_may_take_effect_late_but_not_for_ever() {
 }
 
 #[test]
+fn a_refusal_proves_nothing_if_the_registry_was_replaced_during_the_command() {
+    let write_after_refused_detach = |is_during_restore| {
+        breaches(|story| {
+            story.attach("ash", Exclusive, 1);
+            story.fault(FaultKind::RegistryLost);
+            story.detach("ash", refused());
+            if is_during_restore {
+                story.history.faults[0].span.end = story.now;
+            }
+            story.write(0, 0, Stamp(1));
+        })
+    };
+    assert_eq!(write_after_refused_detach(true), []);
+    assert_eq!(write_after_refused_detach(false), [PlainWriteWhileAttached]);
+}
+
+#[test]
 fn an_attached_disk_is_not_deleted_without_force() {
     let delete = |is_detached, outcome| {
         breaches(|story| {
