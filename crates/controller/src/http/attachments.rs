@@ -107,13 +107,17 @@ async fn detach_disk(
         let presence = cluster.presence(&host).filter(|_| cluster.is_up(&host));
         presence.is_none_or(|it| it.measured_since(asked_at) && !it.guests.contains_key(&disk))
     };
-    if !controller.briefly(REPORT_PATIENCE, is_vacant).await {
-        return Err(Failure::conflict(format!(
-            "a guest on {host} is using {disk}, or may be reconnecting. Stop or migrate it first"
-        )));
-    }
-    let detach = [Change::Detach(host.clone())];
-    controller.decide(&caller, |it| Ok((it.revise(it.record(&disk)?, &detach)?, ()))).await?;
+    let is_vacant = controller.briefly(REPORT_PATIENCE, is_vacant).await;
+    // The refusal is part of the decision, so that a retry gets the verdict of an earlier try.
+    let decision = controller.decide(&caller, |cluster| {
+        if !is_vacant {
+            return Err(Failure::conflict(format!(
+                "a guest on {host} is using {disk}, or may be reconnecting. Stop or migrate it first"
+            )));
+        }
+        Ok((cluster.revise(cluster.record(&disk)?, &[Change::Detach(host.clone())])?, ()))
+    });
+    decision.await?;
     // An owner that is up gets a moment, so that plain exports can write when the answer comes.
     let is_settled = |cluster: &Cluster| {
         let record = cluster.record(&disk).ok();

@@ -9,6 +9,7 @@ on_both_registries! {
     a_client_gets_past_dead_and_paused_controllers,
     a_request_that_arrives_twice_is_obeyed_once,
     a_refused_retry_keeps_the_first_try_from_landing_later,
+    a_repeated_detach_is_not_refused_because_a_guest_has_come_since,
 }
 
 async fn a_client_gets_past_dead_and_paused_controllers(mut cluster: Cluster) {
@@ -56,4 +57,16 @@ async fn a_refused_retry_keeps_the_first_try_from_landing_later(cluster: Cluster
     cluster.create("db", "ash").await;
     assert_eq!(start().send().await.unwrap().status(), StatusCode::NOT_FOUND);
     assert_eq!(cluster.client.moves(&MoveFilter::default()).await.unwrap(), []);
+}
+
+async fn a_repeated_detach_is_not_refused_because_a_guest_has_come_since(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let id = uuid::Uuid::new_v4().to_string();
+    let path = "/v1/disks/db/attachments/ash";
+    let first = cluster.request(Method::DELETE, path).header(REQUEST_ID_HEADER, &id);
+    let retry = first.try_clone().unwrap().header(RETRY_HEADER, "1");
+    assert_eq!(first.send().await.unwrap().status(), StatusCode::OK);
+
+    cluster.agent("ash").script(|report| _ = report.guests.insert(name("db"), 1));
+    assert_eq!(retry.send().await.unwrap().status(), StatusCode::OK);
 }
