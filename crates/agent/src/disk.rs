@@ -203,7 +203,7 @@ impl Disk {
             }
             let is_sound = self.close(seed.id()).await;
             let (seed, heir) =
-                (seed.id(), seed.heir.lock().filter(|_| is_sound && role == Role::Standby));
+                (seed.id(), seed.heir().filter(|_| is_sound && role == Role::Standby));
             return unblock(move || shelf.create_from_seed(&record, id, seed, heir)).await;
         }
         if record.epoch > Epoch::UNBORN {

@@ -3,10 +3,10 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Instant, SystemTime};
 
 use parking_lot::Mutex;
-use tidewater_ownership::{CopyId, Epoch, MoveId, Position, Record, Tally};
+use tidewater_ownership::{Attempt, CopyId, Epoch, Position, Record, Tally};
 use tidewater_volume::{BLOCK_BYTES, Checkpoint, Ledger, Point, Runs, Volume};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -84,10 +84,8 @@ pub type Debts = Vec<(Ledger, Runs)>;
 /// The order may wait in a queue for any length of time, so it names the epoch that it is for.
 #[derive(Clone, Debug)]
 pub struct Cutover {
-    /// The move that the handoff completes.
-    pub id: MoveId,
-    /// The epoch at which the gate was drained. The destination will ask for the next one.
-    pub from: Epoch,
+    /// The move, and the epoch at which the gate was drained.
+    pub attempt: Attempt,
     /// What the move has cost so far.
     pub tally: Tally,
     /// What the disk's standbys still lack, for the new owner to carry on from.
@@ -220,25 +218,18 @@ impl Mirror {
     }
 
     /// Says "go", if nothing is dirty. The gate must be drained, and the stage committed. With a
-    /// `successor`, the new owner will keep that copy as its standby. `bytes_before` is what
-    /// this mirror sent before the move.
+    /// `successor`, the new owner will keep that copy as its standby.
     ///
     /// Returns at once, with what the successor may assume, and the destination's verdict to come.
     pub fn go(
         &self,
-        id: MoveId,
-        from: Epoch,
-        paused_for: Duration,
-        bytes_before: u64,
+        attempt: Attempt,
+        tally: Tally,
         successor: Option<CopyId>,
     ) -> Option<(Option<Heir>, oneshot::Receiver<Record>)> {
         let (standbys, heir) = bequest(&self.volume, self.peer, successor, unix_millis())?;
-        let Gauges { passes, bytes_sent, .. } = self.gauges();
-        let pause_micros = u64::try_from(paused_for.as_micros()).unwrap_or(u64::MAX);
-        let tally =
-            Tally { passes, bytes_sent: bytes_sent.saturating_sub(bytes_before), pause_micros };
         let (verdict, coming) = oneshot::channel();
-        let cutover = Cutover { id, from, tally, standbys };
+        let cutover = Cutover { attempt, tally, standbys };
         self.commands.lock().as_ref()?.try_send(Command::Go(cutover, verdict)).ok()?;
         Some((heir, coming))
     }

@@ -84,7 +84,6 @@ pub enum Action {
     Open(Epoch),
     /// Close the gate, and report with [`Event::Drained`].
     Drain,
-    SayGo(Epoch),
     /// Open the gate again. "Go" was never said.
     Resume,
     /// Refuse all guests' requests, those that wait included.
@@ -92,7 +91,7 @@ pub enum Action {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Gate {
+pub(crate) enum Gate {
     Closed,
     Open,
     Draining,
@@ -129,8 +128,25 @@ impl Custody {
 
     /// Whether this copy may let an owner at `epoch` write to it.
     pub fn accepts_stream(&self, epoch: Epoch) -> bool {
-        let is_replica = self.memory.won == Epoch::UNBORN && self.memory.standing == Standing::Live;
-        is_replica && self.asking.is_none() && epoch >= self.memory.fence
+        self.is_idle_replica() && epoch >= self.memory.fence
+    }
+
+    /// Returns whether this copy has never owned the disk, and is not asking for it now.
+    pub fn is_idle_replica(&self) -> bool {
+        self.memory.won == Epoch::UNBORN && self.is_live() && self.asking.is_none()
+    }
+
+    /// Returns whether this copy is neither stale nor quarantined.
+    pub fn is_live(&self) -> bool {
+        self.memory.standing == Standing::Live
+    }
+
+    pub(crate) fn copy(&self) -> CopyId {
+        self.copy
+    }
+
+    pub(crate) fn gate(&self) -> Gate {
+        self.gate
     }
 
     #[must_use]
@@ -165,7 +181,7 @@ impl Custody {
             }
             (Gate::Draining, Event::Drained) => {
                 self.gate = Gate::SaidGo;
-                vec![Action::SayGo(self.memory.won)]
+                Vec::new()
             }
             (Gate::Draining, Event::GaveUp) => {
                 self.gate = Gate::Open;

@@ -1,8 +1,8 @@
 //! Who may write to a disk. Nothing here does I/O or reads a clock.
 //!
 //! The registry holds one [`Record`] for each disk. It changes only through [`Record::apply`],
-//! under a compare-and-swap, so changes cannot race. Each copy of the disk runs a [`Custody`],
-//! which opens that copy's write gate only on winning a swap to the next [`Epoch`].
+//! under a compare-and-swap, so changes cannot race. Each copy of the disk runs a
+//! [`CopyMachine`], which opens that copy's write gate only on winning a swap to the next [`Epoch`].
 //! Behind the gate, a [`GuestFence`] lets one guest write at a time, as the record's
 //! [`Attachments`] say.
 
@@ -14,6 +14,7 @@ mod guest_fence;
 mod history;
 mod ids;
 mod lineage;
+mod machine;
 mod record;
 mod refusal;
 mod rules;
@@ -27,6 +28,11 @@ pub use guest_fence::{Admission, GuestFence, Requester};
 pub use history::{HistoryTooLong, ReplicaAhead, Restart, RestartHistory, StartGrounds};
 pub use ids::{BadName, CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
 pub use lineage::Resumed;
+pub use machine::enrollment::{EnrollmentEvent, EnrollmentOperation};
+pub use machine::failover::{FailoverEvent, FailoverOperation};
+pub use machine::handoff::{Attempt, HandoffAbort, HandoffEvent, HandoffOperation};
+pub use machine::timing::{Doubling, Timing};
+pub use machine::{CopyMachine, Effect, Input, Situation, StreamState};
 pub use record::{
     Holder, KeepReason, Mode, Move, Origin, Outcome, Record, Reign, Retired, Role, Standby, Tally,
     UnixSeconds,

@@ -9,7 +9,7 @@ use tidewater_mirror::wire::FrameWriter;
 use tidewater_mirror::{
     Content, Custodian, Cutover, Error, Message, Outbound, Span, Welcome, receive,
 };
-use tidewater_ownership::{Epoch, MoveId, Record, Tally};
+use tidewater_ownership::{Attempt, Epoch, MoveId, Record, Tally};
 use tidewater_volume::{BLOCK_BYTES, Edit, Runs};
 
 use crate::copies::{Copy, PACE, PEER, SIZE_BYTES, data, send};
@@ -153,8 +153,11 @@ fn hear_replies(
             ReceiverStep::Go => {
                 volume.commit()?;
                 let cutover = Cutover {
-                    id: MoveId(1),
-                    from: volume.memory().won,
+                    attempt: Attempt {
+                        id: MoveId(1),
+                        to: outbound.view().peer(),
+                        from: volume.memory().won,
+                    },
                     tally: Tally::default(),
                     standbys: Vec::new(),
                 };

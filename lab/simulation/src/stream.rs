@@ -106,7 +106,7 @@ impl Stream {
     /// Takes the oldest command. If the stream declines it, returns the epoch that it was for.
     pub(crate) fn obey(&mut self, now: Instant, pace: &Pace) -> Result<Option<Epoch>, Error> {
         let Some(cutover) = self.commands.pop_front() else { return Ok(None) };
-        let from = cutover.from;
+        let from = cutover.attempt.from;
         if self.has_said_go {
             return Ok(Some(from));
         }

@@ -14,9 +14,14 @@ impl Backoff {
         Self { next: Duration::from_millis(10), longest }
     }
 
-    /// With jitter, so that a fleet that failed together doesn't come back together.
     pub(crate) async fn pause(&mut self) {
-        tokio::time::sleep(self.next.mul_f64(0.5 + fastrand::f64() / 2.0)).await;
+        sleep_with_jitter(self.next).await;
         self.next = self.longest.min(2 * self.next);
     }
+}
+
+/// Sleeps for between half and all of `duration`, so that hosts that failed together do not all
+/// try again together.
+pub(crate) async fn sleep_with_jitter(duration: Duration) {
+    tokio::time::sleep(duration.mul_f64(0.5 + fastrand::f64() / 2.0)).await;
 }

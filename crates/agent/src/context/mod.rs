@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-pub(crate) use backoff::Backoff;
+pub(crate) use backoff::{Backoff, sleep_with_jitter};
 use links::Links;
 pub(crate) use news::{Briefing, News};
 use parking_lot::Mutex;

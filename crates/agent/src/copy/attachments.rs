@@ -15,8 +15,13 @@ use crate::context::Backoff;
 /// The longest pause between two tries. A guest's write is waiting meanwhile.
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 
+/// Keeps the gate enforcing the attachments in the disk's record, for as long as the copy is open.
+pub(super) async fn keep_enforced(copy: &Copy) {
+    tokio::join!(learn_from_records(copy), store_and_enforce(copy), take_over_when_asked(copy));
+}
+
 /// Shows the gate every record at once, even while the copy is busy with a change of ownership.
-pub(super) async fn learn_from_records(copy: Arc<Copy>) {
+async fn learn_from_records(copy: &Copy) {
     let mut news = copy.news.subscribe();
     loop {
         if let Some(record) = copy.news.record() {
@@ -29,9 +34,9 @@ pub(super) async fn learn_from_records(copy: Arc<Copy>) {
 }
 
 /// Stores what the gate has learned, puts it in force, and tells the controller.
-pub(super) async fn store_and_enforce(copy: Arc<Copy>) {
+async fn store_and_enforce(copy: &Copy) {
+    const WORK: &str = "store the disk's attachments";
     let mut backoff = Backoff::up_to(RETRY_PAUSE_MAX);
-    let mut failure = None;
     loop {
         let attachments = copy.volume.gate().unenforced_attachments().await;
         let volume = Arc::clone(&copy.volume);
@@ -39,18 +44,12 @@ pub(super) async fn store_and_enforce(copy: Arc<Copy>) {
         match unblock(move || volume.store_attachments(&to_store)).await {
             Ok(()) => {
                 copy.volume.gate().enforce_attachments(&attachments).await;
-                if let Some(message) = failure.take() {
-                    copy.error.lock().take_if(|shown| *shown == message);
-                }
+                copy.clear_error(WORK);
                 backoff = Backoff::up_to(RETRY_PAUSE_MAX);
                 copy.context.report_due.notify_one();
             }
             Err(error) => {
-                let message = format!("cannot store the disk's attachments: {error}");
-                if failure.replace(message.clone()).is_none() {
-                    tracing::error!("{message}; will try again");
-                }
-                *copy.error.lock() = Some(message);
+                copy.set_error(WORK, error);
                 backoff.pause().await;
             }
         }
@@ -59,7 +58,7 @@ pub(super) async fn store_and_enforce(copy: Arc<Copy>) {
 
 /// Asks the registry to fence the older attachments when a migrating guest first writes. The
 /// registry must hold the fence before the write lands, or a promoted standby would not know of it.
-pub(super) async fn take_over_when_asked(copy: Arc<Copy>) {
+async fn take_over_when_asked(copy: &Copy) {
     let disk = copy.volume.identity().disk;
     let mut backoff = Backoff::up_to(RETRY_PAUSE_MAX);
     loop {

@@ -1,95 +1,53 @@
-//! Feeds events to the ownership state machine, and carries out what it decides.
+//! Carries out the actions of the ownership state machine.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewater_api::agent::RecordMark;
-use tidewater_ownership::{Action, Change, Custody, Epoch, Event, Memory, Record, Role, Standing};
-use tidewater_volume::{crash, unblock};
-use tokio::sync::oneshot;
-use tracing::Instrument;
+use tidewater_ownership::{Action, Change, Epoch, Memory, Record, Standing};
+use tidewater_volume::{Volume, crash, unblock};
 
-use super::state::{Copy, Tenure, replicas};
+use super::state::Tenure;
+use super::task::CopyTask;
 use crate::context::Backoff;
 
-impl Copy {
-    /// Handles `event`, and returns what was done about it. Any thread may call this, and giving
-    /// up on the result doesn't interrupt the actions.
-    pub(super) async fn handle(self: &Arc<Self>, event: Event) -> Vec<Action> {
-        self.handle_and_tell(event, None).await
-    }
+/// The longest pause between two tries of a write that the copy cannot do without.
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 
-    /// Like [`Copy::handle`]. If a swap follows, `verdict` hears its record before anything else.
-    pub(super) async fn handle_and_tell(
-        self: &Arc<Self>,
-        event: Event,
-        verdict: Option<oneshot::Sender<Record>>,
-    ) -> Vec<Action> {
-        let copy = Arc::clone(self);
-        let handled = async move {
-            let mut custody = copy.custody.lock().await;
-            copy.step(&mut custody, event, verdict).await
-        };
-        self.context.decide(handled.instrument(self.span())).await
-    }
-
-    pub(super) async fn step(
-        self: &Arc<Self>,
-        custody: &mut Custody,
-        event: Event,
-        mut verdict: Option<oneshot::Sender<Record>>,
-    ) -> Vec<Action> {
-        if self.stopped.is_cancelled() {
-            return Vec::new();
-        }
-        let record = match &event {
-            Event::Saw(record) | Event::Answered { record, .. } => Some(record),
-            _ => None,
-        };
-        // The gate must know the fences in the record that opens it, before it opens.
-        if let Some(record) = record {
-            self.volume.gate().learn_attachments(&record.attachments());
-        }
-        let unbroken_since = record.map(|record| record.unbroken_since);
-        let is_replica = record.is_some_and(|record| record.role(self.id()) != Some(Role::Owner));
-        let actions = custody.step(event);
-        self.is_claiming.store(custody.is_asking_for_epoch(), Ordering::Relaxed);
-        for action in &actions {
-            match action {
-                Action::Remember(memory) => self.remember(*memory).await,
-                Action::Swap(change) => self.ask(change.clone(), verdict.take()),
-                Action::Open(epoch) => self.open(*epoch, unbroken_since.unwrap_or(*epoch)).await,
-                Action::Drain => self.volume.gate().close(),
-                // The handoff says it, since it has the stream.
-                Action::SayGo(_) => {}
-                Action::Resume => self.volume.gate().open(),
-                Action::Refuse => self.refuse(custody.memory().standing),
+impl CopyTask {
+    /// Carries out one action. `unbroken_since` is from the record that led to it, if one did.
+    pub(super) async fn perform(&mut self, action: Action, unbroken_since: Option<Epoch>) {
+        match action {
+            Action::Remember(memory) => self.persist(memory).await,
+            Action::Swap(change) => self.start_swap(change),
+            Action::Open(epoch) => {
+                let since = unbroken_since.expect("only the registry's answer opens a gate");
+                self.open(epoch, since).await;
             }
-            if self.stopped.is_cancelled() {
-                return Vec::new();
+            Action::Drain => {
+                crash::point("source-before-drain");
+                self.copy.volume.gate().close();
+                self.update_departure(|departure| departure.switching_since = Some(Instant::now()));
             }
+            Action::Resume => self.copy.volume.gate().open(),
+            Action::Refuse => self.refuse(),
         }
-        if is_replica && custody.accepts_stream(custody.memory().fence) {
-            self.set_tenure(Tenure::Replica);
-        }
-        actions
     }
 
-    /// Tries until it works: nothing that follows may be done without it.
-    async fn remember(&self, memory: Memory) {
-        let stream_epoch = self.intake.lock().as_ref().map(|intake| intake.epoch);
-        let is_fencing = memory.fence > self.volume.memory().fence;
-        let must_settle = is_fencing && stream_epoch.is_none_or(|epoch| epoch < memory.fence);
+    /// Stores `memory`. If that raises the fence, it first ends any stream of a lower epoch and
+    /// makes all that the stream brought durable.
+    async fn persist(&mut self, memory: Memory) {
+        let is_fencing = memory.fence > self.copy.volume.memory().fence;
+        let must_settle =
+            is_fencing && self.intake.as_ref().is_none_or(|intake| intake.epoch < memory.fence);
         if must_settle {
             self.stop_intake().await;
         }
         if memory.standing == Standing::Stale {
             crash::point("source-before-retire");
         }
-        let volume = Arc::clone(&self.volume);
-        self.insist("store its state", move || {
+        self.retry_until_done("store its state", move |volume| {
             if must_settle {
                 volume.replica().settle()?;
             }
@@ -98,36 +56,43 @@ impl Copy {
         .await;
     }
 
-    async fn open(&self, epoch: Epoch, unbroken_since: Epoch) {
+    async fn open(&mut self, epoch: Epoch, unbroken_since: Epoch) {
         crash::point("owner-before-open");
-        if !self.has_opened() && self.volume.replica().point().is_some() {
-            let volume = Arc::clone(&self.volume);
-            self.insist("stop being a standby", move || volume.replica().resign()).await;
+        let copy = Arc::clone(&self.copy);
+        if !copy.has_opened() && copy.volume.replica().point().is_some() {
+            self.retry_until_done("stop being a standby", |volume| volume.replica().resign()).await;
         }
-        if let Some(tracker) = self.volume.tracker() {
-            self.insist("start tracking", move || tracker.run_in_background()).await;
+        if let Some(tracker) = copy.volume.tracker() {
+            self.retry_until_done("start tracking", move |_| tracker.run_in_background()).await;
+        }
+        if copy.stopped.is_cancelled() {
+            return;
         }
         tracing::info!(%epoch, "serving");
-        *self.heir.lock() = None;
-        self.tenure.send_replace(Tenure::Owner { unbroken_since });
-        self.volume.lockstep().release();
-        self.volume.gate().open();
-        self.context.report_due.notify_one();
+        copy.status.send_modify(|status| status.heir = None);
+        self.set_tenure(Tenure::Owner { unbroken_since });
+        self.must_reconcile = true;
+        copy.volume.lockstep().release();
+        copy.volume.gate().open();
+        copy.context.report_due.notify_one();
     }
 
-    fn refuse(&self, standing: Standing) {
-        self.volume.refuse();
-        self.outgoing.lock().values().for_each(|outgoing| outgoing.stop.cancel());
-        self.intake.lock().iter().for_each(|intake| intake.stop.cancel());
-        if standing == Standing::Quarantined {
+    fn refuse(&mut self) {
+        self.copy.volume.refuse();
+        self.outgoing.stop_all_but(&[]);
+        if let Some(intake) = &self.intake {
+            intake.stop.cancel();
+        }
+        if self.machine.ownership().memory().standing == Standing::Quarantined {
             tracing::error!("this copy is older than it has been seen to be, and will not serve");
         } else {
-            tracing::info!("stale");
+            tracing::info!("this copy is stale, because another one has taken its place");
         }
-        self.context.report_due.notify_one();
+        self.copy.context.report_due.notify_one();
     }
 
-    fn ask(self: &Arc<Self>, change: Change, verdict: Option<oneshot::Sender<Record>>) {
+    /// Asks the registry for `change` until a controller answers.
+    fn start_swap(&mut self, change: Change) {
         if change.prize().is_some() {
             self.set_tenure(Tenure::Claimant);
         }
@@ -137,73 +102,52 @@ impl Copy {
             Change::Supplant { .. } => crash::point("rebuilt-before-swap"),
             _ => {}
         }
-        self.spawn(Box::pin(Arc::clone(self).swap(change, verdict)));
-    }
-
-    /// The type is spelled out because answers lead to further swaps.
-    #[expect(clippy::manual_async_fn)]
-    fn swap(
-        self: Arc<Self>,
-        change: Change,
-        verdict: Option<oneshot::Sender<Record>>,
-    ) -> impl Future<Output = ()> + Send {
-        async move {
-            let record = self.news.record();
-            let known = record.iter().flat_map(|record| replicas(record));
-            let notes = self.volume.notes().get();
-            let rivals = known.chain(&notes.replicas).map(|holder| holder.host.clone()).collect();
+        let copy = Arc::clone(&self.copy);
+        let cutover_reply = self.cutover_reply.take();
+        self.swap.start(async move {
+            let record = copy.news.record();
+            let listed = record.iter().flat_map(|record| record.replicas());
+            let notes = copy.volume.notes().get();
+            let rivals = listed.chain(&notes.replicas).map(|holder| holder.host.clone()).collect();
             let noted = RecordMark { generation: notes.generation, version: notes.record_version };
-            let disk = self.volume.identity().disk;
-            let is_urgent = self.has_opened() || !matches!(change, Change::Claim { .. });
-            let Some((won, briefing)) =
-                self.context.swap(disk, change.clone(), rivals, noted, is_urgent).await
-            else {
-                return;
-            };
-            let record = Record::clone(&briefing.record);
-            if let Some(verdict) = verdict {
+            let disk = copy.volume.identity().disk;
+            let is_urgent = copy.has_opened() || !matches!(change, Change::Claim { .. });
+            let (won, briefing) =
+                copy.context.swap(disk, change.clone(), rivals, noted, is_urgent).await?;
+            // The source hears the result at once. It need not wait until this copy has stored it.
+            if let Some(reply) = cutover_reply {
                 crash::point("destination-after-swap");
-                let _ = verdict.send(record.clone());
+                reply.send(Record::clone(&briefing.record)).ok();
             }
-            self.news.learn(briefing);
-            self.handle(Event::Answered { change, won, record }).await;
-        }
-    }
-
-    fn set_tenure(&self, tenure: Tenure) {
-        self.tenure.send_if_modified(|old| {
-            !matches!(old, Tenure::Owner { .. }) && std::mem::replace(old, tenure) != tenure
+            Some((change, won, briefing))
         });
     }
 
-    async fn insist(
-        &self,
-        what: &str,
-        work: impl Fn() -> io::Result<()> + Clone + Send + Sync + 'static,
+    /// Runs `work` on another thread until it succeeds, or until the copy is stopped.
+    async fn retry_until_done(
+        &mut self,
+        what: &'static str,
+        work: impl Fn(&Volume) -> io::Result<()> + Clone + Send + 'static,
     ) {
-        let mut backoff = Backoff::up_to(Duration::from_secs(1));
-        let mut has_failed = false;
-        // A handoff never waits behind other disks: one end has opened, and the other has a stream.
-        let is_starting = !self.has_opened() && self.intake.lock().is_none();
-        let attempt = || {
-            let work = work.clone();
-            async move {
-                let _turn =
-                    if is_starting { Some(self.context.start_turns.acquire().await) } else { None };
-                unblock(work).await
+        let copy = &self.copy;
+        // Copies that are starting take turns, so that a host does not need a thread for each. A
+        // handoff never waits for a turn: its source has opened, and its destination has a stream.
+        let is_starting = !copy.has_opened() && self.intake.is_none();
+        let mut backoff = Backoff::up_to(RETRY_PAUSE_MAX);
+        loop {
+            let turn =
+                if is_starting { Some(copy.context.start_turns.acquire().await) } else { None };
+            let volume = Arc::clone(&copy.volume);
+            let attempt = work.clone();
+            let result = unblock(move || attempt(&volume)).await;
+            drop(turn);
+            match result {
+                Ok(()) => return copy.clear_error(what),
+                Err(error) => copy.set_error(what, error),
             }
-        };
-        while let Err(error) = attempt().await {
-            if !std::mem::replace(&mut has_failed, true) {
-                tracing::error!(%error, "cannot {what}; will try again");
-            }
-            *self.error.lock() = Some(format!("cannot {what}: {error}"));
-            if self.stopped.run_until_cancelled(backoff.pause()).await.is_none() {
+            if copy.stopped.run_until_cancelled(backoff.pause()).await.is_none() {
                 return;
             }
-        }
-        if has_failed {
-            *self.error.lock() = None;
         }
     }
 }

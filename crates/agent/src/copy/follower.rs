@@ -1,93 +1,93 @@
-//! A copy's start and end, and in between, following the record.
+//! Brings a copy into line with its disk's record.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_ownership::{Epoch, Event, Role, Standing};
-use tidewater_volume::{Volume, unblock};
+use tidewater_ownership::{Epoch, Event, Record, Role};
+use tidewater_volume::unblock;
 
 use super::startup::{self, Finding};
-use super::state::Copy;
-use super::{attachments, growth, handoff, outgoing, rebuild, standby};
-use crate::context::{Briefing, Context, News};
+use super::task::CopyTask;
+use crate::context::Briefing;
 
+/// How long a copy that could not grow waits before it tries again.
 const GROWTH_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// How long a stopping copy waits for its guests' requests.
-const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
 
-pub(crate) fn start(context: &Arc<Context>, news: &News, volume: Volume) -> Arc<Copy> {
-    if volume.memory().standing != Standing::Live {
-        volume.refuse();
-    }
-    let copy = Arc::new(Copy::new(context, news, volume));
-    copy.spawn(follow(Arc::clone(&copy)));
-    copy.spawn(attachments::learn_from_records(Arc::clone(&copy)));
-    copy.spawn(attachments::store_and_enforce(Arc::clone(&copy)));
-    copy.spawn(attachments::take_over_when_asked(Arc::clone(&copy)));
-    copy.spawn(standby::keep_in_step(Arc::clone(&copy)));
-    copy.spawn(standby::seize_if_asked(Arc::clone(&copy)));
-    copy.spawn(rebuild::rebuild_if_asked(Arc::clone(&copy)));
-    copy
-}
-
-/// Ends all of a copy's work, and makes its image durable. Guests' requests are left waiting.
-pub(crate) async fn stop(copy: &Copy) -> io::Result<()> {
-    copy.stopped.cancel();
-    let _custody = copy.custody.lock().await;
-    copy.volume.gate().close();
-    let is_drained =
-        tokio::time::timeout(DRAIN_PATIENCE, copy.volume.gate().drained()).await.is_ok();
-    copy.stop_intake().await;
-    outgoing::keep_only(copy, &[]).await;
-    if !is_drained {
-        return Err(io::Error::other("a guest's request is still under way"));
-    }
-    let volume = Arc::clone(&copy.volume);
-    unblock(move || volume.close()).await
-}
-
-async fn follow(copy: Arc<Copy>) {
-    let (mut news, mut tenure) = (copy.news.subscribe(), copy.tenure.subscribe());
-    loop {
-        tenure.mark_unchanged();
-        let briefing = news.borrow_and_update().clone();
-        if let Some(briefing) = &briefing {
-            obey(&copy, briefing).await;
+impl CopyTask {
+    /// Does all that `briefing` calls for. Doing that again for the same record is harmless.
+    pub(super) async fn reconcile(&mut self, briefing: Briefing) {
+        if self.must_grow(&briefing.record) {
+            self.grow(briefing.record.size_bytes).await;
         }
-        let is_short = briefing.is_some_and(|briefing| growth::is_due(&copy, &briefing.record));
-        tokio::select! {
-            _ = news.changed() => {}
-            _ = tenure.changed() => {}
-            () = tokio::time::sleep(GROWTH_RETRY_INTERVAL), if is_short => {}
+        let is_named_owner = briefing.record.role(self.copy.id()) == Some(Role::Owner);
+        if is_named_owner && self.machine.ownership().is_live() && !self.copy.may_own() {
+            // The state machine would claim an epoch as soon as it saw this record.
+            let copy = Arc::clone(&self.copy);
+            self.startup.start(async move { (startup::check(&copy, &briefing).await, briefing) });
+        } else {
+            self.follow(&briefing).await;
         }
     }
-}
 
-async fn obey(copy: &Arc<Copy>, briefing: &Briefing) {
-    let record = &*briefing.record;
-    if growth::is_due(copy, record) {
-        growth::grow(copy, record.size_bytes).await;
-    }
-    let is_live = copy.volume.memory().standing == Standing::Live;
-    if record.role(copy.id()) == Some(Role::Owner) && is_live && !copy.may_own() {
-        match startup::check(copy, briefing).await {
-            Finding::Current(grounds) => copy.volume.begin_restart(grounds),
-            Finding::RolledBack => drop(copy.handle(Event::RolledBack).await),
+    /// Goes on with the record for which [`CopyTask::reconcile`] started a check for a rollback.
+    pub(super) async fn finish_startup(&mut self, finding: Finding, briefing: &Briefing) {
+        // A cutover has made the copy ask for the disk meanwhile, so the finding is out of date.
+        if self.copy.may_own() {
+            self.must_reconcile = true;
+            return;
+        }
+        match finding {
+            Finding::Current(grounds) => self.copy.volume.begin_restart(grounds),
+            Finding::RolledBack => self.raise(Event::RolledBack).await,
             Finding::NeedsNewerOrders => return,
         }
+        self.follow(briefing).await;
     }
-    copy.handle(Event::Saw(record.clone())).await;
-    copy.align_notes(briefing).await;
 
-    let memory = copy.volume.memory();
-    // A record from before this copy won the disk would have it drop the standbys it inherited.
-    let is_owner =
-        record.owner.copy == copy.id() && record.epoch > Epoch::UNBORN && !record.deleted;
-    if memory.standing != Standing::Live {
-        outgoing::keep_only(copy, &[]).await;
-    } else if copy.has_opened() && is_owner && !growth::is_due(copy, record) {
-        outgoing::align(copy, record).await;
-        handoff::align(copy, record);
+    async fn follow(&mut self, briefing: &Briefing) {
+        let record = &briefing.record;
+        self.record = Some(Arc::clone(record));
+        self.raise(Event::Saw(Record::clone(record))).await;
+        self.copy.align_notes(briefing).await;
+
+        // A record from before this copy won the disk would have it drop the standbys it inherited.
+        let is_owner =
+            record.owner.copy == self.copy.id() && record.epoch > Epoch::UNBORN && !record.deleted;
+        let is_live = self.machine.ownership().is_live();
+        if is_owner && is_live && self.copy.has_opened() && !self.must_grow(record) {
+            self.outgoing.align(record);
+            self.align_departure(record);
+        }
+    }
+
+    fn must_grow(&self, record: &Record) -> bool {
+        let role = record.role(self.copy.id());
+        self.copy.volume.size_bytes() < record.size_bytes
+            && self.machine.ownership().is_live()
+            && matches!(role, Some(Role::Owner | Role::Incoming | Role::Standby))
+    }
+
+    /// Ends the copy's streams and grows it. Guests carry on, and the streams later resume from
+    /// their checkpoints. Each copy grows by itself, in any order, and a stream is refused until
+    /// both of its ends have the same size.
+    async fn grow(&mut self, size_bytes: u64) {
+        self.outgoing.stop_all_but(&[]);
+        // The end of the last stream leads to another call.
+        if self.outgoing.is_stopping() {
+            return;
+        }
+        self.stop_intake().await;
+        let volume = Arc::clone(&self.copy.volume);
+        match unblock(move || volume.grow(size_bytes)).await {
+            Ok(()) => {
+                tracing::info!(size_bytes, "grown");
+                self.copy.clear_error("grow");
+                self.copy.context.report_due.notify_one();
+            }
+            Err(error) => {
+                self.copy.set_error("grow", error);
+                self.growth_retry.start(tokio::time::sleep(GROWTH_RETRY_INTERVAL));
+            }
+        }
     }
 }

@@ -2,20 +2,75 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use tidewater_mirror::{Custodian, receive};
-use tidewater_ownership::{
-    Action, Epoch, Event, MoveId, Record, ReplicaAhead, RestartHistory, Standing, Tally,
-};
+use tidewater_ownership::{Epoch, Event, MoveId, Record, ReplicaAhead, RestartHistory, Tally};
 use tidewater_transport::{Connection, Gathering, on_own_thread};
 use tidewater_volume::{crash, unblock};
 use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
-use super::state::{Copy, Intake};
+use super::state::{Copy, Received};
+use super::task::{Command, CopyTask};
 use crate::greeting::{Answer, answer};
+
+/// The one peer's connection that is writing to this replica, or reading its point.
+#[derive(Debug)]
+pub(super) struct Intake {
+    /// A fence above this epoch ends the connection.
+    pub epoch: Epoch,
+    pub stop: CancellationToken,
+    ended: JoinHandle<()>,
+}
+
+impl Intake {
+    /// Starts `serving`, which must end soon after `stop` is cancelled.
+    pub(super) fn start(
+        epoch: Epoch,
+        stop: CancellationToken,
+        serving: impl Future<Output = io::Result<io::Result<()>>> + Send + 'static,
+    ) -> Self {
+        let ended = async move {
+            if let Err(error) = serving.await.flatten() {
+                tracing::info!(%error, "the stream ended");
+            }
+        };
+        Self { epoch, stop, ended: tokio::spawn(ended.in_current_span()) }
+    }
+
+    /// Ends the connection, and waits until it can write and acknowledge nothing more.
+    pub(super) async fn stop(self) {
+        self.stop.cancel();
+        if let Err(error) = self.ended.await {
+            tracing::error!(%error, "the stream's task failed");
+        }
+    }
+}
+
+/// A connection that the copy's task has not taken, and what to tell the peer.
+#[derive(Debug)]
+pub(super) struct Refused {
+    pub connection: Box<Connection>,
+    pub answer: Box<Answer>,
+}
+
+impl Copy {
+    /// Offers a peer's connection to the task. A refusal is sent from here, so that the task never
+    /// waits for the network.
+    pub(super) async fn offer(
+        &self,
+        command: impl FnOnce(oneshot::Sender<Result<(), Refused>>) -> Command,
+    ) -> io::Result<()> {
+        match self.ask(command).await {
+            Some(Ok(())) => Ok(()),
+            Some(Err(mut refused)) => answer(&mut refused.connection, &refused.answer).await,
+            None => Err(io::Error::other("the copy has been closed")),
+        }
+    }
+}
 
 /// Takes a stream from the owner that `record` names, in place of any other.
 pub(crate) async fn take_stream(
@@ -23,78 +78,103 @@ pub(crate) async fn take_stream(
     record: &Record,
     epoch: Epoch,
     history: RestartHistory,
-    mut connection: Connection,
+    connection: Connection,
 ) -> io::Result<()> {
-    let mut custody = copy.custody.lock().await;
-    // The sender is believed only as far as the registry has been seen to go. Otherwise it could
-    // raise the fence for good, or keep its stream through a fence that is meant for it.
-    let proven = epoch.min(record.epoch);
-    copy.step(&mut custody, Event::Connected(proven), None).await;
-    if !custody.accepts_stream(epoch) || copy.stopped.is_cancelled() {
-        let memory = custody.memory();
-        drop(custody);
-        let is_fenced = epoch < memory.fence.max(memory.won) && memory.standing == Standing::Live;
-        let held = copy.volume.furthest_heard();
-        let refusal = if !is_fenced {
+    let connection = Box::new(connection);
+    let registry_epoch = record.epoch;
+    copy.offer(|reply| Command::TakeStream { registry_epoch, epoch, history, connection, reply })
+        .await
+}
+
+impl CopyTask {
+    /// Obeys [`Command::TakeStream`].
+    pub(super) async fn take_stream(
+        &mut self,
+        registry_epoch: Epoch,
+        epoch: Epoch,
+        history: RestartHistory,
+        connection: Box<Connection>,
+    ) -> Result<(), Refused> {
+        // The sender is believed only as far as the registry has been seen to go. Otherwise it could
+        // raise the fence for good, or keep its stream through a fence that is meant for it.
+        let proven = epoch.min(registry_epoch);
+        self.raise(Event::Connected(proven)).await;
+        if !self.machine.ownership().accepts_stream(epoch) || self.copy.stopped.is_cancelled() {
+            let answer = Box::new(self.explain_refusal(registry_epoch, epoch));
+            return Err(Refused { connection, answer });
+        }
+        self.stop_intake().await;
+        if let Some(answer) = self.check_history(history).await {
+            return Err(Refused { connection, answer: Box::new(answer) });
+        }
+
+        let receiver = Receiver(Arc::clone(&self.copy));
+        let stop = self.copy.stopped.child_token();
+        let stopped = stop.clone();
+        let revoked = self.copy.context.security.revoked(connection.peer());
+        let serving = on_own_thread("receive", *connection, async move |mut connection| {
+            answer(&mut connection, &Answer::Mirror).await?;
+            let stop = async {
+                tokio::select! {
+                    () = stopped.cancelled() => {}
+                    () = revoked => {}
+                }
+            };
+            let copy = &receiver.0;
+            let result = receive(Gathering::new(connection), &copy.volume, &receiver, stop).await;
+            copy.received.send_modify(|received| received.last_frame_at = None);
+            result
+        });
+        self.intake = Some(Intake::start(proven, stop, serving));
+        Ok(())
+    }
+
+    /// Ends the stream that is writing here, and waits until it has.
+    pub(super) async fn stop_intake(&mut self) {
+        if let Some(intake) = self.intake.take() {
+            intake.stop().await;
+        }
+    }
+
+    /// Returns what to tell an owner at `epoch` whose stream the state machine does not accept.
+    fn explain_refusal(&self, registry_epoch: Epoch, epoch: Epoch) -> Answer {
+        let ownership = self.machine.ownership();
+        let memory = ownership.memory();
+        let is_fenced = epoch < memory.fence.max(memory.won) && ownership.is_live();
+        let held = self.copy.volume.furthest_heard();
+        if !is_fenced {
             Answer::Refused("the copy can't take a stream now".into())
-        } else if memory.won == Epoch::UNBORN && held.epoch > epoch.max(record.epoch) {
+        } else if memory.won == Epoch::UNBORN && held.epoch > epoch.max(registry_epoch) {
             // The registry has gone back in time as well as the owner. Told only of the fence, the
             // owner would claim epochs until it was past it, and its history would show no gap.
             Answer::Ahead(ReplicaAhead { held, was_forced: false })
         } else {
             Answer::Fenced
-        };
-        return answer(&mut connection, &refusal).await;
-    }
-    copy.stop_intake().await;
-    let volume = Arc::clone(&copy.volume);
-    let refusal = match unblock(move || volume.admit_owner(history)).await {
-        Ok(Ok(())) => None,
-        Ok(Err(ahead)) => {
-            note_refusal(&copy, ahead);
-            Some(Answer::Ahead(ahead))
         }
-        Err(error) => Some(Answer::Refused(format!("cannot store the disk's history: {error}"))),
-    };
-    if let Some(refusal) = refusal {
-        drop(custody);
-        return answer(&mut connection, &refusal).await;
     }
 
-    let stop = copy.stopped.child_token();
-    let (receiver, stopped) = (Receiver(Arc::clone(&copy)), stop.clone());
-    let revoked = copy.context.security.revoked(connection.peer());
-    let running = on_own_thread("receive", connection, async move |mut connection| {
-        answer(&mut connection, &Answer::Mirror).await?;
-        let stop = async {
-            tokio::select! {
-                () = stopped.cancelled() => {}
-                () = revoked => {}
+    /// Stores the owner's history, or returns why this replica refuses that owner.
+    async fn check_history(&mut self, history: RestartHistory) -> Option<Answer> {
+        let volume = Arc::clone(&self.copy.volume);
+        match unblock(move || volume.admit_owner(history)).await {
+            Ok(Ok(())) => None,
+            Ok(Err(ahead)) => {
+                // The owner keeps calling, so the finding is only reported and need not be stored.
+                if self.copy.status.borrow().ahead_of_owner != Some(ahead) {
+                    tracing::error!("refusing the owner's stream: {ahead}");
+                    self.copy.status.send_modify(|status| status.ahead_of_owner = Some(ahead));
+                    self.copy.context.report_due.notify_one();
+                }
+                Some(Answer::Ahead(ahead))
             }
-        };
-        let result = receive(Gathering::new(connection), &receiver.0.volume, &receiver, stop).await;
-        *receiver.0.heard_at.lock() = None;
-        result
-    });
-    let ended = async move {
-        if let Err(error) = running.await.flatten() {
-            tracing::info!(%error, "the stream ended");
+            Err(error) => {
+                Some(Answer::Refused(format!("cannot store the disk's history: {error}")))
+            }
         }
-    };
-    let task = tokio::spawn(ended.instrument(copy.span()));
-    *copy.intake.lock() = Some(Intake { epoch: proven, stop, task });
-    Ok(())
-}
-
-/// Has the next report say that this replica is ahead of its owner. The owner keeps calling, so the
-/// finding need not be stored.
-fn note_refusal(copy: &Copy, ahead: ReplicaAhead) {
-    if copy.ahead_of_owner.lock().replace(ahead) != Some(ahead) {
-        copy.span().in_scope(|| tracing::error!("refusing the owner's stream: {ahead}"));
-        copy.context.report_due.notify_one();
     }
 }
 
+/// What a stream's thread may ask of the copy that it writes to.
 struct Receiver(Arc<Copy>);
 
 impl Custodian for Receiver {
@@ -106,24 +186,19 @@ impl Custodian for Receiver {
         let is_current = briefing.record.epoch == from;
         self.0.news.learn(briefing);
         if is_current {
-            self.0.handle(Event::Prepare(from)).await;
+            self.0.raise(Event::Prepare(from)).await;
         }
         Ok(())
     }
 
     async fn commit(&self, from: Epoch, id: MoveId, tally: Tally) -> io::Result<Record> {
-        let refused = || io::Error::other("the copy can't take the disk now");
-        let (verdict, coming) = oneshot::channel();
-        let actions = self.0.handle_and_tell(Event::Go { from, id, tally }, Some(verdict)).await;
-        if !actions.iter().any(|action| matches!(action, Action::Swap(_))) {
-            return Err(refused());
-        }
-        coming.await.map_err(|_| refused())
+        let event = Box::new(Event::Go { from, id, tally });
+        let record = self.0.ask(|reply| Command::Commit(event, reply)).await;
+        record.ok_or_else(|| io::Error::other("the copy can't take the disk now"))
     }
 
-    fn heard(&self, bytes_received: u64) {
-        *self.0.heard_at.lock() = Some(Instant::now());
-        self.0.bytes_received.store(bytes_received, Ordering::Relaxed);
+    fn heard(&self, bytes: u64) {
+        self.0.received.send_replace(Received { last_frame_at: Some(Instant::now()), bytes });
     }
 
     fn is_strained(&self) -> bool {
@@ -131,6 +206,6 @@ impl Custodian for Receiver {
     }
 
     fn bytes_received(&self) -> u64 {
-        self.0.bytes_received.load(Ordering::Relaxed)
+        self.0.received.borrow().bytes
     }
 }

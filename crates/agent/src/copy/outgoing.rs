@@ -1,93 +1,196 @@
 //! Keeps a stream running from an owner to each of its replicas.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
-use tidewater_mirror::{Error, Mirror, Purpose, Wishes};
-use tidewater_ownership::{CopyId, Event, Holder, Record, Role};
+use futures_util::future::select_all;
+use tidewater_mirror::{Error, Mirror, Purpose, Status, Wishes};
+use tidewater_ownership::{CopyId, Event, Holder, Record, Role, StreamState};
 use tidewater_transport::on_own_thread;
 use tidewater_volume::unblock;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
-use super::state::{Copy, Outgoing, replicas};
+use super::operation::Operation;
+use super::state::{Copy, Outgoing};
 use crate::context::Backoff;
 use crate::greeting::{Answer, Wish, dial};
 use crate::route::SocketRoute;
 
+/// The longest pause between two tries to connect to a replica.
 const RETRY_MAX: Duration = Duration::from_millis(700);
 
-/// Starts and stops mirrors to match `record`.
-pub(super) async fn align(copy: &Arc<Copy>, record: &Record) {
-    let wanted: Vec<_> = replicas(record).map(|holder| holder.copy).collect();
-    for holder in replicas(record) {
-        let mirror = copy.mirror(holder.copy).unwrap_or_else(|| start(copy, holder, record));
-        let job = record.moving.as_ref().filter(|job| job.admitted && job.to == *holder);
-        mirror.wish(Wishes {
-            links: copy.context.links_to(&holder.host),
-            device: Arc::clone(&copy.context.device),
-            limit_bytes_per_second: job.and_then(|job| job.limit_bytes_per_second),
-            // Standbys are seeded after every move, and one after another.
-            rank: job.map_or(holder.copy.0 | 1 << 63, |job| job.rank),
-            must_converge: job.is_some(),
-        });
-    }
-    keep_only(copy, &wanted).await;
-    if copy.volume.tracker().is_some() {
-        let volume = Arc::clone(&copy.volume);
-        if let Err(error) = unblock(move || volume.track_only(&wanted)).await {
-            tracing::warn!(%error, "cannot stop tracking for a peer that has gone");
+/// The streams from an owner to its replicas.
+///
+/// A stream that has been told to stop may take any time to end, because its thread may be stuck.
+/// Nothing here waits for that, so the copy's task stays free to act on its timeouts.
+pub(super) struct Streams {
+    copy: Arc<Copy>,
+    running: BTreeMap<CopyId, Running>,
+    /// The replicas whose streams have been told to stop, and have yet to end.
+    stopping: Vec<CopyId>,
+    /// One task for each running or stopping stream. Each returns its replica.
+    senders: JoinSet<CopyId>,
+    /// Whether the volume may still track writes for a replica that has gone.
+    needs_cleanup: bool,
+    /// Makes the volume forget such replicas, and says whether that worked. No stream may start
+    /// meanwhile, or its replica would be forgotten too. So this is never cancelled.
+    cleanup: Operation<bool>,
+}
+
+struct Running {
+    status: watch::Receiver<Status>,
+    stop: CancellationToken,
+}
+
+impl Streams {
+    pub(super) fn new(copy: &Arc<Copy>) -> Self {
+        Self {
+            copy: Arc::clone(copy),
+            running: BTreeMap::new(),
+            stopping: Vec::new(),
+            senders: JoinSet::new(),
+            needs_cleanup: true,
+            cleanup: Operation::default(),
         }
     }
-}
 
-/// Stops the streams to all other peers, and waits until they have ended.
-pub(super) async fn keep_only(copy: &Copy, kept: &[CopyId]) {
-    let ended: Vec<_> =
-        copy.outgoing.lock().extract_if(.., |peer, _| !kept.contains(peer)).collect();
-    ended.iter().for_each(|(_, outgoing)| outgoing.stop.cancel());
-    for (_, outgoing) in ended {
-        let _ = outgoing.task.await;
+    /// Starts and stops streams to match `record`. What cannot be done yet is left for the call
+    /// that follows [`Streams::changed`].
+    pub(super) fn align(&mut self, record: &Record) {
+        let wanted: Vec<_> = record.replicas().map(|replica| replica.copy).collect();
+        self.stop_all_but(&wanted);
+        for replica in record.replicas() {
+            let is_blocked = self.stopping.contains(&replica.copy) || self.cleanup.is_running();
+            if !self.running.contains_key(&replica.copy) && !is_blocked {
+                self.start(replica, record);
+            }
+            if let Some(mirror) = self.copy.mirror(replica.copy) {
+                mirror.wish(self.wishes(replica, record));
+            }
+        }
+        if self.needs_cleanup && !self.is_stopping() && !self.cleanup.is_running() {
+            self.needs_cleanup = false;
+            if self.copy.volume.tracker().is_some() {
+                self.cleanup.start(forget_all_but(Arc::clone(&self.copy), wanted));
+            }
+        }
+    }
+
+    /// Tells the streams to all other replicas to stop, and does not wait for them.
+    pub(super) fn stop_all_but(&mut self, kept: &[CopyId]) {
+        for (replica, stream) in self.running.extract_if(.., |replica, _| !kept.contains(replica)) {
+            stream.stop.cancel();
+            self.stopping.push(replica);
+            self.needs_cleanup = true;
+            self.copy.status.send_modify(|status| drop(status.outgoing.remove(&replica)));
+        }
+    }
+
+    /// Returns whether a stream that was told to stop is still running.
+    pub(super) fn is_stopping(&self) -> bool {
+        !self.stopping.is_empty()
+    }
+
+    /// Stops every stream, and waits until nothing started here touches the volume any more.
+    pub(super) async fn stop_all(mut self) {
+        self.stop_all_but(&[]);
+        self.senders.join_all().await;
+        if self.cleanup.is_running() {
+            self.cleanup.finished().await;
+        }
+    }
+
+    /// Returns how far each running stream has brought its replica.
+    pub(super) fn states(&self) -> Vec<(CopyId, StreamState)> {
+        let state = |status: Status| match status {
+            Status { is_lost: true, .. } => StreamState::Lost,
+            Status { is_level: true, .. } => StreamState::CaughtUp,
+            _ => StreamState::Behind,
+        };
+        let running = self.running.iter();
+        running.map(|(replica, stream)| (*replica, state(*stream.status.borrow()))).collect()
+    }
+
+    /// Waits for any change. Returns true if it calls for another [`Streams::align`], and false if
+    /// only the [`Streams::states`] may differ.
+    pub(super) async fn changed(&mut self) -> bool {
+        let has_streams = !self.running.is_empty();
+        let statuses = self.running.values_mut().map(|stream| Box::pin(stream.status.changed()));
+        tokio::select! {
+            Some(Ok(replica)) = self.senders.join_next() => {
+                self.stopping.retain(|stopping| *stopping != replica);
+                true
+            }
+            has_worked = self.cleanup.finished() => {
+                self.needs_cleanup |= !has_worked;
+                true
+            }
+            () = async { drop(select_all(statuses).await) }, if has_streams => {
+                if self.copy.status.borrow().departure.is_some() {
+                    self.copy.context.report_due.notify_one();
+                }
+                false
+            }
+        }
+    }
+
+    fn wishes(&self, replica: &Holder, record: &Record) -> Wishes {
+        let job = record.moving.as_ref().filter(|job| job.admitted && job.to == *replica);
+        Wishes {
+            links: self.copy.context.links_to(&replica.host),
+            device: Arc::clone(&self.copy.context.device),
+            limit_bytes_per_second: job.and_then(|job| job.limit_bytes_per_second),
+            // Standbys are seeded after every move, and one after another.
+            rank: job.map_or(replica.copy.0 | 1 << 63, |job| job.rank),
+            must_converge: job.is_some(),
+        }
+    }
+
+    fn start(&mut self, to: &Holder, record: &Record) {
+        let copy = &self.copy;
+        let is_standby = record.role(to.copy) == Some(Role::Standby);
+        let purpose = if is_standby { Purpose::Standby } else { Purpose::Move };
+        let mirror = Arc::new(Mirror::new(&copy.volume, to.copy, purpose));
+        if let Some(job) = record.moving.as_ref().filter(|job| job.to == *to) {
+            let tallies = &copy.context.tallies;
+            let bytes_before = tallies.bytes_before(job).unwrap_or(0);
+            mirror.count_from(bytes_before.saturating_add(tallies.bytes_sent(job)));
+        }
+        let stop = copy.stopped.child_token();
+        self.running.insert(to.copy, Running { status: mirror.status(), stop: stop.clone() });
+        let outgoing = Outgoing { mirror: Arc::clone(&mirror), error: None };
+        copy.status.send_modify(|status| drop(status.outgoing.insert(to.copy, outgoing)));
+
+        let span = tracing::info_span!("mirror", to = %to.host);
+        let sender = Sender { copy: Arc::clone(copy), to: to.clone(), mirror, stop };
+        self.senders.spawn(sender.keep_sending().instrument(span));
     }
 }
 
-fn start(copy: &Arc<Copy>, to: &Holder, record: &Record) -> Arc<Mirror> {
-    let purpose =
-        if record.role(to.copy) == Some(Role::Standby) { Purpose::Standby } else { Purpose::Move };
-    let mirror = Arc::new(Mirror::new(&copy.volume, to.copy, purpose));
-    if let Some(job) = record.moving.as_ref().filter(|job| job.to == *to) {
-        let tallies = &copy.context.tallies;
-        let bytes_before = tallies.bytes_before(job).unwrap_or(0);
-        mirror.count_from(bytes_before.saturating_add(tallies.bytes_sent(job)));
-    }
-    let (error, stop) = (Arc::default(), copy.stopped.child_token());
-    let sender = Sender {
-        copy: Arc::clone(copy),
-        to: to.clone(),
-        mirror: Arc::clone(&mirror),
-        error: Arc::clone(&error),
-        stop: stop.clone(),
-    };
-    let task = tokio::spawn(
-        sender.keep_sending().instrument(tracing::info_span!("mirror", to = %to.host)),
-    );
-    copy.outgoing
-        .lock()
-        .insert(to.copy, Outgoing { mirror: Arc::clone(&mirror), error, stop, task });
-    mirror
+/// Stops tracking writes for all other replicas, and returns whether that worked. A failure
+/// returns only after a pause, because the caller tries again at once.
+async fn forget_all_but(copy: Arc<Copy>, kept: Vec<CopyId>) -> bool {
+    let volume = Arc::clone(&copy.volume);
+    let Err(error) = unblock(move || volume.track_only(&kept)).await else { return true };
+    tracing::warn!(%error, "cannot stop tracking for a replica that has gone");
+    copy.stopped.run_until_cancelled(tokio::time::sleep(RETRY_MAX)).await;
+    false
 }
 
+/// Runs one stream after another to one replica, until it is told to stop.
 struct Sender {
     copy: Arc<Copy>,
     to: Holder,
     mirror: Arc<Mirror>,
-    error: Arc<Mutex<Option<(Instant, String)>>>,
     stop: CancellationToken,
 }
 
 impl Sender {
-    async fn keep_sending(self) {
+    async fn keep_sending(self) -> CopyId {
         let mut backoff = Backoff::up_to(RETRY_MAX);
         while !self.stop.is_cancelled() {
             let started = Instant::now();
@@ -96,12 +199,7 @@ impl Sender {
                 backoff = Backoff::up_to(RETRY_MAX);
             }
             if let Err(error) = result {
-                let text = error.to_string();
-                let last = self.error.lock().replace((Instant::now(), text.clone()));
-                if last.is_none_or(|(_, last)| last != text) {
-                    tracing::warn!(%error, "the stream ended; will try again");
-                    self.copy.context.report_due.notify_one();
-                }
+                self.publish_error(error.to_string());
                 let event = match error {
                     // Only a new epoch gets past a fence. Asking for one also finds out who has won.
                     Error::Fenced => Some(Event::StandbyLost),
@@ -111,10 +209,27 @@ impl Sender {
                     Error::Io(_) | Error::Peer(_) => None,
                 };
                 if let Some(event) = event {
-                    self.stop.run_until_cancelled(self.copy.handle(event)).await;
+                    self.stop.run_until_cancelled(self.copy.raise(event)).await;
                 }
             }
             self.stop.run_until_cancelled(backoff.pause()).await;
+        }
+        self.to.copy
+    }
+
+    /// Logs and reports the error at once, unless the last try failed in the same way.
+    fn publish_error(&self, error: String) {
+        let heard_at = self.mirror.gauges().heard_at;
+        let mut is_repeat = false;
+        self.copy.status.send_modify(|status| {
+            if let Some(outgoing) = status.outgoing.get_mut(&self.to.copy) {
+                let last = outgoing.error.replace((Instant::now(), error.clone()));
+                is_repeat = last.is_some_and(|(at, last)| last == error && at >= heard_at);
+            }
+        });
+        if !is_repeat {
+            tracing::warn!(%error, "the stream ended; will try again");
+            self.copy.context.report_due.notify_one();
         }
     }
 

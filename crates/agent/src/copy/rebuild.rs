@@ -14,11 +14,13 @@ use tidewater_device::{Reply, Request};
 use tidewater_nbd::Client;
 use tidewater_ownership::{Epoch, Event, Holder};
 use tidewater_transport::{Connection, on_own_thread};
-use tidewater_volume::{Edit, Volume, crash, pieces, unblock};
+use tidewater_volume::{Edit, Frozen, Volume, crash, pieces, unblock};
 use tokio::time::timeout;
 
+use super::intake::{Intake, Refused};
 use super::standby::is_current;
-use super::state::{Copy, Intake};
+use super::state::Copy;
+use super::task::{Command, CopyTask};
 use crate::context::Backoff;
 use crate::frozen::FrozenPoint;
 use crate::greeting::{Answer, Wish, answer, dial};
@@ -28,43 +30,65 @@ const PIECES_IN_FLIGHT: usize = 16;
 const REPLY_PATIENCE: Duration = Duration::from_secs(15);
 
 /// On a standby: fences `epoch`, and serves the point that has every write acknowledged in it.
-/// The reader takes the place of a stream, so there is one at most, and the next owner ends it.
 pub(crate) async fn lend_point(
     copy: Arc<Copy>,
     epoch: Epoch,
-    mut connection: Connection,
+    connection: Connection,
 ) -> io::Result<()> {
-    let mut custody = copy.custody.lock().await;
-    copy.step(&mut custody, Event::Connected(epoch.next()), None).await;
-    let mut frozen = None;
-    if custody.accepts_stream(epoch.next()) && !copy.stopped.is_cancelled() && is_current(&copy) {
-        copy.stop_intake().await;
-        let volume = Arc::clone(&copy.volume);
-        frozen = unblock(move || volume.replica().freeze(0)).await?;
+    let connection = Box::new(connection);
+    copy.offer(|reply| Command::LendPoint { epoch, connection, reply }).await
+}
+
+impl CopyTask {
+    /// Obeys [`Command::LendPoint`]. The reader takes the place of a stream, so there is one at
+    /// most, and the next owner ends it.
+    pub(super) async fn lend_point(
+        &mut self,
+        epoch: Epoch,
+        connection: Box<Connection>,
+    ) -> Result<(), Refused> {
+        let frozen = match self.freeze_last_point(epoch).await {
+            Ok(frozen) => frozen,
+            Err(error) => {
+                let answer = Box::new(Answer::Refused(error.to_string()));
+                return Err(Refused { connection, answer });
+            }
+        };
+        let offer = Answer::Fetch {
+            point: frozen.point(),
+            size_bytes: frozen.size_bytes(),
+            history: self.copy.volume.restart_history(),
+        };
+        let stop = self.copy.stopped.child_token();
+        let stopped = stop.clone();
+        let revoked = self.copy.context.security.revoked(connection.peer());
+        let serving = on_own_thread("lend", *connection, async move |mut connection| {
+            answer(&mut connection, &offer).await?;
+            let device = FrozenPoint(frozen);
+            let served = tidewater_nbd::transmit(connection, &device, revoked);
+            stopped.run_until_cancelled(served).await.unwrap_or(Ok(()))
+        });
+        self.intake = Some(Intake::start(epoch.next(), stop, serving));
+        Ok(())
     }
-    let Some(frozen) = frozen else {
-        drop(custody);
-        let refusal = Answer::Refused("the standby can't vouch for its point".into());
-        return answer(&mut connection, &refusal).await;
-    };
-    let history = copy.volume.restart_history();
-    let offer = Answer::Fetch { point: frozen.point(), size_bytes: frozen.size_bytes(), history };
-    let stop = copy.stopped.child_token();
-    let (stopped, revoked) = (stop.clone(), copy.context.security.revoked(connection.peer()));
-    let running = on_own_thread("lend", connection, async move |mut connection| {
-        answer(&mut connection, &offer).await?;
-        let device = FrozenPoint(frozen);
-        let served = tidewater_nbd::transmit(connection, &device, revoked);
-        stopped.run_until_cancelled(served).await.unwrap_or(Ok(()))
-    });
-    // The reader sees any error, and tries again.
-    let task = tokio::spawn(async move { drop(running.await) });
-    *copy.intake.lock() = Some(Intake { epoch: epoch.next(), stop, task });
-    Ok(())
+
+    /// Fences `epoch`, and opens a reader of the last point of that epoch.
+    async fn freeze_last_point(&mut self, epoch: Epoch) -> io::Result<Arc<Frozen>> {
+        let unproven = || io::Error::other("the standby can't vouch for its point");
+        self.raise(Event::Connected(epoch.next())).await;
+        let is_fenced = self.machine.ownership().accepts_stream(epoch.next());
+        if !is_fenced || self.copy.stopped.is_cancelled() || !is_current(&self.copy) {
+            return Err(unproven());
+        }
+        self.stop_intake().await;
+        let volume = Arc::clone(&self.copy.volume);
+        unblock(move || volume.replica().freeze(0)).await?.ok_or_else(unproven)
+    }
 }
 
 /// On the owner's host: fills a copy that the record wants rebuilt, and asks for the disk.
-pub(super) async fn rebuild_if_asked(copy: Arc<Copy>) {
+pub(super) async fn rebuild_if_asked(copy: &Copy) {
+    const WORK: &str = "rebuild it from the standby";
     let mut news = copy.news.subscribe();
     let mut backoff = Backoff::up_to(Duration::from_secs(1));
     loop {
@@ -77,17 +101,12 @@ pub(super) async fn rebuild_if_asked(copy: Arc<Copy>) {
         };
         // The point is stored last. Once it is, a swap may be under way, and nothing may change.
         let is_whole = copy.volume.replica().point().is_some();
-        match if is_whole { Ok(()) } else { fetch(&copy, &standby, epoch).await } {
+        match if is_whole { Ok(()) } else { fetch(copy, &standby, epoch).await } {
             Ok(()) => {
-                *copy.error.lock() = None;
-                copy.handle(Event::Rebuilt(epoch)).await;
+                copy.clear_error(WORK);
+                copy.raise(Event::Rebuilt(epoch)).await;
             }
-            Err(error) => {
-                let text = format!("cannot rebuild it from the standby: {error}");
-                if copy.error.lock().replace(text.clone()).as_ref() != Some(&text) {
-                    tracing::warn!("{text}; will try again");
-                }
-            }
+            Err(error) => copy.set_error(WORK, error),
         }
         backoff.pause().await;
     }

@@ -3,7 +3,6 @@
 //! The owner compares its position with the one that the controller has witnessed, and asks each
 //! replica for its own. [`StartEvidence`] decides how long it waits for a replica that is silent.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -14,7 +13,7 @@ use tidewater_ownership::{
 };
 use tokio::time::timeout;
 
-use super::state::{Copy, replicas};
+use super::state::Copy;
 use super::waiting::Overruled;
 use crate::context::{Backoff, Briefing};
 use crate::greeting::{Answer, Wish, dial};
@@ -38,7 +37,7 @@ pub(super) enum Finding {
 
 /// Checks the copy that `briefing` names as the owner. This can take any time, but it ends as soon
 /// as the record gives a copy another part, as when the standby is promoted or removed.
-pub(super) async fn check(copy: &Arc<Copy>, briefing: &Briefing) -> Finding {
+pub(super) async fn check(copy: &Copy, briefing: &Briefing) -> Finding {
     // Only orders name the witnesses, and they follow every change of the record.
     let Some(witnessed) = &briefing.witnessed else { return Finding::NeedsNewerOrders };
     let witnessed = witnessed.get(&copy.id()).copied().unwrap_or_default();
@@ -59,11 +58,10 @@ pub(super) async fn check(copy: &Arc<Copy>, briefing: &Briefing) -> Finding {
                 || !has_same_parts(&newest.record, &briefing.record)
         })
     });
-    let finding = tokio::select! {
+    tokio::select! {
         finding = ask_replicas(copy, &briefing.record, evidence) => finding,
         _ = record_changed => Finding::NeedsNewerOrders,
-    };
-    if copy.may_own() { Finding::NeedsNewerOrders } else { finding }
+    }
 }
 
 /// Whether two records agree in all that the check depends on. Other changes must not interrupt a
@@ -73,12 +71,13 @@ fn has_same_parts(one: &Record, other: &Record) -> bool {
         && one.owner == other.owner
         && one.deleted == other.deleted
         && one.in_sync() == other.in_sync()
-        && replicas(one).eq(replicas(other))
+        && one.replicas().eq(other.replicas())
 }
 
-async fn ask_replicas(copy: &Arc<Copy>, record: &Record, evidence: StartEvidence) -> Finding {
-    let mut silent: Vec<_> = replicas(record).collect();
-    let mut answers: FuturesUnordered<_> = replicas(record)
+async fn ask_replicas(copy: &Copy, record: &Record, evidence: StartEvidence) -> Finding {
+    let mut silent: Vec<_> = record.replicas().collect();
+    let mut answers: FuturesUnordered<_> = record
+        .replicas()
         .map(|replica| async move {
             let asked = ask_position(copy, replica, evidence);
             let position = match evidence.wait_for_replica(record.in_sync() == Some(replica)) {

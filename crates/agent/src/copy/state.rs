@@ -1,76 +1,94 @@
-//! What the tasks of one copy share.
+//! What the rest of the agent sees of a copy.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
-use parking_lot::Mutex;
 use tidewater_mirror::{Heir, Mirror};
-use tidewater_ownership::{CopyId, Custody, Epoch, Holder, MoveId, Record, ReplicaAhead, Tally};
+use tidewater_ownership::{
+    CopyId, Epoch, Event, HandoffAbort, Holder, MoveId, ReplicaAhead, Tally,
+};
 use tidewater_volume::Volume;
-use tokio::sync::watch;
-use tokio::task::JoinHandle;
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
+use super::task::Command;
 use super::waiting::PeerWait;
 use crate::context::{Context, News};
 use crate::greeting::{Greeting, Wish};
 use crate::tallies::Outset;
 
+/// A handle on one open copy of a disk. Any thread may use it.
+///
+/// It holds nothing that a decision about ownership is made from. That state belongs to the copy's
+/// task, which takes [`Command`]s and publishes a [`CopyStatus`].
 #[derive(Debug)]
 pub(crate) struct Copy {
     pub context: Arc<Context>,
     pub news: News,
     pub volume: Arc<Volume>,
-    /// Held while an event's actions are carried out, so that they happen in order.
-    pub(super) custody: tokio::sync::Mutex<Custody>,
-    /// Whether `custody` waits for the verdict of a swap for an epoch. Only reports read it.
-    pub(super) is_claiming: AtomicBool,
-    pub tenure: watch::Sender<Tenure>,
-    /// Ends every task of the copy.
+    pub(super) commands: mpsc::Sender<Command>,
+    pub(super) status: watch::Sender<CopyStatus>,
+    /// The inbound stream's thread writes this for every frame, so it is kept out of the status.
+    pub(super) received: watch::Sender<Received>,
+    /// Tells the task and all of its streams to end.
     pub(super) stopped: CancellationToken,
-    /// Why the copy can't do its part.
-    pub error: Mutex<Option<String>>,
-    /// Set while this owner must hear from another host before it serves.
-    pub(super) waiting: Mutex<Option<PeerWait>>,
+    /// Fires once the task and all of its streams have ended.
+    pub(super) finished: CancellationToken,
+}
 
-    pub(super) outgoing: Mutex<BTreeMap<CopyId, Outgoing>>,
-    pub(super) departure: Mutex<Option<Departure>>,
-    /// What this image is to the new owner, if the last "go" succeeded.
-    pub heir: Mutex<Option<Heir>>,
-
-    /// Changed only under `custody`.
-    pub(super) intake: Mutex<Option<Intake>>,
-    /// When the last frame came, while a stream is open.
-    pub(super) heard_at: Mutex<Option<Instant>>,
-    pub(super) bytes_received: AtomicU64,
+/// What a copy's task publishes for guests, peers and reports.
+#[derive(Clone, Debug, Default)]
+pub(super) struct CopyStatus {
+    pub tenure: Tenure,
+    /// Whether the copy waits for the result of a compare-and-swap for an epoch.
+    pub is_claiming: bool,
+    /// The work that keeps failing, and the latest error of each.
+    pub errors: BTreeMap<&'static str, String>,
+    /// The replicas that this owner mirrors to.
+    pub outgoing: BTreeMap<CopyId, Outgoing>,
+    pub departure: Option<Departure>,
+    /// What this image is to the new owner, if the last cutover succeeded.
+    pub heir: Option<Heir>,
     /// Set once this replica has refused an owner that lacks writes which the replica holds.
-    pub(super) ahead_of_owner: Mutex<Option<ReplicaAhead>>,
+    pub ahead_of_owner: Option<ReplicaAhead>,
+    /// What a starting owner is waiting for.
+    pub waiting: Option<PeerWait>,
+}
+
+/// What a replica has had from its owner's streams.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Received {
+    /// When the last frame came. It is `None` unless a stream is open.
+    pub last_frame_at: Option<Instant>,
+    /// How far the sender's count of bytes sent has arrived.
+    pub bytes: u64,
 }
 
 /// How a copy stands to its disk's guests.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Tenure {
-    /// No record has been seen since the start.
+    /// The copy has seen no record since it was opened.
+    #[default]
     Unknown,
+    /// The record names another copy as the owner.
     Replica,
-    /// It is asking for the disk, or the record says that it should.
+    /// The copy is asking for the disk.
     Claimant,
-    /// It has opened its gate, which answers for it from here on.
+    /// The copy has opened its gate. From here on, the gate says whether it still serves.
     Owner {
+        /// The epoch since which no acknowledged write can have been lost.
         unbroken_since: Epoch,
     },
 }
 
-/// A peer that this owner mirrors to.
-#[derive(Debug)]
+/// A replica that this owner mirrors to.
+#[derive(Clone, Debug)]
 pub(super) struct Outgoing {
     pub mirror: Arc<Mirror>,
     /// When the last stream failed, and why.
-    pub error: Arc<Mutex<Option<(Instant, String)>>>,
-    pub stop: CancellationToken,
-    pub task: JoinHandle<()>,
+    pub error: Option<(Instant, String)>,
 }
 
 /// The move that is taking the disk from this copy.
@@ -81,91 +99,103 @@ pub(super) struct Departure {
     pub mirror: Arc<Mirror>,
     /// What the mirror had sent before the move, if it is a standby's.
     pub bytes_before: u64,
-    pub is_switching: bool,
+    /// When a handoff closed the gate, for as long as that handoff is undecided.
+    pub switching_since: Option<Instant>,
+    /// When the disk was handed over, and what the move had cost by then.
     pub handed_over: Option<(Instant, Tally)>,
     /// Why the last attempt at a handoff was given up.
-    pub error: Option<String>,
-}
-
-/// The stream that is writing to this replica.
-#[derive(Debug)]
-pub(super) struct Intake {
-    pub epoch: Epoch,
-    pub stop: CancellationToken,
-    pub task: JoinHandle<()>,
+    pub last_abort: Option<HandoffAbort>,
 }
 
 impl Copy {
-    pub(super) fn new(context: &Arc<Context>, news: &News, volume: Volume) -> Self {
-        let custody = Custody::new(
-            volume.identity().copy,
-            volume.size_bytes(),
-            volume.memory(),
-            volume.lost_writes(),
-        );
-        Self {
-            context: Arc::clone(context),
-            news: news.clone(),
-            volume: Arc::new(volume),
-            custody: custody.into(),
-            is_claiming: false.into(),
-            tenure: watch::Sender::new(Tenure::Unknown),
-            stopped: CancellationToken::new(),
-            error: None.into(),
-            waiting: None.into(),
-            outgoing: Mutex::default(),
-            departure: None.into(),
-            heir: None.into(),
-            intake: None.into(),
-            heard_at: None.into(),
-            bytes_received: 0.into(),
-            ahead_of_owner: None.into(),
-        }
-    }
-
     pub(crate) fn id(&self) -> CopyId {
         self.volume.identity().copy
     }
 
+    pub(crate) fn tenure(&self) -> Tenure {
+        self.status.borrow().tenure
+    }
+
     pub(crate) fn has_opened(&self) -> bool {
-        matches!(*self.tenure.borrow(), Tenure::Owner { .. })
+        matches!(self.tenure(), Tenure::Owner { .. })
     }
 
-    /// Whether the copy has yet to learn, since it was opened, what part it has.
+    /// Returns whether the copy has yet to learn, since it was opened, what part it has.
     pub(crate) fn is_undecided(&self) -> bool {
-        *self.tenure.borrow() == Tenure::Unknown && !self.volume.gate().is_refusing()
+        self.tenure() == Tenure::Unknown && !self.volume.gate().is_refusing()
     }
 
-    /// Whether the copy owns the disk, or may be about to.
+    /// Returns whether the copy owns the disk, or may be about to.
     pub(crate) fn may_own(&self) -> bool {
-        matches!(*self.tenure.borrow(), Tenure::Claimant | Tenure::Owner { .. })
+        matches!(self.tenure(), Tenure::Claimant | Tenure::Owner { .. })
+    }
+
+    /// Waits until the copy's tenure is one that `is_wanted`.
+    pub(crate) async fn await_tenure(&self, is_wanted: impl Fn(Tenure) -> bool) {
+        let mut status = self.status.subscribe();
+        let found = status.wait_for(|status| is_wanted(status.tenure)).await;
+        found.map(drop).expect("this handle keeps the sender alive");
     }
 
     /// Waits while ownership is undecided. If this copy has it, returns the epoch since which no
     /// acknowledged write can have been lost.
     pub(crate) async fn ownership(&self) -> Option<Epoch> {
-        let mut tenure = self.tenure.subscribe();
-        let is_replica = async { drop(tenure.wait_for(|tenure| *tenure == Tenure::Replica).await) };
         let is_owner = tokio::select! {
             biased;
             is_owner = self.volume.gate().decided() => is_owner,
-            () = is_replica => false,
+            () = self.await_tenure(|tenure| tenure == Tenure::Replica) => false,
         };
-        match *self.tenure.borrow() {
+        match self.tenure() {
             Tenure::Owner { unbroken_since } if is_owner => Some(unbroken_since),
             _ => None,
         }
     }
 
-    pub(super) fn mirror(&self, peer: CopyId) -> Option<Arc<Mirror>> {
-        self.outgoing.lock().get(&peer).map(|outgoing| Arc::clone(&outgoing.mirror))
+    /// Returns what a standby that takes over this image may assume, if the last cutover succeeded.
+    pub(crate) fn heir(&self) -> Option<Heir> {
+        self.status.borrow().heir
     }
 
-    /// If the move is taking the disk from this copy.
+    /// Returns where the count of move `id` begins, if that move is taking the disk from this copy.
     pub(crate) fn outset_of(&self, id: MoveId) -> Option<Outset> {
-        let departure = self.departure.lock();
-        let Departure { to, bytes_before, .. } = departure.as_ref().filter(|it| it.id == id)?;
-        Some(Outset { peer: to.copy, bytes_before: *bytes_before })
+        let status = self.status.borrow();
+        let departure = status.departure.as_ref().filter(|departure| departure.id == id)?;
+        Some(Outset { peer: departure.to.copy, bytes_before: departure.bytes_before })
+    }
+
+    pub(super) fn mirror(&self, peer: CopyId) -> Option<Arc<Mirror>> {
+        self.status.borrow().outgoing.get(&peer).map(|outgoing| Arc::clone(&outgoing.mirror))
+    }
+
+    /// Sends a command to the task, and waits for its reply. Returns `None` if the task declines
+    /// to reply, or has ended. Giving up on the reply does not interrupt the task.
+    pub(super) async fn ask<T>(
+        &self,
+        command: impl FnOnce(oneshot::Sender<T>) -> Command,
+    ) -> Option<T> {
+        let (reply, replied) = oneshot::channel();
+        self.commands.send(command(reply)).await.ok()?;
+        replied.await.ok()
+    }
+
+    /// Passes `event` to the state machine, and waits until its actions have been carried out or
+    /// the copy has been stopped.
+    pub(super) async fn raise(&self, event: Event) {
+        self.ask(|done| Command::Raise(Box::new(event), done)).await;
+    }
+
+    /// Reports that the copy cannot do `work`, until [`Copy::clear_error`]. Only a change is logged.
+    pub(super) fn set_error(&self, work: &'static str, error: impl Display) {
+        let message = format!("cannot {work}: {error}");
+        if self.status.borrow().errors.get(work) != Some(&message) {
+            tracing::error!("{message}; will try again");
+            self.status.send_modify(|status| drop(status.errors.insert(work, message)));
+            self.context.report_due.notify_one();
+        }
+    }
+
+    pub(super) fn clear_error(&self, work: &'static str) {
+        self.status.send_if_modified(|status| status.errors.remove(work).is_some());
     }
 
     pub(super) fn greeting(&self, to: &Holder, wish: Wish) -> Greeting {
@@ -176,24 +206,4 @@ impl Copy {
         let identity = self.volume.identity();
         tracing::info_span!(parent: None, "copy", disk = %identity.name, copy = %identity.copy)
     }
-
-    /// Runs `task` until it ends or the copy is stopped.
-    pub(super) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        let task = self.stopped.clone().run_until_cancelled_owned(task);
-        self.context.runtime.spawn(tracing::Instrument::instrument(task, self.span()));
-    }
-
-    /// Ends the stream that is writing here, and waits until it has.
-    pub(super) async fn stop_intake(&self) {
-        let intake = self.intake.lock().take();
-        if let Some(Intake { stop, task, .. }) = intake {
-            stop.cancel();
-            let _ = task.await;
-        }
-    }
-}
-
-/// The copies that an owner mirrors to.
-pub(super) fn replicas(record: &Record) -> impl Iterator<Item = &Holder> {
-    record.replicas()
 }

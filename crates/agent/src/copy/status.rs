@@ -2,16 +2,15 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tidewater_api::agent::{
     Comparison, CopyReport, CopyState, MoveReport, Phase, Report, StandbyReport, Verified,
 };
 use tidewater_mirror::{Gauges, Status};
-use tidewater_ownership::{CopyId, Epoch, Role, Standing, Tally};
+use tidewater_ownership::{CopyId, Epoch, Role, Standing};
 
-use super::state::{Copy, Departure, Tenure, replicas};
+use super::state::{Copy, Departure, Tenure};
 use crate::meter::Meter;
 
 /// How long a completed move's final tally is repeated for, so that it outlasts a change of leader.
@@ -32,6 +31,7 @@ impl Copy {
     pub(crate) fn report(&self, report: &mut Report, meters: &mut Meters, now: Instant) {
         let (volume, identity) = (&self.volume, self.volume.identity());
         let memory = volume.memory();
+        let status = self.status.borrow().clone();
         let state = match memory.standing {
             Standing::Stale => CopyState::Stale,
             Standing::Quarantined => CopyState::Quarantined,
@@ -57,33 +57,33 @@ impl Copy {
             write_bytes_per_second,
             writes_per_second: meters.writes.rate(activity.writes, now),
             flushes_per_second: meters.flushes.rate(activity.flushes, now),
-            bytes_received: point.map_or(self.bytes_received.load(Ordering::Relaxed), |_| 0),
+            bytes_received: point.map_or(self.received.borrow().bytes, |_| 0),
             point_taken_at: point.map(|point| point.taken_at),
-            unbroken_since: match *self.tenure.borrow() {
+            unbroken_since: match status.tenure {
                 Tenure::Owner { unbroken_since } => Some(unbroken_since),
                 _ => None,
             },
             attachments: volume.gate().enforced_attachments(),
             cannot_open: false,
             rivals: self.rivals(),
-            is_claiming: self.is_claiming.load(Ordering::Relaxed),
+            is_claiming: status.is_claiming,
             kept: volume.notes().get().kept,
             last_heard: self.news.reign().filter(|it| it.epoch != memory.won),
-            ahead_of_owner: *self.ahead_of_owner.lock(),
+            ahead_of_owner: status.ahead_of_owner,
             waiting: self.current_wait(),
             error: volume
                 .image()
                 .failure()
                 .map(str::to_owned)
                 .or(fault)
-                .or(self.error.lock().clone())
+                .or(status.errors.into_values().next())
                 .or_else(|| self.miscast(memory.standing)),
         });
 
         let held_micros = u64::try_from(volume.brake().held().as_micros()).unwrap_or(u64::MAX);
         let throttled = (meters.held.rate(held_micros, now) as f64 / 1e6).min(1.0);
-        let departure = self.departure.lock().clone();
-        if let Some(mut moving) = departure.and_then(|it| self.report_move(&it, meters, now)) {
+        if let Some(mut moving) = status.departure.and_then(|it| self.report_move(&it, meters, now))
+        {
             (moving.dirty_bytes_per_second, moving.throttled) = (write_bytes_per_second, throttled);
             report.moves.push(moving);
         }
@@ -95,9 +95,16 @@ impl Copy {
 
     /// Whether it is at either end of a bulk copy.
     pub(crate) fn is_copying(&self) -> bool {
-        let is_filling = self.heard_at.lock().is_some() && self.volume.replica().point().is_none();
+        let is_filling = self.received.borrow().last_frame_at.is_some()
+            && self.volume.replica().point().is_none();
         let has_bulk = |status: Status| status.is_connected && !status.is_level;
-        is_filling || self.outgoing.lock().values().any(|it| has_bulk(*it.mirror.status().borrow()))
+        is_filling
+            || self
+                .status
+                .borrow()
+                .outgoing
+                .values()
+                .any(|it| has_bulk(*it.mirror.status().borrow()))
     }
 
     /// Only a restored record gives a stale copy a part. The leader can't tell that from a handoff
@@ -114,19 +121,17 @@ impl Copy {
         meters: &mut Meters,
         now: Instant,
     ) -> Option<MoveReport> {
-        let Departure { id, to, mirror, bytes_before, is_switching, handed_over, error } =
-            departure;
+        let Departure { id, to, mirror, handed_over, last_abort, .. } = departure;
         let (gauges, status) = (mirror.gauges(), *mirror.status().borrow());
         let is_held = self.news.record()?.moving.as_ref().is_some_and(|job| job.held);
-        let bytes_sent = gauges.bytes_sent.saturating_sub(*bytes_before);
-        let mut tally = Tally { passes: gauges.passes, bytes_sent, pause_micros: 0 };
+        let mut tally = departure.tally(Duration::ZERO);
         let phase = match handed_over {
             Some((at, _)) if now.saturating_duration_since(*at) > TALLY_KEPT => return None,
             Some((_, last)) => {
                 tally = *last;
                 Phase::HandedOver
             }
-            None if *is_switching => Phase::Switching,
+            None if departure.switching_since.is_some() => Phase::Switching,
             None if self.volume.gate().is_refusing() => return None,
             None if status.is_level && is_held => Phase::Ready,
             None if status.is_mirroring => Phase::Mirroring,
@@ -150,7 +155,10 @@ impl Copy {
             is_yielding: gauges.is_yielding,
             peer_silent_seconds: now.saturating_duration_since(gauges.heard_at).as_secs_f64(),
             dirty_map: view.map(|view| view.map(MAP_SLICES)).unwrap_or_default(),
-            error: self.stream_error(to.copy, &gauges, status).or_else(|| error.clone()),
+            error: self.stream_error(to.copy, &gauges, status).or_else(|| {
+                let reason = last_abort.as_ref()?;
+                Some(format!("the last handoff was given up, because {reason}"))
+            }),
         })
     }
 
@@ -181,10 +189,9 @@ impl Copy {
 
     /// Why the last stream ended, until a later one has got somewhere.
     fn stream_error(&self, peer: CopyId, gauges: &Gauges, status: Status) -> Option<String> {
-        let outgoing = self.outgoing.lock();
-        let mut error = outgoing.get(&peer)?.error.lock();
-        error.take_if(|(at, _)| status.is_connected && gauges.heard_at > *at);
-        error.clone().map(|(_, text)| text)
+        let (failed_at, error) = self.status.borrow().outgoing.get(&peer)?.error.clone()?;
+        let has_recovered = status.is_connected && gauges.heard_at > failed_at;
+        (!has_recovered).then_some(error)
     }
 }
 
@@ -193,7 +200,7 @@ pub(crate) async fn verify(copy: Arc<Copy>) -> Result<Verified, String> {
     let record =
         copy.news.record().filter(|_| copy.has_opened()).ok_or("the owner is not serving yet")?;
     let mut compared = Vec::new();
-    for holder in replicas(&record) {
+    for holder in record.replicas() {
         let host = holder.host.clone();
         let lost = || format!("the copy on {host} is out of reach; try again when it is back");
         let mirror = copy.mirror(holder.copy).ok_or_else(lost)?;

@@ -10,7 +10,7 @@ use tokio_util::sync::CancellationToken;
 use super::state::Copy;
 
 /// The wait that is under way. A copy has at most one at a time.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct PeerWait {
     shown: OwnerWait,
     overruled: CancellationToken,
@@ -25,7 +25,7 @@ struct EndWaitOnDrop<'a>(&'a Copy);
 
 impl Drop for EndWaitOnDrop<'_> {
     fn drop(&mut self) {
-        *self.0.waiting.lock() = None;
+        self.0.status.send_modify(|status| status.waiting = None);
         self.0.context.report_due.notify_one();
     }
 }
@@ -42,7 +42,8 @@ impl Copy {
     ) -> Result<T, Overruled> {
         tracing::warn!("not serving yet: waiting {shown}");
         let overruled = CancellationToken::new();
-        *self.waiting.lock() = Some(PeerWait { shown, overruled: overruled.clone() });
+        let wait = PeerWait { shown, overruled: overruled.clone() };
+        self.status.send_modify(|status| status.waiting = Some(wait));
         let _end = EndWaitOnDrop(self);
         self.context.report_due.notify_one();
         overruled.run_until_cancelled(until).await.ok_or(Overruled)
@@ -50,13 +51,12 @@ impl Copy {
 
     /// What this copy is waiting for, if anything.
     pub(super) fn current_wait(&self) -> Option<OwnerWait> {
-        self.waiting.lock().as_ref().map(|wait| wait.shown.clone())
+        self.status.borrow().waiting.as_ref().map(|wait| wait.shown.clone())
     }
 
     /// Ends the wait that is under way, on an operator's word. Returns whether there was one.
     pub(crate) fn overrule_wait(&self) -> bool {
-        let waiting = self.waiting.lock();
-        let Some(wait) = waiting.as_ref() else { return false };
+        let Some(wait) = self.status.borrow().waiting.clone() else { return false };
         let _span = self.span().entered();
         tracing::warn!("an operator has overruled the wait {}", wait.shown);
         wait.overruled.cancel();

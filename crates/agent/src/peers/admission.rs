@@ -109,7 +109,7 @@ impl Doorman {
         match greeting.wish {
             Wish::Forward { .. } => drop(copy.ownership().await),
             Wish::Mirror { .. } | Wish::Fetch { .. } if !copy.volume.gate().is_refusing() => {
-                drop(copy.tenure.subscribe().wait_for(|tenure| *tenure != Tenure::Unknown).await);
+                copy.await_tenure(|tenure| tenure != Tenure::Unknown).await;
             }
             Wish::Mirror { .. } | Wish::Probe { .. } | Wish::Fetch { .. } => {}
         }

@@ -54,7 +54,7 @@ impl Sessions {
         let requester = session.requester;
         let key = (copy.id(), session);
         self.end_other_incarnations(&key).await;
-        let tenure = *copy.tenure.borrow();
+        let tenure = copy.tenure();
         let (Tenure::Owner { unbroken_since }, false) = (tenure, copy.volume.gate().is_refusing())
         else {
             let refusal = Answer::Refused("the copy does not own the disk".into());

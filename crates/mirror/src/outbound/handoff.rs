@@ -64,11 +64,11 @@ impl Outbound {
         drop(backlog);
         // The destination asks for the epoch after the checkpoint's. If that is not the epoch at
         // which the gate was drained, it could win while the source is serving again.
-        if checkpoint.position.epoch != cutover.from {
+        if !cutover.attempt.may_cut_over_at(checkpoint.position.epoch) {
             return Ok(false);
         }
-        let Cutover { id, tally, standbys, .. } = cutover;
-        let go = Go { id, frames: self.flight.planned(), checkpoint, tally, standbys };
+        let Cutover { attempt, tally, standbys } = cutover;
+        let go = Go { id: attempt.id, frames: self.flight.planned(), checkpoint, tally, standbys };
         self.plan(Message::Go(Box::new(go)).into(), Meaning::Nothing);
         Ok(true)
     }

@@ -1,8 +1,11 @@
-//! One copy: the real [`Custody`], and as little of an agent as it takes to drive it.
+//! One copy: the [`CopyMachine`] that ships, and the state of the threads and queues around it.
 
-use tidewater_ownership::{Change, CopyId, Custody, Epoch, Memory, MoveId};
+use tidewater_ownership::{
+    Attempt, Change, CopyId, CopyMachine, Custody, Epoch, HandoffOperation, Memory, MoveId,
+};
 
 use crate::common::SIZE_BYTES;
+use crate::driver::TIMING;
 
 /// All that survives a crash, and what a rollback replaces.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -22,12 +25,6 @@ pub(crate) struct Stream {
     pub(crate) epoch: Epoch,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Handoff {
-    pub(crate) id: MoveId,
-    pub(crate) to: CopyId,
-}
-
 /// A swap that awaits its answer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Call {
@@ -39,7 +36,7 @@ pub(crate) struct Call {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Agent {
     pub(crate) directory: Directory,
-    pub(crate) custody: Custody,
+    pub(crate) machine: CopyMachine,
     /// The latest only. Earlier swaps live on as strays.
     pub(crate) call: Option<Call>,
 
@@ -47,11 +44,15 @@ pub(crate) struct Agent {
     pub(crate) opened: Option<Epoch>,
     /// The gate itself, as the actions have left it.
     pub(crate) is_open: bool,
-    pub(crate) handoff: Option<Handoff>,
+    /// The handoff's operation that is under way.
+    pub(crate) handoff: Option<HandoffOperation>,
+    /// The commands to send a cutover that wait for the stream's thread, oldest first. They stay
+    /// queued when the handoff is given up.
+    pub(crate) cutovers: Vec<Attempt>,
     /// The sync standby that guests wait for.
     pub(crate) waits_for: Option<CopyId>,
-    /// A report that may be delivered late, and often.
-    pub(crate) caught_up: Option<(CopyId, Epoch)>,
+    /// Whether the standby's confirmation is on its way to the machine. It may take any time.
+    pub(crate) is_confirming: bool,
 
     pub(crate) inbound: Option<Stream>,
     /// Arrived behind all the data. It too may be delivered late, and often.
@@ -62,19 +63,25 @@ impl Agent {
     pub(crate) fn start(copy: CopyId, directory: Directory) -> Self {
         Self {
             directory,
-            custody: Custody::new(copy, SIZE_BYTES, directory.memory, false),
+            machine: CopyMachine::new(
+                Custody::new(copy, SIZE_BYTES, directory.memory, false),
+                &TIMING,
+            ),
             call: None,
             opened: None,
             is_open: false,
             handoff: None,
             waits_for: None,
-            caught_up: None,
+            cutovers: Vec::new(),
+            is_confirming: false,
             inbound: None,
             go: None,
         }
     }
 
     pub(crate) fn takes_data_from(&self, source: CopyId) -> bool {
-        self.inbound.is_some_and(|it| it.source == source && self.custody.accepts_stream(it.epoch))
+        self.inbound.is_some_and(|stream| {
+            stream.source == source && self.machine.ownership().accepts_stream(stream.epoch)
+        })
     }
 }

@@ -1,4 +1,4 @@
-//! Model-checks the `Record::apply` and `Custody::step` that ship.
+//! Model-checks the `Record::apply` and `CopyMachine` that ship.
 //!
 //! Every search allows any number of writes, pauses, timeouts, reconnections, old records, and
 //! lost, late or repeated swaps. Only crashes, epochs and the operator's orders are bounded.
@@ -7,6 +7,7 @@
 mod agent;
 #[path = "../common/mod.rs"]
 mod common;
+mod driver;
 mod promises;
 mod registry;
 mod scenario;
@@ -21,7 +22,15 @@ use scenario::{Flaw, Rollback, Scenario};
 use tidewater_ownership::{Change, Mode, Move};
 
 fn story(orders: &[Change], crashes_max: u8, epoch_max: u64) -> Scenario {
-    Scenario { orders: orders.to_vec(), crashes_max, epoch_max, ..Scenario::default() }
+    let prepares_at_once =
+        orders.iter().any(|order| matches!(order, Change::AddStandby { mode: Mode::Sync, .. }));
+    Scenario {
+        orders: orders.to_vec(),
+        crashes_max,
+        epoch_max,
+        prepares_at_once,
+        ..Scenario::default()
+    }
 }
 
 fn one_move() -> Scenario {
@@ -150,6 +159,11 @@ fn without_the_epoch_check_there_are_two_writers() {
 #[test]
 fn reopening_after_go_without_a_swap_makes_two_writers() {
     flawed(one_move(), Flaw::ReopenAfterGo).breaks(ONE_WRITER);
+}
+
+#[test]
+fn a_stream_that_obeys_a_late_cutover_loses_writes() {
+    flawed(one_move(), Flaw::ObeyLateCutover).breaks(NOTHING_LOST);
 }
 
 #[test]

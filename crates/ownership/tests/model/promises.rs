@@ -66,10 +66,12 @@ fn recovers(scenario: &Scenario, world: &World) -> bool {
     for _ in 0..3 {
         world.take(scenario, Step::Tell(owner, News::Saw { version: world.registry.newest() }));
         if world[owner].handoff.is_some() {
-            world.take(scenario, Step::Tell(owner, News::GaveUp));
+            world.take(scenario, Step::Tell(owner, News::HandoffStepFailed));
         }
         if world[owner].waits_for.is_some() {
-            world.take(scenario, Step::Tell(owner, News::StandbyLost));
+            let version = world.registry.newest();
+            let all_lost = News::Situation { version, is_caught_up: [false; 4] };
+            world.take(scenario, Step::Tell(owner, all_lost));
         }
         if let Some(call) = world[owner].call.clone() {
             world.take(scenario, Step::Land(call.change));

@@ -1,6 +1,6 @@
 //! What one search covers.
 
-use tidewater_ownership::Change;
+use tidewater_ownership::{Attempt, Change, Epoch};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Scenario {
@@ -12,8 +12,18 @@ pub(crate) struct Scenario {
     pub(crate) crashes_max: u8,
     /// The highest epoch that any copy asks for.
     pub(crate) epoch_max: u64,
+    /// Whether a handoff's preparation takes no time. That halves the states of a large search. The
+    /// preparation changes nothing at the source, and the smaller searches let it take any time.
+    pub(crate) prepares_at_once: bool,
     pub(crate) rollback: Option<Rollback>,
     pub(crate) flaw: Option<Flaw>,
+}
+
+impl Scenario {
+    /// Returns whether a stream whose source is at `epoch` sends the cutover of `attempt`.
+    pub(crate) fn obeys_cutover(&self, attempt: &Attempt, epoch: Epoch) -> bool {
+        attempt.may_cut_over_at(epoch) || self.flaw == Some(Flaw::ObeyLateCutover)
+    }
 }
 
 /// Once, any copy's directory goes back to any earlier moment.
@@ -31,6 +41,8 @@ pub(crate) enum Flaw {
     NoEpochCheck,
     /// A source that hears nothing after "go" reopens without a swap.
     ReopenAfterGo,
+    /// A stream obeys a command to send a cutover, although the source has won a later epoch.
+    ObeyLateCutover,
     /// An owner stops waiting for its sync standby without a swap.
     DropStandbyAtOnce,
     /// A replica is not told of connections, so only a seizure raises its fence.

@@ -2,9 +2,14 @@
 //!
 //! Nothing ever has to happen, and that covers pauses, partitions and lost messages.
 
-use tidewater_ownership::{Change, CopyId, Epoch, Event, Mode, MoveId, Position, Role, Tally};
+use tidewater_ownership::{
+    Attempt, Change, CopyId, CopyMachine, Effect, EnrollmentEvent, Epoch, Event, HandoffAbort,
+    HandoffEvent, HandoffOperation, Input, MoveId, Position, Role, Situation, StreamState, Tally,
+};
 
-use crate::agent::{Call, Handoff};
+use crate::agent::Call;
+use crate::common::index;
+use crate::driver;
 use crate::registry::expected_epoch;
 use crate::scenario::Scenario;
 use crate::world::{COPIES, World};
@@ -28,10 +33,8 @@ pub(crate) enum Step {
         source: CopyId,
         replica: CopyId,
     },
-    WaitForStandby {
-        owner: CopyId,
-        standby: CopyId,
-    },
+    /// The stream's thread takes the oldest command from its queue.
+    SendCutover(CopyId),
     /// The standby fences `from`, and the copy takes its data.
     Fetch {
         standby: CopyId,
@@ -43,48 +46,112 @@ pub(crate) enum Step {
     RollBack,
 }
 
-/// An [`Event`], short enough to read in a trace.
+/// An [`Input`] or a [`Situation`], short enough to read in a trace.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum News {
-    Saw { version: usize },
+    Saw {
+        version: usize,
+    },
+    /// The machine observes this version of the record. The streams to the copies that are marked
+    /// are caught up, and all others are lost.
+    Situation {
+        version: usize,
+        is_caught_up: [bool; 4],
+    },
     Won,
-    Refused { version: usize },
+    Refused {
+        version: usize,
+    },
     Prepare(Epoch),
-    Switch(Handoff),
-    Drained,
     Go(Epoch, MoveId),
-    GaveUp,
-    StandbyCaughtUp(CopyId, Epoch),
-    StandbyLost,
-    OwnerSilent(Epoch),
-    OwnerFenced(Epoch, MoveId),
+    HandoffStepFinished,
+    HandoffStepFailed,
+    /// The destination answers the cutover, while the source knows this version of the record.
+    CutoverAnswered {
+        known: usize,
+    },
+    Confirmed,
+    /// A replica has answered that it has fenced this owner's epoch.
+    Fenced,
     Rebuilt(Epoch),
 }
 
 impl World {
-    pub(crate) fn event(&self, copy: CopyId, news: News) -> Event {
+    /// Tells `news` to a machine in the state of `copy`'s, and returns the effects.
+    pub(crate) fn drive(
+        &self,
+        scenario: &Scenario,
+        copy: CopyId,
+        machine: &mut CopyMachine,
+        news: News,
+    ) -> Vec<Effect> {
+        let record = |version| self.registry.version(version).clone();
         let answer = |won, version| Event::Answered {
             change: self[copy].call.clone().expect("a swap awaits its answer").change,
             won,
-            record: self.registry.version(version).clone(),
+            record: record(version),
         };
-        match news {
-            News::Saw { version } => Event::Saw(self.registry.version(version).clone()),
-            News::Won => answer(true, self.registry.newest()),
-            News::Refused { version } => answer(false, version),
-            News::Prepare(from) => Event::Prepare(from),
-            News::Switch(_) => Event::Switch,
-            News::Drained => Event::Drained,
-            News::Go(from, id) => Event::Go { from, id, tally: Tally::default() },
-            News::GaveUp => Event::GaveUp,
-            News::StandbyCaughtUp(standby, epoch) => {
-                Event::StandbyCaughtUp { standby, at: Position { epoch, sequence: 0 } }
+        let input = match news {
+            News::Situation { version, is_caught_up } => {
+                let caught_up = COPIES.into_iter().filter(|copy| is_caught_up[index(*copy)]);
+                let streams: Vec<_> = caught_up.map(|copy| (copy, StreamState::CaughtUp)).collect();
+                let situation = Situation {
+                    record: self.registry.version(version),
+                    streams: &streams,
+                    is_controller_in_touch: true,
+                    is_current_standby: !self.is_behind_witness(scenario, copy),
+                };
+                let mut effects = driver::observe(machine, &situation);
+                if scenario.prepares_at_once {
+                    effects.extend(self.end_preparation(machine, &effects));
+                }
+                if machine.ownership().memory().won == Epoch::UNBORN {
+                    // A failover's waits take no time here, so one that is forgotten starts again
+                    // at no cost. Showing a replica the first record makes it forget.
+                    let first = Situation { record: self.registry.version(0), ..situation };
+                    driver::observe(machine, &first);
+                }
+                return effects;
             }
-            News::StandbyLost => Event::StandbyLost,
-            News::OwnerSilent(from) => Event::OwnerSilent { from },
-            News::OwnerFenced(from, id) => Event::OwnerFenced { from, id, lost_writes: false },
-            News::Rebuilt(from) => Event::Rebuilt(from),
-        }
+            News::Saw { version } => Input::Ownership(Event::Saw(record(version))),
+            News::Won => Input::Ownership(answer(true, self.registry.newest())),
+            News::Refused { version } => Input::Ownership(answer(false, version)),
+            News::Prepare(from) => Input::Ownership(Event::Prepare(from)),
+            News::Go(from, id) => Input::Ownership(Event::Go { from, id, tally: Tally::default() }),
+            News::Fenced => Input::Ownership(Event::StandbyLost),
+            News::Rebuilt(from) => Input::Ownership(Event::Rebuilt(from)),
+            News::HandoffStepFinished => Input::Handoff(HandoffEvent::Finished),
+            News::HandoffStepFailed => {
+                Input::Handoff(HandoffEvent::Failed(HandoffAbort::Superseded))
+            }
+            News::CutoverAnswered { known } => Input::Handoff(HandoffEvent::Answered {
+                claimed: Box::new(self.registry.record().clone()),
+                known: Box::new(record(known)),
+            }),
+            News::Confirmed => {
+                let epoch = self[copy].opened.expect("only an owner enrolls a standby");
+                Input::Enrollment(EnrollmentEvent::Confirmed(Position { epoch, sequence: 0 }))
+            }
+        };
+        driver::step(machine, input)
+    }
+
+    /// If `effects` start a handoff, ends its preparation, with success if the destination is ready.
+    fn end_preparation(&self, machine: &mut CopyMachine, effects: &[Effect]) -> Vec<Effect> {
+        let started = effects.iter().find_map(|effect| match effect {
+            Effect::Handoff(Some(HandoffOperation::Prepare(attempt))) => Some(*attempt),
+            _ => None,
+        });
+        let event = match started {
+            None => return Vec::new(),
+            Some(attempt) if self.is_prepared(attempt) => HandoffEvent::Finished,
+            Some(_) => HandoffEvent::Failed(HandoffAbort::Superseded),
+        };
+        driver::step(machine, Input::Handoff(event))
+    }
+
+    fn is_prepared(&self, attempt: Attempt) -> bool {
+        self[attempt.to].directory.memory.asked > attempt.from
     }
 
     pub(crate) fn steps(&self, scenario: &Scenario, steps: &mut Vec<Step>) {
@@ -106,30 +173,31 @@ impl World {
             steps.extend(may_snapshot.then_some(Step::Snapshot(copy)));
             steps.extend(self.can_acknowledge(copy).then_some(Step::Write(copy)));
             self.hearing(scenario, copy, steps);
+            self.ending_operations(copy, steps);
             self.sending(copy, steps);
         }
         if may_crash {
-            self.crashes_between_actions(steps);
+            self.crashes_between_actions(scenario, steps);
         }
     }
 
     fn hearing(&self, scenario: &Scenario, copy: CopyId, steps: &mut Vec<Step>) {
         let agent = &self[copy];
         let mut news: Vec<_> = agent.go.map(|(from, id)| News::Go(from, id)).into_iter().collect();
-        news.extend(agent.caught_up.map(|(standby, at)| News::StandbyCaughtUp(standby, at)));
         news.extend(agent.directory.rebuilt_at.map(News::Rebuilt));
-        if agent.handoff.is_some() {
-            news.extend([News::Drained, News::GaveUp]);
-        }
-        let is_fenced = |epoch| self.agents.iter().any(|it| it.directory.memory.fence > epoch);
-        if agent.waits_for.is_some() || agent.opened.is_some_and(is_fenced) {
-            news.push(News::StandbyLost);
+        let is_fenced =
+            |epoch| self.agents.iter().any(|other| other.directory.memory.fence > epoch);
+        if agent.opened.is_some_and(is_fenced) {
+            news.push(News::Fenced);
         }
         news.extend(agent.call.iter().filter(|call| call.has_won).map(|_| News::Won));
         for (version, record) in self.registry.versions().enumerate() {
-            if !agent.custody.clone().step(Event::Saw(record.clone())).is_empty() {
-                news.push(News::Saw { version });
-            }
+            let situations = (agent.opened.is_some() || record.moving.is_some())
+                .then(|| self.situations(copy, version));
+            let seen = situations.into_iter().flatten().chain([News::Saw { version }]);
+            news.extend(seen.filter(|news| {
+                !self.drive(scenario, copy, &mut agent.machine.clone(), *news).is_empty()
+            }));
             if let Some(Call { change, .. }) = &agent.call
                 && record.epoch >= expected_epoch(change)
                 && record.apply(change, 0).is_err()
@@ -143,17 +211,44 @@ impl World {
             {
                 steps.push(Step::Fetch { standby: standby.copy, copy, from: record.epoch });
             }
-            if let Some(job) = &record.moving
-                && job.may_seize
-                && job.to.copy == copy
-                && record.standby.as_ref().is_some_and(|it| it.in_sync_from.is_some())
-                && !self.is_behind_witness(scenario, copy)
-            {
-                news.push(News::OwnerSilent(record.epoch));
-                news.push(News::OwnerFenced(record.epoch, job.id));
-            }
         }
         steps.extend(news.into_iter().map(|news| Step::Tell(copy, news)));
+    }
+
+    /// Any stream that has a replica at its other end may seem caught up, or may seem lost.
+    fn situations(&self, copy: CopyId, version: usize) -> impl Iterator<Item = News> {
+        let record = self.registry.version(version);
+        let mut choices = vec![[false; 4]];
+        for replica in record.replicas().filter(|replica| self[replica.copy].takes_data_from(copy))
+        {
+            for mut is_caught_up in choices.clone() {
+                is_caught_up[index(replica.copy)] = true;
+                choices.push(is_caught_up);
+            }
+        }
+        choices.into_iter().map(move |is_caught_up| News::Situation { version, is_caught_up })
+    }
+
+    /// Any operation may time out or fail at any moment.
+    fn ending_operations(&self, copy: CopyId, steps: &mut Vec<Step>) {
+        let agent = &self[copy];
+        let mut news = Vec::new();
+        news.extend(agent.handoff.map(|_| News::HandoffStepFailed));
+        match agent.handoff {
+            Some(HandoffOperation::Prepare(attempt)) => {
+                news.extend(self.is_prepared(attempt).then_some(News::HandoffStepFinished));
+            }
+            Some(HandoffOperation::Drain { .. }) => news.push(News::HandoffStepFinished),
+            Some(HandoffOperation::CutOver { .. }) if agent.cutovers.is_empty() => {
+                news.extend(
+                    (0..=self.registry.newest()).map(|known| News::CutoverAnswered { known }),
+                );
+            }
+            _ => {}
+        }
+        news.extend(agent.is_confirming.then_some(News::Confirmed));
+        steps.extend(news.into_iter().map(|news| Step::Tell(copy, news)));
+        steps.extend(agent.cutovers.first().map(|_| Step::SendCutover(copy)));
     }
 
     /// A source may be following any version that ever called it owner.
@@ -177,27 +272,22 @@ impl World {
                     continue;
                 }
                 offer(Step::Mirror { source, replica });
-                let standby = record.standby.as_ref().filter(|it| it.holder == *holder);
-                if standby.is_some_and(|it| it.mode == Mode::Sync) && agent.waits_for.is_none() {
-                    offer(Step::WaitForStandby { owner: source, standby: replica });
-                }
+                // The message may have been sent for an attempt that has been given up since.
                 let job = record.moving.as_ref().filter(|job| job.to == *holder);
-                if let Some(job) = job.filter(|job| job.admitted && !job.held) {
-                    offer(if self[replica].directory.memory.asked > epoch {
-                        Step::Tell(source, News::Switch(Handoff { id: job.id, to: replica }))
-                    } else {
-                        Step::Tell(replica, News::Prepare(epoch))
-                    });
+                if job.is_some_and(|job| job.admitted && !job.held) {
+                    offer(Step::Tell(replica, News::Prepare(epoch)));
                 }
             }
         }
     }
 
-    fn crashes_between_actions(&self, steps: &mut Vec<Step>) {
+    fn crashes_between_actions(&self, scenario: &Scenario, steps: &mut Vec<Step>) {
         for offered in 0..steps.len() {
             if let Step::Tell(copy, news) = steps[offered] {
-                let actions = self[copy].custody.clone().step(self.event(copy, news));
-                steps.extend((1..actions.len()).map(|done| Step::TellAndCrash(copy, news, done)));
+                let effects = self.drive(scenario, copy, &mut self[copy].machine.clone(), news);
+                let actions =
+                    effects.iter().filter(|effect| matches!(effect, Effect::Ownership(_)));
+                steps.extend((1..actions.count()).map(|done| Step::TellAndCrash(copy, news, done)));
             }
         }
     }

@@ -5,10 +5,13 @@
 
 use std::ops::{Index, IndexMut};
 
-use tidewater_ownership::{Action, Change, CopyId, Epoch, Event, Standing};
+use tidewater_ownership::{
+    Action, Change, CopyId, CopyMachine, Effect, Epoch, Event, HandoffOperation, Input, Standing,
+};
 
 use crate::agent::{Agent, Call, Directory, Stream};
 use crate::common::{ASH, ASH_AGAIN, BIRCH, CEDAR, index, unborn_disk};
+use crate::driver;
 use crate::registry::{Registry, expected_epoch};
 use crate::scenario::{Flaw, Rollback, Scenario};
 use crate::steps::{News, Step};
@@ -95,16 +98,12 @@ impl World {
             Step::Write(copy) => self.write(copy),
             Step::Connect { source, replica } => self.connect(scenario, source, replica),
             Step::Mirror { source, replica } => self.mirror(source, replica),
-            Step::WaitForStandby { owner, standby } => {
-                self[owner].waits_for = Some(standby);
-                self.mirror(owner, standby);
-                self[owner].caught_up = self[owner].opened.map(|epoch| (standby, epoch));
-            }
+            Step::SendCutover(source) => self.send_cutover(scenario, source),
             Step::Fetch { standby, copy, from } => {
                 if scenario.flaw != Some(Flaw::NoFenceAtFetch) {
                     self.raise(standby, Event::Connected(from.next()));
                 }
-                if self[standby].custody.accepts_stream(from.next()) {
+                if self[standby].machine.ownership().accepts_stream(from.next()) {
                     self.mirror(standby, copy);
                     self[copy].directory.rebuilt_at = Some(from);
                 }
@@ -138,37 +137,79 @@ impl World {
     }
 
     fn tell(&mut self, scenario: &Scenario, copy: CopyId, news: News, actions_max: usize) {
-        let event = self.event(copy, news);
-        if let Event::Saw(record) | Event::Answered { record, .. } = &event
-            && record.owner.copy == copy
+        let shown = match news {
+            News::Saw { version } | News::Refused { version } => Some(version),
+            News::Won => Some(self.registry.newest()),
+            _ => None,
+        };
+        let call = self[copy].call.clone();
+        if shown.is_some_and(|version| self.registry.version(version).owner.copy == copy)
             && self[copy].opened.is_none()
             && scenario.flaw != Some(Flaw::WitnessOnlyAtStart)
         {
             self.ask_witness(scenario, copy);
         }
+        // A quarantine forgets the call, but its answer is on its way all the same.
+        self[copy].call = call;
+        let mut machine = self[copy].machine.clone();
+        let effects = self.drive(scenario, copy, &mut machine, news);
         let agent = &mut self[copy];
+        agent.machine = machine;
         match news {
             News::Won | News::Refused { .. } => agent.call = None,
-            News::GaveUp => {
-                agent.handoff = None;
-                agent.is_open |= scenario.flaw == Some(Flaw::ReopenAfterGo);
-            }
-            News::StandbyLost if scenario.flaw == Some(Flaw::DropStandbyAtOnce) => {
-                agent.waits_for = None;
-            }
+            News::HandoffStepFailed => agent.is_open |= scenario.flaw == Some(Flaw::ReopenAfterGo),
             _ => {}
         }
-        for action in agent.custody.step(event).into_iter().take(actions_max) {
-            if let (Action::Drain, News::Switch(handoff)) = (&action, news) {
-                self[copy].handoff = Some(handoff);
+        let mut actions_left = actions_max;
+        for effect in effects {
+            if actions_left == 0 {
+                break;
             }
-            self.perform(copy, action);
+            actions_left -= usize::from(matches!(effect, Effect::Ownership(_)));
+            if scenario.flaw == Some(Flaw::DropStandbyAtOnce)
+                && matches!(effect, Effect::Ownership(Action::Swap(Change::Claim { .. })))
+            {
+                self[copy].waits_for = None;
+            }
+            self.apply(copy, effect);
         }
+        // A command that the stream would drop can do nothing more, since epochs only rise.
+        let epoch = self[copy].directory.memory.won;
+        self[copy].cutovers.retain(|attempt| scenario.obeys_cutover(attempt, epoch));
     }
 
     fn raise(&mut self, copy: CopyId, event: Event) {
-        for action in self[copy].custody.step(event) {
-            self.perform(copy, action);
+        for effect in driver::step(&mut self[copy].machine, Input::Ownership(event)) {
+            self.apply(copy, effect);
+        }
+    }
+
+    fn apply(&mut self, copy: CopyId, effect: Effect) {
+        let agent = &mut self[copy];
+        match effect {
+            Effect::Ownership(action) => self.perform(copy, action),
+            Effect::Handoff(operation) => {
+                agent.handoff = operation;
+                if let Some(HandoffOperation::CutOver { attempt, .. }) = operation {
+                    agent.cutovers.push(attempt);
+                }
+            }
+            Effect::Enrollment(operation) => agent.is_confirming = operation.is_some(),
+            Effect::WaitForStandby(standby) => {
+                agent.waits_for = Some(standby);
+                self.mirror(copy, standby);
+            }
+            Effect::Failover(_) | Effect::Announce(_) | Effect::HandoffEnded { .. } => {}
+        }
+    }
+
+    /// The cutover names the epoch that the source has by now, as the real stream's does.
+    fn send_cutover(&mut self, scenario: &Scenario, source: CopyId) {
+        let attempt = self[source].cutovers.remove(0);
+        let epoch = self[source].directory.memory.won;
+        if scenario.obeys_cutover(&attempt, epoch) && self[attempt.to].takes_data_from(source) {
+            self.mirror(source, attempt.to);
+            self[attempt.to].go = Some((epoch, attempt.id));
         }
     }
 
@@ -187,23 +228,18 @@ impl World {
             }
             Action::Open(epoch) => {
                 (agent.opened, agent.is_open, agent.waits_for) = (Some(epoch), true, None);
-                (agent.inbound, agent.go, agent.caught_up) = (None, None, None);
+                agent.inbound = None;
+                agent.go = None;
                 self.highest_opened = self.highest_opened.max(epoch);
             }
             Action::Drain => agent.is_open = false,
-            Action::SayGo(epoch) => {
-                let handoff = agent.handoff.expect("a handoff is under way");
-                if self[handoff.to].takes_data_from(copy) {
-                    self.mirror(copy, handoff.to);
-                    self[handoff.to].go = Some((epoch, handoff.id));
-                }
-            }
             Action::Resume => agent.is_open = true,
             Action::Refuse => {
-                let custody = agent.custody.clone();
-                let is_stale = custody.memory().standing == Standing::Stale;
+                // A copy that has stood down ignores all else, so only its epochs are kept.
+                let machine = CopyMachine::new(agent.machine.ownership().clone(), &driver::TIMING);
+                let is_stale = machine.ownership().memory().standing == Standing::Stale;
                 self.restart(copy, self[copy].directory);
-                self[copy].custody = custody;
+                self[copy].machine = machine;
                 self.was_stale[index(copy)] |= is_stale;
             }
         }
@@ -226,8 +262,10 @@ impl World {
         if scenario.flaw != Some(Flaw::NoFenceAtConnection) {
             self.raise(replica, Event::Connected(epoch));
         }
-        if self[replica].custody.accepts_stream(epoch) {
+        if self[replica].machine.ownership().accepts_stream(epoch) {
             (self[replica].inbound, self[replica].go) = (Some(Stream { source, epoch }), None);
+            // A command never reaches a later stream.
+            self[source].cutovers.retain(|attempt| attempt.to != replica);
             self.mirror(source, replica);
         }
     }

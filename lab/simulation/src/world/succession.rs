@@ -3,7 +3,7 @@
 use std::io;
 
 use tidewater_mirror::{Cutover, Heir, bequest};
-use tidewater_ownership::{CopyId, Epoch, Memory, MoveId, StartGrounds, Tally};
+use tidewater_ownership::{Attempt, CopyId, Epoch, Memory, MoveId, StartGrounds, Tally};
 use tidewater_volume::Volume;
 
 use super::{Peer, World, new_copy};
@@ -46,8 +46,11 @@ impl World {
         let standby = (to == Peer::Standby).then_some(successor);
         let (standbys, heir) =
             bequest(&self.owner.volume, destination, standby, 0).expect("a stream is tracked");
-        let cutover =
-            Cutover { id: MoveId(1), from: self.epoch, tally: Tally::default(), standbys };
+        let cutover = Cutover {
+            attempt: Attempt { id: MoveId(1), to: destination, from: self.epoch },
+            tally: Tally::default(),
+            standbys,
+        };
         self.always(to, |stream| stream.commands.push_back(cutover));
         self.handoff = Some(Handoff { to, successor, heir });
     }

@@ -1,0 +1,304 @@
+//! The one task that owns a copy's state, from the copy's start to its end.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_ownership::{
+    Change, CopyMachine, Custody, Effect, EnrollmentEvent, Epoch, Event, FailoverEvent, Input,
+    Record, RestartHistory, Role, Situation, Standing, Timing,
+};
+use tidewater_transport::Connection;
+use tidewater_volume::{Volume, unblock};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio_util::sync::CancellationToken;
+use tracing::Instrument;
+
+use super::handoff::{HandoffResult, ThrottleGuard};
+use super::intake::{Intake, Refused};
+use super::operation::Operation;
+use super::outgoing::Streams;
+use super::startup::Finding;
+use super::state::{Copy, Tenure};
+use super::{attachments, rebuild, standby};
+use crate::context::{Briefing, Context, News};
+
+/// How long a stopping copy waits for its guests' requests.
+const STOP_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// Each sender waits for its reply, and a copy has only a few streams, so this is seldom reached.
+const QUEUED_COMMANDS_MAX: usize = 8;
+
+/// What other tasks and threads may ask of a copy's task.
+#[derive(Debug)]
+pub(super) enum Command {
+    /// Pass the event to the state machine, and reply once its actions have been carried out.
+    Raise(Box<Event>, oneshot::Sender<()>),
+    /// Pass an [`Event::Go`] to the state machine. If the copy then asks for the disk, reply with
+    /// the record as it was after that compare-and-swap.
+    Commit(Box<Event>, oneshot::Sender<Record>),
+    /// Take a stream from an owner, in place of any other.
+    TakeStream {
+        /// The newest epoch that the registry is known to have given out.
+        registry_epoch: Epoch,
+        /// The epoch that the owner says it has.
+        epoch: Epoch,
+        history: RestartHistory,
+        connection: Box<Connection>,
+        reply: oneshot::Sender<Result<(), Refused>>,
+    },
+    /// Fence `epoch`, and serve this standby's point to a copy that is being rebuilt.
+    LendPoint {
+        epoch: Epoch,
+        connection: Box<Connection>,
+        reply: oneshot::Sender<Result<(), Refused>>,
+    },
+}
+
+/// The state of one copy, and the loop that changes it.
+///
+/// The loop takes one thing at a time: a new record, a command, or the result of an operation. It
+/// passes that to the [`CopyMachine`], carries out the machine's effects in order, and then lets
+/// the machine observe how things stand. Only what must be durable before the next decision is
+/// awaited in the loop itself. All other slow work is an [`Operation`].
+pub(super) struct CopyTask {
+    pub copy: Arc<Copy>,
+    pub machine: CopyMachine,
+    commands: mpsc::Receiver<Command>,
+    news: watch::Receiver<Option<Briefing>>,
+    /// The last record that the machine was shown by [`CopyTask::reconcile`].
+    pub record: Option<Arc<Record>>,
+    /// Whether something other than a new record calls for [`CopyTask::reconcile`].
+    pub must_reconcile: bool,
+
+    pub outgoing: Streams,
+    pub intake: Option<Intake>,
+
+    /// The check for a rollback, and the record that it is for.
+    pub startup: Operation<(Finding, Briefing)>,
+    /// The latest compare-and-swap. Its result is `None` if the disk's record is gone.
+    pub swap: Operation<Option<(Change, bool, Briefing)>>,
+    /// Where to send the result of the compare-and-swap that a cutover is about to start.
+    pub cutover_reply: Option<oneshot::Sender<Record>>,
+    pub handoff: Operation<HandoffResult>,
+    /// Holds the guest back from the end of the handoff's throttling until the drain takes it over.
+    pub throttle: Option<ThrottleGuard>,
+    pub enrollment: Operation<EnrollmentEvent>,
+    pub failover: Operation<FailoverEvent>,
+    /// The pause before the copy tries again to grow.
+    pub growth_retry: Operation<()>,
+}
+
+/// Starts the task of a copy that has just been opened. Its gate stays closed until it wins an epoch.
+pub(crate) fn start(context: &Arc<Context>, news: &News, volume: Volume) -> Arc<Copy> {
+    if volume.memory().standing != Standing::Live {
+        volume.refuse();
+    }
+    let ownership = Custody::new(
+        volume.identity().copy,
+        volume.size_bytes(),
+        volume.memory(),
+        volume.lost_writes(),
+    );
+    let (sender, commands) = mpsc::channel(QUEUED_COMMANDS_MAX);
+    let copy = Arc::new(Copy {
+        context: Arc::clone(context),
+        news: news.clone(),
+        volume: Arc::new(volume),
+        commands: sender,
+        status: watch::Sender::default(),
+        received: watch::Sender::default(),
+        stopped: CancellationToken::new(),
+        finished: CancellationToken::new(),
+    });
+    let task = CopyTask {
+        copy: Arc::clone(&copy),
+        machine: CopyMachine::new(ownership, &Timing::DEFAULT),
+        commands,
+        news: news.subscribe(),
+        record: None,
+        must_reconcile: true,
+        outgoing: Streams::new(&copy),
+        intake: None,
+        startup: Operation::default(),
+        swap: Operation::default(),
+        cutover_reply: None,
+        handoff: Operation::default(),
+        throttle: None,
+        enrollment: Operation::default(),
+        failover: Operation::default(),
+        growth_retry: Operation::default(),
+    };
+    context.runtime.spawn(task.run().instrument(copy.span()));
+    copy
+}
+
+/// Ends all of a copy's work, and makes its image durable. Guests' requests are left waiting.
+pub(crate) async fn stop(copy: &Copy) -> io::Result<()> {
+    copy.stopped.cancel();
+    copy.finished.cancelled().await;
+    if tokio::time::timeout(STOP_DRAIN_TIMEOUT, copy.volume.gate().drained()).await.is_err() {
+        return Err(io::Error::other("a guest's request is still under way"));
+    }
+    let volume = Arc::clone(&copy.volume);
+    unblock(move || volume.close()).await
+}
+
+impl CopyTask {
+    async fn run(mut self) {
+        let copy = Arc::clone(&self.copy);
+        // These loops decide nothing about ownership, and must go on while this task waits for a sync.
+        let side_work = copy.stopped.run_until_cancelled(async {
+            tokio::join!(attachments::keep_enforced(&copy), rebuild::rebuild_if_asked(&copy))
+        });
+        let decisions = async {
+            while !copy.stopped.is_cancelled() {
+                self.turn().await;
+            }
+        };
+        tokio::join!(side_work, decisions);
+
+        copy.volume.gate().close();
+        // Dropping the operations first keeps any of them from acting while the streams end.
+        let (intake, outgoing) = self.into_streams();
+        if let Some(intake) = intake {
+            intake.stop().await;
+        }
+        outgoing.stop_all().await;
+        copy.finished.cancel();
+    }
+
+    fn into_streams(self) -> (Option<Intake>, Streams) {
+        (self.intake, self.outgoing)
+    }
+
+    /// Acts on how things stand, and then waits for one more thing to happen and handles it.
+    async fn turn(&mut self) {
+        // A check for a rollback ends by itself when the record changes.
+        let may_reconcile = !self.startup.is_running();
+        if may_reconcile && (self.must_reconcile || self.news.has_changed().unwrap_or(false)) {
+            self.must_reconcile = false;
+            let briefing = self.news.borrow_and_update().clone();
+            if let Some(briefing) = briefing {
+                self.reconcile(briefing).await;
+            }
+            return self.observe().await;
+        }
+        tokio::select! {
+            biased;
+            () = self.copy.stopped.cancelled() => return,
+            answer = self.swap.finished() => {
+                if let Some((change, won, briefing)) = answer {
+                    let record = Record::clone(&briefing.record);
+                    self.copy.news.learn(briefing);
+                    self.raise(Event::Answered { change, won, record }).await;
+                }
+            }
+            _ = self.news.changed(), if may_reconcile => {
+                self.must_reconcile = true;
+                return;
+            }
+            (event, throttle) = self.handoff.finished() => {
+                self.throttle = throttle;
+                self.step(Input::Handoff(event)).await;
+            }
+            event = self.enrollment.finished() => self.step(Input::Enrollment(event)).await,
+            event = self.failover.finished() => self.step(Input::Failover(event)).await,
+            (finding, briefing) = self.startup.finished() => {
+                self.finish_startup(finding, &briefing).await;
+            }
+            Some(command) = self.commands.recv() => self.obey(command).await,
+            has_ended = self.outgoing.changed() => self.must_reconcile |= has_ended,
+            () = self.growth_retry.finished() => self.must_reconcile = true,
+        }
+        self.observe().await;
+    }
+
+    /// A reply that cannot be sent is dropped, because whoever asked has given up on it.
+    async fn obey(&mut self, command: Command) {
+        match command {
+            Command::Raise(event, done) => {
+                self.raise(*event).await;
+                done.send(()).ok();
+            }
+            Command::Commit(event, reply) => {
+                self.cutover_reply = Some(reply);
+                self.raise(*event).await;
+                self.cutover_reply = None;
+            }
+            Command::TakeStream { registry_epoch, epoch, history, connection, reply } => {
+                reply.send(self.take_stream(registry_epoch, epoch, history, connection).await).ok();
+            }
+            Command::LendPoint { epoch, connection, reply } => {
+                reply.send(self.lend_point(epoch, connection).await).ok();
+            }
+        }
+    }
+
+    /// Passes an event to the ownership machine, and carries out all that follows from it.
+    pub(super) async fn raise(&mut self, event: Event) {
+        let record = match &event {
+            Event::Saw(record) | Event::Answered { record, .. } => Some(record),
+            _ => None,
+        };
+        // The gate must know the fences in the record that opens it, before it opens.
+        if let Some(record) = record {
+            self.copy.volume.gate().learn_attachments(&record.attachments());
+        }
+        let unbroken_since = record.map(|record| record.unbroken_since);
+        let names_another_owner =
+            record.is_some_and(|record| record.role(self.copy.id()) != Some(Role::Owner));
+        let effects = self.machine.step(Input::Ownership(event));
+        self.apply(effects, unbroken_since).await;
+        if names_another_owner && self.machine.ownership().is_idle_replica() {
+            self.set_tenure(Tenure::Replica);
+        }
+    }
+
+    async fn step(&mut self, input: Input) {
+        let effects = self.machine.step(input);
+        self.apply(effects, None).await;
+    }
+
+    async fn observe(&mut self) {
+        let Some(record) = &self.record else { return };
+        let effects = self.machine.observe(&Situation {
+            record,
+            streams: &self.outgoing.states(),
+            is_controller_in_touch: self.copy.context.is_in_touch(),
+            is_current_standby: standby::is_current(&self.copy),
+        });
+        self.apply(effects, None).await;
+    }
+
+    /// Carries out `effects` in order. `unbroken_since` is from the record that led to them.
+    async fn apply(&mut self, effects: Vec<Effect>, unbroken_since: Option<Epoch>) {
+        let is_claiming = self.machine.ownership().is_asking_for_epoch();
+        self.copy.status.send_if_modified(|status| {
+            std::mem::replace(&mut status.is_claiming, is_claiming) != is_claiming
+        });
+        for effect in effects {
+            // A stop cuts short the retries of a store, and nothing that follows it may then be done.
+            if self.copy.stopped.is_cancelled() {
+                return;
+            }
+            match effect {
+                Effect::Ownership(action) => self.perform(action, unbroken_since).await,
+                Effect::Handoff(operation) => self.run_handoff(operation),
+                Effect::Enrollment(operation) => self.run_enrollment(operation),
+                Effect::Failover(operation) => self.run_failover(operation).await,
+                Effect::WaitForStandby(standby) => self.copy.volume.lockstep().engage(standby),
+                Effect::Announce(record) => self.copy.news.overhear(*record),
+                Effect::HandoffEnded { id, result } => self.report_handoff(id, result),
+            }
+        }
+    }
+
+    /// Publishes a new tenure. A copy that has opened its gate keeps the tenure of an owner.
+    pub(super) fn set_tenure(&mut self, tenure: Tenure) {
+        let is_final = self.copy.has_opened() && !matches!(tenure, Tenure::Owner { .. });
+        if !is_final && self.copy.tenure() != tenure {
+            self.copy.status.send_modify(|status| status.tenure = tenure);
+            self.must_reconcile = true;
+        }
+    }
+}

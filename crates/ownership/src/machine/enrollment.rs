@@ -1,0 +1,143 @@
+//! The owner's side of a sync standby: listing it as in sync, and dropping it when it is lost.
+//!
+//! Invariant: while the record may list the standby as in sync, guests wait for that standby.
+//! So the owner makes guests wait *before* it asks for the listing. It lets them go only when it
+//! has won a new epoch, because every new epoch clears the listing.
+
+use std::time::Duration;
+
+use super::{Context, Effect, Situation, StreamState};
+use crate::custody::Event;
+use crate::ids::{CopyId, Epoch, Position};
+use crate::record::Mode;
+
+/// Work that the enrollment waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum EnrollmentOperation {
+    /// Wait until the standby durably has every write made so far. This ends in
+    /// [`EnrollmentEvent::Confirmed`] or [`EnrollmentEvent::Failed`].
+    Confirm {
+        /// The standby that guests now wait for.
+        standby: CopyId,
+        /// When to fail.
+        timeout: Duration,
+    },
+    /// Ask a controller for the record, and fail if there is no answer.
+    ///
+    /// An owner that can send but not receive would unlist its standby and never learn that it
+    /// had. Then neither copy could serve. So the owner first shows that it can get an answer.
+    CheckController,
+    /// Wait for this long.
+    Pause(Duration),
+}
+
+/// The result of an [`EnrollmentOperation`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EnrollmentEvent {
+    /// The standby has confirmed every write, and durably holds this position.
+    Confirmed(Position),
+    /// The controller has answered, or the pause is over.
+    Finished,
+    /// The operation has failed or timed out.
+    Failed,
+}
+
+/// The state of the owner's side. It is idle on a copy that has no sync standby.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Enrollment {
+    phase: Phase,
+    /// The standby that guests wait for, and the epoch in which they began to.
+    awaited: Option<(CopyId, Epoch)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Phase {
+    #[default]
+    Idle,
+    Confirming(CopyId),
+    CheckingController,
+    Pausing,
+}
+
+impl Enrollment {
+    pub(super) fn observe(&mut self, situation: &Situation, context: &mut Context) {
+        let record = situation.record;
+        let standby = record.standby.as_ref().filter(|standby| {
+            record.owner.copy == context.ownership.copy()
+                && standby.mode == Mode::Sync
+                && situation.stream(standby.holder.copy) != StreamState::Lost
+        });
+        if let Some((awaited, _)) = self.awaited
+            && standby.is_none_or(|standby| standby.holder.copy != awaited)
+        {
+            let may_start = matches!(self.phase, Phase::Idle | Phase::Confirming(_));
+            if may_start && !context.ownership.is_asking_for_epoch() {
+                let operation = EnrollmentOperation::CheckController;
+                self.enter(Phase::CheckingController, Some(operation), context);
+            }
+            return;
+        }
+
+        let (Some(standby), Some(epoch)) = (standby, context.ownership.serving()) else { return };
+        let copy = standby.holder.copy;
+        let is_listed = standby.in_sync_from.is_some_and(|position| position.epoch == epoch);
+        if self.phase != Phase::Idle || is_listed || situation.stream(copy) != StreamState::CaughtUp
+        {
+            return;
+        }
+        // Only a controller can release guests that wait, so none are made to while it is away.
+        if !situation.is_controller_in_touch {
+            return self.pause(context);
+        }
+        self.awaited = Some((copy, epoch));
+        context.effects.push(Effect::WaitForStandby(copy));
+        let timeout = context.timing.confirmation;
+        let operation = EnrollmentOperation::Confirm { standby: copy, timeout };
+        self.enter(Phase::Confirming(copy), Some(operation), context);
+    }
+
+    pub(super) fn step(&mut self, event: EnrollmentEvent, context: &mut Context) {
+        match (self.phase, event) {
+            (Phase::Confirming(standby), EnrollmentEvent::Confirmed(at)) => {
+                context.raise(Event::StandbyCaughtUp { standby, at });
+                self.pause(context);
+            }
+            (Phase::CheckingController, EnrollmentEvent::Finished) => {
+                context.raise(Event::StandbyLost);
+                self.pause(context);
+            }
+            (Phase::Confirming(_) | Phase::CheckingController, EnrollmentEvent::Failed) => {
+                self.pause(context);
+            }
+            (Phase::Pausing, EnrollmentEvent::Finished) => self.phase = Phase::Idle,
+            (phase, event) => unreachable!("no operation of {phase:?} ends in {event:?}"),
+        }
+    }
+
+    /// Starts afresh once guests no longer wait: after a new epoch, or when the copy stands down.
+    ///
+    /// A confirmation that is under way must be cancelled then. Guests were released during it,
+    /// so it no longer proves that the standby has every acknowledged write.
+    pub(super) fn follow_ownership(&mut self, context: &mut Context) {
+        let Some((_, since)) = self.awaited else { return };
+        if !context.ownership.is_live() || context.ownership.memory().won > since {
+            self.awaited = None;
+            self.enter(Phase::Idle, None, context);
+        }
+    }
+
+    fn pause(&mut self, context: &mut Context) {
+        let operation = EnrollmentOperation::Pause(context.timing.retry);
+        self.enter(Phase::Pausing, Some(operation), context);
+    }
+
+    fn enter(
+        &mut self,
+        phase: Phase,
+        operation: Option<EnrollmentOperation>,
+        context: &mut Context,
+    ) {
+        self.phase = phase;
+        context.effects.push(Effect::Enrollment(operation));
+    }
+}
