@@ -18,7 +18,7 @@ snapshots only of agents that were down, and never touched the registry's store.
 | device-mapper's `flakey` and `delay` | made for this | not in every kernel, and not in the one that was at hand |
 | **a FUSE file behind the loop device** | below the file system, so it reaches any kind of I/O; can be frozen for a snapshot | one more thread in every I/O |
 
-Only the last was built. The server is about 170 lines and needs no library. Failing the whole device makes the file system shut itself down, so
+Only the last was built. The server is about 190 lines and needs no library. Failing the whole device makes the file system shut itself down, so
 a fault can also be confined to the blocks of chosen files, which are found with `FIEMAP`. Then a sync fails and the host carries on.
 
 ## What each fault excuses
@@ -57,16 +57,16 @@ correction above. So they were measured again, with rollbacks alone:
 
 The rounds are weighted 20 for storms, 9 for stalled handoffs, 5 for rollbacks and 6 for the registry. Storms make most of the
 faults. The registry's share was raised from one round in ten when only 2 of 33 such rounds caught the flaw, and those rounds now wait
-for the promotion of a standby that is in sync. The rate is 26 to 29 faults for each cluster-minute, of which about a quarter are jumps
-of clocks. At that rate eight clusters make 3,000 faults in 13 to 15 minutes.
+for the promotion of a standby that is in sync. On that busy machine the rate was 22 to 29 faults for each cluster-minute, of which a quarter
+to a third were jumps of clocks. At that rate eight clusters would make 3,000 faults in 13 to 17 minutes.
 
 ## Wrong guesses
 
-- **That stopping the right thread at the right time is all that the late "go" needs.** It was caught once in about 230 aimed stalls.
+- **That stopping the right thread at the right time is all that the late "go" needs.** It was caught once in about 260 stalls.
   Preferring the stream's thread gave 0 of 95, stopping the three newest streams 0 of 40, and aiming at the guests' pause 0 of 49.
   A trace then showed paused handoffs ending after a second. The rig's own operator aborts a move with a chance of 2% at each poll,
   which was enough to end many stalled handoffs before any timeout. Once it left a struck move alone for 5 s, the count was 3 of 40.
-- **That the first write of `state` after `move complete` is the closing of the gate.** Checkpoints write it every few tens of milliseconds.
+- **That the first write of `state` after `move complete` is the closing of the gate.** A busy disk's is written every few tens of milliseconds.
 - **That a file system works again when its device does.** On ext4 under Linux 7.3, blocks of a sparse file whose writes had failed gave read errors
   after they left the cache, with direct I/O too, until they were rewritten or the file system was mounted anew. It showed as moves
   that were stuck for good, and it happens without Tidewater: in 30 files of 30, and on XFS in none of 5. So on ext4 the fault ends with a reboot.
