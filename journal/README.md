@@ -38,6 +38,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [monitoring](monitoring.md) | lost standbys, waiting moves, final figures, dry runs and unknown names |
 | [revocation](revocation.md) | revoking any certificate, and knowing that it exists |
 | [rollback](rollback.md) | when a starting owner waits; how a replica recognizes an owner that was rolled back; a flush moves the position |
+| [silent-rollbacks](silent-rollbacks.md) | a store or a standby that is put back without a word; a displaced owner; a flush under a sync standby |
 | [checkpoint-numbers](checkpoint-numbers.md) | no number names two checkpoints, even after a peer's rollback |
 | [space](space.md) | a reserve, so that a full host can be evacuated |
 | [volume-bounds](volume-bounds.md) | long checkpoints, locks held over I/O, and queued slices of long writes |

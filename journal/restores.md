@@ -73,8 +73,8 @@ My first version left the disk frozen when there was no backup. A restore that o
 true owner looked like a stranger. The owner's note now vouches for it.
 
 An unannounced rollback to a moment when the standby was already listed looks exactly like a dead standby, if no host that is
-up saw anything later. An owner whose process alone died then serves. Making it wait would cost an operator's command whenever an agent and
-the controllers restart while a sync standby is down. `docs/backup.md` lists this among the limits.
+up saw anything later. At first an owner whose process alone had died then served. [A later decision](silent-rollbacks.md) makes it
+wait, and keeps a displaced owner that is not serving.
 
 The model in `crates/ownership/tests/model` was not extended. It has one registry that never goes back, and no reports. The decisions
 here are the controller's, so a model of them would check a second implementation, and not the code that ships.

@@ -50,6 +50,9 @@ two kinds of evidence, in `ownership/src/startup.rs`. The table gives what it do
 | remounted | no | **waits** | **waits** |
 | replaced: copied, or overwritten from outside | either way | **waits** | **waits** |
 
+[A later decision](silent-rollbacks.md) adds a wait for the case that the registry went back, and protects a flush at once if there is a
+sync standby.
+
 **Untouched** is a proof. The copy stores the boot, the mount, its inodes and the change time of a file that it never rewrites.
 Copying a directory over the same inodes changes that time. A tool that skips equal files, as `rsync --inplace` does, leaves the state
 file's change time different from its modification time. The fingerprint is renewed only when the copy wins an epoch or takes a
@@ -82,8 +85,8 @@ standing still once the gate has drained.
 
 ## What is still not noticed
 
-- A rollback that undoes only the time since the last report, if no replica is ahead. That includes a flush in that time, even with a
-  sync standby, which cannot tell it from a power cut before the flush.
+- A rollback that undoes only the time since the last report, if no replica is ahead. That includes a flush in that time, unless
+  there is a sync standby.
 - A rollback of a disk with no replica, if the controllers lost their memory with it. Replaced files are logged, but served: otherwise
   moving every data directory during a planned shutdown would leave every disk waiting for an operator.
 - A move's destination that stays away until its move has failed, while the owner is down or serving, is abandoned without having been compared.

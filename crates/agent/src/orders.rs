@@ -34,8 +34,7 @@ pub(crate) async fn follow(host: Arc<Host>, revocations: Revocations) {
 }
 
 fn obey(host: &Arc<Host>, orders: Orders) {
-    let Orders { mark, records, deleted, peers, witnessed, monitored, rack_grant, errands, .. } =
-        orders;
+    let Orders { mark, records, deleted, peers, witnessed, rack_grant, errands, .. } = orders;
     let context = &host.context;
     context.note(mark, peers);
     context.links.set_rack_grant(rack_grant);
@@ -52,7 +51,8 @@ fn obey(host: &Arc<Host>, orders: Orders) {
         }
         disk.news.learn(Briefing {
             generation: mark.generation,
-            is_owner_monitored: monitored.contains(&record.owner.copy),
+            is_owner_monitored: orders.monitored.contains(&record.owner.copy),
+            is_registry_vouched_for: orders.vouched_for.contains(&record.owner.copy),
             record: Arc::new(record),
             witnessed,
         });

@@ -10,7 +10,7 @@ use tidewater_api::agent::{
     StandbyReport,
 };
 use tidewater_api::{ClientError, ProblemKind};
-use tidewater_ownership::{Attachments, CopyId, Memory, Position};
+use tidewater_ownership::{Attachments, CopyId, Memory, Position, Predecessors};
 use tidewater_volume::unblock;
 use tokio::time::{sleep_until, timeout};
 
@@ -246,6 +246,8 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
         attachments: Attachments::default(),
         last_heard: disk.news.reign(),
         rivals: Vec::new(),
+        predecessors: Predecessors::default(),
+        was_replaced: false,
         is_claiming: false,
         kept: None,
         waiting: None,

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{
     AttachmentNumber, Attachments, Change, CopyId, DiskId, DiskName, Epoch, Holder, HostName,
-    KeepReason, Memory, MoveId, Position, Record, Reign, ReplicaAhead, Tally,
+    KeepReason, Memory, MoveId, Position, Predecessors, Record, Reign, ReplicaAhead, Tally,
 };
 
 use crate::OwnerWait;
@@ -163,6 +163,14 @@ pub struct CopyReport {
     /// For an owner: the replicas that could have taken the disk from it without its knowledge.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rivals: Vec<Holder>,
+    /// The earlier owners that this copy descends from. A restored registry keeps any other copy
+    /// that has owned the disk and never handed it on.
+    #[serde(default, skip_serializing_if = "Predecessors::is_empty")]
+    pub predecessors: Predecessors,
+    /// Whether the copy's files were copied or overwritten since it last won an epoch or took a
+    /// stream. A standby may then be older than the record says.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_replaced: bool,
     /// Whether the copy waits for the verdict of a swap that would win it an epoch.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_claiming: bool,
@@ -276,6 +284,10 @@ pub struct Orders {
     /// this alone does not change the token.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub monitored: BTreeSet<CopyId>,
+    /// The owners on this host that the leader has heard at work in its present term. The leader
+    /// would know if the registry had gone back since. This does not change the token either.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub vouched_for: BTreeSet<CopyId>,
     /// This host's share of its rack's uplink, and the peers that are behind it.
     pub rack_grant: Option<RackGrant>,
     pub errands: Vec<(u64, Errand)>,

@@ -27,7 +27,7 @@ pub use custody::{Action, Custody, Event, Memory, Standing};
 pub use guest_fence::{Admission, GuestFence, Requester};
 pub use history::{HistoryTooLong, ReplicaAhead, Restart, RestartHistory, StartGrounds};
 pub use ids::{BadName, CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
-pub use lineage::Resumed;
+pub use lineage::{Predecessors, Resumed};
 pub use machine::enrollment::{EnrollmentEvent, EnrollmentOperation};
 pub use machine::failover::{FailoverEvent, FailoverOperation};
 pub use machine::handoff::{Attempt, HandoffAbort, HandoffEvent, HandoffOperation};

@@ -18,7 +18,40 @@ pub struct Resumed {
     pub from: Epoch,
 }
 
+/// An honest record has a few former owners at most. The bound keeps reports and notes small.
+const PREDECESSORS_MAX: usize = 16;
+
+/// The earlier owners that a copy descends from, each with the last epoch of theirs that it took
+/// in. A replica notes them before it can win, so they outlast the registry that knew them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Predecessors(Vec<(CopyId, Epoch)>);
+
+impl Predecessors {
+    /// Whether none is known, as for a disk's first copy.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The last epoch of `copy` that is part of the history, if `copy` is a predecessor.
+    pub fn last_epoch_of(&self, copy: CopyId) -> Option<Epoch> {
+        self.0.iter().find(|(listed, _)| *listed == copy).map(|(_, epoch)| *epoch)
+    }
+
+    /// Whether all that `copy` acknowledged up to the end of the epoch `won` is part of the history.
+    pub fn include(&self, copy: CopyId, won: Epoch) -> bool {
+        self.last_epoch_of(copy) >= Some(won)
+    }
+}
+
 impl Record {
+    /// The predecessors of whichever replica takes the disk over from this record.
+    pub fn predecessors_of_next_owner(&self) -> Predecessors {
+        let retired = self.retired.iter().rev().filter(|retired| retired.kept.is_none());
+        let former = retired.filter_map(|retired| Some((retired.holder.copy, retired.owned?)));
+        let owners = std::iter::once((self.owner.copy, self.epoch)).chain(former);
+        Predecessors(owners.take(PREDECESSORS_MAX).collect())
+    }
+
     /// The first epoch that the record knows to have been its present owner's.
     pub fn first_epoch_of_owner(&self) -> Epoch {
         self.owner_since.unwrap_or(self.epoch)

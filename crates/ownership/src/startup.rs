@@ -2,6 +2,9 @@
 //!
 //! An owner whose directory was rolled back cannot tell that from the directory. It needs either a
 //! sign that the files were never replaced, or a witness that saw how far the disk had got.
+//!
+//! The registry may have been rolled back instead, and have forgotten that a replica took the disk
+//! over. Only a controller that has run since the owner last served can rule that out.
 
 use std::time::Duration;
 
@@ -33,6 +36,11 @@ pub struct StartEvidence {
     /// Whether the leading controller heard this copy at work, and has been listening ever since.
     /// The position that the controller has witnessed is then as recent as the copy's last report.
     pub was_monitored: bool,
+    /// Whether the leading controller heard this copy at work, and has led ever since. The registry
+    /// then cannot have gone back to before that moment without the controller's noticing.
+    pub is_registry_vouched_for: bool,
+    /// Whether this copy may have begun a handoff in the last epoch that it won.
+    pub may_have_handed_over: bool,
 }
 
 /// How long a starting owner waits for a replica that does not answer.
@@ -48,6 +56,10 @@ impl StartEvidence {
     /// How long to wait for one replica. `is_in_sync` says whether the record lists that replica as
     /// holding every acknowledged write.
     pub fn wait_for_replica(self, is_in_sync: bool) -> ReplicaWait {
+        let may_own_the_disk = is_in_sync || self.may_have_handed_over;
+        if may_own_the_disk && !self.is_registry_vouched_for {
+            return ReplicaWait::UntilAnswered;
+        }
         match (self.files, self.was_monitored) {
             (FileEvidence::Remounted, true) if is_in_sync => ReplicaWait::AtMost(IN_SYNC_WAIT),
             (FileEvidence::Untouched, _) | (FileEvidence::Remounted, true) => {
@@ -56,6 +68,27 @@ impl StartEvidence {
             (FileEvidence::Remounted, false) | (FileEvidence::Replaced, _) => {
                 ReplicaWait::UntilAnswered
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_killed_owner_waits_only_for_a_possible_successor_that_no_controller_can_rule_out() {
+        for case in 0..8 {
+            let [is_registry_vouched_for, may_have_handed_over, is_in_sync] =
+                [1, 2, 4].map(|bit| case & bit != 0);
+            let evidence = StartEvidence {
+                files: FileEvidence::Untouched,
+                was_monitored: false,
+                is_registry_vouched_for,
+                may_have_handed_over,
+            };
+            let waits = evidence.wait_for_replica(is_in_sync) == ReplicaWait::UntilAnswered;
+            assert_eq!(waits, matches!(case, 2 | 4 | 6), "{evidence:?}, in sync: {is_in_sync}");
         }
     }
 }

@@ -56,7 +56,8 @@ pub struct Listing {
 pub struct Status {
     pub revision: Revision,
     /// The same across restarts. It differs in a [`backup`](crate::backup), in a copy of the
-    /// embedded store's file, and in an etcd cluster with another id.
+    /// embedded store's file, even one that is put back over the original, and in an etcd cluster
+    /// with another id.
     ///
     /// Not every rollback changes it: a file system snapshot does not, nor does an etcd snapshot
     /// restored under the same peer URLs and cluster token. Those show only as a lower revision.

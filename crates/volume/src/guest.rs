@@ -79,28 +79,34 @@ impl Volume {
             Request::Flush => drop(pass),
         }
         drop(admission);
+        let mut flushed_sequence = 0;
         if durably {
             self.flushes.fetch_add(1, Ordering::Relaxed);
-            let flushed = self.elsewhere(Volume::flush);
+            let flushed = self.elsewhere(Volume::flush_for_guest);
             let (flushed, confirmed) = tokio::join!(flushed, self.wait_for_standby(true));
-            flushed?;
+            flushed_sequence = flushed?;
             confirmed?;
         }
-        // After a flush too: the standby may have been engaged while it ran.
-        if !durably || self.lockstep().standby().is_some() {
-            self.wait_for_standby(durably).await?;
-        }
+        // After a flush too. The standby needs the position that follows the flush, and it may have
+        // been engaged while the flush ran.
+        self.wait_for_standby_to_sync(|_| flushed_sequence).await?;
         Ok(reply)
     }
 
     /// Returns once the sync standby, if guests wait for one, has every write made so far.
     pub async fn wait_for_standby(&self, durably: bool) -> Result<(), Error> {
+        self.wait_for_standby_to_sync(|newest| if durably { newest } else { 0 }).await
+    }
+
+    /// As [`Volume::wait_for_standby`]. Given the newest sequence, `durable` says up to which one
+    /// the standby must also have synced.
+    async fn wait_for_standby_to_sync(&self, durable: impl Fn(u64) -> u64) -> Result<(), Error> {
         if self.lockstep().standby().is_none() {
             return Ok(());
         }
-        let sequence = self.tracker().map_or(0, |tracker| tracker.newest_sequence());
+        let newest = self.tracker().map_or(0, |tracker| tracker.newest_sequence());
         self.hurry();
-        self.lockstep().wait(sequence, durably).await
+        self.lockstep().wait(newest, durable(newest)).await
     }
 
     /// Makes one edit, of at most a megabyte of data, with no regard for the gate. It blocks.

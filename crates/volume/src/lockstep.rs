@@ -95,12 +95,12 @@ impl Lockstep {
         }
     }
 
-    /// Waits until the standby has everything up to `sequence`, and has been heard from after now.
-    pub(crate) async fn wait(&self, sequence: u64, durably: bool) -> Result<(), Error> {
+    /// Waits until the standby has everything up to `received`, has synced everything up to
+    /// `durable`, and has been heard from after now.
+    pub(crate) async fn wait(&self, received: u64, durable: u64) -> Result<(), Error> {
         let (term, needed) = {
             let mut state = self.state.lock();
-            let durable = if durably { sequence } else { 0 };
-            let needed = Progress { received: sequence, durable, ticket: state.wanted.ticket + 1 };
+            let needed = Progress { received, durable, ticket: state.wanted.ticket + 1 };
             state.wanted = state.wanted.join(needed);
             (state.standby.map(|_| state.term), needed)
         };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{CopyId, Holder, HostName, KeepReason};
+use tidewater_ownership::{CopyId, Holder, HostName, KeepReason, Predecessors};
 
 use crate::storage::{Directory, Slot};
 
@@ -25,6 +25,8 @@ pub struct Notes {
     pub record_version: u64,
     /// Set once the record keeps this copy until an operator discards it.
     pub kept: Option<KeepReason>,
+    /// The owners that this copy descends from. They stop changing once it has won an epoch.
+    pub predecessors: Predecessors,
 }
 
 /// A copy's [`Notes`] as they are on the device. Reading them never waits for a sync.

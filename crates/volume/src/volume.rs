@@ -1,6 +1,7 @@
 //! A copy's life: made, opened after a crash, tracked, and closed.
 
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -51,6 +52,8 @@ pub struct Volume {
     written_since_witnessed: AtomicBool,
     pub(crate) flushed_since_witnessed: AtomicBool,
     writes: AtomicU64,
+    /// How many of `writes` have been flushed, and then followed by a batch for the sync standby.
+    writes_marked: AtomicU64,
     written_bytes: AtomicU64,
     pub(crate) flushes: AtomicU64,
     pub(crate) requests: AtomicU64,
@@ -159,6 +162,7 @@ impl Volume {
             written_since_witnessed: false.into(),
             flushed_since_witnessed: false.into(),
             writes: 0.into(),
+            writes_marked: 0.into(),
             written_bytes: 0.into(),
             flushes: 0.into(),
             requests: 0.into(),
@@ -242,7 +246,8 @@ impl Volume {
     /// The furthest that this copy knows the disk to have got, whether or not it has all of that.
     pub fn furthest_heard(&self) -> Position {
         let checkpoint = self.replica.checkpoint().map(|checkpoint| checkpoint.position);
-        self.durable_position().max(checkpoint.unwrap_or_default())
+        let point = self.replica.point().map(|point| point.position);
+        self.durable_position().max(checkpoint.max(point).unwrap_or_default())
     }
 
     /// Random, for each time that the copy is opened. Within one, it never loses ground.
@@ -269,8 +274,7 @@ impl Volume {
     /// Decides whether an owner with this `history` may write to this replica, and if so stores the
     /// history. Call between streams.
     pub fn admit_owner(&self, history: RestartHistory) -> io::Result<Result<(), ReplicaAhead>> {
-        let newest_point = self.replica.point().map(|point| point.position).unwrap_or_default();
-        if let Err(ahead) = history.check_replica(self.furthest_heard().max(newest_point)) {
+        if let Err(ahead) = history.check_replica(self.furthest_heard()) {
             return Ok(Err(ahead));
         }
         self.history.confirm(history).map(Ok)
@@ -339,17 +343,47 @@ impl Volume {
         // Recovery from a snapshot can find one batch more than the newest: a write that reached the
         // stage's file, but was refused or not yet answered. A flush must get past that batch too.
         let batches = if has_flushed { newest..newest + 2 } else { 0..0 };
-        for committed in batches {
-            // A handoff relies on the sequence standing still once the gate has drained. So a
-            // batch is added from inside the gate, as a write's would be.
-            match self.gate.try_enter() {
-                Some(_pass) => tracker.require_batch_after(committed),
-                None => self.flushed_since_witnessed.store(true, Ordering::Relaxed),
-            }
-            tracker.commit()?;
+        if !self.add_batches(&tracker, batches)? {
+            self.flushed_since_witnessed.store(true, Ordering::Relaxed);
         }
         let sequence = tracker.applied_sequence();
         self.state.update(|state| state.sequence = state.sequence.max(sequence))
+    }
+
+    /// Flushes for a guest, and returns a sequence that covers the writes which were flushed.
+    ///
+    /// With a sync standby, the position then rises past any that a snapshot of the device from
+    /// before the flush could show. Once the standby has that position, it recognizes such a
+    /// snapshot. Otherwise it would take it for a power cut, and give up the flushed writes.
+    pub(crate) fn flush_for_guest(&self) -> io::Result<u64> {
+        let writes = self.writes.load(Ordering::Acquire);
+        self.flush()?;
+        let Some(tracker) = self.tracker() else { return Ok(0) };
+        let flushed = tracker.newest_sequence();
+        if self.lockstep.standby().is_some() && self.writes_marked.load(Ordering::Acquire) < writes
+        {
+            let recoverable = tracker.highest_recoverable_sequence();
+            tracker.commit()?;
+            if self.add_batches(&tracker, tracker.applied_sequence()..recoverable + 1)? {
+                self.writes_marked.fetch_max(writes, Ordering::AcqRel);
+            }
+        }
+        Ok(flushed)
+    }
+
+    /// Commits a batch after each sequence in `after`, which must start at a committed one. A batch
+    /// is empty if the guest has not written meanwhile. Returns `false` if the gate was closed.
+    fn add_batches(&self, tracker: &Tracker, after: Range<u64>) -> io::Result<bool> {
+        for committed in after {
+            // A handoff relies on the sequence standing still once the gate has drained. So a
+            // batch is added from inside the gate, as a write's would be.
+            let Some(pass) = self.gate.try_enter() else { return Ok(false) };
+            let editing = self.editing.read();
+            tracker.require_batch_after(committed);
+            drop((editing, pass));
+            tracker.commit()?;
+        }
+        Ok(true)
     }
 
     /// Starts tracking writes, unless that is under way, and runs `with` before it can stop.

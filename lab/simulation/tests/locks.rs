@@ -15,6 +15,7 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 /// Asks `volume` for everything that the agent's deciding thread does.
 fn inspect(volume: &Volume) {
     let _ = (volume.memory(), volume.activity(), volume.durable_position());
+    let _ = (volume.file_evidence(), volume.notes().get());
     let _ = (volume.furthest_heard(), volume.is_sync_overdue(), volume.replica().point());
     let _ = (volume.gate().is_open(), volume.lockstep().standby(), volume.image().failure());
     if let Some(tracker) = volume.tracker() {

@@ -16,6 +16,8 @@ pub(crate) struct Briefing {
     pub witnessed: Option<BTreeMap<CopyId, Position>>,
     /// Whether the owner's copy is in [`tidewater_api::agent::Orders::monitored`].
     pub is_owner_monitored: bool,
+    /// Whether the owner's copy is in [`tidewater_api::agent::Orders::vouched_for`].
+    pub is_registry_vouched_for: bool,
 }
 
 /// News of one disk comes by several ways, in any order. This keeps the newest.

@@ -75,6 +75,7 @@ impl Context {
             record: Arc::new(record),
             witnessed: None,
             is_owner_monitored: false,
+            is_registry_vouched_for: false,
         }
     }
 }

@@ -7,7 +7,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewater_ownership::{Holder, Standing};
+use tidewater_ownership::{Epoch, Holder, Role, Standing};
 use tidewater_volume::{Notes, unblock};
 
 use super::state::Copy;
@@ -30,8 +30,8 @@ impl Copy {
         .await
     }
 
-    /// Forgets the replicas that `briefing` rules out, and remembers if it keeps this copy. After a
-    /// failure the old notes stay, and the next briefing tries again.
+    /// Forgets the replicas that `briefing` rules out, and remembers if it keeps this copy. A replica
+    /// notes its predecessors. After a failure the old notes stay, and the next briefing tries again.
     pub(super) async fn align_notes(&self, briefing: &Briefing) {
         let record = Arc::clone(&briefing.record);
         let kept = record.keep_reason(self.id());
@@ -40,7 +40,12 @@ impl Copy {
             && self.has_opened()
             && record.owner.copy == self.id()
             && record.epoch == self.volume.memory().won;
+        let is_replica = matches!(record.role(self.id()), Some(Role::Standby | Role::Incoming))
+            && self.volume.memory().won == Epoch::UNBORN;
         let updated = self.update_notes(move |notes| {
+            if is_replica {
+                notes.predecessors = record.predecessors_of_next_owner();
+            }
             notes.kept = notes.kept.or(kept);
             if is_conclusive {
                 notes.replicas.retain(|noted| {

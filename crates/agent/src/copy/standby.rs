@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_ownership::{
-    CopyId, EnrollmentEvent, EnrollmentOperation, FailoverEvent, FailoverOperation, Position,
+    CopyId, EnrollmentEvent, EnrollmentOperation, FailoverEvent, FailoverOperation, FileEvidence,
+    Position,
 };
 use tidewater_volume::unblock;
 use tokio::time::{sleep, timeout};
@@ -118,5 +119,7 @@ pub(super) fn is_current(copy: &Copy) -> bool {
     let listed = record.standby.as_ref().and_then(|standby| standby.in_sync_from);
     let point = copy.volume.replica().point().map(|point| point.position);
     let is_as_seen = Some(&copy.volume.durable_position()) >= witnessed.get(&copy.id());
-    listed.is_some() && point >= listed && is_as_seen
+    // The witness trails by a report, so files that were put back can pass for current.
+    let was_replaced = copy.volume.file_evidence() == FileEvidence::Replaced;
+    listed.is_some() && point >= listed && is_as_seen && !was_replaced
 }

@@ -44,9 +44,13 @@ pub(super) async fn check(copy: &Copy, briefing: &Briefing) -> Finding {
     if is_behind(copy, witnessed) {
         return Finding::RolledBack;
     }
+    let memory = copy.volume.memory();
     let evidence = StartEvidence {
         files: copy.volume.file_evidence(),
         was_monitored: briefing.is_owner_monitored,
+        is_registry_vouched_for: briefing.is_registry_vouched_for,
+        // A source stores that it may ask for the next epoch before it drains its gate.
+        may_have_handed_over: memory.asked > memory.won && briefing.record.epoch == memory.won,
     };
     if evidence.files == FileEvidence::Replaced {
         tracing::warn!("this copy's files have been replaced since it last served");
@@ -79,8 +83,11 @@ async fn ask_replicas(copy: &Copy, record: &Record, evidence: StartEvidence) -> 
     let mut answers: FuturesUnordered<_> = record
         .replicas()
         .map(|replica| async move {
-            let asked = ask_position(copy, replica, evidence);
-            let position = match evidence.wait_for_replica(record.in_sync() == Some(replica)) {
+            let wait = evidence.wait_for_replica(record.in_sync() == Some(replica));
+            let needs_answer =
+                wait == ReplicaWait::UntilAnswered || evidence.files != FileEvidence::Untouched;
+            let asked = ask_position(copy, replica, needs_answer);
+            let position = match wait {
                 ReplicaWait::AtMost(limit) => timeout(limit, asked).await.ok(),
                 ReplicaWait::UntilAnswered => Some(asked.await),
             };
@@ -108,9 +115,8 @@ async fn ask_replicas(copy: &Copy, record: &Record, evidence: StartEvidence) -> 
     }
 }
 
-/// Asks `replica` how far it has got, until it answers. An owner whose files are untouched needs no
-/// answer, and asks only once.
-async fn ask_position(copy: &Copy, replica: &Holder, evidence: StartEvidence) -> Option<Position> {
+/// Asks `replica` how far it has got, until it answers. An owner that needs no answer asks only once.
+async fn ask_position(copy: &Copy, replica: &Holder, needs_answer: bool) -> Option<Position> {
     let greeting = copy.greeting(replica, Wish::Probe { from: copy.id() });
     let mut backoff = Backoff::up_to(RETRY_MAX);
     loop {
@@ -119,7 +125,7 @@ async fn ask_position(copy: &Copy, replica: &Holder, evidence: StartEvidence) ->
             Ok((_, answer)) => tracing::debug!(?answer, "a replica did not tell its position"),
             Err(error) => tracing::debug!(%error, "cannot ask a replica for its position"),
         }
-        if evidence.files == FileEvidence::Untouched {
+        if !needs_answer {
             return None;
         }
         backoff.pause().await;
@@ -138,6 +144,10 @@ fn describe(silent: &[&Holder], evidence: StartEvidence) -> OwnerWait {
     let reason = match (evidence.files, evidence.was_monitored) {
         (FileEvidence::Replaced, _) => {
             "its files were copied or overwritten, and may be older than the replica"
+        }
+        (FileEvidence::Untouched, _) => {
+            "the leading controller has changed or restarted since it stopped, so only the replica \
+             can confirm that it has not taken the disk over"
         }
         (_, false) => {
             "no controller saw how far it had got when it stopped, so only a replica can tell \

@@ -8,7 +8,7 @@ use tidewater_api::agent::{
     Comparison, CopyReport, CopyState, MoveReport, Phase, Report, StandbyReport, Verified,
 };
 use tidewater_mirror::{Gauges, Status};
-use tidewater_ownership::{CopyId, Epoch, Role, Standing};
+use tidewater_ownership::{CopyId, Epoch, FileEvidence, Role, Standing};
 
 use super::state::{Copy, Departure, Tenure};
 use crate::meter::Meter;
@@ -66,6 +66,8 @@ impl Copy {
             attachments: volume.gate().enforced_attachments(),
             cannot_open: false,
             rivals: self.rivals(),
+            predecessors: volume.notes().get().predecessors,
+            was_replaced: volume.file_evidence() == FileEvidence::Replaced,
             is_claiming: status.is_claiming,
             kept: volume.notes().get().kept,
             last_heard: self.news.reign().filter(|it| it.epoch != memory.won),

@@ -168,7 +168,8 @@ fn keep_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Ed
     let record = cluster.catalog.disks.get(&copy.disk)?;
     let won = copy.memory.won;
     let is_rival = record.has_diverged(copy.copy, won, cluster.catalog.mark().generation)
-        || (Cluster::serves_alone(copy) && record.owner.copy != copy.copy && won <= record.epoch);
+        || (Cluster::serves_alone(copy) && record.owner.copy != copy.copy && won <= record.epoch)
+        || cluster.is_stranded_owner(record, copy);
     let reason = copy.kept.or(is_rival.then_some(KeepReason::Diverged))?;
     let is_discarded = copy.kept.is_some() && record.role(copy.copy) == Some(Role::Discarded);
     if is_discarded || record.keep_reason(copy.copy).is_some() {
@@ -264,12 +265,8 @@ fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<E
             unbroken_since,
             size_bytes: copy.size_bytes,
         };
-        // The owner that it displaces has writes of its own, if it still acknowledges any.
-        let displaced =
-            cluster.testimony(&record.owner.host).filter(|_| record.owner.copy != copy.copy);
-        let displaced = displaced.and_then(|presence| presence.copies.get(&record.owner.copy));
-        let kept = displaced.filter(|owner| Cluster::serves_alone(owner));
-        let kept = kept.map(|owner| keep(&record.owner, owner.memory.won, KeepReason::Diverged));
+        let branch = cluster.branch_of_displaced_owner(record, copy);
+        let kept = branch.map(|owned| keep(&record.owner, owned, KeepReason::Diverged));
         let changes: Vec<_> = std::iter::once(adopt).chain(kept).collect();
         return cluster.change(cluster.edit(), record, &changes, None).ok().map(|(edit, _)| edit);
     }

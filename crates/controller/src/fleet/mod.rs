@@ -287,6 +287,11 @@ impl Fleet {
         }
     }
 
+    /// Whether this leader has heard `copy` at work since it took office and last loaded the registry.
+    pub(crate) fn has_heard_at_work(&self, copy: CopyId) -> bool {
+        self.at_work.contains_key(&copy)
+    }
+
     /// Whether this leader has heard `copy` at work, and has been listening without a pause since.
     pub(crate) fn has_monitored(&self, copy: CopyId) -> bool {
         let is_awake = self.now() - self.last_awake <= FRESH_SECONDS;

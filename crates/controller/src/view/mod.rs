@@ -1,6 +1,7 @@
 //! Hard and soft state side by side, and all that follows from the two. Nothing here does I/O.
 
 mod alerts;
+mod branches;
 mod disks;
 mod evacuations;
 mod filters;

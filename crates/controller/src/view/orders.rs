@@ -22,15 +22,15 @@ impl Cluster {
         // An agent deletes all of its copies of a disk at once.
         let deleted = covered.into_iter().map(|(disk, _)| disk);
         let deleted = deleted.filter(|disk| spared.iter().all(|(other, _)| other != disk));
+        let owners = records.iter().map(|record| &record.owner);
+        let owners = owners.filter(|owner| owner.host == *host).map(|owner| owner.copy);
         let mut orders = Orders {
             token: 0,
             mark: self.catalog.mark(),
             rack_grant: self.rack_grant(host, peers.keys()),
             witnessed: self.witnessed_on(host),
-            monitored: (records.iter().map(|record| &record.owner))
-                .filter(|owner| owner.host == *host && self.fleet.has_monitored(owner.copy))
-                .map(|owner| owner.copy)
-                .collect(),
+            monitored: owners.clone().filter(|copy| self.fleet.has_monitored(*copy)).collect(),
+            vouched_for: owners.filter(|copy| self.fleet.has_heard_at_work(*copy)).collect(),
             errands: errands.map(|(id, pending)| (*id, pending.errand.clone())).collect(),
             revoked: self.catalog.revocations.values().map(|it| it.value.clone()).collect(),
             deleted: deleted.collect(),

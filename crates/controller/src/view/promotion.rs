@@ -29,6 +29,11 @@ pub(crate) enum PromotionObstacle {
         "{0} does not serve it, and the standby was rolled back, so it may lack flushed writes"
     )]
     RolledBack(HostName),
+    #[error(
+        "{0} does not serve it, and the standby's files were copied or overwritten since it last \
+         heard from there, so it may lack flushed writes"
+    )]
+    Replaced(HostName),
 }
 
 impl Cluster {
@@ -66,6 +71,9 @@ impl Cluster {
             _ if is_owner_alive => Ok(holder),
             _ if !self.is_seeded(record, holder) => Err(PromotionObstacle::DataLost(owner())),
             _ if self.is_rolled_back(record, holder) => Err(PromotionObstacle::RolledBack(owner())),
+            _ if self.copy_report(holder).is_some_and(|own| own.was_replaced) => {
+                Err(PromotionObstacle::Replaced(owner()))
+            }
             _ => Ok(holder),
         }
     }

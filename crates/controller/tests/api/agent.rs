@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 use tidewater_api::agent::*;
 use tidewater_api::{Client, ClientError};
 use tidewater_ownership::{
-    Change, CopyId, Epoch, HostName, Memory, Mode, MoveId, Position, Record, Role, Standing, Tally,
+    Change, CopyId, Epoch, HostName, Memory, Mode, MoveId, Position, Predecessors, Record, Role,
+    Standing, Tally,
 };
 use tokio::task::JoinSet;
 
@@ -187,6 +188,11 @@ impl State {
                     .entry(holder.copy)
                     .or_insert_with(|| new_copy(record, holder.copy, role));
                 copy.size_bytes = record.size_bytes;
+                if matches!(role, Role::Standby | Role::Incoming)
+                    && copy.memory.won == Epoch::UNBORN
+                {
+                    copy.predecessors = record.predecessors_of_next_owner();
+                }
                 if role == Role::Retired && record.epoch >= copy.memory.won {
                     (copy.state, copy.memory.standing) = (CopyState::Stale, Standing::Stale);
                 }
@@ -322,6 +328,8 @@ fn new_copy(record: &Record, copy: CopyId, role: Role) -> CopyReport {
         cannot_open: false,
         last_heard: None,
         rivals: Vec::new(),
+        predecessors: Predecessors::default(),
+        was_replaced: false,
         is_claiming: false,
         kept: None,
         waiting: None,

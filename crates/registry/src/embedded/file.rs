@@ -8,8 +8,10 @@ use std::{
 };
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, ReadableTable, Table, TableDefinition};
 
+use super::marker::Marker;
 use crate::{
     error::OpenError,
     registry::{Change, Changes, Entry, Listing, Status},
@@ -25,13 +27,17 @@ const ENTRIES: TableDefinition<&str, Record> = TableDefinition::new("entries");
 const META: TableDefinition<&str, u64> = TableDefinition::new("meta");
 const FORMAT: &str = "format";
 const REVISION: &str = "revision";
-/// Drawn afresh for every backup, so that one copied over the original file is told from it.
+/// Drawn afresh for every backup, so that one copied over the original file is told from it, and
+/// whenever the file is found to have been put back from a copy.
 const NONCE: &str = "nonce";
+/// The identity of the [`Marker`]. Stores of older versions lack it.
+const MARKER: &str = "marker";
 
 #[derive(Debug)]
 pub(super) struct StoreFile {
     database: Database,
     identity: String,
+    marker: Mutex<Marker>,
 }
 
 impl StoreFile {
@@ -53,9 +59,11 @@ impl StoreFile {
                 initialise(&database, &empty).map_err(failed)?;
             }
         }
+        let mut marker = Marker::open(directory).map_err(|error| failed(error.into()))?;
         sync_names(directory).map_err(failed)?;
+        reconcile(&database, &mut marker).map_err(failed)?;
         let identity = identity(&database, &path).map_err(failed)?;
-        Ok(Self { database, identity })
+        Ok(Self { database, identity, marker: Mutex::new(marker) })
     }
 
     /// Makes a store that holds `listing`. It gets its name only once it is whole.
@@ -122,10 +130,13 @@ impl StoreFile {
             }
             meta.insert(REVISION, revision.0)?;
         }
-        if changes.is_empty() {
+        let Some(last) = changes.last() else {
             write.abort()?;
-        } else {
-            write.commit()?;
+            return Ok((outcomes, changes));
+        };
+        write.commit()?;
+        if let Err(error) = self.marker.lock().set(last.revision) {
+            tracing::warn!(%error, "cannot rename the marker, so a rollback may go unnoticed");
         }
         Ok((outcomes, changes))
     }
@@ -189,6 +200,31 @@ fn initialise(database: &Database, listing: &Listing) -> Result<(), redb::Error>
         }
     }
     Ok(write.commit()?)
+}
+
+/// Gives the store a new identity if its marker shows that it was put back from a copy. Afterwards
+/// the database and the marker agree.
+fn reconcile(database: &Database, marker: &mut Marker) -> Result<(), redb::Error> {
+    let meta = database.begin_read()?.open_table(META)?;
+    let revision = Revision(number(&meta, REVISION)?);
+    let remembered = meta.get(MARKER)?.map(|identity| identity.value());
+    drop(meta);
+    let found = marker.identity()?;
+    let was_put_back =
+        marker.revision() > revision || remembered.is_some_and(|identity| identity != found);
+    if was_put_back || remembered.is_none() {
+        let write = database.begin_write()?;
+        {
+            let mut meta = write.open_table(META)?;
+            meta.insert(MARKER, found)?;
+            if was_put_back {
+                tracing::warn!("the store's files have been copied, or put back from a copy");
+                meta.insert(NONCE, fastrand::u64(..))?;
+            }
+        }
+        write.commit()?;
+    }
+    Ok(marker.set(revision)?)
 }
 
 /// Leaves out the device number, which can change at a reboot.

@@ -4,6 +4,7 @@
 
 mod file;
 mod history;
+mod marker;
 
 use std::{
     path::Path,

@@ -1,6 +1,7 @@
 //! What only the embedded store promises.
 
 use std::fs;
+use std::process::Command;
 
 use tidewater_registry::{OpenError, Relist};
 
@@ -34,6 +35,34 @@ async fn a_copy_of_the_file_has_every_commit_and_another_identity() {
     let copied = open(copy.to_str().unwrap()).await;
     assert_eq!(copied.list("").await, store.list("").await);
     assert_ne!(copied.status().await.unwrap().identity, store.status().await.unwrap().identity);
+}
+
+#[tokio::test]
+async fn a_store_that_is_copied_back_in_place_has_another_identity_for_good() {
+    // The last is like `rsync --inplace --delete`.
+    for copy_back in [
+        "cp -a old/. store",
+        "cp old/registry.redb store",
+        "rm store/reached-* && cp -a old/. store",
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let shell = |script| {
+            let status = Command::new("sh").args(["-ec", script]).current_dir(&directory).status();
+            assert!(status.unwrap().success());
+        };
+        let location = directory.path().join("store");
+        let location = location.to_str().unwrap();
+        let identity = async || open(location).await.status().await.unwrap().identity;
+        let original = identity().await;
+        shell("cp -a store old");
+        put(&open(location).await, "a", "1").await;
+        assert_eq!(identity().await, original);
+
+        shell(copy_back);
+        let restored = identity().await;
+        assert_ne!(restored, original, "{copy_back}");
+        assert_eq!(identity().await, restored, "{copy_back}");
+    }
 }
 
 #[tokio::test]

@@ -109,6 +109,26 @@ pub(crate) fn back_up(cluster: &Cluster) -> Result<impl FnOnce() -> Result<()>> 
     })
 }
 
+/// Returns a step that takes the store back to now and leaves no trace, as a snapshot of the file
+/// system would. The controller must be stopped at both moments.
+pub(crate) fn snapshot_store(cluster: &Cluster) -> Result<impl FnOnce() -> Result<()>> {
+    let store = cluster.node("controller-0").data_dir();
+    let database = store.join("registry.redb");
+    let find_marker = move || {
+        let entries: Result<Vec<_>, _> = fs::read_dir(&store)?.collect();
+        let marker = entries?.into_iter().find(|entry| entry.file_name() != "registry.redb");
+        anyhow::Ok(marker.map(|entry| entry.path()))
+    };
+    let old_marker = find_marker()?;
+    let old_bytes = fs::read(&database)?;
+    Ok(move || {
+        if let Some((present, old)) = find_marker()?.zip(old_marker) {
+            fs::rename(present, old)?;
+        }
+        Ok(fs::write(database, old_bytes)?)
+    })
+}
+
 #[test]
 fn a_registry_restored_from_its_backup_catches_up_with_the_hosts() -> Result<()> {
     story(|cluster| forget_a_move(cluster, || back_up(cluster)))
@@ -135,16 +155,12 @@ fn and_a_store_that_is_rolled_back_in_place() -> Result<()> {
         let controller = cluster.node("controller-0");
         forget_a_move(cluster, || {
             controller.kill();
-            let mut old = Vec::new();
-            for entry in fs::read_dir(controller.data_dir())? {
-                let path = entry?.path();
-                old.push((fs::read(&path)?, path));
-            }
+            let revert = snapshot_store(cluster)?;
             controller.start()?;
             cluster.wait_until_up()?;
             Ok(move || {
                 controller.kill();
-                Ok(old.iter().try_for_each(|(bytes, path)| fs::write(path, bytes))?)
+                revert()
             })
         })?;
         ensure!(controller.log()?.contains("knows more than it"));

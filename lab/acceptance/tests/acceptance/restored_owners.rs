@@ -1,11 +1,14 @@
 //! A disk fails over, the registry forgets that, and the former owner is the first to return.
 
+use std::path::Path;
+use std::process::Command;
+
 use anyhow::{Result, ensure};
 use tidewater_acceptance::Connection;
-use tidewater_rig::{Cluster, PATIENCE, StandbyState, wait_for, wait_until};
+use tidewater_rig::{Cluster, PATIENCE, Run, StandbyState, wait_for, wait_until};
 
 use crate::kept_copies::{await_alert, await_no_alerts, read_mark, write_mark};
-use crate::registries::back_up;
+use crate::registries::{back_up, snapshot_store};
 use crate::stage::{GIB, Stage, story};
 
 const BEFORE_FAILOVER: u8 = 1;
@@ -28,6 +31,23 @@ fn fail_over(cluster: &Cluster) -> Result<()> {
 
 fn lose_registry(cluster: &Cluster) -> Result<()> {
     cluster.node("controller-0").wipe()
+}
+
+/// Gives `ash` a sync standby, and stops all but `birch`. `copy` then saves the store. `birch` is
+/// promoted while the others stay down, so that they see nothing later than that copy.
+fn fail_over_unseen<T>(cluster: &Cluster, copy: impl FnOnce() -> Result<T>) -> Result<T> {
+    let controller = cluster.node("controller-0");
+    create(cluster)?;
+    cluster.operate("standby add db --to birch --sync")?;
+    cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+    for name in ["ash", "cedar", "controller-0"] {
+        cluster.node(name).kill();
+    }
+    let saved = copy()?;
+    controller.start()?;
+    wait_for("the promotion", PATIENCE, || cluster.operate("standby promote db"))?;
+    write_mark(cluster, "db", "birch", AFTER_FAILOVER)?;
+    Ok(saved)
 }
 
 /// Starts the controller and `ash`, which must say that it waits for `birch`, and never serve.
@@ -87,18 +107,14 @@ fn an_owner_waits_for_its_standby_when_nobody_says_that_the_store_was_rolled_bac
         let controller = cluster.node("controller-0");
         create(cluster)?;
         controller.kill();
-        let mut old_files = Vec::new();
-        for entry in std::fs::read_dir(controller.data_dir())? {
-            let path = entry?.path();
-            old_files.push((std::fs::read(&path)?, path));
-        }
+        let revert = snapshot_store(cluster)?;
         controller.start()?;
         cluster.wait_until_up()?;
         fail_over(cluster)?;
         cluster.node("birch").kill();
         cluster.node("cedar").kill();
         controller.kill();
-        old_files.iter().try_for_each(|(bytes, path)| std::fs::write(path, bytes))?;
+        revert()?;
         controller.start()?;
         for megabits in 1..40 {
             cluster.operate(&format!("rack set north --uplink {megabits}00Mbit"))?;
@@ -108,6 +124,97 @@ fn an_owner_waits_for_its_standby_when_nobody_says_that_the_store_was_rolled_bac
         former_owner_waits(cluster)?;
         cluster.node("cedar").start()?;
         true_owner_takes_over(cluster, "birch")
+    })
+}
+
+#[test]
+fn a_store_that_is_copied_back_in_place_counts_as_restored() -> Result<()> {
+    story(|cluster| {
+        let controller = cluster.node("controller-0");
+        let (store, old) = (controller.data_dir(), cluster.sandbox().path("old"));
+        let copy = |from: &Path, to: &Path| Command::new("cp").arg("-aT").args([from, to]).run();
+        fail_over_unseen(cluster, || copy(&store, &old))?;
+        cluster.node("birch").kill();
+        controller.kill();
+        copy(&old, &store)?;
+        former_owner_waits(cluster)?;
+        await_alert(cluster, "registry_frozen", "")?;
+        cluster.node("cedar").start()?;
+        true_owner_takes_over(cluster, "birch")
+    })
+}
+
+#[test]
+fn a_killed_owner_waits_for_its_standby_when_a_rollback_of_the_store_leaves_no_trace() -> Result<()>
+{
+    story(|cluster| {
+        let revert = fail_over_unseen(cluster, || snapshot_store(cluster))?;
+        cluster.node("birch").kill();
+        cluster.node("controller-0").kill();
+        revert()?;
+        former_owner_waits(cluster)?;
+        cluster.node("cedar").start()?;
+        true_owner_takes_over(cluster, "birch")
+    })
+}
+
+#[test]
+fn an_owner_that_a_higher_epoch_displaces_is_kept_though_it_is_not_serving() -> Result<()> {
+    displace_owner_that_has_own_writes(|cluster| {
+        // Only `birch` tells of this restore, so the records stay as they are until `ash` reports.
+        cluster.node("birch").start()?;
+        await_alert(cluster, "registry_frozen", "")
+    })
+}
+
+#[test]
+fn an_owner_that_a_higher_epoch_displaces_is_kept_though_its_host_is_down() -> Result<()> {
+    displace_owner_that_has_own_writes(|cluster| {
+        cluster.operate("registry new-generation")?;
+        cluster.node("birch").start()?;
+        wait_until("the higher epoch", PATIENCE, || Ok(cluster.cli().disk("db")?.owner == "birch"))
+    })
+}
+
+/// `ash` takes a write after the registry has forgotten the failover, and dies. It starts again
+/// after `bring_back_true_owner`.
+fn displace_owner_that_has_own_writes(
+    bring_back_true_owner: impl FnOnce(&Cluster) -> Result<()>,
+) -> Result<()> {
+    story(|cluster| {
+        let (ash, birch) = (cluster.node("ash"), cluster.node("birch"));
+        let revert = fail_over_unseen(cluster, || snapshot_store(cluster))?;
+        // This takes `birch` to a higher epoch than `ash` will reach.
+        birch.restart()?;
+        read_mark(cluster, "db", "birch")?;
+        birch.kill();
+        cluster.node("controller-0").kill();
+        revert()?;
+        cluster.node("controller-0").start()?;
+        ash.start()?;
+        wait_until("the former owner to serve", PATIENCE, || {
+            let disk = cluster.operate("disk show db")?;
+            if !disk["waiting"].is_null() {
+                cluster.operate("disk force-start db")?;
+            }
+            Ok(disk["serving"] == true)
+        })?;
+        write_mark(cluster, "db", "ash", AFTER_FORCING)?;
+        ash.kill();
+
+        bring_back_true_owner(cluster)?;
+        ash.start()?;
+        wait_until("the true owner to serve", PATIENCE, || {
+            let disk = cluster.operate("disk show db")?;
+            Ok(disk["owner"] == "birch" && disk["serving"] == true)
+        })?;
+        await_alert(cluster, "copy_kept", "--from ash")?;
+        wait_for("the recovery", PATIENCE, || {
+            cluster.operate("disk recover db --as other --from ash")
+        })?;
+        assert_eq!(read_mark(cluster, "other", "ash")?, AFTER_FORCING);
+        assert_eq!(read_mark(cluster, "db", "birch")?, AFTER_FAILOVER);
+        Ok(())
     })
 }
 

@@ -216,13 +216,61 @@ fn a_standby_refuses_an_owner_that_went_back_several_epochs_with_the_registry() 
 }
 
 #[test]
-fn an_owner_whose_process_alone_died_serves_without_its_standby_or_any_witness() -> Result<()> {
+fn an_owner_whose_process_alone_died_serves_without_its_async_standby_or_any_witness() -> Result<()>
+{
     story(|cluster| {
+        create_disk(cluster)?;
+        add_standby(cluster, "")?;
+        write_unwitnessed_and_stop(cluster)?;
+        start_all_but_birch(cluster)?;
+        assert_eq!(read(cluster, "ash", "db")?, NEW);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_killed_owner_waits_for_its_sync_standby_only_if_the_controller_has_restarted() -> Result<()> {
+    story(|cluster| {
+        let (ash, birch) = (cluster.node("ash"), cluster.node("birch"));
         create_disk(cluster)?;
         add_standby(cluster, "--sync")?;
         write_unwitnessed_and_stop(cluster)?;
         start_all_but_birch(cluster)?;
+        ensure_owner_waits_for_birch(cluster)?;
+        birch.start()?;
+        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+
+        ash.kill();
+        birch.kill();
+        ash.start()?;
         assert_eq!(read(cluster, "ash", "db")?, NEW);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_sync_standby_that_was_put_back_from_a_copy_is_not_promoted() -> Result<()> {
+    story(|cluster| {
+        let birch = cluster.node("birch");
+        create_disk(cluster)?;
+        add_standby(cluster, "--sync")?;
+        // With no controller, the pause cannot take the standby out of sync.
+        cluster.node("controller-0").kill();
+        birch.pause()?;
+        let old = birch.snapshot();
+        birch.resume()?;
+        write_unwitnessed_and_stop(cluster)?;
+        birch.roll_back(&old?)?;
+        cluster.node("controller-0").start()?;
+        birch.start()?;
+        wait_until("the standby to open", PATIENCE, || Ok(read(cluster, "birch", "db")? == OLD))?;
+        ensure!(cluster.refusal("standby promote db")?.contains("may lack flushed writes"));
+
+        cluster.node("ash").start()?;
+        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster.node("ash").kill();
+        cluster.operate("standby promote db")?;
+        assert_eq!(read(cluster, "birch", "db")?, NEW);
         Ok(())
     })
 }
@@ -276,6 +324,29 @@ fn after_a_power_cut_that_a_controller_saw_an_owner_carries_on_without_its_sync_
         cluster.node("birch").start()?;
         cluster.cli().wait_for_standby("db", StandbyState::Current)?;
         assert_eq!(read(cluster, "birch", "db")?, 3);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_sync_standby_protects_a_flush_from_the_moment_that_it_is_acknowledged() -> Result<()> {
+    story_on_devices(|cluster| {
+        let ash = cluster.node("ash");
+        create_disk(cluster)?;
+        add_standby(cluster, "--sync")?;
+        let first_copy = cluster.image("db", "ash")?;
+        let guest = connect(cluster, "ash", "db")?;
+        // A report that never ends keeps the owner from raising its position for the next one.
+        cluster.node("controller-0").pause()?;
+        write(&guest, NEW)?;
+        let before_flush = ash.snapshot_device()?;
+        guest.execute(Request::Flush)?;
+        ash.kill();
+        cluster.node("controller-0").resume()?;
+        ash.roll_back_device(&before_flush)?;
+        ash.start()?;
+        assert_eq!(wait_for("the owner", PATIENCE, || read(cluster, "ash", "db"))?, NEW);
+        ensure!(cluster.image("db", "ash")? != first_copy, "the copy was not rebuilt");
         Ok(())
     })
 }

@@ -12,11 +12,13 @@ pub(super) struct Admission {
     files: StageFiles,
     /// The last batch for which the free space was looked up, and whether there was plenty.
     space: Option<(u64, bool)>,
+    /// The last batch whose file may hold an edit that was then not staged.
+    last_refused: u64,
 }
 
 impl Admission {
     pub(super) fn new(files: StageFiles) -> Self {
-        Self { files, space: None }
+        Self { files, space: None, last_refused: 0 }
     }
 }
 
@@ -48,8 +50,10 @@ impl Tracker {
                 self.image.allocate(edit.bytes())?;
             }
         }
-        let Some(open_bytes) = admission.files.append(sequence, edit)? else {
-            return Ok(Staged::Full);
+        let appended = admission.files.append(sequence, edit);
+        let Ok(Some(open_bytes)) = appended else {
+            admission.last_refused = sequence;
+            return appended.map(|_| Staged::Full);
         };
 
         let mut front = self.front.lock();
@@ -60,6 +64,12 @@ impl Tracker {
             self.commit_due.notify_one();
         }
         Ok(Staged::Yes)
+    }
+
+    /// The highest sequence that recovery could find in any snapshot that has been taken so far.
+    pub(crate) fn highest_recoverable_sequence(&self) -> u64 {
+        let admission = self.admission.lock();
+        self.newest_sequence().max(admission.last_refused)
     }
 
     /// Whether batch `sequence` and the one before it are likely to fit into the free space. This is

@@ -253,7 +253,7 @@ impl Tracker {
     /// guest has not written since, that batch is empty, and only moves the disk's position on.
     pub(crate) fn require_batch_after(&self, sequence: u64) {
         let mut front = self.front.lock();
-        if front.stage.newest_sequence() <= sequence {
+        if !front.halted && front.stage.newest_sequence() <= sequence {
             front.stage.require_open_batch();
             self.commit_due.notify_one();
         }

@@ -7,7 +7,7 @@ use tidewater_acceptance::Pattern;
 use tidewater_api::agent::{
     CopyReport, CopyState, PROTOCOL_VERSION, Registration, RegistryMark, Report,
 };
-use tidewater_ownership::{Change, CopyId, DiskId, Epoch, Memory, Position, Record};
+use tidewater_ownership::{Change, CopyId, DiskId, Epoch, Memory, Position, Predecessors, Record};
 
 use super::rogue::{Rogue, speak, swap};
 use super::{refused, tenant, under_tls};
@@ -53,6 +53,8 @@ fn pretended_copy(record: &Record, disk: DiskId, copy: CopyId) -> CopyReport {
         cannot_open: false,
         last_heard: None,
         rivals: Vec::new(),
+        predecessors: Predecessors::default(),
+        was_replaced: false,
         is_claiming: false,
         kept: None,
         waiting: None,

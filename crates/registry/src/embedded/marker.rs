@@ -1,0 +1,74 @@
+//! An empty file beside the database, whose name says which revision the store has reached.
+//!
+//! A database that is overwritten with an older copy of itself keeps its inode, and nothing in it
+//! shows that. The marker does. If the copy was merely laid over the directory, the newer marker is
+//! still there. If the newer one was deleted, the older one had to be made again, and is not the
+//! file that the database remembers. The marker is renamed only after a commit is durable, so a
+//! crash can leave it behind the database, but never ahead.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use crate::transaction::Revision;
+
+const NAME_PREFIX: &str = "reached-";
+
+/// The marker of one store.
+#[derive(Debug)]
+pub(super) struct Marker {
+    directory: PathBuf,
+    revision: Revision,
+}
+
+impl Marker {
+    /// Finds the marker with the highest revision, and deletes any others. If there is none, this
+    /// makes one. The caller must sync the directory before it stores the marker's identity.
+    pub(super) fn open(directory: &Path) -> io::Result<Self> {
+        let mut found = Vec::new();
+        for entry in fs::read_dir(directory)? {
+            found.extend(entry?.file_name().to_str().and_then(revision_in));
+        }
+        found.sort();
+        let highest = found.pop();
+        let marker =
+            Self { directory: directory.to_owned(), revision: highest.unwrap_or_default() };
+        if highest.is_none() {
+            File::create(marker.path(marker.revision))?.sync_all()?;
+        }
+        found.into_iter().try_for_each(|older| fs::remove_file(marker.path(older)))?;
+        Ok(marker)
+    }
+
+    /// A revision that the store is known to have made durable.
+    pub(super) fn revision(&self) -> Revision {
+        self.revision
+    }
+
+    /// A number that renaming the marker does not change, and that a copy of it does not share.
+    pub(super) fn identity(&self) -> io::Result<u64> {
+        let metadata = fs::metadata(self.path(self.revision))?;
+        // Some file systems keep no birth time.
+        let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let born = born.unwrap_or_default();
+        let born = born.as_secs() << 32 | u64::from(born.subsec_nanos());
+        Ok(born ^ metadata.ino().reverse_bits())
+    }
+
+    /// Notes that `revision` is durable. This needs no sync.
+    pub(super) fn set(&mut self, revision: Revision) -> io::Result<()> {
+        fs::rename(self.path(self.revision), self.path(revision))?;
+        self.revision = revision;
+        Ok(())
+    }
+
+    fn path(&self, revision: Revision) -> PathBuf {
+        self.directory.join(format!("{NAME_PREFIX}{}", revision.0))
+    }
+}
+
+fn revision_in(name: &str) -> Option<Revision> {
+    name.strip_prefix(NAME_PREFIX)?.parse().ok().map(Revision)
+}

@@ -1,0 +1,74 @@
+# Rollbacks that nobody announces
+
+Date: 2027-01-04. Status: in force.
+
+A review of [restores](restores.md) and [rollback](rollback.md) found four ways to lose flushed writes with no alert. Each was first
+reproduced by a test in `restored_owners.rs` or `rollbacks.rs`.
+
+## The store is copied back in place
+
+`cp -a old/. store` keeps the database's inode and birth time, which were all that its identity rested on. If the copy already listed
+the standby, and no host that was up had seen anything later, the former owner won epoch 2 a second time.
+
+| option | why not |
+| --- | --- |
+| The change time of a file that is never rewritten, as agents use | It misses a copy of the database file alone, and a `chown` would count as a restore |
+| A second file that holds the database's change time | A crash between the two writes looks like a restore |
+| **An empty file, renamed after each commit to name the revision** | chosen; it costs one rename for each group of commits, and no sync |
+
+An overlaid copy leaves the newer name in place. A tool that deletes it has to make the older file again, and the database remembers
+which file it was. A crash can only leave the marker behind the database, so there are no false findings.
+
+## The store goes back and leaves no trace
+
+An etcd or file system snapshot takes the marker back too. So a starting owner now waits for a replica that could have taken the disk,
+unless the leader has heard the owner at work in its present term. A pause of the leader does not end that term, because a paused
+process still remembers the revision that it had reached.
+
+The price is an operator's command when three things coincide: the owner restarts, the leader has changed since it stopped, and its
+in-sync standby is gone for good. An owner that keeps running does not wait. Controllers share machines with agents, so one dead
+machine can take the leader and a standby together, and a running guest must not freeze for that. An owner that was only cut off can
+therefore still become a second owner, and `docs/backup.md` says so.
+
+## A displaced owner that is not serving
+
+When a copy with a higher epoch reported, the recorded owner was kept only if it was serving. Otherwise it expired a day later.
+
+| option | why not |
+| --- | --- |
+| Keep every former owner that never heard of a successor | A false alert after each failover that precedes a restore |
+| Compare its epoch with the winner's fence | A handoff from epoch 2 and a seizure of epoch 2 both leave the fence at 2 |
+| Compare its epoch with the winner's first | It cannot tell two copies that won the same number |
+| **Each replica notes the owners that it descends from** | chosen; one small file is rewritten on each replica at each epoch, outside the handoff |
+
+A former owner that never heard of a successor is kept unless the present owner lists it, with its last epoch. The lists are empty in
+copies that an older version made, and the record's word is then used.
+
+## A sync standby is put back
+
+The witnessed position trails by a report, and by up to 120 s if the controllers restart. Within that time a standby that was put back
+from a copy was promoted, and lacked flushed writes. Its files already showed that they had been replaced, but only owners looked.
+Such a standby is now neither promoted without its owner nor used for a rebuild, until it has taken a stream. A standby whose device
+is reverted to a snapshot still shows nothing, and only the witness can catch it.
+
+## A flush under a sync standby
+
+Until the next report, a device that was reverted to between a write and its flush looked like a power cut. The owner then sent its
+older blocks over the standby's flushed ones.
+
+| option | what it costs |
+| --- | --- |
+| Rebuild from the standby after every power cut with unsynced writes | Hashing the whole disk while guests wait: about half an hour at 2 TB |
+| Fetch only the unsynced blocks from the standby at start | Nothing on the flush path, but a new exchange and a new recovery path. It is the better end state |
+| **An empty batch after the image's sync, which the standby must receive before the flush is answered** | One more small sync on the owner for each flush that follows a write |
+
+The batch cannot overlap the image's sync, or a snapshot could hold its number without the data. The standby need not sync it, so a
+revert of the owner together with a power cut of the standby is noticed only after the next report. The same holds for a flush that
+ends during a handoff's pause, since no batch may be added then. Disks without a sync standby pay nothing.
+
+The answer to a starting owner's question also left out points that the standby had not synced yet. It now includes them.
+
+## A wrong guess
+
+The first test of a displaced owner waited for the higher epoch to be adopted while the former owner was down. That never happens when
+only a host tells of the restore. Both orders now have a test.
