@@ -20,12 +20,35 @@ opened, over its successor's, in 10 runs of 10.
 On a hang-up the server cancels the requests that wait, and never starts those that are unread. The owner's end of a forwarded session
 runs the same loop, had the same flaw, and has the same fix.
 
+## Noticing is not enough
+
+A review showed that the queue need not be full. If the thread that serves a guest stalls, or its agent is paused, the guest's last
+write waits in the socket with the close behind it. The thread wakes and makes that write, after the successor's. One write of 4 KiB was
+enough, both on a direct connection and on a forwarded session. The first version of this entry knew only of two narrower cases: a
+client whose close is stuck behind requests that it never sent, and a dead hypervisor's requests, which are left to finish.
+
+The missing rule is an order between connections. **A connection's first write waits until every older connection to the same agent,
+disk and attachment whose client has hung up has ended.** The successor looks at the older sockets itself, so the rule does not depend on
+the threads that serve them.
+
+| option | verdict |
+| --- | --- |
+| Check for a hang-up before each write | It adds a system call to every write, and the thread can stall just after the check. |
+| Let a new connection end the older ones | Clients may use several connections at once. |
+| Have every write hold a lock that a successor takes | It adds a lock to every write, and misses the writes that are still unread. |
+| **The successor polls the older sockets before its first write** | Chosen. It costs a descriptor for each connection, and later writes only test a flag. |
+
+TCP delivers a close only after the data ahead of it, so an older connection with unread bytes may be dead without showing it. The
+successor waits until those bytes have been read, or until that client has been sent a reply and 20 ms have passed without a reset. The
+stall itself may last for any time. A client whose send buffer is full is alive, and is not waited for, or a reader that has been paused
+could freeze a writer. Forwarded sessions do not need the 20 ms, because a forwarding host always closes with a reset.
+
+A dead hypervisor's requests are still left to finish. If they were cancelled, one that had been forwarded could overtake the successor's.
+
 ## What is left
 
-- TCP delivers a close only after the data ahead of it. If a dead client's own kernel still holds unsent requests, the server cannot
-  know of its death until it sends a reply, and by then the requests in progress have landed. This needs a client that keeps more in
-  flight than the server's limit plus its receive buffer. A successor with another attachment is safe even then, because of
-  [the fence](fencing.md).
-- The vhost-user server does not have this flaw: it watches its socket whatever its load. It lets a dead hypervisor's requests finish,
-  and makes the next hypervisor on the socket wait for them. Cancelling them instead would be worse, because a request that has been
-  forwarded could then overtake the next hypervisor's. A successor that uses the same attachment over NBD does not wait.
+A successor with another attachment is safe in all of these cases, because of [the fence](fencing.md).
+
+- The server cannot know of a death that the network has not told it of: the client's machine has vanished, or its reset is late.
+- A successor that connected before the dead guest did, or that had already written, does not wait.
+- With plain exports, a successor on another host waits only for what has reached the owner.

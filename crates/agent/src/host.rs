@@ -14,6 +14,7 @@ use tokio::task::AbortHandle;
 use crate::context::{Context, News};
 use crate::copy::Copy;
 use crate::disk::Disk;
+use crate::guests::Connections;
 
 #[derive(Debug)]
 pub(crate) struct Host {
@@ -22,6 +23,8 @@ pub(crate) struct Host {
     /// Whether any orders have come since the start. It is sent anew with all orders.
     pub has_orders: watch::Sender<bool>,
     guests: Mutex<BTreeMap<DiskName, u32>>,
+    /// Orders each new guest's writes after those of the dead guests before it.
+    pub connections: Connections,
     /// The disks that the last orders attach to this host.
     pub attached: Mutex<HashMap<DiskId, News>>,
     /// Their sockets, or why there is none.
@@ -45,6 +48,7 @@ impl Host {
             disks: Mutex::default(),
             has_orders: watch::Sender::new(false),
             guests: Mutex::default(),
+            connections: Connections::default(),
             attached: Mutex::default(),
             sockets: Mutex::default(),
             forwarded_bytes: 0.into(),

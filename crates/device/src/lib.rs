@@ -29,6 +29,9 @@ pub trait BlockDevice: Send + Sync + 'static {
     /// The guest has gone without waiting for its answers. Requests that have not touched the disk
     /// should end now, or they could land over what it writes when it is back.
     fn hang_up(&self) {}
+
+    /// Replies have been given to the guest's TCP socket. If the guest is dead, a reset will follow.
+    fn replies_sent(&self) {}
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,5 +1,7 @@
 //! Which export a name means, and who may open it.
 
+use std::io;
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +14,7 @@ use tokio::time::timeout;
 use super::follow::{Follower, unnumbered_attachment};
 use super::names::{ExportName, FOLLOW};
 use super::own::OwnCopy;
+use super::predecessors::Ordered;
 use crate::access::{has_part, may_open, no_part};
 use crate::context::Briefing;
 use crate::disk::Disk;
@@ -40,7 +43,7 @@ enum Kind {
 }
 
 impl tidewater_nbd::Exports for Exports {
-    type Device = Export;
+    type Device = Ordered<Export>;
 
     fn list(&self, peer: &Peer) -> Vec<String> {
         let is_served = |disk: &Disk, record: &Record| {
@@ -58,7 +61,7 @@ impl tidewater_nbd::Exports for Exports {
             .collect()
     }
 
-    async fn open(&self, export: &str, peer: &Peer) -> Result<Export, Refusal> {
+    async fn open(&self, export: &str, peer: &Peer) -> Result<Self::Device, Refusal> {
         let ExportName { disk: name, follows, continuity, attachment } = export.parse()?;
         if !may_open(peer.identity(), &name) {
             return Err(Refusal::Forbidden(format!(
@@ -73,7 +76,16 @@ impl tidewater_nbd::Exports for Exports {
             };
             timeout(PATIENCE, self.open_own(&name)).await.map_err(|_| starting())??
         };
-        Ok(Export { kind, _attachment: self.0.attach(&name) })
+        let requester = match &kind {
+            Kind::Follow(follower) => follower.requester(),
+            Kind::Own(_) | Kind::Frozen(_) => Requester::Plain,
+        };
+        let export = Export { kind, _attachment: self.0.attach(&name) };
+        Ok(self.0.connections.add(&name, requester, export))
+    }
+
+    fn connected(&self, device: &Self::Device, socket: BorrowedFd<'_>) -> io::Result<()> {
+        if device.is_read_only() { Ok(()) } else { device.watch_duplicate(socket) }
     }
 }
 

@@ -114,6 +114,10 @@ impl Follower {
         }
     }
 
+    pub(super) fn requester(&self) -> Requester {
+        self.session.requester
+    }
+
     /// For a guest that showed a certificate. With that, this host needs no part in the disk.
     pub(super) fn vouching(self, voucher: Voucher) -> Self {
         Self { voucher: Some(voucher), ..self }

@@ -2,6 +2,7 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
@@ -19,6 +20,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use super::follow::{Follower, unnumbered_attachment};
+use super::predecessors::Ordered;
 use super::unix::listen_unix;
 use crate::context::{Briefing, News};
 use crate::host::Host;
@@ -126,7 +128,11 @@ fn attend(socket: UnixStream, disk: Arc<Followed>) -> impl Future<Output = io::R
     let attachment = disk.host.attach(&name);
     let spawned = thread::Builder::new().name(format!("vhost {name}")).spawn(move || {
         let _attachment = attachment;
-        drop(finish.send(span.in_scope(|| tidewater_vhost::serve(socket, &*disk))));
+        let served = socket.try_clone().and_then(|duplicate| {
+            let hypervisor = Hypervisor { disk, socket: Arc::new(duplicate.into()) };
+            span.in_scope(|| tidewater_vhost::serve(socket, &hypervisor))
+        });
+        drop(finish.send(served));
     });
     async move {
         spawned?;
@@ -153,15 +159,21 @@ impl Followed {
     }
 }
 
-impl tidewater_vhost::Disk for Followed {
-    type Device = Follower;
+/// The disk as one hypervisor's connection uses it.
+struct Hypervisor {
+    disk: Arc<Followed>,
+    socket: Arc<OwnedFd>,
+}
+
+impl tidewater_vhost::Disk for Hypervisor {
+    type Device = Ordered<Follower>;
 
     fn name(&self) -> String {
-        self.record().name.to_string()
+        self.disk.record().name.to_string()
     }
 
     fn size_bytes(&self) -> u64 {
-        self.record().size_bytes
+        self.disk.record().size_bytes
     }
 
     /// The stamp holds the guest's continuity, and above the disk's 32 bits its attachment's number.
@@ -169,22 +181,26 @@ impl tidewater_vhost::Disk for Followed {
     /// its hypervisor reconnects, even if the disk has been attached to this host again.
     async fn current_stamp(&self) -> Stamp {
         let Continuity { since, disk } =
-            Follower::await_continuity(&self.host, self.briefing()).await;
-        let attachments = self.record().attachments();
-        let attachment = attachments.on(self.host.context.name());
+            Follower::await_continuity(&self.disk.host, self.disk.briefing()).await;
+        let attachments = self.disk.record().attachments();
+        let attachment = attachments.on(self.disk.host.context.name());
         let number = attachment.map_or(AttachmentNumber::NONE, |attachment| attachment.number);
         [since.0, u64::from(number.0) << 32 | disk]
     }
 
-    fn open(&self, [since, number_and_disk]: Stamp) -> Follower {
+    fn open(&self, [since, number_and_disk]: Stamp) -> Self::Device {
         let disk = number_and_disk & u64::from(u32::MAX);
         let continuity = Continuity { since: Epoch(since), disk };
         let mut number = AttachmentNumber((number_and_disk >> 32) as u32);
         if number == AttachmentNumber::NONE {
-            number =
-                unnumbered_attachment(&self.record(), self.host.context.name()).unwrap_or(number);
+            number = unnumbered_attachment(&self.disk.record(), self.disk.host.context.name())
+                .unwrap_or(number);
         }
-        Follower::new(&self.host, self.briefing(), Requester::Attached(number))
-            .relying_on(continuity)
+        let requester = Requester::Attached(number);
+        let follower =
+            Follower::new(&self.disk.host, self.disk.briefing(), requester).relying_on(continuity);
+        let device = self.disk.host.connections.add(&self.disk.record().name, requester, follower);
+        device.watch(Arc::clone(&self.socket));
+        device
     }
 }

@@ -16,7 +16,8 @@ use crate::host::Host;
 const GREETINGS_MAX: usize = 512;
 
 pub(crate) async fn serve(listener: Listener, host: Arc<Host>) {
-    let (doorman, sessions) = (Doorman { host }, Arc::new(Sessions::default()));
+    let sessions = Arc::new(Sessions::new(Arc::clone(&host)));
+    let doorman = Doorman { host };
     let lobby = Lobby::new(GREETINGS_MAX, PATIENCE);
     loop {
         let (connection, sessions) = (listener.accept().await, Arc::clone(&sessions));

@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -17,14 +18,18 @@ use crate::copy::{Copy, Tenure};
 use crate::forwarding::{PacedReads, Pacer};
 use crate::greeting::{Answer, Session, answer};
 use crate::guests::OwnCopy;
+use crate::host::Host;
 use crate::route::overhead;
 
 const SESSIONS_MAX: usize = 2048;
 /// For each host and copy, so that no peer takes the places of the others.
 const SESSIONS_PER_PEER_MAX: usize = 2 * tidewater_nbd::CONNECTIONS_PER_EXPORT_MAX;
 
-#[derive(Default)]
-pub(super) struct Sessions(Mutex<HashMap<Key, Attempt>>);
+/// The sessions that other hosts have open to this one.
+pub(super) struct Sessions {
+    host: Arc<Host>,
+    attempts: Mutex<HashMap<Key, Attempt>>,
+}
 
 type Key = (CopyId, Session);
 
@@ -43,6 +48,10 @@ fn is_alike(one: &Key, other: &Key) -> bool {
 }
 
 impl Sessions {
+    pub(super) fn new(host: Arc<Host>) -> Self {
+        Self { host, attempts: Mutex::default() }
+    }
+
     pub(super) async fn forward(
         &self,
         mut connection: Connection,
@@ -75,8 +84,11 @@ impl Sessions {
             }
         };
         let size_bytes = copy.volume.size_bytes();
+        let disk = copy.volume.identity().name.clone();
         let device = PacedReads::new(OwnCopy::new(copy, requester), pacer);
+        let device = self.host.connections.add(&disk, requester, device);
         let served = on_own_thread("forwarded", connection, async move |mut connection| {
+            device.watch_duplicate(connection.as_fd())?;
             answer(&mut connection, &Answer::Forward { unbroken_since, size_bytes }).await?;
             let stop = async { stop.run_until_cancelled(revoked).await.unwrap_or_default() };
             tidewater_nbd::transmit(connection, &device, stop).await
@@ -91,7 +103,7 @@ impl Sessions {
     async fn end_other_incarnations(&self, key: &Key) {
         let is_other =
             |other: &Key| is_alike(key, other) && other.1.incarnation != key.1.incarnation;
-        let others: Vec<_> = (self.0.lock().iter())
+        let others: Vec<_> = (self.attempts.lock().iter())
             .filter(|(other, _)| is_other(other))
             .map(|(other, attempt)| (other.clone(), attempt.clone()))
             .collect();
@@ -103,14 +115,14 @@ impl Sessions {
     }
 
     fn forget(&self, key: &Key, number: u64) {
-        let mut sessions = self.0.lock();
+        let mut sessions = self.attempts.lock();
         if sessions.get(key).is_some_and(|newest| newest.number == number) {
             sessions.remove(key);
         }
     }
 
     fn supersede(&self, key: &Key, number: u64) -> Option<Attempt> {
-        let mut sessions = self.0.lock();
+        let mut sessions = self.attempts.lock();
         let turn = match sessions.get(key) {
             Some(newest) if newest.number >= number => return None,
             Some(older) => {

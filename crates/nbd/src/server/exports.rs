@@ -1,6 +1,8 @@
 //! What a server offers, to whom, and how many times over.
 
 use std::collections::HashMap;
+use std::io;
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -27,6 +29,12 @@ pub trait Exports: Send + Sync + 'static {
         name: &str,
         peer: &Peer,
     ) -> impl Future<Output = Result<Self::Device, Refusal>> + Send;
+
+    /// Called when a handshake has ended, with the socket over which `device` will be served. An
+    /// error ends the connection.
+    fn connected(&self, _device: &Self::Device, _socket: BorrowedFd<'_>) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// What is known about a client.
@@ -96,6 +104,10 @@ impl<E: Exports> Catalogue<E> {
 
     pub(super) fn list(&self, peer: &Peer) -> Vec<String> {
         self.exports.list(peer)
+    }
+
+    pub(super) fn connected(&self, device: &E::Device, socket: BorrowedFd<'_>) -> io::Result<()> {
+        self.exports.connected(device, socket)
     }
 
     pub(super) async fn open(&self, name: &str, peer: &Peer) -> Result<Opened<E::Device>, Refusal> {

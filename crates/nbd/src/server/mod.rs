@@ -9,6 +9,7 @@ mod reply;
 mod transmission;
 
 use std::io;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -80,7 +81,10 @@ async fn agree<E: Exports>(
         };
         match handshake::haggle(&mut connection, client_flags, tls, &peer, &catalogue).await? {
             Outcome::StartTls => connection = security.accept(connection).await?,
-            Outcome::Agreed(agreement) => return Ok(Some((connection, agreement))),
+            Outcome::Agreed(agreement) => {
+                catalogue.connected(&agreement.export.device, connection.as_fd())?;
+                return Ok(Some((connection, agreement)));
+            }
             Outcome::Aborted => return Ok(None),
         }
     }

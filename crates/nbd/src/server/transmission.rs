@@ -103,6 +103,9 @@ where
             }
             let unsent = self.outbox.len();
             let all_sent = self.send(context);
+            if self.outbox.len() < unsent {
+                self.device.replies_sent();
+            }
             self.intake.settle(self.load());
 
             let over = stopped || self.stream.is_err() || (self.client_finished && all_sent);

@@ -24,6 +24,7 @@ mod bad_input;
 mod clients;
 mod clocks;
 mod command_line;
+mod dead_guests;
 mod disks;
 mod evacuation;
 mod forwarding;
