@@ -72,6 +72,9 @@ a script that connects or disconnects and then deletes.
 Hosts that are down are left out. Their last report may count a guest that left long ago, and the usual reason to delete such a disk
 is that its host is lost. An attached disk is refused whatever its hosts' state.
 
+That first let a disk be deleted under the guest of a host that was only paused or cut off. The owner now reports which hosts have
+forwarded sessions open, and a session from a host that is down counts as a guest. The sessions of an agent that was killed close at once.
+
 ## QEMU's reconnect option
 
 QEMU 7.2 knows only `reconnect`, and QEMU 11 only `reconnect-ms`. No single line suits both, and the machine that runs `disk attach`

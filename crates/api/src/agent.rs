@@ -57,6 +57,9 @@ pub struct Report {
     pub free_bytes: u64,
     /// Guest connections to this host, by disk.
     pub guests: BTreeMap<DiskName, u32>,
+    /// For each disk that this host owns, the other hosts that are forwarding a guest's requests.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub forwarders: BTreeMap<DiskName, Vec<HostName>>,
     /// The vhost-user-blk socket of each attached disk, or why there is none.
     #[serde(default)]
     pub sockets: BTreeMap<DiskName, Result<PathBuf, String>>,

@@ -7,6 +7,7 @@
 //!
 //! NBD connections, vhost-user connections and the sessions that other hosts forward all take part.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -16,7 +17,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tidewater_device::{BlockDevice, Error, Reply, Request};
-use tidewater_ownership::{DiskName, Requester};
+use tidewater_ownership::{DiskName, HostName, Requester};
 use tokio::sync::OnceCell;
 use tokio_util::sync::CancellationToken;
 
@@ -37,6 +38,8 @@ pub(crate) struct Connections(Mutex<Vec<Weak<Connection>>>);
 struct Connection {
     disk: DiskName,
     requester: Requester,
+    /// The host that the guest is on, if this is a forwarded session.
+    forwarder: OnceLock<HostName>,
     socket: OnceLock<Arc<OwnedFd>>,
     /// Rises whenever replies have been sent.
     sends: AtomicU64,
@@ -61,6 +64,7 @@ impl Connections {
         let connection = Arc::new(Connection {
             disk: disk.clone(),
             requester,
+            forwarder: OnceLock::new(),
             socket: OnceLock::new(),
             sends: AtomicU64::new(0),
             is_waiting: AtomicBool::new(false),
@@ -80,9 +84,26 @@ impl Connections {
             hung_up: CancellationToken::new(),
         }
     }
+
+    /// For each disk, the host at the other end of each forwarded session.
+    pub(crate) fn forwarders(&self) -> BTreeMap<DiskName, Vec<HostName>> {
+        let mut forwarders = BTreeMap::<_, Vec<_>>::new();
+        for connection in self.0.lock().iter().filter_map(Weak::upgrade) {
+            if let Some(host) = connection.forwarder.get() {
+                forwarders.entry(connection.disk.clone()).or_default().push(host.clone());
+            }
+        }
+        forwarders
+    }
 }
 
 impl<D> Ordered<D> {
+    /// Notes that the connection is a session that `host` forwards for its guest.
+    pub(crate) fn forwarded_by(self, host: &HostName) -> Self {
+        self.connection.forwarder.get_or_init(|| host.clone());
+        self
+    }
+
     /// Names the socket that shows whether this connection's client is alive.
     pub(crate) fn watch(&self, socket: Arc<OwnedFd>) {
         self.connection.socket.get_or_init(|| socket);

@@ -86,7 +86,8 @@ impl Sessions {
         let size_bytes = copy.volume.size_bytes();
         let disk = copy.volume.identity().name.clone();
         let device = PacedReads::new(OwnCopy::new(copy, requester), pacer);
-        let device = self.host.connections.add(&disk, requester, device);
+        let device =
+            self.host.connections.add(&disk, requester, device).forwarded_by(&key.1.through);
         let served = on_own_thread("forwarded", connection, async move |mut connection| {
             device.watch_duplicate(connection.as_fd())?;
             answer(&mut connection, &Answer::Forward { unbroken_since, size_bytes }).await?;

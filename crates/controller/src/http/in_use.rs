@@ -1,8 +1,8 @@
 //! Finds out whether a disk is in use, before it is deleted.
 //!
-//! A guest may be connected through any host, and only that host knows. A report from before the
-//! request could miss a guest that has just connected, or count one that has just left. So the
-//! answer rests on reports that were measured after the request arrived.
+//! A guest may be connected through any host, and only that host is sure to know. A report from
+//! before the request could miss a guest that has just connected, or count one that has just left.
+//! So the answer rests on reports that were measured after the request arrived.
 
 use std::time::Duration;
 
@@ -37,7 +37,7 @@ pub(super) async fn await_guest_counts(controller: &Controller, disk: &DiskName)
     Ok(())
 }
 
-/// Refuses a disk that is attached, or that a guest is connected to through a host that is up.
+/// Refuses a disk that is attached, or that a guest is known to be connected to.
 pub(super) fn expect_unused(cluster: &Cluster, record: &Record) -> Answer<()> {
     expect_detached(record)?;
     let disk = &record.name;
@@ -60,9 +60,15 @@ fn expect_detached(record: &Record) -> Answer<()> {
     })
 }
 
+/// A host on which a guest is using the disk. For a host that is silent, the owner answers: a host
+/// that is only paused or cut off keeps its forwarded sessions open, and an agent that died does not.
 fn guest_host<'a>(cluster: &'a Cluster, disk: &DiskName) -> Option<&'a HostName> {
-    hosts_up(cluster).find(|host| {
-        cluster.presence(host).is_some_and(|presence| presence.guests.contains_key(disk))
+    hosts_up(cluster).find_map(|host| {
+        let presence = cluster.presence(host)?;
+        if presence.guests.contains_key(disk) {
+            return Some(host);
+        }
+        presence.forwarders.get(disk)?.iter().find(|forwarder| !cluster.is_up(forwarder))
     })
 }
 

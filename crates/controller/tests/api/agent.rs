@@ -287,6 +287,7 @@ impl State {
             free_bytes: 1 << 40,
             guests: BTreeMap::new(),
             forwarded_bytes_per_second: 0,
+            forwarders: Default::default(),
             forwarding_demand: Default::default(),
             copies: self.copies.values().cloned().collect(),
             moves: owned()

@@ -229,6 +229,19 @@ fn a_disk_in_use_is_deleted_only_by_force() -> Result<()> {
 }
 
 #[test]
+fn a_guest_on_a_silent_host_keeps_its_disk_from_being_deleted_until_that_host_dies() -> Result<()> {
+    story(|cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        let guest = Connection::open(&cluster.node("cedar").follow_uri("db"))?;
+        guest.write(0, &OLD)?;
+        cluster.node("cedar").pause()?;
+        ensure!(cluster.refusal("disk delete db")?.contains("a guest on cedar"));
+        cluster.node("cedar").kill();
+        cluster.operate("disk delete db").map(drop)
+    })
+}
+
+#[test]
 fn the_printed_uris_work_under_tls() -> Result<()> {
     play(three_hosts()?.tls(true), |cluster| {
         let disk = cluster.cli().disk_create("db", GIB, "ash")?;

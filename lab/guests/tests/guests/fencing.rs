@@ -50,7 +50,8 @@ fn a_dead_vhost_guests_write_does_not_land_over_a_successor_that_uses_nbd() -> R
         guest.run(&format!("({WRITE} &) && sleep 1"))?;
         drop(guest);
 
-        let attachment = cluster.cli().run(&["disk", "attach", DISK, "--host", "birch"])?;
+        let attachment: serde_json::Value =
+            cluster.cli().json(&["disk", "attach", DISK, "--host", "birch"])?;
         let uri = attachment["nbd_uri"].as_str().context("no nbd_uri")?;
         let successor = |verb: &str| {
             let request = format!("{verb} -P 2 {} 4k", 200_000 * 4096);

@@ -38,6 +38,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         attachments: Default::default(),
         sockets: Default::default(),
         forwarded_bytes_per_second: u64::MAX,
+        forwarders: Default::default(),
         forwarding_demand: Default::default(),
         copies,
         tallies: Default::default(),
