@@ -39,9 +39,11 @@ the threads that serve them.
 | **The successor polls the older sockets before its first write** | Chosen. It costs a descriptor for each connection, and later writes only test a flag. |
 
 TCP delivers a close only after the data ahead of it, so an older connection with unread bytes may be dead without showing it. The
-successor waits until those bytes have been read, or until that client has been sent a reply and 20 ms have passed without a reset. The
-stall itself may last for any time. A client whose send buffer is full is alive, and is not waited for, or a reader that has been paused
-could freeze a writer. Forwarded sessions do not need the 20 ms, because a forwarding host always closes with a reset.
+successor waits until that client has been sent a reply and 50 ms have passed without a reset, or until its socket has stayed empty for
+as long. The stall itself may last for any time. My first rule ended the wait as soon as the socket was empty, and a test failed in its
+second run: the server had drained the socket, and the dead client's kernel was about to refill it. A forwarded session is cleared as soon
+as it is empty, because a forwarding host always closes with a reset. A client whose send buffer is full is alive, and is not waited for,
+or a reader that has been paused could freeze a writer. A live client that is busy can delay another connection's first write by 50 ms.
 
 A dead hypervisor's requests are still left to finish. If they were cancelled, one that had been forwarded could overtake the successor's.
 
@@ -49,6 +51,7 @@ A dead hypervisor's requests are still left to finish. If they were cancelled, o
 
 A successor with another attachment is safe in all of these cases, because of [the fence](fencing.md).
 
-- The server cannot know of a death that the network has not told it of: the client's machine has vanished, or its reset is late.
+- The server cannot know of a death that the network has not told it of: the client's machine has vanished, its reset is late, or its
+  unsent requests are still arriving and the socket happens to be empty at the successor's first look.
 - A successor that connected before the dead guest did, or that had already written, does not wait.
 - With plain exports, a successor on another host waits only for what has reached the owner.

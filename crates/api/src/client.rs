@@ -143,12 +143,12 @@ impl Client {
         self.bare(Method::DELETE, &format!("/v1/disks/{disk}")).await
     }
 
-    /// Copies that differ are an answer, not an error.
     /// Has an owner that waits for another host serve without it.
     pub async fn force_start_disk(&self, disk: &DiskName) -> Answer<Disk> {
         self.bare(Method::POST, &format!("/v1/disks/{disk}/force-start")).await
     }
 
+    /// Copies that differ are an answer, not an error.
     pub async fn verify_disk(&self, disk: &DiskName) -> Answer<Verification> {
         self.bare(Method::POST, &format!("/v1/disks/{disk}/verify")).await
     }

@@ -22,9 +22,9 @@ use tokio::sync::OnceCell;
 use tokio_util::sync::CancellationToken;
 
 /// TCP delivers a close only after the data ahead of it, so a dead client with unsent requests
-/// looks alive until it answers a reply with a reset. This is how long that reset may take. It is
-/// ten round trips between two data centres of one region.
-const RESET_TIMEOUT: Duration = Duration::from_millis(20);
+/// looks alive until it answers a reply with a reset. This is how long that reset, or more of its
+/// data, may take to arrive. It allows many round trips between two data centres of one region.
+const RESET_TIMEOUT: Duration = Duration::from_millis(50);
 /// How often a waiting write looks at the older connections. It is the timer's resolution, because
 /// the wait can be part of a handoff's pause.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -177,6 +177,7 @@ impl Connection {
             has_hung_up: events.intersects(PollFlags::RDHUP | PollFlags::HUP | PollFlags::ERR),
             has_unread_bytes: events.contains(PollFlags::IN),
             is_refusing_replies: !events.intersects(PollFlags::OUT | PollFlags::HUP),
+            is_forwarded: self.forwarder.get().is_some(),
             is_waiting: self.is_waiting.load(Ordering::Relaxed),
             sends,
         })
@@ -190,6 +191,8 @@ struct Observation {
     has_unread_bytes: bool,
     /// The socket's send buffer is full. A dead client would have reset the connection instead.
     is_refusing_replies: bool,
+    /// A forwarding host closes with a reset, which does not wait behind unsent data.
+    is_forwarded: bool,
     is_waiting: bool,
     sends: u64,
 }
@@ -198,6 +201,8 @@ struct Observation {
 #[derive(Debug, Default)]
 struct Suspicion {
     sends_at_first: Option<u64>,
+    /// When the socket was last seen to hold unread bytes.
+    unread_at: Option<Instant>,
     /// When the client was first seen to have been sent a further reply.
     replied_at: Option<Instant>,
 }
@@ -211,9 +216,18 @@ impl Suspicion {
         if observed.has_hung_up {
             return true;
         }
-        // A close can hide only behind unread bytes. If waiting connections were suspected, the
-        // waits of a client that opens many busy connections at once would add up.
-        if !observed.has_unread_bytes || observed.is_waiting {
+        // If waiting connections were suspected, the waits of a client that opens many busy
+        // connections at once would add up.
+        if observed.is_waiting {
+            return false;
+        }
+        if observed.has_unread_bytes {
+            self.unread_at = Some(now);
+        }
+        // A socket that has just been emptied may be about to receive a dead client's unsent data.
+        let may_refill = !observed.is_forwarded
+            && self.unread_at.is_some_and(|unread_at| now < unread_at + RESET_TIMEOUT);
+        if !(observed.has_unread_bytes || may_refill) {
             return false;
         }
         if *self.sends_at_first.get_or_insert(observed.sends) == observed.sends {
@@ -240,6 +254,16 @@ mod tests {
         assert!(!suspicion.persists(answered, much_later + RESET_TIMEOUT));
         let reset = Observation { has_hung_up: true, ..answered };
         assert!(suspicion.persists(reset, much_later + RESET_TIMEOUT));
+    }
+
+    #[test]
+    fn a_socket_that_is_empty_for_a_moment_does_not_clear_its_client() {
+        let start = Instant::now();
+        let empty = Observation::default();
+        let mut suspicion = Suspicion::default();
+        assert!(suspicion.persists(Observation { has_unread_bytes: true, ..empty }, start));
+        assert!(suspicion.persists(empty, start + RESET_TIMEOUT / 2));
+        assert!(!suspicion.persists(empty, start + RESET_TIMEOUT));
     }
 
     #[test]
