@@ -39,6 +39,8 @@ One disk in three has rivals. The others still test plain exports, which an atta
   limit, and the checker treats a refusal during a restore as an unknown outcome.
 - **A repeated `disk detach` could be refused after its first try had succeeded,** because it looked for guests before it looked for the
   stored verdict. We found this by reading, while tracing the previous case.
+- **`disk attach --migrating` could exit 0 while plain exports still wrote.** It never waited for the owner, even if the owner had not
+  heard of the first attachment either. We found this by reading too. It now waits until the owner has confirmed which guest writes.
 
 With `lab/mutants/no-guest-fence.patch`, an ordinary run recorded its first breach 0.7 s after it began.
 

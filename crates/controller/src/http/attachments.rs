@@ -62,8 +62,14 @@ fn ready_attachment(cluster: &Cluster, disk: &DiskName, host: &HostName) -> Answ
                  --vhost-dir, and run this command again"
             ))
         })?;
-    // A newcomer has fenced nobody yet, so it need not wait for the owner.
-    if attachments.writer() == Some(number) && !is_enforced(cluster, record) {
+    // A newcomer has fenced nobody yet, so the owner need only know which guest writes until then.
+    let is_confirmed = if attachments.writer() == Some(number) {
+        is_enforced(cluster, record)
+    } else {
+        let owner = cluster.copy_report(&record.owner);
+        owner.is_some_and(|copy| copy.attachments.writer() == attachments.writer())
+    };
+    if !is_confirmed {
         let owner = &record.owner.host;
         return Err(Failure::unavailable(format!(
             "{disk} is attached to {host}, but its owner {owner} has not confirmed that, so another \

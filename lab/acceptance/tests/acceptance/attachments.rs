@@ -271,3 +271,22 @@ fn an_attachment_whose_socket_cannot_be_made_is_not_reported_as_refused() -> Res
         Connection::open(&uri)?.write(0, &NEW)
     })
 }
+
+#[test]
+fn a_migration_is_not_confirmed_while_the_owner_still_lets_plain_exports_write() -> Result<()> {
+    story(|cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        cluster.node("ash").pause()?;
+        let exit_code = |line| cluster.cli().run(&words(line)).err().and_then(|error| error.code);
+        thread::scope(|scope| {
+            let first = scope.spawn(|| exit_code("disk attach db --host birch"));
+            wait_for("the first attachment to be recorded", PATIENCE, || {
+                ensure!(cluster.operate("disk show db")?["attached"] == json!(["birch"]));
+                Ok(())
+            })?;
+            assert_eq!(exit_code("disk attach db --host cedar --migrating"), Some(3));
+            assert_eq!(first.join().expect("the command does not panic"), Some(3));
+            Ok(())
+        })
+    })
+}
