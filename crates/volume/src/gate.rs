@@ -116,12 +116,16 @@ impl Gate {
         requester: Requester,
         is_write: bool,
     ) -> Result<Pass<'_>, Error> {
-        self.until(|state| match state.setting {
-            Setting::Closed => None,
-            Setting::Refusing => Some(Err(Error::NotOwner)),
-            Setting::Open => self.admit(state, requester, is_write),
-        })
-        .await
+        self.until(|state| self.admit(state, requester, is_write)).await
+    }
+
+    /// Like [`Gate::enter`], but returns `None` instead of waiting.
+    pub(crate) fn enter_now(
+        &self,
+        requester: Requester,
+        is_write: bool,
+    ) -> Option<Result<Pass<'_>, Error>> {
+        self.admit(&mut self.state.lock(), requester, is_write)
     }
 
     fn admit(
@@ -130,6 +134,11 @@ impl Gate {
         requester: Requester,
         is_write: bool,
     ) -> Option<Result<Pass<'_>, Error>> {
+        match state.setting {
+            Setting::Closed => return None,
+            Setting::Refusing => return Some(Err(Error::NotOwner)),
+            Setting::Open => {}
+        }
         match state.fence.admit(requester, is_write) {
             Admission::Admit => {
                 state.inside += 1;

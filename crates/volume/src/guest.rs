@@ -8,10 +8,12 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use tidewater_device::{Error, Extent, Reply, Request};
 use tidewater_ownership::Requester;
+use tokio::sync::MutexGuard;
 
 use crate::buffer::Buffer;
 use crate::edit::{Edit, in_memory, pieces, within};
 use crate::extents::extents;
+use crate::gate::Pass;
 use crate::storage::{File, is_out_of_space};
 use crate::tracking::{PIECE_BYTES_MAX, Staged};
 use crate::volume::Volume;
@@ -35,21 +37,9 @@ impl Volume {
         request: Request,
         hung_up: impl Future<Output = ()>,
     ) -> Result<Reply, Error> {
-        let admitted = async {
-            let mut admission = None;
-            if request.is_write() {
-                let bytes = match &request {
-                    Request::Write { data, .. } => data.len() as u64,
-                    _ => 0,
-                };
-                // Outside the gate, so that a handoff never waits for a guest that is held back.
-                admission = self.brake.admit(bytes, || self.hurry()).await;
-            }
-            self.gate().enter(requester, request.is_write()).await.map(|pass| (pass, admission))
-        };
         let (pass, admission) = tokio::select! {
             biased;
-            admitted = admitted => admitted?,
+            admitted = self.admit(requester, &request) => admitted?,
             () = hung_up => return Err(Error::Severed("the guest has gone".into())),
         };
         self.requests.fetch_add(1, Ordering::Relaxed);
@@ -91,6 +81,31 @@ impl Volume {
         // been engaged while the flush ran.
         self.wait_for_standby_to_sync(|_| flushed_sequence).await?;
         Ok(reply)
+    }
+
+    /// Takes a request past the brake and through the gate. A large write also gets its place at
+    /// the brake, which holds every other write back until it is dropped.
+    async fn admit(
+        &self,
+        requester: Requester,
+        request: &Request,
+    ) -> Result<(Pass<'_>, Option<MutexGuard<'_, ()>>), Error> {
+        let bytes = match request {
+            Request::Write { data, .. } => data.len() as u64,
+            _ => 0,
+        };
+        // The brake is outside the gate, so that a handoff never waits for a guest that is held back.
+        while request.is_write()
+            && let Some(place) = self.brake.admit(bytes, || self.hurry()).await
+        {
+            if let Some(entered) = self.gate().enter_now(requester, true) {
+                return Ok((entered?, Some(place)));
+            }
+            // A newcomer may have to wait for the registry, and the writer must go on meanwhile.
+            drop(place);
+            drop(self.gate().enter(requester, true).await?);
+        }
+        Ok((self.gate().enter(requester, request.is_write()).await?, None))
     }
 
     /// Returns once the sync standby, if guests wait for one, has every write made so far.
