@@ -144,6 +144,19 @@ fn the_guest_of_a_frozen_owner_gets_errors_after_a_failover() -> Result<()> {
 }
 
 #[test]
+fn a_promotion_alone_fences_no_guest() -> Result<()> {
+    story(|cluster| {
+        let (uri, guest) = first_guest(cluster, "cedar")?;
+        cluster.operate("standby add db --to birch --sync")?;
+        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster.node("ash").kill();
+        cluster.cli().standby_promote("db")?;
+        guest.write(0, &NEW)?;
+        Connection::open(&uri)?.write(0, &NEW)
+    })
+}
+
+#[test]
 fn a_fence_by_a_first_write_survives_the_death_of_the_owner() -> Result<()> {
     story(|cluster| {
         let (_, old) = first_guest(cluster, "cedar")?;
