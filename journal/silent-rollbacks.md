@@ -2,7 +2,7 @@
 
 Date: 2027-01-04. Status: in force.
 
-A review of [restores](restores.md) and [rollback](rollback.md) found four ways to lose flushed writes with no alert. Each was first
+A review of [restores](restores.md) and [rollback](rollback.md) found several ways to lose flushed writes with no alert. Each was first
 reproduced by a test in `restored_owners.rs` or `rollbacks.rs`.
 
 ## The store is copied back in place
@@ -43,6 +43,16 @@ When a copy with a higher epoch reported, the recorded owner was kept only if it
 
 A former owner that never heard of a successor is kept unless the present owner lists it, with its last epoch. The lists are empty in
 copies that an older version made, and the record's word is then used.
+
+## A winner that the rolled-back registry has written off
+
+After `disk force-start`, the natural next step is `standby remove`, since that standby is dead. If it had in fact taken the disk over,
+its agent obeyed the discard on its return and deleted the newest copy. An agent now spares a copy that has won an epoch which the
+record does not account for, and its report makes the controller keep it. The agent must check for itself, because its orders can
+arrive before its report has been judged.
+
+A move's destination that returned with a higher epoch was not believed, as the forced owner was serving. That is right, since a host
+could make the claim up. But the copy stayed listed, so each of its reports began another generation. It is now kept.
 
 ## A sync standby is put back
 

@@ -76,10 +76,21 @@ impl Disk {
         self.copies.subscribe().wait_for(is_settled).await.ok()?.get(&id).cloned()
     }
 
-    /// The parts that `record` gives this host.
+    /// The parts that `record` gives this host. A copy that has owned the disk without the record's
+    /// knowledge counts as retired even if it is discarded, so it is neither deleted nor a seed.
     pub(crate) fn roles(&self, record: &Record) -> Vec<(CopyId, Role)> {
         let here = record.copies().filter(|(holder, _)| holder.host == *self.context.name());
-        here.map(|(holder, role)| (holder.copy, role)).collect()
+        let generation = self.news.briefing().map_or(0, |briefing| briefing.generation);
+        let is_spared = |id| {
+            self.copy(id).is_some_and(|copy| {
+                record.discards_unknown_winner(id, copy.volume.memory().won, generation)
+            })
+        };
+        here.map(|(holder, role)| match role {
+            Role::Discarded if is_spared(holder.copy) => (holder.copy, Role::Retired),
+            _ => (holder.copy, role),
+        })
+        .collect()
     }
 
     pub(crate) fn is_idle(&self) -> bool {

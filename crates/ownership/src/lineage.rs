@@ -76,6 +76,20 @@ impl Record {
         self.rivals.clear();
     }
 
+    /// Whether the record discards `copy` without knowing that it has won the epoch `won`. The
+    /// registry has then been rolled back, and the copy may hold writes that no other has.
+    pub fn discards_unknown_winner(&self, copy: CopyId, won: Epoch, generation: u64) -> bool {
+        let is_unaware = self.retired.iter().any(|retired| {
+            retired.holder.copy == copy
+                && retired.discard
+                && retired.kept.is_none()
+                && retired.owned < Some(won)
+        });
+        is_unaware
+            && self.owner.copy != copy
+            && (won > self.epoch || self.has_diverged(copy, won, generation))
+    }
+
     /// Whether `copy` has won the epoch `won` as a rival of the owner, and is neither a predecessor
     /// of the owner nor its successor. `generation` is the registry's present one.
     pub fn has_diverged(&self, copy: CopyId, won: Epoch, generation: u64) -> bool {

@@ -73,7 +73,10 @@ pub(super) fn adopt(cluster: &Cluster) -> Vec<Edit> {
             match cluster.credit(host, copy) {
                 Credit::Believed => mends.push(mend),
                 Credit::Unfounded => {
-                    tracing::warn!(%host, disk = %copy.name, "its owner does not bear a report out")
+                    tracing::warn!(%host, disk = %copy.name, "its owner does not bear a report out");
+                    if is_named {
+                        mends.extend(keep_unfounded_winner(cluster, host, copy));
+                    }
                 }
                 Credit::Pending | Credit::Disputed => is_pending = true,
             }
@@ -167,16 +170,28 @@ pub(crate) fn overrule_wait(cluster: &Cluster, record: &Versioned<Record>) -> Ed
 fn keep_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Edit> {
     let record = cluster.catalog.disks.get(&copy.disk)?;
     let won = copy.memory.won;
-    let is_rival = record.has_diverged(copy.copy, won, cluster.catalog.mark().generation)
+    let generation = cluster.catalog.mark().generation;
+    let is_spared = record.discards_unknown_winner(copy.copy, won, generation);
+    let is_rival = is_spared
+        || record.has_diverged(copy.copy, won, generation)
         || (Cluster::serves_alone(copy) && record.owner.copy != copy.copy && won <= record.epoch)
         || cluster.is_stranded_owner(record, copy);
     let reason = copy.kept.or(is_rival.then_some(KeepReason::Diverged))?;
     let is_discarded = copy.kept.is_some() && record.role(copy.copy) == Some(Role::Discarded);
-    if is_discarded || record.keep_reason(copy.copy).is_some() {
+    if (is_discarded && !is_spared) || record.keep_reason(copy.copy).is_some() {
         return None;
     }
     let holder = Holder { host: host.clone(), copy: copy.copy };
     change(cluster, record, keep(&holder, won.max(copy.durable.epoch), reason))
+}
+
+/// Keeps a listed copy whose claim to a later epoch is not believed. If the claim is true, the copy
+/// holds writes that the owner lacks. Left as it is, it would also tell of a restore again and again.
+fn keep_unfounded_winner(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Edit> {
+    let won = copy.memory.won;
+    let record = cluster.catalog.disks.get(&copy.disk).filter(|record| won > record.epoch)?;
+    let holder = Holder { host: host.clone(), copy: copy.copy };
+    change(cluster, record, keep(&holder, won, KeepReason::Diverged))
 }
 
 /// Brings back the record of a deleted disk, to list a copy that the deletion was not meant for.

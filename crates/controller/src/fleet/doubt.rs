@@ -27,14 +27,21 @@ impl Win {
     /// Only a copy that the record puts on `host` is believed.
     fn contradicts(&self, catalog: &Catalog, host: &HostName) -> bool {
         let Some(record) = catalog.disks.get(&self.disk) else { return false };
-        let is_news = self.epoch > record.epoch
-            || record.has_diverged(self.copy, self.epoch, catalog.mark().generation);
-        is_news
-            && !record.deleted
-            && record.keep_reason(self.copy).is_none()
-            && record.copies().any(|(holder, role)| {
-                holder.copy == self.copy && holder.host == *host && role != Role::Discarded
-            })
+        let generation = catalog.mark().generation;
+        let is_news =
+            self.epoch > record.epoch || record.has_diverged(self.copy, self.epoch, generation);
+        if !is_news {
+            return false;
+        }
+        let part =
+            record.copies().find(|(holder, _)| holder.copy == self.copy && holder.host == *host);
+        match part {
+            Some((_, Role::Discarded)) => {
+                record.discards_unknown_winner(self.copy, self.epoch, generation)
+            }
+            Some(_) => !record.deleted && record.keep_reason(self.copy).is_none(),
+            None => false,
+        }
     }
 }
 

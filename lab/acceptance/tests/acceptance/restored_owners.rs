@@ -53,6 +53,11 @@ fn fail_over_unseen<T>(cluster: &Cluster, copy: impl FnOnce() -> Result<T>) -> R
 /// Starts the controller and `ash`, which must say that it waits for `birch`, and never serve.
 fn former_owner_waits(cluster: &Cluster) -> Result<()> {
     cluster.node("controller-0").start()?;
+    former_owner_is_started_and_waits(cluster)
+}
+
+/// As [`former_owner_waits`], under a controller that is running already.
+fn former_owner_is_started_and_waits(cluster: &Cluster) -> Result<()> {
     cluster.node("ash").start()?;
     wait_for("the former owner to say that it waits", PATIENCE, || {
         let disk = cluster.operate("disk show db")?;
@@ -176,30 +181,76 @@ fn an_owner_that_a_higher_epoch_displaces_is_kept_though_its_host_is_down() -> R
     })
 }
 
+/// Takes `birch` to a higher epoch than `ash` will reach, stops it, and has the registry forget all
+/// that with `revert`. `ash` is then forced to start, and takes a write.
+fn force_former_owner(cluster: &Cluster, revert: impl FnOnce() -> Result<()>) -> Result<()> {
+    let (birch, controller) = (cluster.node("birch"), cluster.node("controller-0"));
+    birch.restart()?;
+    read_mark(cluster, "db", "birch")?;
+    birch.kill();
+    controller.kill();
+    revert()?;
+    controller.start()?;
+    // The store gets past every revision that a host has seen.
+    for megabits in 1..20 {
+        cluster.operate(&format!("rack set north --uplink {megabits}00Mbit"))?;
+    }
+    former_owner_is_started_and_waits(cluster)?;
+    cluster.operate("disk force-start db")?;
+    write_mark(cluster, "db", "ash", AFTER_FORCING)
+}
+
+/// Starts `birch`, whose copy must be kept while `ash` goes on serving.
+fn true_owner_is_kept(cluster: &Cluster) -> Result<()> {
+    cluster.node("birch").start()?;
+    await_alert(cluster, "copy_kept", "--from birch")?;
+    let recover = || cluster.operate("disk recover db --as other --from birch");
+    wait_for("the recovery", PATIENCE, recover)?;
+    assert_eq!(read_mark(cluster, "other", "birch")?, AFTER_FAILOVER);
+    assert_eq!(read_mark(cluster, "db", "ash")?, AFTER_FORCING);
+    Ok(())
+}
+
+#[test]
+fn removing_a_standby_does_not_delete_it_if_it_had_taken_the_disk_over() -> Result<()> {
+    story(|cluster| {
+        let revert = fail_over_unseen(cluster, || snapshot_store(cluster))?;
+        force_former_owner(cluster, revert)?;
+        cluster.operate("standby remove db")?;
+        true_owner_is_kept(cluster)
+    })
+}
+
+#[test]
+fn a_source_waits_for_a_destination_whose_handoff_was_forgotten_and_that_copy_is_kept() -> Result<()>
+{
+    story(|cluster| {
+        let (ash, controller) = (cluster.node("ash"), cluster.node("controller-0"));
+        create(cluster)?;
+        let job = cluster.hold("db", "birch")?;
+        cluster.node("cedar").kill();
+        controller.kill();
+        let revert = snapshot_store(cluster)?;
+        controller.start()?;
+        ash.stall_at("source-before-retire", PATIENCE)?;
+        cluster.cli().move_complete(&job.id, &[])?;
+        wait_until("the handoff", PATIENCE, || Ok(!ash.is_stall_pending("source-before-retire")))?;
+        ash.kill();
+        write_mark(cluster, "db", "birch", AFTER_FAILOVER)?;
+        force_former_owner(cluster, revert)?;
+        true_owner_is_kept(cluster)
+    })
+}
+
 /// `ash` takes a write after the registry has forgotten the failover, and dies. It starts again
 /// after `bring_back_true_owner`.
 fn displace_owner_that_has_own_writes(
     bring_back_true_owner: impl FnOnce(&Cluster) -> Result<()>,
 ) -> Result<()> {
     story(|cluster| {
-        let (ash, birch) = (cluster.node("ash"), cluster.node("birch"));
+        let ash = cluster.node("ash");
         let revert = fail_over_unseen(cluster, || snapshot_store(cluster))?;
-        // This takes `birch` to a higher epoch than `ash` will reach.
-        birch.restart()?;
-        read_mark(cluster, "db", "birch")?;
-        birch.kill();
-        cluster.node("controller-0").kill();
-        revert()?;
-        cluster.node("controller-0").start()?;
-        ash.start()?;
-        wait_until("the former owner to serve", PATIENCE, || {
-            let disk = cluster.operate("disk show db")?;
-            if !disk["waiting"].is_null() {
-                cluster.operate("disk force-start db")?;
-            }
-            Ok(disk["serving"] == true)
-        })?;
-        write_mark(cluster, "db", "ash", AFTER_FORCING)?;
+        force_former_owner(cluster, revert)?;
         ash.kill();
 
         bring_back_true_owner(cluster)?;
