@@ -7,6 +7,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [hypervisors](hypervisors.md) | what to take from production systems |
 | [baseline](baseline.md) | the commit that later ones are measured against |
 | [handoff](handoff.md) | one swap on one record |
+| [late-cutover](late-cutover.md) | a cutover names the epoch at which the gate was drained |
+| [copy-task](copy-task.md) | one task owns each copy, and its decisions are one pure state machine |
 | [bitmap](bitmap.md) | locked, freeable leaves; the lock-free rival is c697fd6 |
 | [tracking](tracking.md) | staged writes and exact intents; the rivals are in f142a75 |
 | [convergence](convergence.md) | mirror while it is free, then passes; hot regions last; how a link is shared, and its rate found |
