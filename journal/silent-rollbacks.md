@@ -72,6 +72,9 @@ older blocks over the standby's flushed ones.
 | Fetch only the unsynced blocks from the standby at start | Nothing on the flush path, but a new exchange and a new recovery path. It is the better end state |
 | **An empty batch after the image's sync, which the standby must receive before the flush is answered** | One more small sync on the owner for each flush that follows a write |
 
+On a busy development machine, with both agents on one device, the median flush after a 4 KiB write took 0.87 to 1.01 ms before and
+0.84 to 1.07 ms after, in three runs of 600. There the extra sync overlaps the standby's. A device with slow syncs was not measured.
+
 The batch cannot overlap the image's sync, or a snapshot could hold its number without the data. The standby need not sync it, so a
 revert of the owner together with a power cut of the standby is noticed only after the next report. The same holds for a flush that
 ends during a handoff's pause, since no batch may be added then. Disks without a sync standby pay nothing.
