@@ -52,7 +52,8 @@ record does not account for, and its report makes the controller keep it. The ag
 arrive before its report has been judged.
 
 A move's destination that returned with a higher epoch was not believed, as the forced owner was serving. That is right, since a host
-could make the claim up. But the copy stayed listed, so each of its reports began another generation. It is now kept.
+could make the claim up. But the copy stayed listed, so its reports began one generation after another, four in the test,
+and `copy_kept` never fired. It is now kept.
 
 ## A sync standby is put back
 
