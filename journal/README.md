@@ -46,3 +46,4 @@ One file for each key decision: the problem, the options with their numbers, and
 | [volume-bounds](volume-bounds.md) | long checkpoints, locks held over I/O, and queued slices of long writes |
 | [torture-faults](torture-faults.md) | stalls, failing devices, and rollbacks that always have a witness; how soon each known flaw is caught |
 | [torture-rivals](torture-rivals.md) | how the torture rig checks fences when commands have unknown outcomes |
+| [unrecorded-loss](unrecorded-loss.md) | a failed sync is admitted even when the state file cannot be synced either |

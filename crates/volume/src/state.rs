@@ -2,17 +2,22 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_device::DISK_BYTES_MAX;
 use tidewater_ownership::{CopyId, DiskId, DiskName, Epoch, Memory, Position};
 
-use crate::storage::{Directory, Slot, corrupt};
+use crate::storage::{Directory, Slot, corrupt, reuse_or_create};
 
 pub(crate) const IDENTITY_FILE: &str = "identity";
 pub(crate) const STATE_FILE: &str = "state";
+/// An empty file which says that [`Cache::Lost`] could not be stored in the state file.
+///
+/// A failed sync leaves the state file's page clean, so the kernel may drop it. A file's name needs
+/// no sync and stays until the file system is unmounted, which [`Cache::Held`] detects by itself.
+const LOSS_MARKER_FILE: &str = "lost-writes";
 
 /// Never changes. It is written last, so a directory without it holds no copy yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,27 +103,41 @@ impl State {
 /// The state as it is on the device. Reading it never waits for a sync.
 #[derive(Debug)]
 pub(crate) struct StateFile {
+    directory: Arc<dyn Directory>,
     slot: Mutex<Slot<State>>,
     durable: Mutex<State>,
     failure: OnceLock<String>,
 }
 
 impl StateFile {
-    pub(crate) fn create(directory: &dyn Directory, state: State) -> io::Result<Self> {
-        let slot = Slot::create(directory, Path::new(STATE_FILE), &state)?;
-        Ok(Self { slot: slot.into(), durable: state.into(), failure: OnceLock::new() })
+    pub(crate) fn create(directory: &dyn Directory, state: State) -> io::Result<()> {
+        Slot::create(directory, Path::new(STATE_FILE), &state).map(drop)
     }
 
-    pub(crate) fn open(directory: &dyn Directory) -> io::Result<Self> {
-        let (mut slot, state) = Slot::open(directory, Path::new(STATE_FILE))?
+    pub(crate) fn open(directory: &Arc<dyn Directory>) -> io::Result<Self> {
+        let (mut slot, mut state) = Slot::open(&**directory, Path::new(STATE_FILE))?
             .ok_or_else(|| corrupt("the state file is missing"))?;
         let State { size_bytes, sequence, .. } = state;
         if size_bytes > DISK_BYTES_MAX || sequence > COUNT_MAX {
             return Err(corrupt("the state file has an impossible size or sequence"));
         }
+        let marker = Path::new(LOSS_MARKER_FILE);
+        let has_marker = directory.open(marker)?.is_some();
+        if has_marker {
+            state.cache = Cache::Lost;
+        }
         // What was read may be what a failed sync left in the cache.
         slot.store(&state)?;
-        Ok(Self { slot: slot.into(), durable: Mutex::new(state), failure: OnceLock::new() })
+        if has_marker {
+            directory.remove(marker)?;
+            directory.sync()?;
+        }
+        Ok(Self {
+            directory: Arc::clone(directory),
+            slot: slot.into(),
+            durable: Mutex::new(state),
+            failure: OnceLock::new(),
+        })
     }
 
     pub(crate) fn get(&self) -> State {
@@ -131,16 +150,33 @@ impl StateFile {
     }
 
     /// After an error the device may hold either state, so no file that either names may change.
+    ///
+    /// The copy cannot sync its image after such an error either. So every later state says
+    /// [`Cache::Lost`], and none can overwrite an earlier attempt to store that.
     pub(crate) fn update(&self, change: impl FnOnce(&mut State)) -> io::Result<()> {
         let mut slot = self.slot.lock();
         let mut state = self.get();
         change(&mut state);
+        if self.failure().is_some() {
+            state.cache = Cache::Lost;
+        }
         if state != self.get() {
             slot.store(&state).inspect_err(|error| {
                 self.failure.get_or_init(|| format!("storing the copy's state failed: {error}"));
+                if state.cache == Cache::Lost {
+                    self.create_loss_marker();
+                }
             })?;
             *self.durable.lock() = state;
         }
         Ok(())
+    }
+
+    /// Leaves [`LOSS_MARKER_FILE`] for the next opening of the copy, unless it is there already.
+    fn create_loss_marker(&self) {
+        let marker = Path::new(LOSS_MARKER_FILE);
+        if let Err(error) = reuse_or_create(&*self.directory, marker) {
+            tracing::error!(%error, "cannot record that unflushed writes may have been lost");
+        }
     }
 }

@@ -108,7 +108,7 @@ impl Volume {
         // A process that died while making this copy may have left its names only in the cache.
         directory.sync()?;
         let history = HistoryFile::open(&directory, &identity)?;
-        let state = Arc::new(StateFile::open(&*directory)?);
+        let state = Arc::new(StateFile::open(&directory)?);
         let State { size_bytes, cache, .. } = state.get();
         let file = open_image(&*directory, &identity)?;
         let Some(file) = file.filter(|file| file.length().is_ok_and(|bytes| bytes >= size_bytes))
@@ -217,7 +217,7 @@ impl Volume {
     /// Whether acknowledged, unflushed writes may have been lost, before this copy was opened or
     /// through a failed sync since.
     pub fn lost_writes(&self) -> bool {
-        self.lost_writes || self.state.get().cache == Cache::Lost
+        self.lost_writes || self.state.get().cache == Cache::Lost || self.image.failure().is_some()
     }
 
     pub fn activity(&self) -> Activity {

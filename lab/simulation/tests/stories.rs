@@ -155,6 +155,40 @@ fn a_failed_sync_fails_every_later_flush_and_is_owned_up_to_after_a_kill() {
     });
 }
 
+/// Fails a flush while the state file cannot be synced either, and runs `afterwards`. The copy must
+/// admit the loss when it is opened again without a reboot.
+fn expect_unrecorded_loss_to_be_admitted(afterwards: impl Fn(&mut World) + Sync) {
+    tell(|world| {
+        world.write(0..64);
+        world.disk(None).fail_syncs();
+        assert!(!world.flush());
+        afterwards(world);
+        world.crash(None, Fault::Kill);
+        assert!(world.volume(None).lost_writes());
+    });
+}
+
+#[test]
+fn a_loss_that_could_not_be_stored_is_not_overwritten_by_a_later_position() {
+    expect_unrecorded_loss_to_be_admitted(|world| {
+        assert!(world.volume(None).close().is_err());
+        assert!(world.volume(None).witness().is_err());
+    });
+}
+
+#[test]
+fn a_loss_that_could_not_be_stored_outlives_the_eviction_of_the_state_file() {
+    expect_unrecorded_loss_to_be_admitted(|world| {
+        let state = world.disk(None).open(Path::new("state")).unwrap().unwrap();
+        state.evict(0..u64::MAX);
+    });
+}
+
+#[test]
+fn a_copy_that_is_still_open_admits_a_loss_that_could_not_be_stored() {
+    expect_unrecorded_loss_to_be_admitted(|world| assert!(world.volume(None).lost_writes()));
+}
+
 #[test]
 fn pages_whose_write_failed_are_not_served_where_the_kernel_cannot_identify_its_cache() {
     tell(|world| {

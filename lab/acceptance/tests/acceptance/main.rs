@@ -27,6 +27,7 @@ mod command_line;
 mod dead_guests;
 mod disks;
 mod evacuation;
+mod failing_devices;
 mod forwarding;
 mod full_disks;
 mod full_hosts;

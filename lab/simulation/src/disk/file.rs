@@ -75,7 +75,11 @@ impl File for Handle {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let result = self.operate(Inode::sync);
+        let result = if self.disk.0.lock().fails_syncs {
+            Err(io::Error::other("simulated failure of every sync"))
+        } else {
+            self.operate(Inode::sync)
+        };
         trace!("  {self}: sync: {result:?}");
         if result.is_err() && !self.disk.is_down() {
             self.with(Inode::fail_sync);

@@ -51,6 +51,7 @@ struct State {
     room_bytes: Option<u64>,
     has_dropped_writes: bool,
     hides_cache_identity: bool,
+    fails_syncs: bool,
     /// Whether the disk is still full when its host starts again.
     stays_full: bool,
 }
@@ -130,10 +131,16 @@ impl Disk {
         self.0.lock().hides_cache_identity = true;
     }
 
+    /// Fails every sync of a file until [`Disk::heal`], as a device that rejects writes does.
+    pub fn fail_syncs(&self) {
+        self.0.lock().fails_syncs = true;
+    }
+
     /// Makes room, and calls off the fault that was to come.
     pub fn heal(&self) {
         let mut state = self.0.lock();
         state.armed = None;
+        state.fails_syncs = false;
         state.room_bytes = state.stays_full.then_some(0);
     }
 
