@@ -47,3 +47,4 @@ One file for each key decision: the problem, the options with their numbers, and
 | [torture-faults](torture-faults.md) | stalls, failing devices, and rollbacks that always have a witness; how soon each known flaw is caught |
 | [torture-rivals](torture-rivals.md) | how the torture rig checks fences when commands have unknown outcomes |
 | [unrecorded-loss](unrecorded-loss.md) | a failed sync is admitted even when the state file cannot be synced either |
+| [simulated-handoff](simulated-handoff.md) | the simulation drives the shipped state machine, and what it leaves out |

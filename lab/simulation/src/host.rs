@@ -8,6 +8,7 @@ use tidewater_ownership::{CopyId, DiskId, Position};
 use tidewater_volume::storage::{Directory, Reserve, WithReserve};
 use tidewater_volume::{Frozen, Identity, Volume};
 
+use crate::agent::Agent;
 use crate::disk::{Disk, Fault, Files, IMAGE};
 use crate::guest::{Guest, Stamps, expect_equal, stamps_of};
 
@@ -19,6 +20,7 @@ pub(crate) struct Host {
     pub disk: Disk,
     pub reserve: Arc<Reserve>,
     pub volume: Arc<Volume>,
+    pub agent: Agent,
     /// As in the disk's record. A copy that is smaller grows as it starts.
     pub size_bytes: u64,
     /// Frozen readers, and what each saw first.
@@ -97,6 +99,7 @@ impl Host {
         Self {
             disk,
             reserve,
+            agent: Agent::new(&volume),
             volume,
             size_bytes,
             readers: Vec::new(),
@@ -117,6 +120,7 @@ impl Host {
         self.readers.clear();
         let copy = (self.volume.identity(), self.size_bytes);
         let (volume, reserve, losses) = boot(&self.disk, copy, is_stormy, ready);
+        self.agent = Agent::new(&volume);
         self.volume = volume;
         self.reserve = reserve;
         losses

@@ -1,8 +1,8 @@
 //! A seeded simulation of the code that holds a disk's bytes.
 //!
-//! The volumes, trackers, replicas and both ends of each stream are the ones that ship. The
-//! [`Disk`] under them, the guest, the network and the clock are simulated, on one thread, so a
-//! seed replays exactly. Ownership is taken as decided: it has a model check of its own.
+//! The volumes, trackers, replicas, both ends of each stream, each copy's state machine and the
+//! record's rules are the ones that ship. The [`Disk`] under them, the guest, the network and the
+//! clock are simulated, on one thread, so a seed replays exactly.
 
 /// Prints a step, if `TIDEWATER_TRACE` is set.
 macro_rules! trace {
@@ -16,10 +16,12 @@ macro_rules! trace {
 static IS_TRACED: std::sync::LazyLock<bool> =
     std::sync::LazyLock::new(|| std::env::var_os("TIDEWATER_TRACE").is_some());
 
+mod agent;
 mod disk;
 mod guest;
 mod host;
 mod random;
+mod registry;
 mod stream;
 mod world;
 

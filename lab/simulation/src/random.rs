@@ -14,10 +14,10 @@ use tidewater_volume::{BLOCK_BYTES, blocks_of};
 use crate::disk::{Fault, IMAGE, interleaved};
 use crate::host::{random_fault, refill};
 use crate::stream::Stream;
-use crate::world::{PEERS, Peer, World};
+use crate::world::{HOSTS, PEERS, Peer, World};
 
-const STEPS: usize = 600;
-const HOSTS: [Option<Peer>; 3] = [None, Some(Peer::Destination), Some(Peer::Standby)];
+/// About a ninth of these are steps of the agents and the registry.
+const STEPS: usize = 680;
 
 #[derive(Clone, Copy, Debug)]
 enum Action {
@@ -38,6 +38,11 @@ enum Action {
     Retire,
     Verify,
     Freeze,
+    StartMove,
+    AbortMove,
+    StepAgents,
+    RunAgents,
+    TimeOut,
     Go,
     OrderGo,
     Obey,
@@ -51,7 +56,7 @@ enum Action {
     Grow,
 }
 
-const WEIGHTS: [(Action, usize); 27] = [
+const WEIGHTS: [(Action, usize); 32] = [
     (Action::Write, 60),
     (Action::Flush, 6),
     (Action::Read, 2),
@@ -69,6 +74,11 @@ const WEIGHTS: [(Action, usize); 27] = [
     (Action::Retire, 4),
     (Action::Verify, 4),
     (Action::Freeze, 6),
+    (Action::StartMove, 2),
+    (Action::AbortMove, 2),
+    (Action::StepAgents, 30),
+    (Action::RunAgents, 6),
+    (Action::TimeOut, 3),
     (Action::Go, 6),
     (Action::OrderGo, 3),
     (Action::Obey, 6),
@@ -158,6 +168,8 @@ fn random_world(more: &[Action]) -> (Rc<RefCell<World>>, Vec<Action>) {
     let weighted = |(action, weight): (Action, usize)| vec![action; weight * any(&[0, 1, 1, 1, 3])];
     let mut actions = WEIGHTS.map(weighted).concat();
     actions.extend([Action::Write, Action::Connect, Action::Step, Action::Exchange].repeat(8));
+    // A paused guest waits for the agents, so no history leaves them out.
+    actions.extend([Action::StepAgents].repeat(16));
     actions.extend(more);
     (Rc::new(RefCell::new(world)), actions)
 }
@@ -182,7 +194,7 @@ fn any<T: Copy>(choices: &[T]) -> T {
 /// Streams and the guest go on while a batch is half way into the log or the image.
 fn commit_amid_streams(shared: &Rc<RefCell<World>>) {
     let (volume, world) = (Arc::clone(&shared.borrow().owner.volume), Rc::clone(shared));
-    if world.borrow().handoff.is_some() {
+    if world.borrow().is_guest_paused() {
         return;
     }
     // A write that found the stage full would wait for this very commit.
@@ -254,8 +266,16 @@ impl World {
                 standby.readers.retain(|_| fastrand::u8(..3) > 0);
                 standby.freeze(&self.guest, any(&[16 << 10, u64::MAX]));
             }
-            Action::Go => self.say_go(peer),
-            Action::OrderGo => self.order_go(peer),
+            Action::StartMove => self.start_move(peer),
+            Action::AbortMove => self.abort_move(),
+            Action::StepAgents => self.step_agents(host),
+            Action::RunAgents => self.run_agents(),
+            Action::TimeOut => self.time_out(),
+            Action::Go => {
+                self.order_go_amid_writes(peer);
+                self.obey(peer);
+            }
+            Action::OrderGo => self.order_go_amid_writes(peer),
             Action::Obey => self.obey(peer),
             Action::GiveUp => self.give_up(),
             Action::Arm => self.disk(host).arm(random_fault(), fastrand::u32(..any(&[8, 80]))),
@@ -265,6 +285,9 @@ impl World {
             Action::Snapshot => {
                 self.peers[peer as usize].snapshot = Some(self.disk(Some(peer)).snapshot());
             }
+            // A replica that may have won the disk is an owner, whose rollback has its own test.
+            Action::RollBack if self.may_have_won(peer) => {}
+            Action::Damage if host.is_some_and(|peer| self.may_have_won(peer)) => {}
             Action::RollBack => {
                 // With no snapshot, the directory comes back empty.
                 let replica = &mut self.peers[peer as usize];
@@ -274,6 +297,20 @@ impl World {
             Action::Damage => self.damage(host),
             Action::Commit | Action::ReadClaim => unreachable!("these are interleaved"),
         }
+    }
+
+    fn may_have_won(&self, peer: Peer) -> bool {
+        self.registry.may_name_owner(self.host(Some(peer)).copy())
+    }
+
+    /// Like [`World::order_go`], but leaves writes on their way when the gate closes.
+    fn order_go_amid_writes(&mut self, peer: Peer) {
+        self.prepare_handoff(peer);
+        for _ in 0..any(&[0, 1, 4]) {
+            self.edit(&self.guest.random_edit());
+            self.step(peer);
+        }
+        self.run_agents();
     }
 
     /// One small step of a stream. None needs the intent log.
@@ -341,9 +378,11 @@ impl World {
         self.is_stormy = false;
         HOSTS.iter().for_each(|host| self.disk(*host).heal());
         HOSTS.into_iter().for_each(|host| self.mend(host));
-        if self.handoff.is_some() {
-            PEERS.into_iter().for_each(|peer| self.disconnect(peer));
-        }
+        self.abort_move();
+        self.run_agents();
+        // The end of a handoff may have put a harmed host into a part that was mended already.
+        HOSTS.into_iter().for_each(|host| self.mend(host));
+        self.run_agents();
     }
 
     /// Once the faults stop, everything must work, and one more crash must cost little.

@@ -10,8 +10,24 @@ use std::time::Instant;
 use tidewater_mirror::{
     Content, Cutover, Error, Frame, Inbound, Item, Message, Outbound, Pace, Reply, Step, StepReader,
 };
-use tidewater_ownership::Epoch;
+use tidewater_ownership::{Epoch, MoveId, Tally};
 use tidewater_volume::{Checkpoint, Claim, Runs, Volume};
+
+/// What one of a handoff's operations asks of the stream's thread.
+#[derive(Debug)]
+pub(crate) enum Command {
+    Prepare { operation: u64, from: Epoch },
+    CutOver { operation: u64, cutover: Cutover },
+}
+
+/// What the receiver asks of its copy's task.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ReceiverCall {
+    /// The source is about to hand over from this epoch.
+    Prepare(Epoch),
+    /// The source has said "go", and all that came before is durable.
+    Commit { from: Epoch, id: MoveId, tally: Tally },
+}
 
 #[derive(Debug)]
 pub(crate) struct Stream {
@@ -26,9 +42,14 @@ pub(crate) struct Stream {
     unsaved: Option<Checkpoint>,
     unsettled: Option<u64>,
     /// Commands that the stream's thread has yet to take from its queue.
-    pub commands: VecDeque<Cutover>,
-    /// Whether "go" has been planned, after which the sender plans nothing more.
-    pub has_said_go: bool,
+    pub commands: VecDeque<Command>,
+    /// The operation that the stream has last been asked to prepare for.
+    preparing: Option<u64>,
+    /// The operation whose "go" has been planned, and which the replica's answer is for.
+    pub awaiting_answer: Option<u64>,
+    /// Whether the source's machine is told that the replica has caught up even when it has not.
+    /// A real stream's status can be out of date in this way, and "go" must then be declined.
+    pub has_stale_status: bool,
     pub is_verifying: bool,
     /// A step of the verification that waits to be read.
     pub unhashed: Option<StepReader>,
@@ -56,7 +77,9 @@ impl Stream {
             unsaved: None,
             unsettled: None,
             commands: VecDeque::new(),
-            has_said_go: false,
+            preparing: None,
+            awaiting_answer: None,
+            has_stale_status: fastrand::bool(),
             is_verifying: false,
             unhashed: None,
             copied: Runs::new(),
@@ -103,15 +126,36 @@ impl Stream {
         !self.frames.is_empty()
     }
 
-    /// Takes the oldest command. If the stream declines it, returns the epoch that it was for.
-    pub(crate) fn obey(&mut self, now: Instant, pace: &Pace) -> Result<Option<Epoch>, Error> {
-        let Some(cutover) = self.commands.pop_front() else { return Ok(None) };
-        let from = cutover.attempt.from;
-        if self.has_said_go {
-            return Ok(Some(from));
+    /// Returns whether "go" has been planned, after which the sender plans nothing more.
+    pub(crate) fn has_said_go(&self) -> bool {
+        self.awaiting_answer.is_some()
+    }
+
+    pub(crate) fn is_prepared_for(&self, operation: u64) -> bool {
+        self.preparing == Some(operation) && self.outbound.is_prepared()
+    }
+
+    /// Takes the oldest command. If the stream declines it, returns the operation that it was for.
+    pub(crate) fn obey(&mut self, now: Instant, pace: &Pace) -> Result<Option<u64>, Error> {
+        match self.commands.pop_front() {
+            None => {}
+            Some(Command::Prepare { operation, .. } | Command::CutOver { operation, .. })
+                if self.has_said_go() =>
+            {
+                return Ok(Some(operation));
+            }
+            Some(Command::Prepare { operation, from }) => {
+                self.outbound.prepare(from);
+                self.preparing = Some(operation);
+            }
+            Some(Command::CutOver { operation, cutover }) => {
+                if !self.outbound.go(now, 0, pace, cutover)? {
+                    return Ok(Some(operation));
+                }
+                self.awaiting_answer = Some(operation);
+            }
         }
-        self.has_said_go = self.outbound.go(now, 0, pace, cutover)?;
-        Ok((!self.has_said_go).then_some(from))
+        Ok(None)
     }
 
     /// Applies some of the frames of blocks that are next in line as one batch, as the real
@@ -135,9 +179,8 @@ impl Stream {
         Ok(true)
     }
 
-    /// Applies the next frame or batch of frames. If that was "go", returns the epoch that the
-    /// replica will name in its compare-and-swap.
-    pub(crate) fn receive(&mut self) -> Result<Option<Epoch>, Error> {
+    /// Applies the next frame or batch of frames, and returns what that asks of the copy's task.
+    pub(crate) fn receive(&mut self) -> Result<Option<ReceiverCall>, Error> {
         if self.receive_blocks()? {
             return Ok(None);
         }
@@ -148,6 +191,7 @@ impl Stream {
             self.save()?;
         }
         let mut differing = Runs::new();
+        let mut call = None;
         match self.inbound.apply(message, payload.concat().into())? {
             Step::Done { differing: found } => differing = found,
             Step::Save(checkpoint) => {
@@ -156,12 +200,15 @@ impl Stream {
                     self.save()?;
                 }
             }
-            Step::Prepare(_) => {}
-            Step::Go(go) => return Ok(Some(go.checkpoint.position.epoch)),
+            Step::Prepare(from) => call = Some(ReceiverCall::Prepare(from)),
+            Step::Go(go) => {
+                let from = go.checkpoint.position.epoch;
+                return Ok(Some(ReceiverCall::Commit { from, id: go.id, tally: go.tally }));
+            }
         }
         let durable = self.replica.durable_position();
         self.replies.push_back(Reply::Applied { differing, durable });
-        Ok(None)
+        Ok(call)
     }
 
     pub(crate) fn save(&mut self) -> Result<(), Error> {

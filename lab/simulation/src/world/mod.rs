@@ -1,5 +1,7 @@
 //! An owner, a move's destination and a standby, and what each step of theirs must uphold.
 
+mod driver;
+mod handoff;
 mod rollback;
 mod space;
 mod succession;
@@ -12,15 +14,16 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use tidewater_device::{Reply, Request, SECTOR_BYTES};
 use tidewater_mirror::{Error, Pace, VerifyAction};
-use tidewater_ownership::{CopyId, Epoch, Position, Requester};
+use tidewater_ownership::{Change, CopyId, Event, Mode, Position, Record, Requester};
 use tidewater_volume::storage::{Directory, Limits};
 use tidewater_volume::{BLOCK_BYTES, Edit, Runs, Staged, Volume};
 
 pub use self::rollback::Snapshot;
-use self::succession::Handoff;
+use crate::agent::Agent;
 use crate::disk::{Disk, Fault, IMAGE, index};
 use crate::guest::{Guest, Stamps, expect_equal, stamped, stamps_of};
 use crate::host::Host;
+use crate::registry::{Registry, holder};
 use crate::stream::Stream;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +33,8 @@ pub enum Peer {
 }
 
 pub(crate) const PEERS: [Peer; 2] = [Peer::Destination, Peer::Standby];
+/// The owner, which is `None`, and both peers.
+pub(crate) const HOSTS: [Option<Peer>; 3] = [None, Some(Peer::Destination), Some(Peer::Standby)];
 
 #[derive(Debug)]
 pub struct World {
@@ -41,9 +46,9 @@ pub struct World {
     pub(crate) pace: Pace,
     /// Whether faults strike recovery too.
     pub(crate) is_stormy: bool,
-    /// From "go" to its verdict, during which the guest waits.
-    pub(crate) handoff: Option<Handoff>,
-    epoch: Epoch,
+    pub(crate) registry: Registry,
+    /// The newest record that the owner has heard of.
+    known_record: Record,
 }
 
 fn new_copy() -> CopyId {
@@ -61,8 +66,10 @@ impl World {
             }
             Host::install(disk, new_copy(), sectors * SECTOR_BYTES, true)
         };
+        let owner = host(0..0);
+        let registry = Registry::new(owner.copy(), owner.size_bytes);
         let mut world = Self {
-            owner: host(0..0),
+            owner,
             peers: [host(garbage.clone()), host(garbage)],
             streams: [None, None],
             guest: Guest::new(index(sectors)),
@@ -74,10 +81,13 @@ impl World {
                 other_moves: 0,
             },
             is_stormy: false,
-            handoff: None,
-            epoch: Epoch::UNBORN,
+            known_record: registry.record().clone(),
+            registry,
         };
-        world.claim();
+        let agent = Agent::start_owner(&world.owner.volume, &mut world.registry);
+        let standby = holder(world.host(Some(Peer::Standby)).copy());
+        world.registry.order(&Change::AddStandby { holder: standby, mode: Mode::Async });
+        world.install_owner_agent(agent.expect("the disk is sound"));
         world
     }
 
@@ -118,7 +128,7 @@ impl World {
         edit: &Edit,
         make: impl FnOnce(&Volume) -> io::Result<Staged>,
     ) -> Option<io::Result<Staged>> {
-        if self.handoff.is_some() || self.owner.disk.is_down() {
+        if self.is_guest_paused() || self.owner.disk.is_down() {
             return None;
         }
         let answer = Some(make(&self.owner.volume)).filter(|_| !self.owner.disk.is_down());
@@ -147,15 +157,9 @@ impl World {
 
     /// Raises the owner's position, as its agent does before a report.
     pub fn witness(&mut self) {
-        // The simulation otherwise leaves the gate open in a handoff, so that it can check reads.
-        let volume = &self.owner.volume;
-        if self.handoff.is_some() {
-            volume.gate().close();
-        }
         let before = self.position();
         // An error is a fault's doing, and the next call tries again.
-        let _ = volume.witness();
-        volume.gate().open();
+        let _ = self.owner.volume.witness();
         if let Some((before, after)) = before.zip(self.position()) {
             for sequence in before.sequence + 1..=after.sequence {
                 self.guest.reached(Position { sequence, ..after });
@@ -173,7 +177,12 @@ impl World {
 
     pub fn connect(&mut self, peer: Peer) {
         if self.streams[peer as usize].is_none() && self.is_up(peer) {
-            let replica = &self.peers[peer as usize].volume;
+            let epoch = self.owner.volume.memory().won;
+            self.raise(Some(peer), Event::Connected(epoch));
+            let Host { agent, volume: replica, .. } = &self.peers[peer as usize];
+            if !self.is_up(peer) || !agent.machine.ownership().accepts_stream(epoch) {
+                return;
+            }
             let Ok(admitted) = replica.admit_owner(self.owner.volume.restart_history()) else {
                 return;
             };
@@ -186,15 +195,13 @@ impl World {
 
     pub fn disconnect(&mut self, peer: Peer) {
         self.streams[peer as usize] = None;
-        if self.handoff.take_if(|handoff| handoff.to == peer).is_some() {
-            self.claim();
-        }
+        self.fail_operation_on(peer);
     }
 
     /// Plans what is due. A claim that this makes waits to be read.
     pub fn turn(&mut self, peer: Peer) {
         let (now, pace) = (self.now, self.pace);
-        if self.stream(peer).is_some_and(|stream| !stream.has_said_go) {
+        if self.stream(peer).is_some_and(|stream| !stream.has_said_go()) {
             self.on_stream(peer, |stream| Ok(stream.outbound.turn(now, 0, &pace)?));
         }
     }
@@ -217,7 +224,9 @@ impl World {
     pub fn deliver(&mut self, peer: Peer) {
         self.now += Duration::from_secs(1);
         let now = self.now;
-        self.obey(peer);
+        for _ in 0..self.stream(peer).map_or(0, |stream| stream.commands.len()) {
+            self.obey(peer);
+        }
         self.hash_step(peer);
         self.verify(peer);
         self.turn(peer);
@@ -232,10 +241,17 @@ impl World {
     /// With no more faults, a peer must come to lack nothing.
     pub fn converge(&mut self, peer: Peer) {
         for _ in 0..self.guest.current.len() + 20 {
+            // An old "go" may still need its answer. With no move, this cannot start a handoff.
+            if self.registry.record().moving.is_none() {
+                self.run_agents();
+            }
             self.connect(peer);
             self.owner.volume.commit().expect("a sound disk commits");
             self.exchange(peer);
-            let Some(stream) = self.stream(peer) else { continue };
+            // A stream that has said "go" sends nothing more, and ends once that is answered.
+            let Some(stream) = self.stream(peer).filter(|stream| !stream.has_said_go()) else {
+                continue;
+            };
             let is_settled = stream.outbound.view().backlog().owed_in(0..u64::MAX).count() == 0;
             if is_settled && stream.outbound.is_level() && !stream.is_verifying {
                 self.check_standby();
@@ -263,6 +279,10 @@ impl World {
     pub fn crash(&mut self, peer: Option<Peer>, fault: Fault) {
         self.disk(peer).crash(fault);
         let Some(peer) = peer else { return self.restart_owner() };
+        if self.winner() == Some(peer) {
+            self.swap_roles();
+            return self.restart_owner();
+        }
         self.disconnect(peer);
         self.peers[peer as usize].restart(self.is_stormy, |_| Ok(()));
         self.check_standby();
@@ -270,10 +290,10 @@ impl World {
 
     /// Grows every copy. One that fails tries again, and is then restarted.
     pub(crate) fn grow(&mut self, added_sectors: u64) {
-        if self.handoff.is_some() {
+        if self.is_guest_paused() {
             return;
         }
-        self.streams = [None, None];
+        PEERS.into_iter().for_each(|peer| self.disconnect(peer));
         let size_bytes = self.owner.size_bytes + added_sectors * SECTOR_BYTES;
         self.guest.grow(index(size_bytes / SECTOR_BYTES));
         for host in self.peers.iter_mut().chain([&mut self.owner]) {
@@ -284,33 +304,23 @@ impl World {
         }
     }
 
-    /// Applies the next frame. If that is "go", the peer may win the disk.
+    /// Applies the next frame. If that is "go", the peer asks for the disk.
     pub(crate) fn receive(&mut self, peer: Peer) {
-        let go_from = self.on_stream(peer, Stream::receive).flatten();
+        let call = self.on_stream(peer, Stream::receive).flatten();
         let host = &mut self.peers[peer as usize];
         if host.disk.is_down() {
             return;
         }
         host.promised = host.promised.max(host.volume.replica().durable_position());
-        let Some(from) = go_from else { return };
-        // The registry refuses a compare-and-swap from an epoch that has passed.
-        if from != self.epoch {
-            return self.disconnect(peer);
-        }
-        let is_gate_closed = self.handoff.is_some_and(|handoff| handoff.to == peer);
-        assert!(is_gate_closed, "a destination wins only while the source's gate is closed");
-        expect_equal(&host.image(), &self.guest.current, "the copies are identical at \"go\"");
-        if self.is_stormy && fastrand::u8(..4) == 0 {
-            self.disconnect(peer);
-        } else {
-            self.swap_roles();
+        if let Some(call) = call {
+            self.handle_call(peer, call);
         }
     }
 
     /// Takes the next step of a comparison, if one is under way.
     pub(crate) fn verify(&mut self, peer: Peer) {
         let (now, pace) = (self.now, self.pace);
-        if self.stream(peer).is_some_and(|stream| stream.is_verifying && !stream.has_said_go) {
+        if self.stream(peer).is_some_and(|stream| stream.is_verifying && !stream.has_said_go()) {
             self.on_stream(peer, |stream| {
                 match stream.outbound.verify(now, 0, &pace)? {
                     VerifyAction::Wait => {}
@@ -358,6 +368,14 @@ impl World {
         peer.map_or(&self.owner, |peer| &self.peers[peer as usize])
     }
 
+    fn host_mut(&mut self, peer: Option<Peer>) -> &mut Host {
+        peer.map_or(&mut self.owner, |peer| &mut self.peers[peer as usize])
+    }
+
+    pub(crate) fn is_guest_paused(&self) -> bool {
+        self.owner.agent.is_guest_paused
+    }
+
     pub(crate) fn stream(&self, peer: Peer) -> Option<&Stream> {
         self.streams[peer as usize].as_ref()
     }
@@ -369,12 +387,20 @@ impl World {
     fn owners_disk(&self) -> Stamps {
         let Host { disk, volume, .. } = &self.owner;
         let length = u32::try_from(volume.size_bytes()).expect("simulated disks are small");
+        // The gate is opened for this one read, so that the disk is checked in a handoff too.
+        if self.is_guest_paused() {
+            volume.gate().open();
+        }
         let read = volume.execute(
             Requester::Plain,
             Request::Read { offset: 0, length },
             std::future::pending(),
         );
-        match disk.unharmed(|| read.now_or_never()) {
+        let answer = disk.unharmed(|| read.now_or_never());
+        if self.is_guest_paused() {
+            volume.gate().close();
+        }
+        match answer {
             Some(Ok(Reply::Data(data))) => stamps_of(&data),
             other => panic!("an owner answers a read: {other:?}"),
         }

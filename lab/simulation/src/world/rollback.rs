@@ -1,9 +1,9 @@
 //! Devices that are reverted to a snapshot, and who must notice when that device is the owner's.
 
-use tidewater_ownership::{CopyId, Position, StartGrounds};
+use tidewater_ownership::{CopyId, Memory, Position, StartGrounds};
 
-use super::succession::take_over;
 use super::{PEERS, Peer, World};
+use crate::agent::open;
 use crate::disk::{Fault, Files};
 
 /// What a host's device held at one instant, with any of the writes that were in its cache.
@@ -53,11 +53,15 @@ impl World {
         let position = self.owner.volume.durable_position();
         assert!(position < witnessed, "an owner that lost flushed writes is behind its witness");
 
+        // The machine would quarantine an owner that has forgotten an epoch. It is left out here,
+        // to show that the peers notice the rollback even if the owner does serve again.
+        let mut epoch = self.registry.record().epoch;
         for _ in 0..fastrand::u8(1..4) {
-            self.epoch = self.epoch.next();
+            epoch = epoch.next();
             let volume = &self.owner.volume;
             volume.begin_restart(StartGrounds::Presumed);
-            take_over(volume, self.epoch).expect("the disk is sound");
+            let memory = Memory { won: epoch, asked: epoch, ..volume.memory() };
+            volume.remember(memory).and_then(|()| open(volume)).expect("the disk is sound");
             for _ in 0..fastrand::u8(..20) {
                 volume.edit(&self.guest.random_edit()).expect("the disk is sound");
                 volume.witness().expect("the disk is sound");

@@ -1,121 +1,108 @@
-//! How each new epoch begins: with a handoff, one that fails, or the owner's restart.
+//! Which host plays the owner's part: how that changes after a handoff, and the owner's restart.
 
-use std::io;
-
-use tidewater_mirror::{Cutover, Heir, bequest};
-use tidewater_ownership::{Attempt, CopyId, Epoch, Memory, MoveId, StartGrounds, Tally};
-use tidewater_volume::Volume;
+use tidewater_mirror::Heir;
+use tidewater_ownership::{Event, StartGrounds};
 
 use super::{Peer, World, new_copy};
+use crate::agent::Agent;
 use crate::disk::Fault;
+use crate::guest::expect_equal;
 use crate::host::Host;
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Handoff {
-    pub to: Peer,
-    /// What the owner's image will become.
-    successor: CopyId,
-    heir: Option<Heir>,
-}
-
-/// What a copy does on winning `epoch`.
-pub(super) fn take_over(volume: &Volume, epoch: Epoch) -> io::Result<()> {
-    volume.replica().resign()?;
-    volume.remember(Memory { won: epoch, asked: epoch, ..volume.memory() })?;
-    volume.gate().open();
-    Ok(())
-}
-
 impl World {
-    /// Closes the gate and says "go", if nothing is dirty.
-    pub fn say_go(&mut self, to: Peer) {
-        self.order_go(to);
-        self.obey(to);
+    /// Returns the peer that has won the disk in the registry, while no host has acted on that.
+    pub(super) fn winner(&self) -> Option<Peer> {
+        self.peer_with(self.registry.record().owner.copy)
     }
 
-    /// Closes the gate, and puts the command to say "go" in the stream's queue.
-    pub fn order_go(&mut self, to: Peer) {
-        if self.handoff.is_some()
-            || self.stream(to).is_none()
-            || self.owner.volume.commit().is_err()
-        {
-            return;
-        }
-        let successor = new_copy();
-        let destination = self.peers[to as usize].copy();
-        let standby = (to == Peer::Standby).then_some(successor);
-        let (standbys, heir) =
-            bequest(&self.owner.volume, destination, standby, 0).expect("a stream is tracked");
-        let cutover = Cutover {
-            attempt: Attempt { id: MoveId(1), to: destination, from: self.epoch },
-            tally: Tally::default(),
-            standbys,
-        };
-        self.always(to, |stream| stream.commands.push_back(cutover));
-        self.handoff = Some(Handoff { to, successor, heir });
+    /// Checks what must hold whenever `peer` is able to win the disk.
+    pub(super) fn expect_fit_to_win(&self, peer: Peer) {
+        assert!(
+            self.is_guest_paused(),
+            "a destination wins only while the source's gate is closed"
+        );
+        let found = self.peers[peer as usize].image();
+        expect_equal(&found, &self.guest.current, "the copies are identical at \"go\"");
     }
 
-    /// Lets the stream's thread take one command. A handoff whose command is declined is given up.
-    pub(crate) fn obey(&mut self, peer: Peer) {
-        let now = self.now;
-        let pace = self.pace;
-        if self.on_stream(peer, |stream| stream.obey(now, &pace)).flatten() == Some(self.epoch) {
-            self.give_up();
-        }
-    }
-
-    /// The source stops waiting for the destination, wins the next epoch and serves again. Its
-    /// stream goes on, with whatever commands and frames are still on their way.
-    pub fn give_up(&mut self) {
-        if self.handoff.take().is_some() {
-            self.claim();
-        }
-    }
-
-    /// Hands the disk to `peer`. The old owner's image takes that peer's part.
-    pub fn hand_over(&mut self, peer: Peer) {
-        self.converge(peer);
-        let destination = self.peers[peer as usize].copy();
-        self.say_go(peer);
-        self.exchange(peer);
-        assert_eq!(self.owner.copy(), destination, "a level peer takes the disk");
-    }
-
+    /// Makes the winner the owner, and gives the winner's part to the old owner's image.
+    ///
+    /// This happens when either host hears of the win or crashes. The other one then hears too.
     pub(super) fn swap_roles(&mut self) {
-        let Handoff { to, successor, heir } = self.handoff.take().expect("\"go\" was said");
+        let to = self.winner().expect("an owner stands down only for a winner");
         trace!("  the {to:?} wins");
+        assert!(self.is_guest_paused(), "a source that has lost the disk does not serve again");
+        let record = self.registry.record().clone();
+        if !self.owner.disk.is_down() {
+            self.raise(None, Event::Saw(record.clone()));
+            assert!(!self.owner.agent.machine.ownership().is_live(), "an old owner stands down");
+        }
         self.streams = [None, None];
         std::mem::swap(&mut self.owner, &mut self.peers[to as usize]);
         // The guest may have flushed none of it, but the old owner can no longer be asked.
         self.guest.flushed();
 
+        let successor = match (to, &record.standby) {
+            (Peer::Standby, Some(standby)) => standby.holder.copy,
+            _ => new_copy(),
+        };
         let old = &mut self.peers[to as usize];
-        let heir = heir.filter(|_| old.volume.close().is_ok() && !old.disk.is_down());
+        let heir = old.agent.heir.filter(|_| old.volume.close().is_ok() && !old.disk.is_down());
         *old = Host::install(old.disk.clone(), successor, old.volume.size_bytes(), false);
         if let Some(Heir { checkpoint, point }) = heir {
             old.volume.replica().assume(checkpoint, point).expect("the disk is sound");
         }
-        self.claim();
+        self.registry.release_retired_copies();
+        self.known_record = self.registry.record().clone();
+        self.open_new_owner();
     }
 
-    pub(super) fn claim(&mut self) {
-        self.epoch = self.epoch.next();
-        if take_over(&self.owner.volume, self.epoch).is_ok() {
-            self.note_position();
-        } else {
-            self.owner.disk.crash(Fault::Kill);
+    fn open_new_owner(&mut self) {
+        while !self.owner.disk.is_down()
+            && self.owner.agent.machine.ownership().is_asking_for_epoch()
+        {
+            assert!(!self.owner.agent.inbox.is_empty(), "a winner has an answer to hear");
+            self.deliver_message(None);
+        }
+        if self.owner.disk.is_down() || self.owner.agent.machine.ownership().serving().is_some() {
+            return;
+        }
+        // The process that asked for the disk has crashed, so its successor must claim the disk.
+        self.owner.volume.begin_restart(StartGrounds::Presumed);
+        match Agent::start_owner(&self.owner.volume, &mut self.registry) {
+            Ok(agent) => self.install_owner_agent(agent),
+            Err(error) => {
+                trace!("  the winner cannot claim the disk: {error}");
+                self.owner.disk.crash(Fault::Kill);
+            }
         }
     }
 
+    /// Starts the owner again after a crash, unless a peer has won the disk in the meantime.
     pub(super) fn restart_owner(&mut self) {
-        (self.streams, self.handoff) = ([None, None], None);
-        let epoch = &mut self.epoch;
+        // A request that is on its way may reach the registry before the owner's new claim does.
+        if fastrand::bool() {
+            self.deliver_request();
+        }
+        if self.winner().is_some() {
+            return self.swap_roles();
+        }
+        self.streams = [None, None];
+        let mut started = None;
         let losses = self.owner.restart(self.is_stormy, |volume| {
-            *epoch = epoch.next();
             volume.begin_restart(StartGrounds::Presumed);
-            take_over(volume, *epoch)
+            started = Some(Agent::start_owner(volume, &mut self.registry)?);
+            Ok(())
         });
+        self.owner.agent = started.expect("the owner has started");
+        self.known_record = self.registry.record().clone();
         self.guest.restarted(self.owners_disk(), losses.lost_cache, losses.admits_loss);
+        self.note_position();
+    }
+
+    pub(super) fn install_owner_agent(&mut self, agent: Agent) {
+        self.owner.agent = agent;
+        self.known_record = self.registry.record().clone();
         self.note_position();
     }
 }
