@@ -141,6 +141,16 @@ impl Shelf {
         if frozen.is_none() && !source.gate().is_refusing() {
             return Err(refuse("that copy has no point to recover from".into()));
         }
+        // A kept copy may have the only instance of some flushed writes, so it is always offered.
+        let notes = source.notes().get();
+        if notes.was_overtaken && notes.kept.is_none() {
+            return Err(refuse(
+                "that copy may have taken writes after its standby was promoted, so it may match \
+                 no point of the disk. If nothing better is left, copy its image file, whose path \
+                 `tidewater disk show` gives, import that, and check its file system"
+                    .into(),
+            ));
+        }
         source.commit()?;
         let directory = self.clear(copy)?;
         let image = directory.create(Path::new(IMAGE_FILE))?;

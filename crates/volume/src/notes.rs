@@ -27,6 +27,10 @@ pub struct Notes {
     pub kept: Option<KeepReason>,
     /// The owners that this copy descends from. They stop changing once it has won an epoch.
     pub predecessors: Predecessors,
+    /// Set if the disk may have been taken from this copy while it still admitted writes. Its image
+    /// may then hold writes that were sent after flushed writes which only its successor has.
+    #[serde(default)]
+    pub was_overtaken: bool,
 }
 
 /// A copy's [`Notes`] as they are on the device. Reading them never waits for a sync.

@@ -1,11 +1,11 @@
 //! As much of an NBD client as guests need: the fixed newstyle handshake, TLS, simple replies.
 
 use std::{
-    io::{self, Read, Write},
+    io::{self, IoSlice, Read, Write},
     net::{SocketAddr, TcpStream},
     path::Path,
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Result, bail, ensure};
@@ -47,6 +47,49 @@ pub(crate) struct Header {
 trait Stream: Read + Write + Send {}
 impl<T: Read + Write + Send> Stream for T {}
 
+/// A socket on which every write fails once one write has waited for the whole timeout.
+///
+/// The kernel reports a write that timed out as a success if it took any bytes, and the TLS library
+/// hides the errors of some writes. Each retry would otherwise wait for the whole timeout again.
+struct TimedSocket {
+    socket: TcpStream,
+    write_timeout: Duration,
+    has_timed_out: bool,
+}
+
+impl TimedSocket {
+    fn new(socket: TcpStream, write_timeout: Duration) -> io::Result<Self> {
+        socket.set_write_timeout(Some(write_timeout))?;
+        Ok(Self { socket, write_timeout, has_timed_out: false })
+    }
+}
+
+impl Read for TimedSocket {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.socket.read(buffer)
+    }
+}
+
+impl Write for TimedSocket {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        if self.has_timed_out {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        let began = Instant::now();
+        let written = self.socket.write_vectored(slices);
+        self.has_timed_out = began.elapsed() >= self.write_timeout;
+        written
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.socket.flush()
+    }
+}
+
 pub(crate) struct Client {
     stream: Box<dyn Stream>,
     flags: u16,
@@ -78,11 +121,11 @@ impl Client {
         patience: Duration,
     ) -> Result<Self> {
         let second = Duration::from_secs(1);
-        let mut socket = TcpStream::connect_timeout(&address, second)?;
+        let socket = TcpStream::connect_timeout(&address, second)?;
         let control = socket.try_clone()?;
         control.set_nodelay(true)?;
         control.set_read_timeout(Some(patience.min(5 * second)))?;
-        control.set_write_timeout(Some(patience))?;
+        let mut socket = TimedSocket::new(socket, patience)?;
         // A host that lost power resets its old connections only when it hears from them.
         sockopt::set_socket_keepalive(&control, true)?;
         sockopt::set_tcp_keepidle(&control, second)?;
@@ -168,4 +211,24 @@ fn take<const N: usize>(stream: &mut impl Read) -> io::Result<[u8; N]> {
     let mut bytes = [0; N];
     stream.read_exact(&mut bytes)?;
     Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn a_write_that_timed_out_part_way_is_not_followed_by_another_wait() -> Result<()> {
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let socket = TcpStream::connect(listener.local_addr()?)?;
+        let _never_read = listener.accept()?;
+        let mut socket = TimedSocket::new(socket, Duration::from_millis(100))?;
+        // This is more than the kernel's buffers hold.
+        let bytes = vec![0; 256 << 20];
+        assert!(socket.write(&bytes)? < bytes.len());
+        assert_eq!(socket.write(&bytes).unwrap_err().kind(), io::ErrorKind::TimedOut);
+        Ok(())
+    }
 }

@@ -31,7 +31,7 @@ impl CopyTask {
                 self.update_departure(|departure| departure.switching_since = Some(Instant::now()));
             }
             Action::Resume => self.copy.volume.gate().open(),
-            Action::Refuse => self.refuse(),
+            Action::Refuse => self.refuse().await,
         }
     }
 
@@ -77,7 +77,13 @@ impl CopyTask {
         copy.context.report_due.notify_one();
     }
 
-    fn refuse(&mut self) {
+    async fn refuse(&mut self) {
+        // The note comes first, because a copy can be recovered from as soon as it refuses guests.
+        let is_overtaken = self.machine.ownership().memory().standing == Standing::Stale
+            && self.copy.may_have_been_overtaken();
+        if is_overtaken && let Err(error) = self.copy.note_overtaken().await {
+            tracing::warn!(%error, "cannot note that the copy was overtaken; will try again");
+        }
         self.copy.volume.refuse();
         self.outgoing.stop_all_but(&[]);
         if let Some(intake) = &self.intake {
@@ -87,6 +93,12 @@ impl CopyTask {
             tracing::error!("this copy is older than it has been seen to be, and will not serve");
         } else {
             tracing::info!("this copy is stale, because another one has taken its place");
+        }
+        if is_overtaken {
+            self.retry_until_done("note that it was overtaken", |volume| {
+                volume.notes().update(|notes| notes.was_overtaken = true)
+            })
+            .await;
         }
         self.copy.context.report_due.notify_one();
     }

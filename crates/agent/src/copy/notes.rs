@@ -73,6 +73,35 @@ impl Copy {
         replicas
     }
 
+    /// Whether this copy, which is about to become stale, may have admitted writes after its
+    /// standby took the disk. It acknowledged none of them, but they are in its image.
+    pub(super) fn may_have_been_overtaken(&self) -> bool {
+        let memory = self.volume.memory();
+        if memory.won == Epoch::UNBORN || memory.standing != Standing::Live {
+            return false;
+        }
+        let Some(briefing) = self.news.briefing() else { return false };
+        if briefing.record.keep_reason(self.id()).is_some() {
+            return false;
+        }
+        if self.volume.gate().is_open() {
+            return self.volume.lockstep().standby().is_some();
+        }
+        // A handoff closes the gate before any other copy can win.
+        if self.has_opened() {
+            return false;
+        }
+        // A restarted copy does not know how it lost the disk. The registry that saw it happen
+        // does, and discards an overtaken copy, so only another generation leaves any doubt.
+        let notes = self.volume.notes().get();
+        !notes.replicas.is_empty() && notes.generation != briefing.generation
+    }
+
+    /// Notes durably that this copy's image may match no point of the disk.
+    pub(super) async fn note_overtaken(&self) -> io::Result<()> {
+        self.update_notes(|notes| notes.was_overtaken = true).await
+    }
+
     async fn update_notes(&self, change: impl Fn(&mut Notes) + Send + 'static) -> io::Result<()> {
         let before = self.volume.notes().get();
         let mut after = before.clone();

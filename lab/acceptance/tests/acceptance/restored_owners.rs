@@ -9,7 +9,7 @@ use tidewater_rig::{Cluster, PATIENCE, Run, StandbyState, wait_for, wait_until};
 
 use crate::kept_copies::{await_alert, await_no_alerts, read_mark, write_mark};
 use crate::registries::{back_up, snapshot_store};
-use crate::stage::{GIB, Stage, story};
+use crate::stage::{GIB, Stage, play, story, three_hosts};
 
 const BEFORE_FAILOVER: u8 = 1;
 const AFTER_FAILOVER: u8 = 2;
@@ -342,4 +342,47 @@ fn deleting_the_disk_spares_a_newer_copy_that_the_restored_registry_never_knew()
         assert_eq!(read_mark(cluster, "again", "birch")?, AFTER_FAILOVER);
         Ok(())
     })
+}
+
+/// The former owner cannot acknowledge a write without its standby, but it does put the write in its
+/// image. That image lacks what was flushed on the new owner before, so it is no point of the disk.
+#[test]
+fn an_owner_that_outlived_a_forgotten_promotion_is_not_recovered_from() -> Result<()> {
+    play(three_hosts()?.namespaces(), |cluster| {
+        let others = ["birch", "cedar", "controller-0"];
+        create(cluster)?;
+        cluster.operate("standby add db --to birch --sync")?;
+        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster.partition(&["ash"], &others)?;
+        cluster.operate("standby promote db")?;
+        write_mark(cluster, "db", "birch", AFTER_FAILOVER)?;
+
+        lose_registry(cluster)?;
+        cluster.heal()?;
+        cluster.node("controller-0").start()?;
+        former_owner_is_not_recovered_from(cluster)
+    })
+}
+
+#[test]
+fn an_owner_that_restarted_after_a_forgotten_promotion_is_not_recovered_from() -> Result<()> {
+    story(|cluster| {
+        create(cluster)?;
+        fail_over(cluster)?;
+        lose_registry(cluster)?;
+        cluster.node("controller-0").start()?;
+        cluster.node("ash").start()?;
+        former_owner_is_not_recovered_from(cluster)
+    })
+}
+
+fn former_owner_is_not_recovered_from(cluster: &Cluster) -> Result<()> {
+    wait_for("the recovery to be refused", PATIENCE, || {
+        let recovered = cluster.operate("disk recover db --as old --from ash");
+        let Err(refusal) = recovered else { panic!("the overtaken copy was recovered from") };
+        ensure!(format!("{refusal:#}").contains("no point of the disk"), "{refusal:#}");
+        Ok(())
+    })?;
+    assert_eq!(read_mark(cluster, "db", "birch")?, AFTER_FAILOVER);
+    Ok(())
 }
