@@ -141,6 +141,8 @@ enum Phase {
 /// rising once that timeout is at its limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Failures {
+    /// The last attempt that was counted. The counts say nothing about another move or destination.
+    last: Option<Attempt>,
     attempts: u32,
     drain_timeouts: u32,
     commit_timeouts: u32,
@@ -160,12 +162,10 @@ impl Handoff {
 
     pub(super) fn observe(&mut self, situation: &Situation, context: &mut Context) {
         let is_caught_up = |copy| situation.stream(copy) == StreamState::CaughtUp;
+        self.forget_failures_of_other_move(situation.record, context);
         match self.phase {
             Phase::Idle => {
-                let Some(job) = &situation.record.moving else {
-                    self.failures = Failures::default();
-                    return;
-                };
+                let Some(job) = &situation.record.moving else { return };
                 if let Some(from) = context.ownership.serving()
                     && job.admitted
                     && !job.held
@@ -188,6 +188,17 @@ impl Handoff {
                 self.give_up(attempt, HandoffAbort::StreamEnded, context);
             }
             _ => {}
+        }
+    }
+
+    /// A new move, or a new destination, starts at once and with the first timeouts. Otherwise a
+    /// destination that dies could pause the guest for as long as a slow one needed before it.
+    fn forget_failures_of_other_move(&mut self, record: &Record, context: &mut Context) {
+        if self.failures.last.is_some_and(|attempt| attempt.move_in(record).is_none()) {
+            self.failures = Failures::default();
+            if self.phase == Phase::BackingOff {
+                self.enter(Phase::Idle, None, context);
+            }
         }
     }
 
@@ -291,6 +302,9 @@ impl Handoff {
         let operation = HandoffOperation::BackOff(backoff.after(self.failures.attempts));
         if backoff.can_grow(self.failures.attempts) {
             self.failures.attempts += 1;
+        }
+        if self.failures != Failures::default() {
+            self.failures.last = Some(attempt);
         }
         self.enter(Phase::BackingOff, Some(operation), context);
     }

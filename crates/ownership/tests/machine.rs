@@ -1,0 +1,340 @@
+//! The timeouts, retries and reasons of the handoff, the enrollment and the failover.
+//!
+//! The model checks that these machines are safe in any order of events. It has no clock and reads
+//! no reasons, so these tests cover what it cannot see.
+
+mod common;
+
+use std::time::Duration;
+
+use common::{
+    ASH, BIRCH, CEDAR, FIRST, SECOND, SIZE_BYTES, add_standby, holder, promote, start_move,
+    unborn_disk,
+};
+use tidewater_ownership::{
+    Action, Change, CopyId, CopyMachine, Custody, Effect, EnrollmentEvent, EnrollmentOperation,
+    Epoch, Event, FailoverEvent, FailoverOperation, HandoffAbort, HandoffEvent, HandoffOperation,
+    Input, Memory, Mode, Position, Record, Role, Situation, StreamState, Tally, Timing,
+};
+
+const TIMING: &Timing = &Timing::DEFAULT;
+
+/// One copy's machine, the registry's record, and the operations that the machine has under way.
+struct Rig {
+    machine: CopyMachine,
+    record: Record,
+    stream: StreamState,
+    is_controller_in_touch: bool,
+    is_current_standby: bool,
+    handoff: Option<HandoffOperation>,
+    enrollment: Option<EnrollmentOperation>,
+    failover: Option<FailoverOperation>,
+    swap: Option<Change>,
+    are_guests_waiting: bool,
+    announced: Option<Record>,
+    ended: Option<Result<(), HandoffAbort>>,
+}
+
+impl Rig {
+    fn new(copy: CopyId) -> Self {
+        let ownership = Custody::new(copy, SIZE_BYTES, Memory::default(), false);
+        Self {
+            machine: CopyMachine::new(ownership, TIMING),
+            record: unborn_disk(),
+            stream: StreamState::CaughtUp,
+            is_controller_in_touch: true,
+            is_current_standby: true,
+            handoff: None,
+            enrollment: None,
+            failover: None,
+            swap: None,
+            are_guests_waiting: false,
+            announced: None,
+            ended: None,
+        }
+    }
+
+    /// Returns ash, which serves at epoch 1 and has seen `order`.
+    fn owner(order: &Change) -> Self {
+        let mut rig = Self::new(ASH);
+        rig.step(Input::Ownership(Event::Saw(rig.record.clone())));
+        rig.win_swap();
+        rig.order(order);
+        rig
+    }
+
+    /// Returns birch, which is in sync at epoch 1 and has been told to take the disk.
+    fn promoted_standby() -> Self {
+        let mut owner = Self::owner(&add_standby(BIRCH, Mode::Sync));
+        owner.confirm(Epoch(1));
+        owner.win_swap();
+        let mut rig = Self { record: owner.record, ..Self::new(BIRCH) };
+        rig.order(&promote(FIRST, BIRCH));
+        rig
+    }
+
+    fn step(&mut self, input: Input) {
+        let effects = self.machine.step(input);
+        self.apply(effects);
+        self.observe();
+    }
+
+    fn observe(&mut self) {
+        let effects = self.machine.observe(&Situation {
+            record: &self.record,
+            streams: &[(BIRCH, self.stream), (CEDAR, self.stream)],
+            is_controller_in_touch: self.is_controller_in_touch,
+            is_current_standby: self.is_current_standby,
+        });
+        self.apply(effects);
+    }
+
+    fn apply(&mut self, effects: Vec<Effect>) {
+        for effect in effects {
+            match effect {
+                Effect::Handoff(operation) => self.handoff = operation,
+                Effect::Enrollment(operation) => self.enrollment = operation,
+                Effect::Failover(operation) => self.failover = operation,
+                Effect::WaitForStandby(_) => self.are_guests_waiting = true,
+                Effect::Announce(record) => self.announced = Some(*record),
+                Effect::HandoffEnded { result, .. } => self.ended = Some(result),
+                Effect::Ownership(Action::Swap(change)) => self.swap = Some(change),
+                Effect::Ownership(Action::Open(_)) => self.are_guests_waiting = false,
+                Effect::Ownership(_) => {}
+            }
+        }
+    }
+
+    fn after(&self, change: &Change) -> Record {
+        self.record.apply(change, 0).expect("the record accepts the change").record
+    }
+
+    fn order(&mut self, change: &Change) {
+        self.record = self.after(change);
+        self.step(Input::Ownership(Event::Saw(self.record.clone())));
+    }
+
+    fn win_swap(&mut self) {
+        let change = self.swap.take().expect("the copy has asked for a swap");
+        self.record = self.after(&change);
+        let record = self.record.clone();
+        self.step(Input::Ownership(Event::Answered { change, won: true, record }));
+    }
+
+    fn serving(&self) -> Option<Epoch> {
+        self.machine.ownership().serving()
+    }
+
+    /// Finishes the handoff's operations until it drains, and returns the drain's timeout.
+    fn reach_drain(&mut self) -> Duration {
+        loop {
+            match self.handoff.expect("a handoff is under way") {
+                HandoffOperation::Drain { timeout } => return timeout,
+                _ => self.step(Input::Handoff(HandoffEvent::Finished)),
+            }
+        }
+    }
+
+    /// Finishes the handoff's operations until it cuts over, and returns the commit's timeout.
+    fn reach_cutover(&mut self) -> Duration {
+        self.reach_drain();
+        self.step(Input::Handoff(HandoffEvent::Finished));
+        match self.handoff {
+            Some(HandoffOperation::CutOver { timeout, .. }) => timeout,
+            other => panic!("expected a cutover, not {other:?}"),
+        }
+    }
+
+    fn time_out_drain(&mut self) -> Duration {
+        let timeout = self.reach_drain();
+        self.step(Input::Handoff(HandoffEvent::Failed(HandoffAbort::DrainTimedOut(timeout))));
+        timeout
+    }
+
+    fn time_out_commit(&mut self) -> Duration {
+        let timeout = self.reach_cutover();
+        self.step(Input::Handoff(HandoffEvent::Failed(HandoffAbort::CommitTimedOut(timeout))));
+        self.win_swap();
+        timeout
+    }
+
+    fn answer_cutover(&mut self, claimed: Record) {
+        let known = Box::new(self.record.clone());
+        self.step(Input::Handoff(HandoffEvent::Answered { claimed: Box::new(claimed), known }));
+    }
+
+    fn confirm(&mut self, epoch: Epoch) {
+        self.step(Input::Enrollment(EnrollmentEvent::Confirmed(Position { epoch, sequence: 7 })));
+    }
+}
+
+fn commit_by_birch() -> Change {
+    Change::Commit { copy: BIRCH, from: Epoch(1), id: FIRST, tally: Tally::default() }
+}
+
+#[test]
+fn the_drains_timeout_doubles_up_to_its_limit_and_the_gate_reopens_without_a_swap() {
+    let mut rig = Rig::owner(&start_move(FIRST, BIRCH));
+    let timeouts: Vec<_> = (0..8).map(|_| rig.time_out_drain().as_millis()).collect();
+    assert_eq!(timeouts, [350, 700, 1400, 2800, 5600, 11_200, 12_000, 12_000]);
+    assert_eq!(rig.ended, Some(Err(HandoffAbort::DrainTimedOut(TIMING.drain.max))));
+    assert_eq!(rig.serving(), Some(Epoch(1)));
+    assert_eq!(rig.reach_cutover(), TIMING.commit.first);
+}
+
+#[test]
+fn the_commits_timeout_grows_only_from_the_second_failure_on() {
+    let mut rig = Rig::owner(&start_move(FIRST, BIRCH));
+    let timeouts: Vec<_> = (0..6).map(|_| rig.time_out_commit().as_millis()).collect();
+    assert_eq!(timeouts, [2200, 2200, 4400, 8800, 17_000, 17_000]);
+    assert_eq!(rig.ended, Some(Err(HandoffAbort::CommitTimedOut(TIMING.commit.max))));
+}
+
+#[test]
+fn the_next_move_starts_at_once_and_with_the_first_timeouts() {
+    let mut rig = Rig::owner(&start_move(FIRST, BIRCH));
+    for _ in 0..4 {
+        rig.time_out_drain();
+        rig.time_out_commit();
+    }
+    // The copy never sees the record between the two moves.
+    rig.record = rig.after(&Change::Abort(FIRST));
+    rig.order(&start_move(SECOND, CEDAR));
+    assert!(matches!(rig.handoff, Some(HandoffOperation::Prepare(attempt)) if attempt.to == CEDAR));
+    assert_eq!(rig.reach_drain(), TIMING.drain.first);
+    assert_eq!(rig.reach_cutover(), TIMING.commit.first);
+}
+
+#[test]
+fn a_redirected_move_does_not_inherit_the_timeouts_of_a_slow_destination() {
+    let mut rig = Rig::owner(&start_move(FIRST, BIRCH));
+    for _ in 0..4 {
+        rig.time_out_commit();
+    }
+    rig.order(&Change::Redirect { id: FIRST, to: holder(CEDAR) });
+    rig.order(&Change::Admit(FIRST));
+    assert_eq!(rig.reach_cutover(), TIMING.commit.first);
+}
+
+#[test]
+fn a_stream_that_falls_behind_during_the_drain_reopens_the_gate() {
+    let mut rig = Rig::owner(&start_move(FIRST, BIRCH));
+    rig.reach_drain();
+    rig.stream = StreamState::Behind;
+    rig.observe();
+    assert_eq!(rig.ended, Some(Err(HandoffAbort::StreamEnded)));
+    assert_eq!(rig.serving(), Some(Epoch(1)));
+}
+
+#[test]
+fn an_abort_after_the_cutover_keeps_the_gate_closed_until_the_source_has_won() {
+    let mut rig = Rig::owner(&start_move(FIRST, BIRCH));
+    rig.reach_cutover();
+    rig.order(&Change::Abort(FIRST));
+    assert_eq!(rig.serving(), None);
+    assert_eq!(rig.ended, None);
+    rig.win_swap();
+    assert_eq!(rig.ended, Some(Err(HandoffAbort::Superseded)));
+    assert_eq!(rig.serving(), Some(Epoch(2)));
+}
+
+#[test]
+fn a_destination_is_believed_about_its_commit_and_about_nothing_else() {
+    let mut rig = Rig::owner(&start_move(FIRST, BIRCH));
+    rig.reach_cutover();
+    let honest = rig.after(&commit_by_birch());
+    let mut forged = Record { version: u64::MAX, epoch: Epoch(99), ..honest.clone() };
+    forged.retired[0].discard = true;
+    rig.answer_cutover(forged);
+    assert_eq!(honest.role(ASH), Some(Role::Retired));
+    assert_eq!(rig.announced, Some(honest));
+    assert_eq!(rig.ended, Some(Ok(())));
+}
+
+#[test]
+fn an_answer_that_names_a_stranger_as_the_owner_is_a_refusal() {
+    let mut rig = Rig::owner(&start_move(FIRST, BIRCH));
+    rig.reach_cutover();
+    rig.answer_cutover(Record { owner: holder(CEDAR), ..rig.after(&commit_by_birch()) });
+    assert_eq!(rig.announced, None);
+    rig.win_swap();
+    assert_eq!(rig.ended, Some(Err(HandoffAbort::CommitRefused)));
+}
+
+#[test]
+fn guests_wait_for_a_standby_before_it_is_listed_and_until_a_new_epoch_drops_it() {
+    let mut rig = Rig::owner(&add_standby(BIRCH, Mode::Sync));
+    assert!(rig.are_guests_waiting && rig.swap.is_none());
+    rig.confirm(Epoch(1));
+    rig.win_swap();
+    rig.stream = StreamState::Lost;
+    rig.step(Input::Enrollment(EnrollmentEvent::Finished));
+
+    // The owner asks for nothing until it has shown that it can hear a controller.
+    assert_eq!(rig.enrollment, Some(EnrollmentOperation::CheckController));
+    rig.step(Input::Enrollment(EnrollmentEvent::Failed));
+    rig.step(Input::Enrollment(EnrollmentEvent::Finished));
+    assert_eq!(rig.swap, None);
+    rig.step(Input::Enrollment(EnrollmentEvent::Finished));
+    assert!(rig.are_guests_waiting);
+    rig.win_swap();
+    assert!(!rig.are_guests_waiting && rig.record.in_sync().is_none());
+}
+
+#[test]
+fn no_guest_is_made_to_wait_for_a_standby_while_no_controller_is_in_touch() {
+    let mut rig = Rig::owner(&start_move(FIRST, CEDAR));
+    rig.is_controller_in_touch = false;
+    rig.order(&add_standby(BIRCH, Mode::Sync));
+    assert!(!rig.are_guests_waiting);
+    rig.is_controller_in_touch = true;
+    rig.step(Input::Enrollment(EnrollmentEvent::Finished));
+    assert!(rig.are_guests_waiting);
+}
+
+#[test]
+fn a_new_epoch_cancels_a_confirmation() {
+    let mut rig = Rig::owner(&add_standby(BIRCH, Mode::Sync));
+    assert!(matches!(rig.enrollment, Some(EnrollmentOperation::Confirm { .. })));
+    rig.stream = StreamState::Behind;
+    rig.step(Input::Ownership(Event::StandbyLost));
+    rig.win_swap();
+    assert_eq!(rig.enrollment, None);
+    assert!(!rig.are_guests_waiting);
+}
+
+#[test]
+fn a_standby_that_is_not_current_fences_nobody_until_it_is() {
+    let mut rig = Rig::promoted_standby();
+    rig.is_current_standby = false;
+    rig.step(Input::Failover(FailoverEvent::Finished));
+    assert_eq!(rig.failover, Some(FailoverOperation::Pause(TIMING.retry)));
+    assert!(rig.machine.ownership().accepts_stream(Epoch(1)));
+
+    rig.is_current_standby = true;
+    rig.step(Input::Failover(FailoverEvent::Finished));
+    assert_eq!(rig.failover, Some(FailoverOperation::Inspect));
+    assert!(!rig.machine.ownership().accepts_stream(Epoch(1)));
+}
+
+#[test]
+fn a_standby_asks_for_the_disk_only_after_a_good_inspection_and_admits_lost_writes() {
+    let mut rig = Rig::promoted_standby();
+    rig.step(Input::Failover(FailoverEvent::Finished));
+    rig.step(Input::Failover(FailoverEvent::Unfit));
+    assert_eq!(rig.swap, None);
+
+    rig.step(Input::Failover(FailoverEvent::Finished));
+    rig.step(Input::Failover(FailoverEvent::Current { lost_writes: true }));
+    rig.win_swap();
+    assert_eq!(rig.serving(), Some(Epoch(2)));
+    assert_eq!(rig.record.unbroken_since, Epoch(2));
+}
+
+#[test]
+fn an_aborted_promotion_stops_watching_the_owner() {
+    let mut rig = Rig::promoted_standby();
+    assert!(matches!(rig.failover, Some(FailoverOperation::WatchOwner { .. })));
+    rig.order(&Change::Abort(FIRST));
+    assert_eq!(rig.failover, None);
+}
