@@ -11,6 +11,7 @@ mod driver;
 mod promises;
 mod registry;
 mod scenario;
+mod shared;
 mod steps;
 mod world;
 

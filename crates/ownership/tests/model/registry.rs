@@ -1,31 +1,22 @@
 //! The real record, and every version that it has had.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
-use std::sync::Arc;
-
 use tidewater_ownership::{Change, Epoch, Record};
 
-/// News may be any age, so any copy may act on any version at any time.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Registry {
-    versions: Vec<Arc<Record>>,
-    /// Of all versions, which would be slow to hash for every state.
-    digest: u64,
-}
+use crate::shared::Shared;
 
-impl Hash for Registry {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.digest.hash(hasher);
-    }
+/// News may be any age, so any copy may act on any version at any time.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Registry {
+    versions: Shared<Vec<Shared<Record>>>,
 }
 
 impl Registry {
     pub(crate) fn new(record: Record) -> Self {
-        Self { versions: vec![Arc::new(record)], digest: 0 }
+        Self { versions: Shared::new(vec![Shared::new(record)]) }
     }
 
     pub(crate) fn versions(&self) -> impl Iterator<Item = &Record> {
-        self.versions.iter().map(Arc::as_ref)
+        self.versions.iter().map(|record| &**record)
     }
 
     pub(crate) fn version(&self, version: usize) -> &Record {
@@ -45,10 +36,7 @@ impl Registry {
         let Ok(applied) = self.record().apply(change, 0) else { return false };
         let record = Record { version: 0, ..applied.record };
         if record != *self.record() {
-            let mut hasher = DefaultHasher::new();
-            (self.digest, &record).hash(&mut hasher);
-            self.digest = hasher.finish();
-            self.versions.push(Arc::new(record));
+            self.versions.push(Shared::new(record));
         }
         true
     }

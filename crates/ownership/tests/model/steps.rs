@@ -2,17 +2,25 @@
 //!
 //! Nothing ever has to happen, and that covers pauses, partitions and lost messages.
 
+use std::cell::RefCell;
+
+use ahash::AHashMap;
 use tidewater_ownership::{
     Attempt, Change, CopyId, CopyMachine, Effect, EnrollmentEvent, Epoch, Event, HandoffAbort,
     HandoffEvent, HandoffOperation, Input, MoveId, Position, Role, Situation, StreamState, Tally,
 };
 
-use crate::agent::Call;
 use crate::common::index;
 use crate::driver;
 use crate::registry::expected_epoch;
 use crate::scenario::Scenario;
+use crate::shared::digest;
 use crate::world::{COPIES, World};
+
+thread_local! {
+    /// The results of [`World::news_of_records`], by a hash of all that they depend on.
+    static NEWS_OF_RECORDS: RefCell<AHashMap<u64, Vec<News>>> = RefCell::default();
+}
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Step {
@@ -191,19 +199,8 @@ impl World {
             news.push(News::Fenced);
         }
         news.extend(agent.call.iter().filter(|call| call.has_won).map(|_| News::Won));
-        for (version, record) in self.registry.versions().enumerate() {
-            let situations = (agent.opened.is_some() || record.moving.is_some())
-                .then(|| self.situations(copy, version));
-            let seen = situations.into_iter().flatten().chain([News::Saw { version }]);
-            news.extend(seen.filter(|news| {
-                !self.drive(scenario, copy, &mut agent.machine.clone(), *news).is_empty()
-            }));
-            if let Some(Call { change, .. }) = &agent.call
-                && record.epoch >= expected_epoch(change)
-                && record.apply(change, 0).is_err()
-            {
-                news.push(News::Refused { version });
-            }
+        news.extend(self.remembered_news_of_records(scenario, copy));
+        for record in self.registry.versions() {
             if let Some(standby) = record.in_sync()
                 && record.is_rebuilding(copy)
                 && agent.directory.rebuilt_at.is_none()
@@ -213,6 +210,55 @@ impl World {
             }
         }
         steps.extend(news.into_iter().map(|news| Step::Tell(copy, news)));
+    }
+
+    /// Looks up [`World::news_of_records`], which is the same in a great many states.
+    fn remembered_news_of_records(&self, scenario: &Scenario, copy: CopyId) -> Vec<News> {
+        let agent = &self[copy];
+        let peers = self.agents.each_ref();
+        let key = digest(&(
+            (&agent.machine, agent.opened, &agent.call),
+            peers.map(|peer| (peer.takes_data_from(copy), peer.directory.memory.asked)),
+            &self.registry,
+            self.is_behind_witness(scenario, copy),
+            scenario.prepares_at_once,
+        ));
+        NEWS_OF_RECORDS.with_borrow_mut(|known| {
+            known.entry(key).or_insert_with(|| self.news_of_records(scenario, copy)).clone()
+        })
+    }
+
+    /// Returns what `copy` may hear from any version of the record. Where several versions would
+    /// have exactly the same outcome, only the first of them is returned.
+    fn news_of_records(&self, scenario: &Scenario, copy: CopyId) -> Vec<News> {
+        let agent = &self[copy];
+        let mut outcomes = Vec::new();
+        let mut distinct = Vec::new();
+        for (version, record) in self.registry.versions().enumerate() {
+            let mut candidates = vec![News::Saw { version }];
+            if agent.opened.is_some() || record.moving.is_some() {
+                candidates.extend(self.situations(copy, version));
+            }
+            if let Some(call) = &agent.call
+                && record.epoch >= expected_epoch(&call.change)
+                && record.apply(&call.change, 0).is_err()
+            {
+                candidates.push(News::Refused { version });
+            }
+            for news in candidates {
+                let mut machine = agent.machine.clone();
+                let effects = self.drive(scenario, copy, &mut machine, news);
+                let matters = !effects.is_empty() || matches!(news, News::Refused { .. });
+                // A record that names the copy as the owner also makes it ask its witness.
+                let is_named = record.owner.copy == copy;
+                let outcome = (std::mem::discriminant(&news), is_named, machine, effects);
+                if matters && !outcomes.contains(&outcome) {
+                    outcomes.push(outcome);
+                    distinct.push(news);
+                }
+            }
+        }
+        distinct
     }
 
     /// Any stream that has a replica at its other end may seem caught up, or may seem lost.
@@ -239,7 +285,11 @@ impl World {
                 news.extend(self.is_prepared(attempt).then_some(News::HandoffStepFinished));
             }
             Some(HandoffOperation::Drain { .. }) => news.push(News::HandoffStepFinished),
-            Some(HandoffOperation::CutOver { .. }) if agent.cutovers.is_empty() => {
+            // While the epoch has not changed, the answer can only be a refusal. That differs
+            // from a timeout in nothing but the reason that is reported.
+            Some(HandoffOperation::CutOver { attempt, .. })
+                if agent.cutovers.is_empty() && self.registry.record().epoch > attempt.from =>
+            {
                 news.extend(
                     (0..=self.registry.newest()).map(|known| News::CutoverAnswered { known }),
                 );

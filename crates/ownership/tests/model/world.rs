@@ -14,6 +14,7 @@ use crate::common::{ASH, ASH_AGAIN, BIRCH, CEDAR, index, unborn_disk};
 use crate::driver;
 use crate::registry::{Registry, expected_epoch};
 use crate::scenario::{Flaw, Rollback, Scenario};
+use crate::shared::{Shared, digest};
 use crate::steps::{News, Step};
 
 pub(crate) const COPIES: [CopyId; 4] = [ASH, BIRCH, CEDAR, ASH_AGAIN];
@@ -21,9 +22,10 @@ pub(crate) const COPIES: [CopyId; 4] = [ASH, BIRCH, CEDAR, ASH_AGAIN];
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct World {
     pub(crate) registry: Registry,
-    pub(crate) agents: [Agent; 4],
+    pub(crate) agents: [Shared<Agent>; 4],
     /// Every swap ever sent that might yet land, whether or not its sender lives or still cares.
-    pub(crate) strays: Vec<Change>,
+    /// They may land in any order, so they are kept sorted, and their order makes no new state.
+    pub(crate) strays: Shared<Vec<Change>>,
     pub(crate) snapshot: Option<(CopyId, Directory)>,
     pub(crate) rolled_back: Option<CopyId>,
 
@@ -55,8 +57,8 @@ impl World {
         let directory = |copy| Directory { is_current: copy == ASH, ..Directory::default() };
         Self {
             registry: Registry::new(unborn_disk()),
-            agents: COPIES.map(|copy| Agent::start(copy, directory(copy))),
-            strays: Vec::new(),
+            agents: COPIES.map(|copy| Shared::new(Agent::start(copy, directory(copy)))),
+            strays: Shared::new(Vec::new()),
             snapshot: None,
             rolled_back: None,
             orders_given: 0,
@@ -126,14 +128,23 @@ impl World {
         if !self.registry.swap(&sent) {
             return;
         }
-        for call in self.agents.iter_mut().filter_map(|agent| agent.call.as_mut()) {
-            call.has_won |= call.change == *change;
+        for agent in &mut self.agents {
+            if agent.call.as_ref().is_some_and(|call| call.change == *change && !call.has_won) {
+                agent.call = Some(Call { change: change.clone(), has_won: true });
+            }
         }
-        // A swap that is refused now that its epoch has passed is refused for good.
+        self.forget_dead_strays(scenario);
+    }
+
+    /// A swap that is refused now that its epoch has passed is refused for good.
+    fn forget_dead_strays(&mut self, scenario: &Scenario) {
         let record = self.registry.record();
-        self.strays.retain(|it| {
-            !checks_epochs || expected_epoch(it) >= record.epoch || record.apply(it, 0).is_ok()
-        });
+        let is_dead = |stray: &Change| {
+            expected_epoch(stray) < record.epoch && record.apply(stray, 0).is_err()
+        };
+        if scenario.flaw != Some(Flaw::NoEpochCheck) && self.strays.iter().any(is_dead) {
+            self.strays.retain(|stray| !is_dead(stray));
+        }
     }
 
     fn tell(&mut self, scenario: &Scenario, copy: CopyId, news: News, actions_max: usize) {
@@ -176,6 +187,7 @@ impl World {
         // A command that the stream would drop can do nothing more, since epochs only rise.
         let epoch = self[copy].directory.memory.won;
         self[copy].cutovers.retain(|attempt| scenario.obeys_cutover(attempt, epoch));
+        self.forget_dead_strays(scenario);
     }
 
     fn raise(&mut self, copy: CopyId, event: Event) {
@@ -224,6 +236,7 @@ impl World {
                 agent.call = Some(Call { change: change.clone(), has_won: false });
                 if !self.strays.contains(&change) {
                     self.strays.push(change);
+                    self.strays.sort_by_key(digest);
                 }
             }
             Action::Open(epoch) => {
@@ -249,8 +262,7 @@ impl World {
         let standby = self[copy].waits_for;
         let was_current = self[copy].directory.is_current;
         for other in COPIES {
-            self[other].directory.is_current =
-                was_current && (other == copy || standby == Some(other));
+            self.set_current(other, was_current && (other == copy || standby == Some(other)));
         }
         if let Some((_, snapshot)) = &mut self.snapshot {
             snapshot.is_current = false;
@@ -265,19 +277,30 @@ impl World {
         if self[replica].machine.ownership().accepts_stream(epoch) {
             (self[replica].inbound, self[replica].go) = (Some(Stream { source, epoch }), None);
             // A command never reaches a later stream.
-            self[source].cutovers.retain(|attempt| attempt.to != replica);
+            if !self[source].cutovers.is_empty() {
+                self[source].cutovers.retain(|attempt| attempt.to != replica);
+            }
             self.mirror(source, replica);
         }
     }
 
     fn mirror(&mut self, source: CopyId, replica: CopyId) {
-        self[replica].directory.is_current = self[source].directory.is_current;
+        self.set_current(replica, self[source].directory.is_current);
+    }
+
+    /// An agent that does not change is left alone, so that it stays shared with other states.
+    fn set_current(&mut self, copy: CopyId, is_current: bool) {
+        if self[copy].directory.is_current != is_current {
+            self[copy].directory.is_current = is_current;
+        }
     }
 
     fn restart(&mut self, copy: CopyId, directory: Directory) {
-        self[copy] = Agent::start(copy, directory);
+        self.agents[index(copy)] = Shared::new(Agent::start(copy, directory));
         for agent in &mut self.agents {
-            agent.inbound.take_if(|stream| stream.source == copy);
+            if agent.inbound.is_some_and(|stream| stream.source == copy) {
+                agent.inbound = None;
+            }
         }
     }
 
