@@ -9,6 +9,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [handoff](handoff.md) | one swap on one record |
 | [late-cutover](late-cutover.md) | a cutover names the epoch at which the gate was drained |
 | [copy-task](copy-task.md) | one task owns each copy, and its decisions are one pure state machine |
+| [model-cost](model-cost.md) | fewer and cheaper states in the ownership model, and a model of the attachment fence |
 | [bitmap](bitmap.md) | locked, freeable leaves; the lock-free rival is c697fd6 |
 | [tracking](tracking.md) | staged writes and exact intents; the rivals are in f142a75 |
 | [convergence](convergence.md) | mirror while it is free, then passes; hot regions last; how a link is shared, and its rate found |

@@ -8,6 +8,7 @@ mod agent;
 #[path = "../common/mod.rs"]
 mod common;
 mod driver;
+mod fence;
 mod promises;
 mod registry;
 mod scenario;
