@@ -30,7 +30,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [controller](controller.md) | what a controller keeps, and how it stays exact |
 | [restores](restores.md) | one owner after the registry is restored |
 | [kept-copies](kept-copies.md) | copies that only an operator may delete |
-| [tallies](tallies.md) | three hosts keep what a move has sent, so that it never falls |
+| [tallies](tallies.md) | superseded: three hosts kept what a move has sent; now only its source does |
 | [admission](admission.md) | which moves copy, and in what order |
 | [scale](scale.md) | what gave way on the road to 2,000 hosts |
 | [tls](tls.md) | identity |

@@ -1,5 +1,23 @@
 # A count that never falls, and is never written to the registry
 
+Date: 2027-01-04. Status: superseded. The last commit that has the code is d1afeff.
+
+**Why it was removed.** The count no longer has to be monotonic. It must count across restarts of the source, it may fall back a
+little after a crash or be unknown while the source is out of reach, and a finished move's figures must never change. No decision
+depends on it. That does not justify a replication protocol of 280 lines, with four syncs a second on three hosts.
+
+**What replaced it.** The source's ledger already stores the mirror's count. A move to a standby, or one that was redirected, also
+needs a baseline, which the source writes once to the copy's notes. The leader shows the highest figures that either end has
+reported, and stores them in the move's ending. If it has not heard from the source, it sets `is_unheard`, and an ending keeps that flag.
+The baseline could have gone into the ledger, but that changes the format that crash recovery reads. It could have gone into the
+registry, but only the source knows it, so that takes another write before the handoff. An old `tallies` file is ignored, so a
+move to a standby that is under way during the upgrade starts its count again.
+
+The first version let a new leader abort a move before the source had reported, and the move ended with a count of 0. An abort
+now waits for that report, which takes at most the first 5 s of a leader's term.
+
+The rest of this entry describes the removed design.
+
 **Problem.** `bytes_sent` must count across restarts, and the registry takes no writes for progress. So the count lived
 in the leader's memory, and the next leader asked the source. The outside check kept seeing it fall. Three changes each
 mended one case without a trace of the rest, and seven moves still fell in the six runs at 0c8dadc.

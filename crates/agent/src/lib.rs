@@ -26,7 +26,6 @@ mod revocations;
 mod route;
 mod start;
 mod strain;
-mod tallies;
 
 pub use config::Config;
 pub use start::{Error, run};

@@ -61,7 +61,8 @@ pub(crate) async fn keep_reporting(
             witnessing = None;
         }
         let mut report = reporter.measure();
-        let (mut interval, copies) = (interval(&report), reporter.abridge(&mut report));
+        let interval = interval(&report);
+        let copies = reporter.abridge(&mut report);
         store_seen(report.seen);
         let sent_at = Instant::now();
         match context.client.report(context.name(), &report).await {
@@ -76,10 +77,6 @@ pub(crate) async fn keep_reporting(
                     continue;
                 }
                 reporter.told = Some(copies);
-                let outset = |id| reporter.host.copies().iter().find_map(|it| it.outset_of(id));
-                if context.tallies.keep(receipt.tallies, outset) {
-                    interval = BUSY_INTERVAL;
-                }
                 *context.reported_at.lock() = Some(Instant::now());
             }
             Err(
@@ -202,7 +199,6 @@ impl Reporter {
             changed_since: None,
             copies: Vec::new(),
             moves: Vec::new(),
-            tallies: context.tallies.stored(),
             standbys: Vec::new(),
             lag_bounds: self.lag_bounds.at(now),
             errands: host.errands.lock().iter().filter_map(ended).collect(),

@@ -76,9 +76,6 @@ pub struct Report {
     pub copies: Vec<CopyReport>,
     /// The moves that leave this host, and those that were completed in the last few seconds.
     pub moves: Vec<MoveReport>,
-    /// What this host has on disk of [`Receipt::tallies`].
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub tallies: BTreeMap<MoveId, Tally>,
     /// The standbys of the disks that this host owns.
     pub standbys: Vec<StandbyReport>,
     /// For each standby on this host, the last [`Receipt::lag_bounds`] plus the time since then.
@@ -110,9 +107,6 @@ pub struct Receipt {
     /// The registry's. The next report may be taken as all that the host has won in earlier ones.
     #[serde(default)]
     pub generation: u64,
-    /// The counts that this host should keep for the next leader, in place of those that it has.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub tallies: BTreeMap<MoveId, Tally>,
     /// The lag of the standbys on this host, as their owners have reported it. The host keeps
     /// these for a later leader, which may not be able to reach those owners.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]

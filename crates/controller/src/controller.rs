@@ -262,10 +262,20 @@ impl Controller {
         .await;
     }
 
-    /// Likewise, before moves are shown: an earlier leader may have shown higher counts.
+    /// Likewise, before moves are shown: only their sources know what they have sent.
     pub(crate) async fn await_tallies(&self) {
         self.await_figures().await;
-        self.await_reports(Cluster::has_heard_keepers).await;
+        self.await_reports(Cluster::has_heard_sources).await;
+    }
+
+    /// Gives the source of move `id` time to tell a fresh leader what the move has sent.
+    pub(crate) async fn await_move_report(&self, id: MoveId) {
+        self.await_reports(|cluster| {
+            let under_way =
+                cluster.catalog.moves.get(&id).and_then(|entry| cluster.under_way(entry));
+            under_way.is_none_or(|(record, _)| cluster.has_heard_of_move(record))
+        })
+        .await;
     }
 
     /// A disk as the catalog has it, once a swap of its roles has settled.

@@ -34,7 +34,7 @@ pub use gate::Gate;
 pub use guest::unblock;
 pub use image::Image;
 pub use lockstep::{Lockstep, Progress};
-pub use notes::{Notes, NotesFile};
+pub use notes::{MoveBaseline, Notes, NotesFile};
 pub use replica::{Frozen, Replica};
 pub use state::{COUNT_MAX, Checkpoint, Identity, Point};
 pub use tracking::{Backlog, Brake, Claim, Ledger, Staged, Tracker, View};

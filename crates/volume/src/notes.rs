@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{CopyId, Holder, HostName, KeepReason, Predecessors};
+use tidewater_ownership::{CopyId, Holder, HostName, KeepReason, MoveId, Predecessors};
 
 use crate::storage::{Directory, Slot};
 
@@ -31,6 +31,30 @@ pub struct Notes {
     /// may then hold writes that were sent after flushed writes which only its successor has.
     #[serde(default)]
     pub was_overtaken: bool,
+    /// The baseline of the latest move that needed one. It serves only to show progress.
+    pub move_baseline: Option<MoveBaseline>,
+}
+
+/// Relates a move's count of bytes to the count of the mirror that carries the move.
+///
+/// The two differ if the mirror served a standby before the move, or if the move was redirected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveBaseline {
+    /// The move.
+    pub id: MoveId,
+    /// The copy that the mirror sends to.
+    pub peer: CopyId,
+    /// What the mirror had sent before the move began.
+    pub mirror_bytes: u64,
+    /// What the move had sent to its earlier destinations.
+    pub earlier_bytes: u64,
+}
+
+impl MoveBaseline {
+    /// Returns what the move has sent, given that its mirror has sent `mirror_bytes` in all.
+    pub fn bytes_sent(&self, mirror_bytes: u64) -> u64 {
+        mirror_bytes.saturating_sub(self.mirror_bytes).saturating_add(self.earlier_bytes)
+    }
 }
 
 /// A copy's [`Notes`] as they are on the device. Reading them never waits for a sync.

@@ -24,7 +24,6 @@ use tokio::sync::{Notify, Semaphore};
 
 use crate::config::Config;
 use crate::forwarding::Forwarding;
-use crate::tallies::Tallies;
 
 const STARTS_AT_ONCE: usize = 3;
 
@@ -45,7 +44,6 @@ pub(crate) struct Context {
     pub reports_to: Mutex<u64>,
     /// The newest state of the registry that this host has seen.
     pub seen: Mutex<RegistryMark>,
-    pub tallies: Arc<Tallies>,
     /// A turn to open or claim a copy. Without turns, a start takes a thread for every disk.
     pub start_turns: Semaphore,
     pub links: Links,
@@ -68,7 +66,6 @@ impl Context {
         reserve: Reserve,
     ) -> Self {
         Self {
-            tallies: Arc::new(Tallies::open(&config.data)),
             reserve: Arc::new(reserve),
             device: Arc::default(),
             links: Links::new(Link::new(config.uplink)),

@@ -56,7 +56,7 @@ impl CopyTask {
         let is_live = self.machine.ownership().is_live();
         if is_owner && is_live && self.copy.has_opened() && !self.must_grow(record) {
             self.outgoing.align(record);
-            self.align_departure(record);
+            self.align_departure(record).await;
         }
     }
 

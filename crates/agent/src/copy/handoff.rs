@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use tidewater_ownership::{
     Attempt, HandoffAbort, HandoffEvent, HandoffOperation, MoveId, Record, Tally,
 };
-use tidewater_volume::{crash, unblock};
+use tidewater_volume::{MoveBaseline, crash, unblock};
 use tokio::time::timeout;
 
 use super::state::{Copy, Departure};
@@ -38,7 +38,8 @@ impl CopyTask {
     }
 
     /// Starts to report on the record's move, if that is new, and forgets a move that has ended.
-    pub(super) fn align_departure(&mut self, record: &Record) {
+    pub(super) async fn align_departure(&mut self, record: &Record) {
+        let baseline = self.align_baseline(record).await;
         let job = record.moving.as_ref().filter(|job| job.admitted);
         let departure = job.and_then(|job| {
             let mirror = self.copy.mirror(job.to.copy)?;
@@ -46,19 +47,11 @@ impl CopyTask {
             if let Some(known) = known.filter(|known| known.id == job.id && known.to == job.to) {
                 return Some(Departure { mirror, ..known });
             }
-            let tallies = &self.copy.context.tallies;
-            let bytes_before = match tallies.bytes_before(job) {
-                Some(stored) => stored,
-                None if record.is_promotion(job) => {
-                    mirror.gauges().bytes_sent.saturating_sub(tallies.bytes_sent(job))
-                }
-                None => 0,
-            };
             Some(Departure {
                 id: job.id,
                 to: job.to.clone(),
                 mirror,
-                bytes_before,
+                baseline: baseline?,
                 switching_since: None,
                 handed_over: None,
                 last_abort: None,
@@ -68,6 +61,32 @@ impl CopyTask {
             self.copy.context.report_due.notify_one();
         }
         self.copy.status.send_modify(|status| status.departure = departure);
+    }
+
+    /// Returns the baseline of the record's move, and notes it if a restart could not work it out.
+    async fn align_baseline(&mut self, record: &Record) -> Option<MoveBaseline> {
+        let job = record.moving.as_ref()?;
+        let known = self.copy.status.borrow().departure.clone().filter(|known| known.id == job.id);
+        let noted = self.copy.volume.notes().get().move_baseline.filter(|noted| noted.id == job.id);
+        let current = known.as_ref().map(|known| known.baseline).or(noted);
+        if let Some(current) = current.filter(|current| current.peer == job.to.copy) {
+            return Some(current);
+        }
+        let earlier_bytes = match known {
+            Some(redirected) => redirected.tally(Duration::ZERO).bytes_sent,
+            None => noted.map_or(0, |noted| noted.earlier_bytes),
+        };
+        let standby = self.copy.mirror(job.to.copy).filter(|_| record.is_promotion(job));
+        let mirror_bytes = standby.map_or(0, |mirror| mirror.gauges().bytes_sent);
+        let baseline = MoveBaseline { id: job.id, peer: job.to.copy, mirror_bytes, earlier_bytes };
+        if mirror_bytes > 0 || earlier_bytes > 0 {
+            let stored = self.copy.update_notes(move |notes| notes.move_baseline = Some(baseline));
+            // The count decides nothing, so the move goes on without the note.
+            if let Err(error) = stored.await {
+                tracing::warn!(%error, "cannot note where the move's count of bytes begins");
+            }
+        }
+        Some(baseline)
     }
 
     /// Logs and publishes how an attempt at the handoff of move `id` has ended.
@@ -104,7 +123,7 @@ impl Departure {
         let gauges = self.mirror.gauges();
         Tally {
             passes: gauges.passes,
-            bytes_sent: gauges.bytes_sent.saturating_sub(self.bytes_before),
+            bytes_sent: self.baseline.bytes_sent(gauges.bytes_sent),
             pause_micros: u64::try_from(pause.as_micros()).unwrap_or(u64::MAX),
         }
     }

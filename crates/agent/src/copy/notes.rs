@@ -102,7 +102,10 @@ impl Copy {
         self.update_notes(|notes| notes.was_overtaken = true).await
     }
 
-    async fn update_notes(&self, change: impl Fn(&mut Notes) + Send + 'static) -> io::Result<()> {
+    pub(super) async fn update_notes(
+        &self,
+        change: impl Fn(&mut Notes) + Send + 'static,
+    ) -> io::Result<()> {
         let before = self.volume.notes().get();
         let mut after = before.clone();
         change(&mut after);

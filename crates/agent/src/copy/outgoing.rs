@@ -155,10 +155,10 @@ impl Streams {
         let is_standby = record.role(to.copy) == Some(Role::Standby);
         let purpose = if is_standby { Purpose::Standby } else { Purpose::Move };
         let mirror = Arc::new(Mirror::new(&copy.volume, to.copy, purpose));
-        if let Some(job) = record.moving.as_ref().filter(|job| job.to == *to) {
-            let tallies = &copy.context.tallies;
-            let bytes_before = tallies.bytes_before(job).unwrap_or(0);
-            mirror.count_from(bytes_before.saturating_add(tallies.bytes_sent(job)));
+        // After a crash the ledger's count can be lower than it was when the move began.
+        let baseline = copy.volume.notes().get().move_baseline;
+        if let Some(baseline) = baseline.filter(|baseline| baseline.peer == to.copy) {
+            mirror.count_from(baseline.mirror_bytes);
         }
         let stop = copy.stopped.child_token();
         self.running.insert(to.copy, Running { status: mirror.status(), stop: stop.clone() });

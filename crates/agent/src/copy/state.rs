@@ -9,7 +9,7 @@ use tidewater_mirror::{Heir, Mirror};
 use tidewater_ownership::{
     CopyId, Epoch, Event, HandoffAbort, Holder, MoveId, ReplicaAhead, Tally,
 };
-use tidewater_volume::Volume;
+use tidewater_volume::{MoveBaseline, Volume};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
@@ -17,7 +17,6 @@ use super::task::Command;
 use super::waiting::PeerWait;
 use crate::context::{Context, News};
 use crate::greeting::{Greeting, Wish};
-use crate::tallies::Outset;
 
 /// A handle on one open copy of a disk. Any thread may use it.
 ///
@@ -97,8 +96,8 @@ pub(super) struct Departure {
     pub id: MoveId,
     pub to: Holder,
     pub mirror: Arc<Mirror>,
-    /// What the mirror had sent before the move, if it is a standby's.
-    pub bytes_before: u64,
+    /// How the move's count of bytes follows from the mirror's.
+    pub baseline: MoveBaseline,
     /// When a handoff closed the gate, for as long as that handoff is undecided.
     pub switching_since: Option<Instant>,
     /// When the disk was handed over, and what the move had cost by then.
@@ -154,13 +153,6 @@ impl Copy {
     /// Returns what a standby that takes over this image may assume, if the last cutover succeeded.
     pub(crate) fn heir(&self) -> Option<Heir> {
         self.status.borrow().heir
-    }
-
-    /// Returns where the count of move `id` begins, if that move is taking the disk from this copy.
-    pub(crate) fn outset_of(&self, id: MoveId) -> Option<Outset> {
-        let status = self.status.borrow();
-        let departure = status.departure.as_ref().filter(|departure| departure.id == id)?;
-        Some(Outset { peer: departure.to.copy, bytes_before: departure.bytes_before })
     }
 
     pub(super) fn mirror(&self, peer: CopyId) -> Option<Arc<Mirror>> {

@@ -18,7 +18,7 @@ pub struct Move {
     /// All that the move has put on the wire, across restarts. It trails a little under way.
     pub bytes_sent: u64,
     pub bytes_remaining: u64,
-    /// The leader has changed, and has yet to hear from hosts that may know of higher figures.
+    /// The figures are unknown and may be too low, because the leader has not heard from the source.
     #[serde(default)]
     pub is_unheard: bool,
     /// How long the guest waited for the handoff. 0 until then.

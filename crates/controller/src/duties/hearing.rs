@@ -41,8 +41,7 @@ fn receive(
         }
     }
     let generation = catalog.mark().generation;
-    let tallies = fleet.tallies.to_keep(catalog, host);
     let lag_bounds = fleet.lag_bounds(host);
     let stamp = fleet.stamp();
-    Reception::Answered(Receipt { stamp, wants_every_copy, generation, tallies, lag_bounds })
+    Reception::Answered(Receipt { stamp, wants_every_copy, generation, lag_bounds })
 }

@@ -4,7 +4,6 @@ mod doubt;
 mod events;
 mod lag;
 mod presence;
-mod tallies;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -14,7 +13,6 @@ pub(crate) use events::{EventLog, event};
 use jiff::SignedDuration;
 pub(crate) use lag::{Footing, LAG_SECONDS_MAX, Lag};
 pub(crate) use presence::{FRESH_SECONDS, Presence, Seconds, UP_SECONDS};
-pub(crate) use tallies::Tallies;
 use tidewater_api::agent::{
     CopyReport, CopyState, Errand, LagBound, Phase, Report, Stamp, Verified,
 };
@@ -43,7 +41,6 @@ pub(crate) struct Fleet {
     /// For the next round of planning to settle, so that no heartbeat waits for the registry.
     pub doubts: HashMap<HostName, Doubt>,
     pub progress: HashMap<MoveId, Progress>,
-    pub tallies: Tallies,
     pub lags: HashMap<CopyId, Lag>,
     /// The standbys that have yet to get a point, and their disks.
     pub seeding: HashMap<CopyId, DiskId>,
@@ -72,8 +69,8 @@ pub(crate) type AlertKey = (AlertKind, Option<DiskName>, Option<HostName>);
 pub(crate) struct Progress {
     /// Whether this leader admitted it, or has been told of it by its source.
     pub is_heard: bool,
-    /// What it had sent when it was first done copying. 0 if that was under an earlier leader.
-    pub copied_bytes: Option<u64>,
+    /// The highest figures that either end has reported. The move's ending stores them.
+    pub tally: Tally,
     pub handed_over: bool,
     /// When it was admitted, or this leader first saw it.
     pub since: Seconds,
@@ -97,11 +94,6 @@ fn is_recent(ending: &Ending) -> bool {
     clock::age(ending.at) < TALLY_PATIENCE
 }
 
-/// Until a host has had time to report, its silence means nothing.
-fn is_known_down(presence: Option<&Presence>, listening_since: Seconds, now: Seconds) -> bool {
-    now - listening_since >= UP_SECONDS && presence.is_none_or(|it| !it.is_up(now))
-}
-
 pub(crate) fn has_point(standby: &CopyReport) -> bool {
     // A standby that has just won the disk is no replica, a moment before the mirror knows.
     match standby.state {
@@ -115,14 +107,14 @@ impl Fleet {
     pub(crate) fn new(catalog: &Catalog) -> Self {
         let clock = fastrand::u64(..);
         let moving = catalog.records(&catalog.index.moving);
-        let jobs = moving.filter_map(|it| Some((&it.owner.host, it.moving.as_ref()?)));
-        let ended = catalog.moves.values().filter(|it| it.ending.as_ref().is_some_and(is_recent));
-        let (mut progress, mut tallies) = (HashMap::new(), Tallies::default());
-        for (from, job) in jobs.chain(ended.map(|entry| (&entry.from, &entry.job))) {
-            let ended =
-                catalog.moves.get(&job.id).and_then(|entry| entry.ending.as_ref()).map(|_| 0.0);
-            progress.insert(job.id, Progress { ended, ..Progress::new(0.0) });
-            tallies.track(catalog, from, job, 0.0);
+        let mut progress = HashMap::new();
+        for job in moving.filter_map(|record| record.moving.as_ref()) {
+            progress.insert(job.id, Progress::new(0.0));
+        }
+        for entry in catalog.moves.values() {
+            if entry.ending.as_ref().is_some_and(is_recent) {
+                progress.insert(entry.job.id, Progress { ended: Some(0.0), ..Progress::new(0.0) });
+            }
         }
         Self {
             clock,
@@ -133,7 +125,6 @@ impl Fleet {
             hosts: HashMap::new(),
             doubts: HashMap::new(),
             progress,
-            tallies,
             lags: HashMap::new(),
             seeding: HashMap::new(),
             witnessed: HashMap::new(),
@@ -151,7 +142,9 @@ impl Fleet {
     /// Forgets all but what the moves have sent.
     pub(crate) fn renewed(&self, catalog: &Catalog) -> Self {
         let mut fleet = Self::new(catalog);
-        fleet.tallies.inherit(&self.tallies);
+        for (id, progress) in &mut fleet.progress {
+            progress.tally = self.progress.get(id).map(|old| old.tally).unwrap_or_default();
+        }
         fleet
     }
 
@@ -159,13 +152,6 @@ impl Fleet {
         let oldest_kept = self.now() - TALLY_PATIENCE.as_secs_f64();
         self.progress.retain(|id, progress| {
             catalog.moves.contains_key(id) && progress.ended.is_none_or(|at| at > oldest_kept)
-        });
-        self.tallies.retain(|id, count| {
-            let is_open = |ending: &Ending| {
-                self.progress.contains_key(&id)
-                    || (!ending.is_tally_final && count.exceeds(ending.tally))
-            };
-            catalog.moves.get(&id).is_some_and(|it| it.ending.as_ref().is_none_or(is_open))
         });
     }
 
@@ -187,8 +173,11 @@ impl Fleet {
         now - self.last_awake <= FRESH_SECONDS && now - self.listening_since >= UP_SECONDS
     }
 
+    /// Until a host has had time to report, its silence means nothing.
     pub(crate) fn is_known_down(&self, host: &HostName) -> bool {
-        is_known_down(self.hosts.get(host), self.listening_since, self.now())
+        let now = self.now();
+        now - self.listening_since >= UP_SECONDS
+            && self.hosts.get(host).is_none_or(|presence| !presence.is_up(now))
     }
 
     pub(crate) fn stamp(&self) -> Stamp {
@@ -217,10 +206,6 @@ impl Fleet {
             let before = previous.and_then(|previous| previous.moves.get(&report.id));
             before.is_none_or(|before| before.phase != report.phase)
         });
-        let stored = std::mem::take(&mut report.tallies);
-        if previous.is_none() {
-            self.tallies.recover(catalog, host, &stored, now);
-        }
         self.hear_copies(catalog, host, &report.copies);
         let lag_bounds = std::mem::take(&mut report.lag_bounds);
         let presence = Presence::new(report, now, measured, self.hosts.remove(host));
@@ -232,8 +217,6 @@ impl Fleet {
         self.hear_lag_bounds(catalog, host, &presence, lag_bounds);
         self.hear_moves(catalog, host, &presence);
         self.hosts.insert(host.clone(), presence);
-        let is_down = |host: &_| is_known_down(self.hosts.get(host), self.listening_since, now);
-        self.tallies.confirm(host, &stored, now, is_down);
         changed_phase || stillborn
     }
 
@@ -300,9 +283,10 @@ impl Fleet {
 
     /// The destination's count stands in for that of a source which is out of reach.
     fn hear_destination(&mut self, record: &Record, bytes_sent: u64) {
-        if let Some(job) = &record.moving {
+        let progress = record.moving.as_ref().and_then(|job| self.progress.get_mut(&job.id));
+        if let Some(progress) = progress {
             let seen = Tally { passes: u64::from(bytes_sent > 0), bytes_sent, pause_micros: 0 };
-            self.tallies.hear(job.id, seen);
+            progress.tally = progress.tally.higher(seen);
         }
     }
 
@@ -361,13 +345,10 @@ impl Fleet {
             let Some(progress) = self.progress.get_mut(&report.id).filter(|_| is_source) else {
                 continue;
             };
-            if self.tallies.hear(report.id, report.tally) {
+            if report.tally.bytes_sent > progress.tally.bytes_sent {
                 progress.advanced = presence.received;
             }
-            if report.phase != Phase::Copying {
-                let sent = if progress.is_heard { report.tally.bytes_sent } else { 0 };
-                progress.copied_bytes.get_or_insert(sent);
-            }
+            progress.tally = progress.tally.higher(report.tally);
             progress.is_heard = true;
             progress.handed_over |= report.phase == Phase::HandedOver;
             progress.contact = progress.since.max(presence.received - report.peer_silent_seconds);
@@ -380,12 +361,7 @@ impl Fleet {
     }
 
     /// Starts and ends the soft state of the copies and the move in a record that has changed.
-    pub(crate) fn follow(
-        &mut self,
-        catalog: &Catalog,
-        before: Option<&Record>,
-        after: Option<&Record>,
-    ) {
+    pub(crate) fn follow(&mut self, before: Option<&Record>, after: Option<&Record>) {
         let now = self.now();
         let old_job = before.and_then(|record| record.moving.as_ref());
         let new_id = after.and_then(|record| Some(record.moving.as_ref()?.id));
@@ -393,13 +369,12 @@ impl Fleet {
         if let Some(progress) = ended_job.and_then(|job| self.progress.get_mut(&job.id)) {
             progress.ended = Some(now);
         }
-        if let Some((record, job)) = after.and_then(|it| Some((it, it.moving.as_ref()?))) {
+        if let Some(job) = after.and_then(|record| record.moving.as_ref()) {
             let old_job = old_job.filter(|old| old.id == job.id);
             let progress = self.progress.entry(job.id).or_insert(Progress::new(now));
             if old_job.is_none_or(|old| (old.admitted, &old.to) != (job.admitted, &job.to)) {
                 progress.is_heard |= old_job.is_none_or(|old| !old.admitted);
                 *progress = Progress { since: now, contact: now, advanced: now, ..*progress };
-                self.tallies.track(catalog, &record.owner.host, job, now);
             }
         }
         for holder in after.into_iter().flat_map(Record::standby_holders) {
@@ -437,7 +412,7 @@ impl Progress {
     fn new(now: Seconds) -> Self {
         Self {
             is_heard: false,
-            copied_bytes: None,
+            tally: Tally::default(),
             handed_over: false,
             since: now,
             contact: now,

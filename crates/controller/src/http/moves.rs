@@ -159,6 +159,10 @@ async fn steer(
     change: Change,
     wanted: &[MoveState],
 ) -> Reply<Move> {
+    // A source no longer reports on a move that was aborted, so its figures must come first.
+    if matches!(change, Change::Abort(_)) {
+        controller.await_move_report(id).await;
+    }
     let decision = controller.decide(caller, |cluster| {
         let entry = cluster.move_entry(id)?;
         if let Some((record, _)) = cluster.under_way(entry) {

@@ -86,7 +86,7 @@ impl Edit {
         read: &Versioned<Record>,
         changes: &[Change],
         reason: Option<&str>,
-        heard: impl Fn(MoveId) -> Tally,
+        heard: impl Fn(MoveId) -> ReportedFigures,
     ) -> Result<(Self, Record), Refusal> {
         let mut record = read.value.clone();
         for change in changes {
@@ -139,11 +139,23 @@ impl Edit {
     }
 }
 
-fn ending(outcome: Outcome, reason: Option<&str>, heard: Tally) -> Ending {
+fn ending(outcome: Outcome, reason: Option<&str>, heard: ReportedFigures) -> Ending {
+    let has_sources_tally =
+        matches!(outcome, Outcome::Completed(tally) if tally != Tally::default());
+    let is_unheard = !heard.is_from_source && !has_sources_tally;
+    let heard = heard.tally;
     let (state, error, tally) = match outcome {
         Outcome::Completed(tally) => (MoveState::Completed, None, tally.higher(heard)),
         Outcome::Aborted(cause) => (MoveState::Aborted, cause.or(reason.map(str::to_owned)), heard),
         Outcome::Failed(reason) => (MoveState::Failed, Some(reason), heard),
     };
-    Ending { state, error, tally, is_tally_final: false, at: Timestamp::now() }
+    Ending { state, error, tally, is_tally_final: false, is_unheard, at: Timestamp::now() }
+}
+
+/// What the leader knows of a move's figures when the move ends.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ReportedFigures {
+    pub tally: Tally,
+    /// False if the move began under an earlier leader, and its source has not reported since.
+    pub is_from_source: bool,
 }

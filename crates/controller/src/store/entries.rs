@@ -136,6 +136,9 @@ pub(crate) struct Ending {
     /// Whether `tally` may have been shown to an operator, after which it never changes.
     #[serde(default)]
     pub is_tally_final: bool,
+    /// Whether the leader ended the move without having heard from its source what it had sent.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unheard: bool,
     pub at: Timestamp,
 }
 

@@ -98,48 +98,34 @@ impl Cluster {
         }
     }
 
-    /// Under way, what its keepers have. Once it has ended, what the registry has or is about to.
+    /// The highest figures that are known of a move, unless its figures are final.
     fn tally(&self, entry: &MoveEntry) -> Tally {
-        let count = self.fleet.tallies.get(entry.job.id);
+        let progress = self.fleet.progress.get(&entry.job.id);
+        let heard = progress.map(|progress| progress.tally).unwrap_or_default();
         match &entry.ending {
-            None => count.map(|it| it.kept).unwrap_or_default(),
+            None => heard,
             Some(ending) if ending.is_tally_final => ending.tally,
-            Some(ending) => count.map_or(ending.tally, |it| ending.tally.higher(it.heard)),
+            Some(ending) => ending.tally.higher(heard),
         }
     }
 
-    /// Whether this leader has had a report from every host that may know a higher count.
-    pub(crate) fn has_heard_keepers(&self) -> bool {
-        let mut keepers = self.fleet.tallies.iter().flat_map(|(_, count)| count.keepers());
-        keepers.all(|host| self.presence(host).is_some())
+    /// Whether this leader has had a report from the source of every current or recent move.
+    pub(crate) fn has_heard_sources(&self) -> bool {
+        let mut entries = self.fleet.progress.keys().filter_map(|id| self.catalog.moves.get(id));
+        entries.all(|entry| self.presence(&entry.from).is_some())
     }
 
     fn is_unheard(&self, entry: &MoveEntry) -> bool {
         match self.under_way(entry) {
             Some((record, _)) => !self.has_heard_of_move(record),
-            None => self
-                .fleet
-                .tallies
-                .get(entry.job.id)
-                .is_some_and(|count| count.keepers().all(|host| self.presence(host).is_none())),
-        }
-    }
-
-    /// The count trails, and a move must not seem to be done copying without it.
-    fn shown_state(&self, record: &Record, job: &ownership::Move, tally: Tally) -> MoveState {
-        let copied_bytes = self.fleet.progress.get(&job.id).and_then(|it| it.copied_bytes);
-        match self.move_state(record, job) {
-            MoveState::Mirroring | MoveState::Ready if Some(tally.bytes_sent) < copied_bytes => {
-                MoveState::Copying
-            }
-            state => state,
+            None => entry.ending.as_ref().is_some_and(|ending| ending.is_unheard),
         }
     }
 
     /// The ended moves whose figures a host's report could still raise.
     fn unsettled_moves(&self) -> impl Iterator<Item = (&Versioned<MoveEntry>, &Ending)> {
-        self.fleet.tallies.iter().filter_map(|(id, _)| {
-            let entry = self.catalog.moves.get(&id)?;
+        self.fleet.progress.keys().filter_map(|id| {
+            let entry = self.catalog.moves.get(id)?;
             Some((entry, entry.ending.as_ref().filter(|ending| !ending.is_tally_final)?))
         })
     }
@@ -208,7 +194,7 @@ impl Cluster {
             dirty_map: Vec::new(),
         };
         let Some((record, job)) = under_way else { return shown };
-        shown.state = self.shown_state(record, job, tally);
+        shown.state = self.move_state(record, job);
         shown.bytes_remaining = self.bytes_remaining(record, job);
         shown.waiting = self.why_waiting(record, job, shown.state);
         if let Some(report) = self.move_report(record, job) {

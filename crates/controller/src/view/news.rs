@@ -65,7 +65,7 @@ impl Cluster {
 
     fn digest_disk(&mut self, id: DiskId, before: Option<&Record>, stir: &mut Stir) {
         let after = self.catalog.disks.get(&id).map(|it| &it.value);
-        self.fleet.follow(&self.catalog, before, after);
+        self.fleet.follow(before, after);
         for record in before.into_iter().chain(after) {
             stir.hosts.extend(record.hosts().cloned());
             stir.planner |= record.moving.is_some();

@@ -5,7 +5,7 @@ use tidewater_ownership::{Change, CopyId, Holder, HostName, Move, MoveId, Record
 use super::Cluster;
 use crate::clock;
 use crate::failure::{Answer, Failure};
-use crate::store::{Edit, Versioned};
+use crate::store::{Edit, ReportedFigures, Versioned};
 
 pub(crate) const GIVE_UP_SECONDS: u64 = 600;
 
@@ -50,7 +50,15 @@ impl Cluster {
         changes: &[Change],
         reason: Option<&str>,
     ) -> Result<(Edit, Record), Refusal> {
-        let heard = |id| self.fleet.tallies.get(id).map(|it| it.heard).unwrap_or_default();
+        let heard = |id| ReportedFigures {
+            tally: self.fleet.progress.get(&id).map(|progress| progress.tally).unwrap_or_default(),
+            is_from_source: self
+                .catalog
+                .moves
+                .get(&id)
+                .and_then(|entry| self.under_way(entry))
+                .is_none_or(|(record, _)| self.has_heard_of_move(record)),
+        };
         edit.change(&self.catalog, record, changes, reason, heard)
     }
 

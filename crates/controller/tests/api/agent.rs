@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use tidewater_api::agent::*;
 use tidewater_api::{Client, ClientError};
 use tidewater_ownership::{
-    Change, CopyId, Epoch, HostName, Memory, Mode, MoveId, Position, Predecessors, Record, Role,
-    Standing, Tally,
+    Change, CopyId, Epoch, HostName, Memory, Mode, Position, Predecessors, Record, Role, Standing,
+    Tally,
 };
 use tokio::task::JoinSet;
 
@@ -29,7 +29,6 @@ pub(crate) struct State {
     /// Edits each report before it is sent.
     pub script: Option<Script>,
     pub refusal: Option<ClientError>,
-    pub tallies: BTreeMap<MoveId, Tally>,
     /// What the leaders have said of the lag of this host's standbys, and when.
     lag_bounds: BTreeMap<CopyId, (LagBound, Instant)>,
     handed_over: Vec<MoveReport>,
@@ -143,10 +142,9 @@ async fn report(
         let report = state.lock().report(&name, registration.clone(), (incarnation, number), echo);
         let sent_at = Instant::now();
         match client.report(&name, &report).await {
-            Ok(Receipt { stamp, tallies, lag_bounds, .. }) => {
+            Ok(Receipt { stamp, lag_bounds, .. }) => {
                 receipt = Some((stamp, Instant::now()));
                 let mut state = state.lock();
-                state.tallies = tallies;
                 for (copy, bound) in lag_bounds {
                     state.lag_bounds.insert(copy, (bound, sent_at));
                 }
@@ -295,7 +293,6 @@ impl State {
                 .chain(self.handed_over.iter().cloned())
                 .collect(),
             standbys: standbys.collect(),
-            tallies: self.tallies.clone(),
             errands: self
                 .orders
                 .errands

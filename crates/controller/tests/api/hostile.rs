@@ -30,7 +30,6 @@ fn exaggerate(report: &mut Report, random: &mut fastrand::Rng) {
         counts.extend([&mut job.tally.bytes_sent, &mut job.tally.pause_micros]);
         measures.extend([&mut job.throttled, &mut job.peer_silent_seconds]);
     }
-    counts.extend(report.tallies.values_mut().map(|tally| &mut tally.bytes_sent));
     for standby in &mut report.standbys {
         counts.extend([&mut standby.bytes_per_second, &mut standby.bytes_remaining]);
         measures.push(standby.lag_seconds.insert(0.0));

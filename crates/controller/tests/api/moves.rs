@@ -14,8 +14,7 @@ on_both_registries! {
     ready_is_never_shown_from_an_old_report_and_bytes_sent_never_falls,
     the_destination_counts_for_a_source_that_is_out_of_reach,
     a_sources_last_word_counts_with_the_next_leader,
-    a_count_is_shown_once_it_is_kept_but_one_stuck_keeper_does_not_hold_it_back,
-    an_ending_that_no_keeper_was_heard_for_is_flagged_and_its_figures_stand,
+    an_ending_without_word_from_the_source_is_flagged_and_its_figures_stand,
     a_move_needs_a_destination_with_room,
     a_move_without_its_peer_fails_after_its_time,
     a_stale_copy_seeds_the_trip_back_or_a_recovery_and_expires,
@@ -112,7 +111,6 @@ async fn the_destination_counts_for_a_source_that_is_out_of_reach(mut cluster: C
     let shown = async || cluster.client.show_move(id).await.ok().filter(|it| it.bytes_sent == 2000);
     assert!(!until(shown).await.is_unheard);
 
-    cluster.agent("birch").stop().await;
     cluster.replace_leader().await;
     let shown = until(async || cluster.client.show_move(id).await.ok()).await;
     assert_eq!((shown.bytes_sent, shown.passes, shown.is_unheard), (2000, 1, true));
@@ -133,39 +131,23 @@ async fn a_sources_last_word_counts_with_the_next_leader(mut cluster: Cluster) {
     assert_eq!(cluster.move_until(id, MoveState::Completed).await.bytes_sent, 1000);
 }
 
-async fn a_count_is_shown_once_it_is_kept_but_one_stuck_keeper_does_not_hold_it_back(
-    cluster: Cluster,
-) {
-    cluster.create("db", "ash").await;
-    cluster.agents.values().for_each(|agent| agent.script(|report| report.tallies.clear()));
-    let id = cluster.client.start_move(&held("db", "birch")).await.unwrap().id;
-    let is_told = || cluster.agents["aspen"].state.lock().tallies.get(&id).map(|it| it.bytes_sent);
-    until(async || is_told().filter(|bytes| *bytes == 1000)).await;
-    let shown = cluster.client.show_move(id).await.unwrap();
-    assert_eq!((shown.state, shown.bytes_sent), (MoveState::Copying, 0));
-
-    ["ash", "birch"].iter().for_each(|host| cluster.agents[host].script(|_| {}));
-    assert_eq!(cluster.move_until(id, MoveState::Ready).await.bytes_sent, 1000);
-    cluster.client.abort_move(id).await.unwrap();
-    until(async || is_told().is_none().then_some(())).await;
-}
-
-async fn an_ending_that_no_keeper_was_heard_for_is_flagged_and_its_figures_stand(
+async fn an_ending_without_word_from_the_source_is_flagged_and_its_figures_stand(
     mut cluster: Cluster,
 ) {
     cluster.create("db", "ash").await;
     let id = cluster.client.start_move(&held("db", "birch")).await.unwrap().id;
     cluster.move_until(id, MoveState::Ready).await;
-    for host in ["ash", "aspen", "birch"] {
+    for host in ["ash", "birch"] {
         cluster.agent(host).stop().await;
     }
     cluster.replace_leader().await;
     let aborted = until(async || cluster.client.abort_move(id).await.ok()).await;
     assert_eq!((aborted.bytes_sent, aborted.is_unheard), (0, true));
 
-    cluster.agent("aspen").start();
-    let shown = async || cluster.client.show_move(id).await.ok().filter(|it| !it.is_unheard);
-    assert_eq!(until(shown).await.bytes_sent, 0);
+    cluster.agent("ash").start();
+    until(async || cluster.host("ash").await.free_bytes.checked_sub(1)).await;
+    let shown = cluster.client.show_move(id).await.unwrap();
+    assert_eq!((shown.bytes_sent, shown.is_unheard), (0, true));
 }
 
 async fn a_move_needs_a_destination_with_room(cluster: Cluster) {

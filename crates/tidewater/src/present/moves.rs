@@ -11,7 +11,7 @@ impl Row for Move {
     const WHEN_NONE: &str = "No moves.";
 
     fn cells(&self) -> Vec<String> {
-        let (sent, left) = (show_size(self.bytes_sent), show_size(self.bytes_remaining));
+        let (sent, left) = (show_sent(self), show_size(self.bytes_remaining));
         cells![self.id, self.disk, self.from, self.to, self.state, sent, left, move_note(self)]
     }
 }
@@ -23,7 +23,7 @@ impl ForPeople for Move {
             ("Move", Some(self.id.to_string())),
             ("Disk", Some(format!("{}, from {} to {}", self.disk, self.from, self.to))),
             ("State", Some(self.state.to_string())),
-            ("Sent", Some(show_size(self.bytes_sent))),
+            ("Sent", Some(show_sent(self))),
             ("Left", running.then(|| show_size(self.bytes_remaining))),
             ("Passes", Some(self.passes.to_string())),
             ("Limit", self.limit_bytes_per_second.map(show_rate)),
@@ -106,4 +106,13 @@ pub(crate) fn evacuation_left(evacuation: &Evacuation) -> Option<String> {
     text += &format!(", {}", show_size(evacuation.bytes_remaining));
     text.extend(evacuation.seconds_left.map(|left| format!(", about {}", show_seconds(left))));
     (evacuation.state != EvacuationState::Completed).then_some(text)
+}
+
+/// What the move has sent, or that this is unknown because its source is out of reach.
+fn show_sent(job: &Move) -> String {
+    match (job.is_unheard, job.bytes_sent) {
+        (false, bytes) => show_size(bytes),
+        (true, 0) => "unknown".to_owned(),
+        (true, bytes) => format!("at least {}", show_size(bytes)),
+    }
 }

@@ -41,7 +41,6 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         forwarders: Default::default(),
         forwarding_demand: Default::default(),
         copies,
-        tallies: Default::default(),
         moves: Vec::new(),
         standbys: Vec::new(),
         errands: Vec::new(),

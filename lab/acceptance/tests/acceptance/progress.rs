@@ -1,4 +1,4 @@
-//! What a move has sent never falls, though every process loses its memory at once.
+//! A move's `bytes_sent` counts across restarts, and is marked as unknown without its source.
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::Connection;
@@ -21,63 +21,47 @@ fn crash(cluster: &Cluster, hosts: &[&str]) -> Result<()> {
     hosts.iter().try_for_each(|host| cluster.node(host).start())
 }
 
-/// The first answer must do: a later one would hide a fall.
-fn ensure_no_fall(cluster: &Cluster, before: &Move) -> Result<Move> {
-    let after = wait_for("an answer", PATIENCE, || Ok(cluster.cli().move_show(&before.id)?))?;
-    ensure!(after.bytes_sent >= before.bytes_sent, "it fell from {before:?} to {after:?}");
-    Ok(after)
+fn first_answer(cluster: &Cluster, id: &str) -> Result<Move> {
+    wait_for("an answer", PATIENCE, || Ok(cluster.cli().move_show(id)?))
 }
 
-/// A move that has sent a MiB, and from then on sends next to nothing.
-fn crawling_move(cluster: &Cluster) -> Result<Move> {
+/// A move that has copied the disk, and from then on has next to nothing to send.
+fn held_move(cluster: &Cluster) -> Result<Move> {
     cluster.small_disk("db", "ash")?;
-    let id = cluster.cli().move_start("db", &["--to", "birch", "--hold", "--limit", "1MB"])?.id;
-    shown_above(cluster, &id, MIB)?;
-    cluster.operate(&format!("move limit {id} 5kB"))?;
-    Ok(cluster.cli().move_show(&id)?)
+    let id = cluster.hold("db", "birch")?.id;
+    shown_above(cluster, &id, MIB)
 }
 
-fn is_recalled_by(host: &str) -> Result<()> {
+#[test]
+fn the_count_is_unknown_until_the_source_returns_and_then_goes_on() -> Result<()> {
     story(|cluster| {
-        let before = crawling_move(cluster)?;
-        crash(cluster, &[host])?;
-        ensure_no_fall(cluster, &before).map(drop)
-    })
-}
+        let before = held_move(cluster)?;
+        crash(cluster, &[])?;
+        let unknown = first_answer(cluster, &before.id)?;
+        ensure!(unknown.other["is_unheard"] == true, "{unknown:?}");
 
-#[test]
-fn the_source_alone_recalls_the_count() -> Result<()> {
-    is_recalled_by("ash")
-}
-
-#[test]
-fn the_destination_alone_recalls_the_count() -> Result<()> {
-    is_recalled_by("birch")
-}
-
-#[test]
-fn a_third_host_recalls_the_count_while_both_ends_are_down() -> Result<()> {
-    is_recalled_by("cedar")
-}
-
-#[test]
-fn a_source_that_restarts_counts_on_from_what_was_shown() -> Result<()> {
-    story(|cluster| {
-        let before = crawling_move(cluster)?;
-        crash(cluster, &["ash", "birch", "cedar"])?;
-        let after = ensure_no_fall(cluster, &before)?;
-        shown_above(cluster, &before.id, after.bytes_sent).map(drop)
+        cluster.node("ash").start()?;
+        cluster.node("birch").start()?;
+        let after = shown_above(cluster, &before.id, before.bytes_sent)?;
+        ensure!(after.bytes_sent < before.bytes_sent + MIB, "{before:?} became {after:?}");
+        Ok(())
     })
 }
 
 #[test]
 fn a_move_that_a_new_leader_aborts_keeps_its_count_for_good() -> Result<()> {
     story(|cluster| {
-        let before = crawling_move(cluster)?;
-        crash(cluster, &["birch"])?;
-        wait_for("an answer", PATIENCE, || Ok(cluster.cli().move_abort(&before.id)?))?;
+        let before = held_move(cluster)?;
+        for controller in cluster.with_role(Role::Controller) {
+            controller.kill();
+            controller.start()?;
+        }
+        let aborted =
+            wait_for("an answer", PATIENCE, || Ok(cluster.cli().move_abort(&before.id)?))?;
+        ensure!(aborted.bytes_sent >= before.bytes_sent, "{before:?} became {aborted:?}");
         crash(cluster, &[])?;
-        ensure_no_fall(cluster, &before).map(drop)
+        ensure!(first_answer(cluster, &before.id)?.bytes_sent == aborted.bytes_sent);
+        Ok(())
     })
 }
 
@@ -96,8 +80,9 @@ fn a_move_to_the_standby_counts_on_after_a_restart_and_leaves_out_the_seeding() 
         write(MIB)?;
         let before = shown_above(cluster, &id, MIB)?;
 
-        crash(cluster, &["ash", "birch", "cedar"])?;
-        ensure_no_fall(cluster, &before)?;
+        // The standby stays up, and tells the source what it had sent since its ledger was stored.
+        cluster.node("ash").kill();
+        cluster.node("ash").start()?;
         write(MIB / 4)?;
         cluster.cli().move_complete(&id, &[])?;
         let sent_bytes = cluster.cli().wait_for_move(&id, MoveState::Completed)?.bytes_sent;
