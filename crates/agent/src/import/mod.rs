@@ -38,8 +38,8 @@ pub(crate) enum ImportError {
     #[error("it has {0} bytes; a disk has a multiple of 512, from 512 to 64T")]
     BadSize(u64),
     #[error(
-        "it is in use: another process has it open. Shut down the VM or the program that uses it \
-         (`fuser -v FILE` names it), and try again"
+        "it is in use: another process has locked it or has it open for writing. Shut down the VM \
+         or the program that uses it (`fuser -v FILE` names it), and try again"
     )]
     InUse,
     #[error(transparent)]
@@ -82,7 +82,9 @@ impl ImportPolicy<'_> {
         if !fs::symlink_metadata(&path)?.is_file() || path.starts_with(self.own_copies) {
             return Err(ImportError::NotAnImage);
         }
-        let image = ImportedFile::open(&path)?;
+        // The agent must be able to write the file, but must not be a writer while it looks for others.
+        drop(ImportedFile::open(&path)?);
+        let image = ImportedFile::open_read_only(&path)?;
         let metadata = image.file().metadata()?;
         if let Some(copy) = self.copy_in(&metadata) {
             return Err(ImportError::AlreadyImported(copy.name.clone()));
@@ -121,7 +123,7 @@ fn wait_until_unused(image: &ImportedFile, path: &Path) -> Result<(), ImportErro
                 tracing::warn!(
                     path = %path.display(),
                     "QEMU is not using this image, but the agent cannot tell whether another \
-                     program has it open. It can only for a local file that its own user owns"
+                     program is writing to it. It can only for a local file that its own user owns"
                 );
                 return Ok(());
             }

@@ -74,7 +74,7 @@ fn an_image_in_another_format_is_refused_unless_the_operator_declares_it_raw() -
 }
 
 #[test]
-fn a_file_is_refused_for_as_long_as_another_process_has_it_open() -> Result<()> {
+fn a_file_is_refused_for_as_long_as_another_process_has_it_open_for_writing() -> Result<()> {
     story(|cluster| {
         let path = empty_image(cluster)?;
         let ensure_refused = || {
@@ -90,6 +90,7 @@ fn a_file_is_refused_for_as_long_as_another_process_has_it_open() -> Result<()> 
         ensure_refused()?;
         drop(writer_without_locks);
 
+        let _reader = File::open(&path)?;
         cluster.operate(&import("db", &path, "ash")).map(drop)
     })
 }

@@ -31,16 +31,16 @@ const F_SETSIG: libc::c_int = 10;
 /// NFS, CIFS and SMB2 refuse leases for reasons of their own, whether or not the file is open.
 const NETWORK_FILE_SYSTEMS: [i64; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
 
-/// An imported image, open for reading and writing.
+/// An imported image that is open.
 #[derive(Debug)]
 pub struct ImportedFile(fs::File);
 
-/// What the kernel can tell about other programs that have a file open.
+/// What the kernel can tell about other programs that could write to a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OtherUsers {
-    /// Nothing else has the file open.
+    /// Nothing has the file open for writing, or holds a lock on it.
     None,
-    /// Another descriptor for the file is open, or a program holds a lock on it.
+    /// The file is open for writing, or a program holds a lock on it.
     Some,
     /// Nobody holds a lock, but the kernel does not say whether the file is open. It answers only
     /// the file's owner, and only on a local file system.
@@ -54,6 +54,15 @@ impl ImportedFile {
     /// The path is opened one component at a time. `openat2` could do this in one call, but
     /// systemd's `RestrictSUIDSGID` and some container runtimes block that system call.
     pub fn open(path: &Path) -> io::Result<Self> {
+        Self::open_with(path, OFlags::RDWR)
+    }
+
+    /// Like [`ImportedFile::open`], but for reading only.
+    pub fn open_read_only(path: &Path) -> io::Result<Self> {
+        Self::open_with(path, OFlags::RDONLY)
+    }
+
+    fn open_with(path: &Path, access: OFlags) -> io::Result<Self> {
         let is_resolved = |part| matches!(part, Component::RootDir | Component::Normal(_));
         let (true, Some(parent), Some(name)) = (
             path.is_absolute() && path.components().all(is_resolved),
@@ -69,7 +78,7 @@ impl ImportedFile {
         for part in parent.iter().skip(1) {
             directory = openat(&directory, part, directory_flags, Mode::empty())?;
         }
-        Ok(Self(openat(&directory, name, no_links | OFlags::RDWR, Mode::empty())?.into()))
+        Ok(Self(openat(&directory, name, no_links | access, Mode::empty())?.into()))
     }
 
     /// The open file.
@@ -81,7 +90,8 @@ impl ImportedFile {
         self.0
     }
 
-    /// Finds out whether anything else has the file open, for reading or for writing.
+    /// Finds out whether anything has locked the file or has it open for writing. This descriptor
+    /// counts too, so it must come from [`ImportedFile::open_read_only`].
     pub fn other_users(&self) -> io::Result<OtherUsers> {
         if is_locked_by_another(&self.0, 0..i64::MAX)? {
             return Ok(OtherUsers::Some);
@@ -89,11 +99,11 @@ impl ImportedFile {
         if NETWORK_FILE_SYSTEMS.contains(&rustix::fs::fstatfs(&self.0)?.f_type) {
             return Ok(OtherUsers::Unknown);
         }
-        // The kernel grants a write lease only on a file that nothing else has open. If a program
-        // opens the file during the lease, the holder gets a signal. The default, SIGIO, would end
-        // this process, whereas SIGURG is ignored.
+        // The kernel grants a read lease only on a file that nothing has open for writing. If a
+        // program opens it for writing during the lease, the holder gets a signal. The default,
+        // SIGIO, would end this process, whereas SIGURG is ignored.
         fcntl(&self.0, F_SETSIG, libc::SIGURG)?;
-        match fcntl(&self.0, libc::F_SETLEASE, libc::F_WRLCK) {
+        match fcntl(&self.0, libc::F_SETLEASE, libc::F_RDLCK) {
             Ok(()) => fcntl(&self.0, libc::F_SETLEASE, libc::F_UNLCK).map(|()| OtherUsers::None),
             Err(error) => match error.raw_os_error() {
                 Some(libc::EAGAIN) => Ok(OtherUsers::Some),
