@@ -53,6 +53,16 @@ enum Failure {
     /// The request cannot have arrived.
     Absent(String),
     Unsure(String),
+    /// A controller answered that it cannot give a verdict yet, and said why.
+    Undecided(String),
+}
+
+/// Why one pass over the controllers gave no verdict.
+struct NoVerdict {
+    /// What each controller did.
+    reasons: Vec<String>,
+    /// Whether any of them answered at all.
+    was_answered: bool,
 }
 
 impl Controllers {
@@ -92,10 +102,11 @@ impl Controllers {
         let (started, mut delivered) = (Instant::now(), false);
         let mut first_failure = None;
         loop {
-            let reasons = match self.pass(pace, &build, &mut delivered).await {
-                Ok(verdict) => return verdict,
-                Err(reasons) => reasons.join("; "),
-            };
+            let NoVerdict { reasons, was_answered } =
+                match self.pass(pace, &build, &mut delivered).await {
+                    Ok(verdict) => return verdict,
+                    Err(no_verdict) => no_verdict,
+                };
             // A request that ran long before it failed still gets its full share of retries.
             let ran_long = started.elapsed() > PATIENCE;
             let since =
@@ -104,10 +115,17 @@ impl Controllers {
             if pace != Pace::Patient || since.elapsed() > patience {
                 let effect = if delivered && id.is_some() {
                     "The change may still take effect: look before trying again"
+                } else if was_answered {
+                    "Try again"
                 } else {
                     "Check that the controllers run, and that the addresses and --tls are right"
                 };
-                let message = format!("no controller gave an answer ({reasons}). {effect}");
+                let summary = if was_answered {
+                    "the request could not be completed"
+                } else {
+                    "no controller gave an answer"
+                };
+                let message = format!("{summary} ({}). {effect}", reasons.join("; "));
                 return Err(ClientError::Unknown(message));
             }
             sleep(PASS_DELAY).await;
@@ -120,11 +138,12 @@ impl Controllers {
         pace: Pace,
         build: impl Fn(&str, bool) -> RequestBuilder,
         delivered: &mut bool,
-    ) -> Result<Result<Bytes, ClientError>, Vec<String>> {
+    ) -> Result<Result<Bytes, ClientError>, NoVerdict> {
         let first = *self.preferred.borrow();
         let mut untried = (0..self.urls.len()).map(|step| (first + step) % self.urls.len());
         let mut attempts = FuturesUnordered::new();
         let mut reasons = Vec::new();
+        let mut was_answered = false;
         let mut overlapped = false;
         loop {
             let newest = untried.next();
@@ -138,10 +157,11 @@ impl Controllers {
                 biased;
                 ended = attempts.next() => match ended {
                     Some(ended) => ended,
-                    None => return Err(reasons),
+                    None => return Err(NoVerdict { reasons, was_answered }),
                 },
                 () = self.suspect(pace, newest) => continue,
             };
+            was_answered |= matches!(outcome, Err(Failure::Undecided(_)));
             let verdict = match outcome {
                 Ok(body) => Ok(body),
                 // Only the refusal of a retry rules out the other tries.
@@ -157,7 +177,7 @@ impl Controllers {
                     reasons.push(format!("{}: {reason}", self.urls[index]));
                     continue;
                 }
-                Err(Failure::Unsure(reason)) => {
+                Err(Failure::Unsure(reason) | Failure::Undecided(reason)) => {
                     *delivered = true;
                     reasons.push(format!("{}: {reason}", self.urls[index]));
                     continue;
@@ -222,7 +242,7 @@ async fn exchange(request: RequestBuilder) -> Result<Bytes, Failure> {
         return Ok(body);
     }
     Err(match serde_json::from_slice::<Problem>(&body).map(ClientError::from) {
-        Ok(ClientError::Unknown(reason)) => Failure::Unsure(reason),
+        Ok(ClientError::Unknown(reason)) => Failure::Undecided(reason),
         Ok(refusal) => Failure::Refused(refusal),
         Err(_) => Failure::Unsure(format!("it answered {status}, unlike a controller")),
     })

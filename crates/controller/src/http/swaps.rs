@@ -99,7 +99,9 @@ fn expect_heard(
 }
 
 fn unheard(host: &HostName) -> Failure {
-    Failure::unavailable(format!("the registry was restored, and {host} has not reported since"))
+    Failure::unavailable(format!(
+        "the registry was restored, and what happened on {host} before that is not yet known"
+    ))
 }
 
 /// A disk's record as it is now, and the addresses of the hosts in it.

@@ -112,6 +112,15 @@ impl Cluster {
 
     pub(crate) fn expect_thawed(&self, record: &Record) -> Answer<()> {
         self.catalog.freezing(record).map_or(Ok(()), |host| {
+            if !self.catalog.awaits(host) && self.is_up(host) {
+                return Err(Failure::conflict(format!(
+                    "disk {0} is frozen: the registry was restored, and although {host} has \
+                     reported, the disk may have been passed on from there to another host. Start \
+                     every agent that is down. If none is, or no other host took the disk over, \
+                     run `tidewater disk force-start {0}`",
+                    record.name
+                )));
+            }
             Err(Failure::conflict(format!(
                 "disk {} is frozen: the registry was restored, and {host} has not reported since. \
                  Start its agent, or if it is gone for good, run `tidewater host remove {host}`",
