@@ -16,6 +16,9 @@ move to a standby that is under way during the upgrade starts its count again.
 The first version let a new leader abort a move before the source had reported, and the move ended with a count of 0. An abort
 now waits for that report, which takes at most the first 5 s of a leader's term.
 
+When every process was killed 0.3 s into a move, before its first checkpoint, the count fell from 6.5 MB to 36 kB and stayed there,
+because the destination still had the data. That is the fall that is now accepted. The mirror's checkpoints bound it.
+
 The rest of this entry describes the removed design.
 
 **Problem.** `bytes_sent` must count across restarts, and the registry takes no writes for progress. So the count lived

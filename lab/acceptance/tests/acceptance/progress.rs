@@ -1,10 +1,13 @@
 //! A move's `bytes_sent` counts across restarts, and is marked as unknown without its source.
 
 use anyhow::{Result, ensure};
-use tidewater_acceptance::Connection;
+use tidewater_acceptance::{Connection, Layout};
 use tidewater_rig::{Cluster, Move, MoveState, Node, PATIENCE, Role, StandbyState, wait_for};
 
-use crate::stage::{MIB, Stage, story};
+use crate::stage::{GIB, MIB, Stage, story};
+
+/// The most that a mirror copies beyond its last checkpoint, which a crash can leave uncounted.
+const UNSAVED_BYTES_MAX: u64 = 96 * MIB;
 
 fn shown_above(cluster: &Cluster, id: &str, bytes_sent: u64) -> Result<Move> {
     wait_for("the count to rise", PATIENCE, || {
@@ -35,15 +38,21 @@ fn held_move(cluster: &Cluster) -> Result<Move> {
 #[test]
 fn the_count_is_unknown_until_the_source_returns_and_then_goes_on() -> Result<()> {
     story(|cluster| {
-        let before = held_move(cluster)?;
+        cluster.disk_with("db", "ash", Layout::scattered(GIB, 192 * MIB))?;
+        let before = cluster.hold("db", "birch")?;
+        ensure!(before.bytes_sent > UNSAVED_BYTES_MAX + 48 * MIB, "{before:?}");
         crash(cluster, &[])?;
         let unknown = first_answer(cluster, &before.id)?;
         ensure!(unknown.other["is_unheard"] == true, "{unknown:?}");
 
+        // The destination is still down, so the count can come only from the source's disk.
         cluster.node("ash").start()?;
+        let recalled =
+            shown_above(cluster, &before.id, before.bytes_sent - UNSAVED_BYTES_MAX - MIB)?;
+        ensure!(recalled.other["is_unheard"] == false, "{recalled:?}");
+
         cluster.node("birch").start()?;
-        let after = shown_above(cluster, &before.id, before.bytes_sent)?;
-        ensure!(after.bytes_sent < before.bytes_sent + MIB, "{before:?} became {after:?}");
+        shown_above(cluster, &before.id, recalled.bytes_sent)?;
         Ok(())
     })
 }
