@@ -73,14 +73,25 @@ impl Disk {
         let is_settled = |copies: &BTreeMap<_, _>| {
             copies.contains_key(&id) || self.missing.lock().contains_key(&id)
         };
-        self.copies.subscribe().wait_for(is_settled).await.ok()?.get(&id).cloned()
+        self.copies
+            .subscribe()
+            .wait_for(is_settled)
+            .await
+            .ok()?
+            .get(&id)
+            .cloned()
     }
 
     /// The parts that `record` gives this host. A copy that has owned the disk without the record's
     /// knowledge counts as retired even if it is discarded, so it is neither deleted nor a seed.
     pub(crate) fn roles(&self, record: &Record) -> Vec<(CopyId, Role)> {
-        let here = record.copies().filter(|(holder, _)| holder.host == *self.context.name());
-        let generation = self.news.briefing().map_or(0, |briefing| briefing.generation);
+        let here = record
+            .copies()
+            .filter(|(holder, _)| holder.host == *self.context.name());
+        let generation = self
+            .news
+            .briefing()
+            .map_or(0, |briefing| briefing.generation);
         let is_spared = |id| {
             self.copy(id).is_some_and(|copy| {
                 record.discards_unknown_winner(id, copy.volume.memory().won, generation)
@@ -132,8 +143,13 @@ impl Disk {
 
     /// A retired copy may never have been made, and nothing waits for one.
     fn lacks_a_needed_copy(&self) -> bool {
-        let Some(record) = self.news.record() else { return false };
-        self.missing.lock().keys().any(|id| record.role(*id) != Some(Role::Retired))
+        let Some(record) = self.news.record() else {
+            return false;
+        };
+        self.missing
+            .lock()
+            .keys()
+            .any(|id| record.role(*id) != Some(Role::Retired))
     }
 
     async fn reconcile(
@@ -144,11 +160,16 @@ impl Disk {
     ) {
         let roles = self.roles(record);
         self.missing.lock().retain(|id, _| {
-            roles.iter().any(|(copy, role)| copy == id && *role != Role::Discarded)
+            roles
+                .iter()
+                .any(|(copy, role)| copy == id && *role != Role::Discarded)
         });
         // The live come first, since they may take over the bytes of the discarded.
         for &(id, role) in roles.iter().filter(|(_, role)| *role != Role::Discarded) {
-            if self.copy(id).is_some_and(|copy| copy.volume.image().failure().is_some()) {
+            if self
+                .copy(id)
+                .is_some_and(|copy| copy.volume.image().failure().is_some())
+            {
                 tracing::error!(disk = %record.name, "a sync failed; opening the copy anew, as after a crash");
                 self.close(id).await;
             }
@@ -202,8 +223,10 @@ impl Disk {
             Ok(None) => {}
         }
         if is_replica {
-            let seeds =
-                self.roles(&record).into_iter().filter(|(_, role)| *role == Role::Discarded);
+            let seeds = self
+                .roles(&record)
+                .into_iter()
+                .filter(|(_, role)| *role == Role::Discarded);
             let Some(seed) = seeds.filter_map(|(seed, _)| self.copy(seed)).next_back() else {
                 return unblock(move || shelf.create_empty(&record, id)).await;
             };
@@ -213,19 +236,30 @@ impl Disk {
                 return unblock(move || shelf.create_from_import(&record, id, &image)).await;
             }
             let is_sound = self.close(seed.id()).await;
-            let (seed, heir) =
-                (seed.id(), seed.heir().filter(|_| is_sound && role == Role::Standby));
+            let (seed, heir) = (
+                seed.id(),
+                seed.heir().filter(|_| is_sound && role == Role::Standby),
+            );
             return unblock(move || shelf.create_from_seed(&record, id, seed, heir)).await;
         }
         if record.epoch > Epoch::UNBORN {
             return Err(io::Error::other(DirectoryGone));
         }
-        let source = if let Origin::Recovery { from } = record.origin { find(from) } else { None };
+        let source = if let Origin::Recovery { from } = record.origin {
+            find(from)
+        } else {
+            None
+        };
         unblock(move || match (&record.origin, source) {
             (Origin::Zeroes, _) => shelf.create_empty(&record, id),
-            (Origin::Import { path, is_declared_raw, .. }, _) => {
-                shelf.import(&record, id, path, *is_declared_raw)
-            }
+            (
+                Origin::Import {
+                    path,
+                    is_declared_raw,
+                    ..
+                },
+                _,
+            ) => shelf.import(&record, id, path, *is_declared_raw),
             (Origin::Recovery { .. }, Some(source)) => shelf.recover(&record, id, &source.volume),
             (Origin::Recovery { .. }, None) => {
                 Err(io::Error::other("the copy to recover from is gone"))
@@ -247,7 +281,9 @@ impl Disk {
         let (context, disk) = (Arc::clone(&self.context), record.id);
         tokio::spawn(async move {
             let release = Change::Release { copy: id };
-            context.swap(disk, release, Vec::new(), RecordMark::default(), false).await
+            context
+                .swap(disk, release, Vec::new(), RecordMark::default(), false)
+                .await
         });
         true
     }
@@ -269,18 +305,23 @@ impl Disk {
     fn adopt(&self, volume: Volume) {
         let copy = copy::start(&self.context, &self.news, volume);
         self.missing.lock().remove(&copy.id());
-        self.copies.send_modify(|copies| drop(copies.insert(copy.id(), copy)));
+        self.copies
+            .send_modify(|copies| drop(copies.insert(copy.id(), copy)));
     }
 
     /// Says whether the copy's image was left durable.
     async fn close(&self, id: CopyId) -> bool {
-        let Some(copy) = self.copy(id) else { return false };
+        let Some(copy) = self.copy(id) else {
+            return false;
+        };
         copy.volume.refuse();
         // A request that is still inside could write to an image that another copy has taken over.
         copy.volume.gate().drained().await;
         let closed = copy::stop(&copy).await;
         self.copies.send_modify(|copies| drop(copies.remove(&id)));
-        closed.inspect_err(|error| tracing::warn!(copy = %id, %error, "closed uncleanly")).is_ok()
+        closed
+            .inspect_err(|error| tracing::warn!(copy = %id, %error, "closed uncleanly"))
+            .is_ok()
     }
 
     fn shelf(&self) -> Shelf {

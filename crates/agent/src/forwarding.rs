@@ -48,7 +48,10 @@ impl Forwarding {
         for (host, (traffic, meter)) in hosts.iter_mut() {
             let rate = meter.rate(traffic.paid_bytes.load(Ordering::Relaxed), now);
             let waiting_bytes = traffic.waiting_bytes.load(Ordering::Relaxed);
-            demand.insert(host.clone(), rate.saturating_add(waiting_bytes * WAITING_BYTES_FACTOR));
+            demand.insert(
+                host.clone(),
+                rate.saturating_add(waiting_bytes * WAITING_BYTES_FACTOR),
+            );
         }
         demand
     }
@@ -69,7 +72,9 @@ impl<'a> Waiting<'a> {
 
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
-        self.traffic.waiting_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
+        self.traffic
+            .waiting_bytes
+            .fetch_sub(self.bytes, Ordering::Relaxed);
     }
 }
 
@@ -94,8 +99,19 @@ struct Path {
 impl Pacer {
     /// `overhead` is the bytes on the link for each byte that the connection sends.
     pub(crate) fn new(context: &Arc<Context>, peer: &HostName, overhead: f64) -> Self {
-        let traffic = Arc::clone(&context.forwarding.0.lock().entry(peer.clone()).or_default().0);
-        let path = Path { links: context.links_to(peer), found_at: Instant::now() };
+        let traffic = Arc::clone(
+            &context
+                .forwarding
+                .0
+                .lock()
+                .entry(peer.clone())
+                .or_default()
+                .0,
+        );
+        let path = Path {
+            links: context.links_to(peer),
+            found_at: Instant::now(),
+        };
         Self {
             context: Arc::clone(context),
             peer: peer.clone(),
@@ -117,9 +133,15 @@ impl Pacer {
         while bytes > 0 {
             let now = Instant::now();
             if now >= path.found_at + RECHECK_INTERVAL {
-                *path = Path { links: self.context.links_to(&self.peer), found_at: now };
+                *path = Path {
+                    links: self.context.links_to(&self.peer),
+                    found_at: now,
+                };
             }
-            let delays = path.links.iter().map(|link| link.delay(Class::Forwarded, now));
+            let delays = path
+                .links
+                .iter()
+                .map(|link| link.delay(Class::Forwarded, now));
             let delay = delays.max().unwrap_or_default();
             if delay.is_zero() {
                 let slices = path.links.iter().filter_map(|link| link.slice_bytes());
@@ -149,7 +171,11 @@ pub(crate) struct PacedReads<D> {
 
 impl<D> PacedReads<D> {
     pub(crate) fn new(device: D, pacer: Pacer) -> Self {
-        Self { device, pacer, hung_up: CancellationToken::new() }
+        Self {
+            device,
+            pacer,
+            hung_up: CancellationToken::new(),
+        }
     }
 }
 

@@ -20,9 +20,9 @@ impl BlockDevice for FrozenPoint {
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
         let frozen = Arc::clone(&self.0);
         unblock(move || match request {
-            Request::Read { offset, length } => {
-                Ok(Reply::Data(frozen.read(offset..offset + u64::from(length))?.into()))
-            }
+            Request::Read { offset, length } => Ok(Reply::Data(
+                frozen.read(offset..offset + u64::from(length))?.into(),
+            )),
             Request::Extents { offset, length } => {
                 frozen.extents(offset..offset + length).map(Reply::Extents)
             }

@@ -31,10 +31,18 @@ pub struct Greeting {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Wish {
     /// An owner's stream follows, unless its `history` shows that it lacks what the replica holds.
-    Mirror { from: CopyId, epoch: Epoch, history: RestartHistory },
+    Mirror {
+        from: CopyId,
+        epoch: Epoch,
+        history: RestartHistory,
+    },
     /// A guest's requests follow, as NBD. They start once the session's earlier attempts have ended.
     /// A host that has no part in the disk needs the guest's voucher.
-    Forward { session: Session, attempt: u64, voucher: Option<Voucher> },
+    Forward {
+        session: Session,
+        attempt: u64,
+        voucher: Option<Voucher>,
+    },
     /// An owner that is starting asks where its replica has got to.
     Probe { from: CopyId },
     /// A copy that is being rebuilt has the standby fence `epoch`, and reads its point, as NBD.
@@ -86,7 +94,10 @@ pub(crate) async fn dial(
     let dialled = async {
         let mut connection = match greeting.wish {
             Wish::Mirror { .. } => {
-                context.security.connect_for_bulk(&address, host.as_str()).await?
+                context
+                    .security
+                    .connect_for_bulk(&address, host.as_str())
+                    .await?
             }
             _ => context.security.connect(&address, host.as_str()).await?,
         };
@@ -96,13 +107,17 @@ pub(crate) async fn dial(
         let brief = |reason: String| reason.chars().take(500).collect::<String>();
         match greet(&mut connection, greeting).await? {
             Answer::Refused(reason) => Err(io::Error::other(brief(reason))),
-            Answer::Forbidden(reason) => {
-                Err(io::Error::new(io::ErrorKind::PermissionDenied, brief(reason)))
-            }
+            Answer::Forbidden(reason) => Err(io::Error::new(
+                io::ErrorKind::PermissionDenied,
+                brief(reason),
+            )),
             answer => Ok((connection, answer)),
         }
     };
-    let result = tokio::time::timeout(PATIENCE, dialled).await.map_err(io::Error::from).flatten();
+    let result = tokio::time::timeout(PATIENCE, dialled)
+        .await
+        .map_err(io::Error::from)
+        .flatten();
     result.map_err(|error| io::Error::new(error.kind(), format!("{host} ({address}): {error}")))
 }
 
@@ -112,7 +127,9 @@ pub async fn greet(
     greeting: &Greeting,
 ) -> io::Result<Answer> {
     exchange_versions(connection).await?;
-    FrameWriter::new(&mut *connection).write(greeting, &[]).await?;
+    FrameWriter::new(&mut *connection)
+        .write(greeting, &[])
+        .await?;
     Ok(FrameReader::new(connection, BYTES_MAX).read().await?.0)
 }
 
@@ -123,5 +140,7 @@ pub async fn hear(connection: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io:
 }
 
 pub async fn answer(connection: &mut Connection, answer: &Answer) -> io::Result<()> {
-    tokio::time::timeout(PATIENCE, FrameWriter::new(connection).write(answer, &[])).await?.map(drop)
+    tokio::time::timeout(PATIENCE, FrameWriter::new(connection).write(answer, &[]))
+        .await?
+        .map(drop)
 }

@@ -62,7 +62,10 @@ impl Host {
         let (disk, _) = disks.entry(id).or_insert_with(|| {
             let (disk, host) = (Arc::new(Disk::new(&self.context)), Arc::clone(self));
             let find = Arc::new(move |id| host.copies().into_iter().find(|copy| copy.id() == id));
-            let task = self.context.runtime.spawn(Arc::clone(&disk).run(found, find));
+            let task = self
+                .context
+                .runtime
+                .spawn(Arc::clone(&disk).run(found, find));
             (disk, task.abort_handle())
         });
         Arc::clone(disk)
@@ -83,13 +86,19 @@ impl Host {
     }
 
     pub(crate) fn disks(&self) -> Vec<Arc<Disk>> {
-        self.disks.lock().values().map(|(disk, _)| Arc::clone(disk)).collect()
+        self.disks
+            .lock()
+            .values()
+            .map(|(disk, _)| Arc::clone(disk))
+            .collect()
     }
 
     /// The disks that have not been deleted, as far as this host has heard.
     pub(crate) fn records(&self) -> impl Iterator<Item = (Arc<Disk>, Arc<Record>)> {
-        let known =
-            self.disks().into_iter().filter_map(|disk| disk.news.record().map(|it| (disk, it)));
+        let known = self
+            .disks()
+            .into_iter()
+            .filter_map(|disk| disk.news.record().map(|it| (disk, it)));
         known.filter(|(_, record)| !record.deleted)
     }
 
@@ -101,15 +110,26 @@ impl Host {
     pub(crate) fn attach(self: &Arc<Self>, disk: &DiskName) -> Attachment {
         *self.guests.lock().entry(disk.clone()).or_default() += 1;
         self.context.report_due.notify_one();
-        Attachment { host: Arc::clone(self), disk: disk.clone() }
+        Attachment {
+            host: Arc::clone(self),
+            disk: disk.clone(),
+        }
     }
 
     /// The live attachments to this host, as far as it has heard.
     pub(crate) fn attachment_numbers(&self) -> BTreeMap<DiskName, AttachmentNumber> {
         let number = |record: Arc<Record>| {
-            Some((record.name.clone(), record.attachments().on(self.context.name())?.number))
+            Some((
+                record.name.clone(),
+                record.attachments().on(self.context.name())?.number,
+            ))
         };
-        self.attached.lock().values().filter_map(News::record).filter_map(number).collect()
+        self.attached
+            .lock()
+            .values()
+            .filter_map(News::record)
+            .filter_map(number)
+            .collect()
     }
 
     pub(crate) fn guests(&self) -> BTreeMap<DiskName, u32> {
@@ -120,7 +140,9 @@ impl Host {
 impl Drop for Attachment {
     fn drop(&mut self) {
         let mut guests = self.host.guests.lock();
-        guests.entry(self.disk.clone()).and_modify(|count| *count -= 1);
+        guests
+            .entry(self.disk.clone())
+            .and_modify(|count| *count -= 1);
         guests.retain(|_, count| *count > 0);
         self.host.context.report_due.notify_one();
     }

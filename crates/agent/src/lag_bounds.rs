@@ -19,7 +19,11 @@ impl LagBounds {
     /// Takes the bounds from the receipt for a report that was sent at `sent_at`. Counting from
     /// the report keeps each bound true, however long the receipt was delayed.
     pub(crate) fn remember(&mut self, bounds: BTreeMap<CopyId, LagBound>, sent_at: Instant) {
-        self.0.extend(bounds.into_iter().map(|(copy, bound)| (copy, (bound, sent_at))));
+        self.0.extend(
+            bounds
+                .into_iter()
+                .map(|(copy, bound)| (copy, (bound, sent_at))),
+        );
     }
 
     /// Forgets the bounds of copies that have left this host.

@@ -14,7 +14,11 @@ impl Meter {
     /// How fast `count` has risen, each second, over about the last second.
     pub(crate) fn rate(&mut self, count: u64, now: Instant) -> u64 {
         self.samples.push_back((now, count));
-        while self.samples.get(1).is_some_and(|(at, _)| now.duration_since(*at) >= WINDOW) {
+        while self
+            .samples
+            .get(1)
+            .is_some_and(|(at, _)| now.duration_since(*at) >= WINDOW)
+        {
             self.samples.pop_front();
         }
         let (since, before) = self.samples[0];

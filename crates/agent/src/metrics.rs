@@ -27,9 +27,10 @@ pub(crate) async fn serve(listener: Listener, host: Arc<Host>, registration: Reg
     loop {
         let connection = listener.accept().await;
         let origin = connection.origin();
-        tokio::spawn(
-            lobby.admit(origin, answer(connection, Arc::clone(&host), registration.clone())),
-        );
+        tokio::spawn(lobby.admit(
+            origin,
+            answer(connection, Arc::clone(&host), registration.clone()),
+        ));
     }
 }
 
@@ -39,8 +40,9 @@ async fn answer(
     registration: Registration,
 ) -> io::Result<()> {
     let connection = host.context.security.accept(connection).await?;
-    let may_look =
-        connection.peer().is_none_or(|peer| matches!(peer.role, Role::Viewer | Role::Operator));
+    let may_look = connection
+        .peer()
+        .is_none_or(|peer| matches!(peer.role, Role::Viewer | Role::Operator));
     let respond = |request: Request<Incoming>| {
         let mut response = Response::new(String::new());
         if !may_look {
@@ -50,16 +52,20 @@ async fn answer(
         } else {
             let report = Reporter::new(Arc::clone(&host), registration.clone()).measure();
             *response.body_mut() = render(&host, &report);
-            response
-                .headers_mut()
-                .insert(header::CONTENT_TYPE, header::HeaderValue::from_static(CONTENT_TYPE));
+            response.headers_mut().insert(
+                header::CONTENT_TYPE,
+                header::HeaderValue::from_static(CONTENT_TYPE),
+            );
         }
         std::future::ready(Ok::<_, Infallible>(response))
     };
     hyper::server::conn::http1::Builder::new()
         .keep_alive(false)
         .max_buf_size(REQUEST_BYTES_MAX)
-        .serve_connection(TokioIo::new(connection), hyper::service::service_fn(respond))
+        .serve_connection(
+            TokioIo::new(connection),
+            hyper::service::service_fn(respond),
+        )
         .await
         .map_err(io::Error::other)
 }
@@ -90,14 +96,29 @@ fn copies(report: &Report, scrape: &mut Scrape) {
     let all = [Serving, Closed, Replica, Stale, Quarantined, Missing].map(name);
     let states = count(all, report.copies.iter().map(|copy| name(copy.state)));
     scrape.family("copies", "Copies on this host", "state", states);
-    let allocated =
-        report.copies.iter().map(|copy| (name(copy.state), copy.allocated_bytes as f64));
-    scrape.family("copies_allocated_bytes", "The space that their images take", "state", allocated);
+    let allocated = report
+        .copies
+        .iter()
+        .map(|copy| (name(copy.state), copy.allocated_bytes as f64));
+    scrape.family(
+        "copies_allocated_bytes",
+        "The space that their images take",
+        "state",
+        allocated,
+    );
 }
 
 fn guests(host: &Host, report: &Report, scrape: &mut Scrape) {
-    let connections = report.guests.iter().map(|(disk, count)| (disk, f64::from(*count)));
-    scrape.family("guest_connections", "Guests' connections to this host", "disk", connections);
+    let connections = report
+        .guests
+        .iter()
+        .map(|(disk, count)| (disk, f64::from(*count)));
+    scrape.family(
+        "guest_connections",
+        "Guests' connections to this host",
+        "disk",
+        connections,
+    );
     let forwarded = [("write", host.forwarded_bytes.load(Ordering::Relaxed) as f64)];
     scrape.counters(
         "forwarded_bytes",
@@ -109,24 +130,39 @@ fn guests(host: &Host, report: &Report, scrape: &mut Scrape) {
     let mut owners = host.copies();
     owners.retain(|copy| copy.has_opened() && !copy.volume.gate().is_refusing());
     let mut of_owners = |name, help, measure: fn(&Volume) -> f64| {
-        let values =
-            owners.iter().map(|copy| (&copy.volume.identity().name, measure(&copy.volume)));
+        let values = owners
+            .iter()
+            .map(|copy| (&copy.volume.identity().name, measure(&copy.volume)));
         scrape.counters(name, help, "disk", values);
     };
-    of_owners("disk_writes", "Writes and trims that this owner has taken", |it| {
-        it.activity().writes as f64
+    of_owners(
+        "disk_writes",
+        "Writes and trims that this owner has taken",
+        |it| it.activity().writes as f64,
+    );
+    of_owners("disk_written_bytes", "Their data", |it| {
+        it.activity().written_bytes as f64
     });
-    of_owners("disk_written_bytes", "Their data", |it| it.activity().written_bytes as f64);
-    of_owners("disk_throttled_seconds", "How long a mirror has held the guest back", |it| {
-        it.brake().held().as_secs_f64()
-    });
+    of_owners(
+        "disk_throttled_seconds",
+        "How long a mirror has held the guest back",
+        |it| it.brake().held().as_secs_f64(),
+    );
 }
 
 fn mirrors(report: &Report, scrape: &mut Scrape) {
-    let name =
-        |disk: DiskId| report.copies.iter().find(|copy| copy.disk == disk).map(|copy| &copy.name);
+    let name = |disk: DiskId| {
+        report
+            .copies
+            .iter()
+            .find(|copy| copy.disk == disk)
+            .map(|copy| &copy.name)
+    };
     let of_moves = |measure: fn(&MoveReport) -> u64| {
-        report.moves.iter().filter_map(move |job| Some((name(job.disk)?, measure(job) as f64)))
+        report
+            .moves
+            .iter()
+            .filter_map(move |job| Some((name(job.disk)?, measure(job) as f64)))
     };
     scrape.counters(
         "move_sent_bytes",
@@ -140,8 +176,10 @@ fn mirrors(report: &Report, scrape: &mut Scrape) {
         "disk",
         of_moves(|job| job.bytes_remaining),
     );
-    let owed =
-        report.standbys.iter().filter_map(|it| Some((name(it.disk)?, it.bytes_remaining as f64)));
+    let owed = report
+        .standbys
+        .iter()
+        .filter_map(|it| Some((name(it.disk)?, it.bytes_remaining as f64)));
     scrape.family(
         "standby_remaining_bytes",
         "What the standby of a disk here is owed",

@@ -34,7 +34,16 @@ pub(crate) async fn follow(host: Arc<Host>, revocations: Revocations) {
 }
 
 fn obey(host: &Arc<Host>, orders: Orders) {
-    let Orders { mark, records, deleted, peers, witnessed, rack_grant, errands, .. } = orders;
+    let Orders {
+        mark,
+        records,
+        deleted,
+        peers,
+        witnessed,
+        rack_grant,
+        errands,
+        ..
+    } = orders;
     let context = &host.context;
     context.note(mark, peers);
     context.links.set_rack_grant(rack_grant);
@@ -43,7 +52,9 @@ fn obey(host: &Arc<Host>, orders: Orders) {
     let numbers_before = host.attachment_numbers();
     let mut attached = HashMap::new();
     for record in records {
-        let seen = record.copies().filter_map(|(holder, _)| witnessed.get_key_value(&holder.copy));
+        let seen = record
+            .copies()
+            .filter_map(|(holder, _)| witnessed.get_key_value(&holder.copy));
         let witnessed = Some(seen.map(|(copy, position)| (*copy, *position)).collect());
         let disk = host.keep(record.id, Vec::new());
         if record.attached.contains(context.name()) {
@@ -62,7 +73,10 @@ fn obey(host: &Arc<Host>, orders: Orders) {
     if host.attachment_numbers() != numbers_before {
         context.report_due.notify_one();
     }
-    deleted.into_iter().filter_map(|id| host.disk(id)).for_each(|disk| disk.deleted.cancel());
+    deleted
+        .into_iter()
+        .filter_map(|id| host.disk(id))
+        .for_each(|disk| disk.deleted.cancel());
     host.prune(|id| wanted.contains(id));
     host.has_orders.send_replace(true);
 
@@ -82,19 +96,26 @@ async fn run(host: Arc<Host>, id: u64, errand: Errand) {
         Errand::Fit { copy, size_bytes } => fit(&host, copy, size_bytes).await,
         Errand::ForceStart(copy) => force_start(&host, copy),
     };
-    host.errands.lock().entry(id).and_modify(|slot| *slot = Some(result));
+    host.errands
+        .lock()
+        .entry(id)
+        .and_modify(|slot| *slot = Some(result));
     host.context.report_due.notify_one();
 }
 
 async fn verify(host: &Host, disk: DiskId) -> Result<Verified, String> {
-    let owner = host.disk(disk).and_then(|disk| disk.copy(disk.news.record()?.owner.copy));
+    let owner = host
+        .disk(disk)
+        .and_then(|disk| disk.copy(disk.news.record()?.owner.copy));
     copy::verify(owner.ok_or("the disk's owner is not on this host; try again")?).await
 }
 
 fn force_start(host: &Host, id: CopyId) -> Result<Verified, String> {
     let copy = host.copies().into_iter().find(|copy| copy.id() == id);
     let was_waiting = copy.is_some_and(|copy| copy.overrule_wait());
-    was_waiting.then(Verified::default).ok_or_else(|| "its owner is no longer waiting".to_owned())
+    was_waiting
+        .then(Verified::default)
+        .ok_or_else(|| "its owner is no longer waiting".to_owned())
 }
 
 async fn fit(host: &Host, id: CopyId, size_bytes: u64) -> Result<Verified, String> {
@@ -102,5 +123,7 @@ async fn fit(host: &Host, id: CopyId, size_bytes: u64) -> Result<Verified, Strin
     let copy = copy.ok_or("its copy is not open; try again")?;
     let shelf = Shelf(Arc::clone(&host.context));
     let checked = unblock(move || shelf.check_fit(copy.volume.identity(), size_bytes)).await;
-    checked.map(|()| Verified::default()).map_err(|error| error.to_string())
+    checked
+        .map(|()| Verified::default())
+        .map_err(|error| error.to_string())
 }

@@ -81,8 +81,11 @@ impl Shelf {
         heir: Option<Heir>,
     ) -> io::Result<Volume> {
         let directory = self.clear(copy)?;
-        let is_seeded =
-            fs::rename(self.path(seed).join(IMAGE_FILE), directory.0.join(IMAGE_FILE)).is_ok();
+        let is_seeded = fs::rename(
+            self.path(seed).join(IMAGE_FILE),
+            directory.0.join(IMAGE_FILE),
+        )
+        .is_ok();
         let volume = self.create(directory, record, copy)?;
         if let Some(Heir { checkpoint, point }) = heir.filter(|_| is_seeded) {
             volume.replica().assume(checkpoint, point)?;
@@ -118,11 +121,23 @@ impl Shelf {
             copies: &self.list()?,
         };
         let image = policy.check(path, is_declared_raw).map_err(|error| {
-            refuse(format!("cannot import {} on {}: {error}", path.display(), config.name))
+            refuse(format!(
+                "cannot import {} on {}: {error}",
+                path.display(),
+                config.name
+            ))
         })?;
-        let identity =
-            Identity { disk: record.id, name: record.name.clone(), copy, image: image.path };
-        Volume::create(self.with_reserve(self.clear(copy)?), &identity, image.size_bytes)
+        let identity = Identity {
+            disk: record.id,
+            name: record.name.clone(),
+            copy,
+            image: image.path,
+        };
+        Volume::create(
+            self.with_reserve(self.clear(copy)?),
+            &identity,
+            image.size_bytes,
+        )
     }
 
     /// A new disk with the bytes of `source`: a standby's point, or a former owner's image.
@@ -158,7 +173,9 @@ impl Shelf {
         let mut offset = 0;
         while offset < size_bytes {
             let extents = match &frozen {
-                Some(frozen) => frozen.extents(offset..size_bytes).map_err(io::Error::other)?,
+                Some(frozen) => frozen
+                    .extents(offset..size_bytes)
+                    .map_err(io::Error::other)?,
                 None => source.extents(offset..size_bytes)?,
             };
             for extent in extents {
@@ -183,7 +200,10 @@ impl Shelf {
         let mut image = fs::File::open(self.path(identity.copy).join(&identity.image))?;
         let too_large =
             |_| refuse("its file system allows no file so large. Give a smaller size".into());
-        image.seek(SeekFrom::Start(size_bytes)).map(drop).map_err(too_large)
+        image
+            .seek(SeekFrom::Start(size_bytes))
+            .map(drop)
+            .map_err(too_large)
     }
 
     /// An imported image is not in the directory, so it stays.
@@ -200,8 +220,12 @@ impl Shelf {
         record: &Record,
         copy: CopyId,
     ) -> io::Result<Volume> {
-        let identity =
-            Identity { disk: record.id, name: record.name.clone(), copy, image: IMAGE_FILE.into() };
+        let identity = Identity {
+            disk: record.id,
+            name: record.name.clone(),
+            copy,
+            image: IMAGE_FILE.into(),
+        };
         Volume::create(self.with_reserve(directory), &identity, record.size_bytes)
     }
 
@@ -214,7 +238,10 @@ impl Shelf {
     }
 
     fn with_reserve(&self, directory: LocalDirectory) -> Arc<dyn Directory> {
-        Arc::new(WithReserve { directory, reserve: Arc::clone(&self.0.reserve) })
+        Arc::new(WithReserve {
+            directory,
+            reserve: Arc::clone(&self.0.reserve),
+        })
     }
 
     fn path(&self, copy: CopyId) -> PathBuf {

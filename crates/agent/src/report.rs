@@ -93,8 +93,11 @@ pub(crate) async fn keep_reporting(
             Err(_) => {}
         }
         // Asking an overloaded leader more often would keep it so.
-        let interval =
-            if is_failing { BUSY_INTERVAL.mul_f64(1.0 + 2.0 * fastrand::f64()) } else { interval };
+        let interval = if is_failing {
+            BUSY_INTERVAL.mul_f64(1.0 + 2.0 * fastrand::f64())
+        } else {
+            interval
+        };
         let earliest = Instant::now() + INTERVAL_MIN;
         let _ = timeout(interval, context.report_due.notified()).await;
         if Instant::now() < earliest {
@@ -104,8 +107,12 @@ pub(crate) async fn keep_reporting(
 }
 
 fn interval(report: &Report) -> Duration {
-    let is_written =
-        |disk| report.copies.iter().any(|it| it.disk == disk && it.writes_per_second > 0);
+    let is_written = |disk| {
+        report
+            .copies
+            .iter()
+            .any(|it| it.disk == disk && it.writes_per_second > 0)
+    };
     let is_quiet = |standby: &StandbyReport| standby.caught_up && !is_written(standby.disk);
     let is_moving = report.moves.iter().any(|it| it.phase != Phase::HandedOver);
     if is_moving || !report.standbys.iter().all(is_quiet) {
@@ -121,7 +128,9 @@ fn interval(report: &Report) -> Duration {
 async fn witness(host: Arc<Host>) {
     let mut copies = host.copies();
     copies.retain(|copy| copy.volume.needs_witness());
-    let rounds = copies.into_iter().map(|copy| unblock(move || copy.volume.witness()));
+    let rounds = copies
+        .into_iter()
+        .map(|copy| unblock(move || copy.volume.witness()));
     for error in rounds
         .collect::<tokio::task::JoinSet<_>>()
         .join_all()
@@ -150,7 +159,11 @@ impl Reporter {
     /// Leaves out the copies that the leader knows as they are, and returns them all. A report is
     /// whole if a copy has come or gone.
     fn abridge(&mut self, report: &mut Report) -> HashMap<CopyId, CopyReport> {
-        let copies: HashMap<_, _> = report.copies.iter().map(|it| (it.copy, it.clone())).collect();
+        let copies: HashMap<_, _> = report
+            .copies
+            .iter()
+            .map(|it| (it.copy, it.clone()))
+            .collect();
         if let Some(told) = self.told.take()
             && told.len() == copies.len()
             && told.keys().all(|id| copies.contains_key(id))
@@ -159,7 +172,9 @@ impl Reporter {
                 .wrapping_add(self.host.context.incarnation)
                 .is_multiple_of(REPORTS_PER_WHOLE)
         {
-            report.copies.retain(|copy| told.get(&copy.copy) != Some(copy));
+            report
+                .copies
+                .retain(|copy| told.get(&copy.copy) != Some(copy));
             report.changed_since = Some(report.number - 1);
         }
         copies
@@ -207,8 +222,10 @@ impl Reporter {
         for disk in host.disks() {
             let copies = disk.copies.borrow().clone();
             for (id, copy) in copies {
-                let meters =
-                    self.meters.entry(id).or_insert(old_meters.remove(&id).unwrap_or_default());
+                let meters = self
+                    .meters
+                    .entry(id)
+                    .or_insert(old_meters.remove(&id).unwrap_or_default());
                 copy.report(&mut report, meters, now);
                 if copy.volume.image().failure().is_some() {
                     disk.attention.notify_one();
@@ -222,7 +239,9 @@ impl Reporter {
 }
 
 fn missing(disk: &Disk) -> Vec<CopyReport> {
-    let Some(record) = disk.news.record() else { return Vec::new() };
+    let Some(record) = disk.news.record() else {
+        return Vec::new();
+    };
     let report = |(copy, error): (&CopyId, &std::io::Error)| CopyReport {
         disk: record.id,
         name: record.name.clone(),

@@ -67,8 +67,13 @@ pub(crate) fn prepare(context: &Context) -> io::Result<()> {
              those, the agent cannot use its reserve. The guide says how to prevent that"
         );
     }
-    let least_bytes = context.config.reserve.unwrap_or(wanted_bytes(&[], space.capacity_bytes));
-    context.reserve.resize(least_bytes.max(context.reserve.held_bytes()))
+    let least_bytes = context
+        .config
+        .reserve
+        .unwrap_or(wanted_bytes(&[], space.capacity_bytes));
+    context
+        .reserve
+        .resize(least_bytes.max(context.reserve.held_bytes()))
 }
 
 /// Keeps the reserve whole, and in proportion to the disks that the host owns.
@@ -92,10 +97,15 @@ pub(crate) async fn keep_reserve(host: Arc<Host>) {
 }
 
 fn resize(host: &Host) -> io::Result<()> {
-    let Context { config, reserve, .. } = &*host.context;
+    let Context {
+        config, reserve, ..
+    } = &*host.context;
     let mut owners = host.copies();
     owners.retain(|copy| copy.may_own() && !copy.volume.gate().is_refusing());
-    let disks: Vec<_> = owners.iter().map(|copy| copy.volume.image().allocated_bytes()).collect();
+    let disks: Vec<_> = owners
+        .iter()
+        .map(|copy| copy.volume.image().allocated_bytes())
+        .collect();
     let in_proportion = wanted_bytes(&disks, Space::of(&config.data)?.capacity_bytes);
     let mut bytes = config.reserve.unwrap_or(in_proportion);
     // Until every copy knows whether it owns its disk, the list above may be far too short.
@@ -116,7 +126,10 @@ mod tests {
     #[test]
     fn the_reserve_grows_with_what_a_host_owns_and_spares_a_small_file_system() {
         assert_eq!(wanted_bytes(&[], 20 * TIB), 8 * MIB);
-        assert_eq!(wanted_bytes(&[2 * TIB], 20 * TIB), (8 + 4 + 256 + 2048) * MIB);
+        assert_eq!(
+            wanted_bytes(&[2 * TIB], 20 * TIB),
+            (8 + 4 + 256 + 2048) * MIB
+        );
         assert_eq!(wanted_bytes(&[200 * MIB], 256 * MIB), 16 * MIB);
         assert_eq!(wanted_bytes(&[40 * MIB], 64 * MIB), 8 * MIB);
         assert_eq!(wanted_bytes(&[8 * MIB], 16 * MIB), 2 * MIB);

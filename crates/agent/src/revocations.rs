@@ -43,7 +43,9 @@ impl Revocations {
             if *current == revocations {
                 return false;
             }
-            context.security.set_revoked(revocations.iter().map(Into::into));
+            context
+                .security
+                .set_revoked(revocations.iter().map(Into::into));
             let earlier = mem::replace(current, revocations);
             if !of_controllers(&earlier).eq(of_controllers(current)) {
                 // A certificate is checked only in a handshake, and idle connections are reused.
@@ -76,7 +78,9 @@ impl Revocations {
 }
 
 fn of_controllers(revocations: &[Revocation]) -> impl Iterator<Item = &Revocation> {
-    revocations.iter().filter(|revocation| revocation.role == Role::Controller)
+    revocations
+        .iter()
+        .filter(|revocation| revocation.role == Role::Controller)
 }
 
 fn read(path: &Path) -> io::Result<Vec<Revocation>> {

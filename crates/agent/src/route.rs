@@ -27,7 +27,10 @@ pub(crate) fn overhead(connection: &Connection) -> f64 {
 impl SocketRoute {
     pub(crate) fn new(connection: &Connection, is_rate_known: bool) -> Self {
         let socket = (!is_rate_known).then(|| connection.as_fd().try_clone_to_owned().ok());
-        Self { overhead: overhead(connection), socket: socket.flatten() }
+        Self {
+            overhead: overhead(connection),
+            socket: socket.flatten(),
+        }
     }
 }
 
@@ -37,8 +40,15 @@ impl Route for SocketRoute {
     }
 
     fn flow(&self) -> Option<Flow> {
-        let Outflow { delivered_bytes, waiting_bytes, held_by_peer } =
-            Outflow::of(self.socket.as_ref()?.as_fd()).ok()?;
-        Some(Flow { delivered_bytes, waiting_bytes, held_by_peer })
+        let Outflow {
+            delivered_bytes,
+            waiting_bytes,
+            held_by_peer,
+        } = Outflow::of(self.socket.as_ref()?.as_fd()).ok()?;
+        Some(Flow {
+            delivered_bytes,
+            waiting_bytes,
+            held_by_peer,
+        })
     }
 }

@@ -32,7 +32,11 @@ pub enum Error {
     #[error(
         "cannot listen on {address} for {flag}: {cause}; stop whatever uses it, or choose another"
     )]
-    Listen { flag: &'static str, address: String, cause: io::Error },
+    Listen {
+        flag: &'static str,
+        address: String,
+        cause: io::Error,
+    },
     #[error("another agent is using {}; stop it, or give each agent its own --data", .0.display())]
     Locked(PathBuf),
     #[error("{} belongs to host {owner}; use that --name, or another --data", path.display())]
@@ -55,11 +59,17 @@ pub async fn run(
     security: Security,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
-    if security.identity().is_some_and(|identity| !identity.is(Role::Host, config.name.as_str())) {
+    if security
+        .identity()
+        .is_some_and(|identity| !identity.is(Role::Host, config.name.as_str()))
+    {
         return Err(Error::Certificate(config.name));
     }
     let path = config.data.clone();
-    let unusable = |cause| Error::Data { path: path.clone(), cause };
+    let unusable = |cause| Error::Data {
+        path: path.clone(),
+        cause,
+    };
     // Before the ports, since a second agent with the same arguments should be told of this.
     let early_lock = path.is_dir().then(|| lock(&path)).transpose()?;
     let (peer_listener, peer_address) = listen("--listen", config.listen).await?;
@@ -75,10 +85,17 @@ pub async fn run(
         .map_err(unusable)?;
     let _lock = early_lock.map_or_else(|| lock(&path), Ok)?;
     config.data = fs::canonicalize(&path).map_err(unusable)?;
-    config.vhost_dir = config.vhost_dir.map(std::path::absolute).transpose().map_err(unusable)?;
+    config.vhost_dir = config
+        .vhost_dir
+        .map(std::path::absolute)
+        .transpose()
+        .map_err(unusable)?;
     let reserve = Reserve::open(Arc::new(LocalDirectory(config.data.clone()))).map_err(unusable)?;
-    let unix_listener =
-        config.nbd_socket.as_deref().map(|path| listen_nbd_socket(path, &reserve)).transpose()?;
+    let unix_listener = config
+        .nbd_socket
+        .as_deref()
+        .map(|path| listen_nbd_socket(path, &reserve))
+        .transpose()?;
     let (slot, (owner, seen)) = open_host_file(&config).map_err(unusable)?;
     if owner != config.name {
         return Err(Error::OtherHost { path, owner });
@@ -87,7 +104,13 @@ pub async fn run(
     let registration = register(&config, peer_address, nbd_address);
     let revocations = Revocations::load(&config.data, &security);
     let client = Client::new(controllers, &security);
-    let context = Arc::new(Context::new(config, security.clone(), client, seen, reserve));
+    let context = Arc::new(Context::new(
+        config,
+        security.clone(),
+        client,
+        seen,
+        reserve,
+    ));
     if let Err(error) = reserve::prepare(&context) {
         tracing::warn!(%error, "cannot set space aside; will try again");
     }
@@ -96,7 +119,10 @@ pub async fn run(
     for identity in Shelf(context).list().map_err(unusable)? {
         found.entry(identity.disk).or_default().push(identity.copy);
     }
-    let opening: Vec<_> = found.into_iter().map(|(disk, copies)| host.keep(disk, copies)).collect();
+    let opening: Vec<_> = found
+        .into_iter()
+        .map(|(disk, copies)| host.keep(disk, copies))
+        .collect();
     tracing::info!(name = %owner, %peer_address, %nbd_address, disks = opening.len(), "started");
 
     if LocalDirectory(host.context.config.data.clone()).has_stable_writes() == Some(false) {
@@ -109,12 +135,20 @@ pub async fn run(
     let exports = Arc::new(Exports(Arc::clone(&host)));
     let mut services = JoinSet::new();
     services.spawn(peers::serve(peer_listener.into(), Arc::clone(&host)));
-    services.spawn(tidewater_nbd::serve(nbd_listener, security.clone(), Arc::clone(&exports)));
+    services.spawn(tidewater_nbd::serve(
+        nbd_listener,
+        security.clone(),
+        Arc::clone(&exports),
+    ));
     if let Some(listener) = unix_listener {
         services.spawn(tidewater_nbd::serve(listener, security, exports));
     }
     if let Some(listener) = metrics_listener {
-        services.spawn(metrics::serve(listener.into(), Arc::clone(&host), registration.clone()));
+        services.spawn(metrics::serve(
+            listener.into(),
+            Arc::clone(&host),
+            registration.clone(),
+        ));
     }
     services.spawn(keep_sockets(Arc::clone(&host)));
     services.spawn(strain::keep_watching(Arc::clone(&host)));
@@ -126,17 +160,28 @@ pub async fn run(
         for disk in opening {
             disk.opened.cancelled().await;
         }
-        report::keep_reporting(Arc::clone(&host), registration, seen_keeper(slot, owner, seen))
-            .await
+        report::keep_reporting(
+            Arc::clone(&host),
+            registration,
+            seen_keeper(slot, owner, seen),
+        )
+        .await
     };
     let result = tokio::select! {
         () = shutdown => Ok(()),
         refusal = reporting => Err(Error::Refused(refusal)),
     };
     drop(services);
-    let stopping = host.copies().into_iter().map(|copy| async move { copy::stop(&copy).await });
-    for error in
-        stopping.collect::<JoinSet<_>>().join_all().await.into_iter().filter_map(Result::err)
+    let stopping = host
+        .copies()
+        .into_iter()
+        .map(|copy| async move { copy::stop(&copy).await });
+    for error in stopping
+        .collect::<JoinSet<_>>()
+        .join_all()
+        .await
+        .into_iter()
+        .filter_map(Result::err)
     {
         tracing::warn!(%error, "a copy was closed uncleanly; the next start will recover it");
     }
@@ -144,7 +189,10 @@ pub async fn run(
 }
 
 fn lock(data: &Path) -> Result<fs::File, Error> {
-    let unusable = |cause| Error::Data { path: data.to_owned(), cause };
+    let unusable = |cause| Error::Data {
+        path: data.to_owned(),
+        cause,
+    };
     let directory = fs::File::open(data).map_err(unusable)?;
     match directory.try_lock() {
         Ok(()) => Ok(directory),
@@ -160,16 +208,22 @@ async fn listen(
     let bound = TcpListener::bind(address)
         .await
         .and_then(|it| it.local_addr().map(|address| (it, address)));
-    bound.map_err(|cause| Error::Listen { flag, address: address.to_string(), cause })
+    bound.map_err(|cause| Error::Listen {
+        flag,
+        address: address.to_string(),
+        cause,
+    })
 }
 
 fn listen_nbd_socket(path: &Path, reserve: &Reserve) -> Result<UnixListener, Error> {
     let address = path.display().to_string();
-    reserve.spend(0, || listen_unix(path)).map_err(|cause| Error::Listen {
-        flag: "--nbd-socket",
-        address,
-        cause,
-    })
+    reserve
+        .spend(0, || listen_unix(path))
+        .map_err(|cause| Error::Listen {
+            flag: "--nbd-socket",
+            address,
+            cause,
+        })
 }
 
 type HostFile = (HostName, RegistryMark);
@@ -218,13 +272,21 @@ fn seen_keeper(
 }
 
 fn register(config: &Config, peer: SocketAddr, nbd: SocketAddr) -> Registration {
-    let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let machine = rustix::system::uname()
+        .nodename()
+        .to_string_lossy()
+        .into_owned();
     let reachable = |address: SocketAddr, name: &str| match address.ip().is_unspecified() {
         true => format!("{name}:{}", address.port()),
         false => address.to_string(),
     };
-    let peer_address = config.advertise.clone().unwrap_or_else(|| reachable(peer, &machine));
-    let name = peer_address.rsplit_once(':').map_or(&*machine, |(name, _)| name);
+    let peer_address = config
+        .advertise
+        .clone()
+        .unwrap_or_else(|| reachable(peer, &machine));
+    let name = peer_address
+        .rsplit_once(':')
+        .map_or(&*machine, |(name, _)| name);
     Registration {
         rack: config.rack.clone(),
         nbd_address: reachable(nbd, name),

@@ -60,8 +60,10 @@ pub(crate) async fn keep_watching(host: Arc<Host>) {
             (std::mem::take(&mut guests), false, false);
         for copy in copies {
             let activity = copy.volume.activity();
-            let mut guest =
-                known.remove(&copy.id()).unwrap_or(Guest { last: activity, ..Guest::default() });
+            let mut guest = known.remove(&copy.id()).unwrap_or(Guest {
+                last: activity,
+                ..Guest::default()
+            });
             is_active |= activity != guest.last;
             is_strained |=
                 guest.observe(activity, period, is_copying) || copy.volume.is_sync_overdue();
@@ -75,7 +77,10 @@ pub(crate) async fn keep_watching(host: Arc<Host>) {
 impl Guest {
     /// Says whether it was strained in the `period` that ends with `activity`.
     fn observe(&mut self, activity: Activity, period: Duration, is_copying: bool) -> bool {
-        let (last, seconds) = (std::mem::replace(&mut self.last, activity), period.as_secs_f64());
+        let (last, seconds) = (
+            std::mem::replace(&mut self.last, activity),
+            period.as_secs_f64(),
+        );
         let rate = activity.requests.saturating_sub(last.requests) as f64 / seconds.max(1e-3);
         let is_waiting = activity.waited.saturating_sub(last.waited) > period.mul_f64(WAITING_MIN);
         let follow = |mean: f64, habit: f64| mean + (rate - mean) * (seconds / habit).min(1.0);
@@ -90,8 +95,11 @@ impl Guest {
             return false;
         }
         self.usual = follow(self.usual, DOUBTED_HABIT_SECONDS);
-        let due =
-            if self.concession.seconds_left > 0.0 { self.concession.rate } else { self.usual };
+        let due = if self.concession.seconds_left > 0.0 {
+            self.concession.rate
+        } else {
+            self.usual
+        };
         let lost = seconds * (KEPT_MIN - rate / due.max(1.0));
         self.arrears = (self.arrears + lost).clamp(0.0, 2.0 * ARREARS_MAX);
         let is_strained = lost > 0.0 && self.arrears > ARREARS_MAX;
@@ -99,8 +107,11 @@ impl Guest {
             (self.strained_seconds + if is_strained { seconds } else { -seconds }).max(0.0);
         if self.strained_seconds >= HOPELESS_SECONDS {
             let seconds = (2.0 * self.concession.seconds).max(FIRST_CONCESSION_SECONDS);
-            self.concession =
-                Concession { rate: self.recent * CONCESSION, seconds, seconds_left: seconds };
+            self.concession = Concession {
+                rate: self.recent * CONCESSION,
+                seconds,
+                seconds_left: seconds,
+            };
             self.strained_seconds = 0.0;
         }
         is_strained
@@ -119,7 +130,15 @@ mod tests {
             (0..periods).fold(false, |_, _| {
                 let requests = guest.last.requests + requests;
                 let waited = guest.last.waited + Duration::from_millis(waited);
-                guest.observe(Activity { requests, waited, ..guest.last }, PERIOD, is_copying)
+                guest.observe(
+                    Activity {
+                        requests,
+                        waited,
+                        ..guest.last
+                    },
+                    PERIOD,
+                    is_copying,
+                )
             })
         })
     }
@@ -143,12 +162,20 @@ mod tests {
     #[test]
     fn a_guest_that_has_less_to_do_or_slowed_before_the_copying_is_not_strained() {
         assert_eq!(verdicts([USUAL, (5, 10, 10, true)]), [false; 2]);
-        assert_eq!(verdicts([USUAL, (100, 50, 95, false), (5, 50, 95, true)]), [false; 3]);
+        assert_eq!(
+            verdicts([USUAL, (100, 50, 95, false), (5, 50, 95, true)]),
+            [false; 3]
+        );
     }
 
     #[test]
     fn a_loss_that_slowing_does_not_mend_is_accepted_but_starving_is_not() {
-        let phases = [USUAL, (15, 60, 95, true), (15, 60, 95, true), (5, 10, 100, true)];
+        let phases = [
+            USUAL,
+            (15, 60, 95, true),
+            (15, 60, 95, true),
+            (5, 10, 100, true),
+        ];
         assert_eq!(verdicts(phases), [false, true, false, true]);
     }
 

@@ -29,24 +29,33 @@ impl Client {
 
     pub async fn report(&self, host: &HostName, report: &Report) -> Answer<Receipt> {
         let path = format!("/v1/agents/{host}/report");
-        self.call(Pace::Brief, Method::POST, &path, |request| request.json(report)).await
+        self.call(Pace::Brief, Method::POST, &path, |request| {
+            request.json(report)
+        })
+        .await
     }
 
     /// Waits up to about 20 seconds for orders that differ from those with `token`.
     pub async fn orders(&self, host: &HostName, token: Option<u64>) -> Answer<Orders> {
         let path = format!("/v1/agents/{host}/orders");
-        self.call(Pace::Poll, Method::GET, &path, |request| request.query(&[("token", token)]))
-            .await
+        self.call(Pace::Poll, Method::GET, &path, |request| {
+            request.query(&[("token", token)])
+        })
+        .await
     }
 
     pub async fn swap(&self, host: &HostName, swap: &SwapRequest) -> Answer<SwapAnswer> {
         let path = format!("/v1/agents/{host}/swap");
-        self.call(Pace::Brief, Method::POST, &path, |request| request.json(swap)).await
+        self.call(Pace::Brief, Method::POST, &path, |request| {
+            request.json(swap)
+        })
+        .await
     }
 
     pub async fn locate(&self, disk: &DiskName) -> Answer<Located> {
         let path = format!("/v1/disks/{disk}/location");
-        self.call(Pace::Brief, Method::GET, &path, |request| request).await
+        self.call(Pace::Brief, Method::GET, &path, |request| request)
+            .await
     }
 }
 
@@ -66,21 +75,25 @@ impl Client {
     }
 
     pub async fn cordon_host(&self, host: &HostName) -> Answer<Host> {
-        self.bare(Method::POST, &format!("/v1/hosts/{host}/cordon")).await
+        self.bare(Method::POST, &format!("/v1/hosts/{host}/cordon"))
+            .await
     }
 
     pub async fn uncordon_host(&self, host: &HostName) -> Answer<Host> {
-        self.bare(Method::POST, &format!("/v1/hosts/{host}/uncordon")).await
+        self.bare(Method::POST, &format!("/v1/hosts/{host}/uncordon"))
+            .await
     }
 
     /// Forgets a host that is down, and writes off the disks that only it had.
     pub async fn remove_host(&self, host: &HostName) -> Answer<Host> {
-        self.bare(Method::DELETE, &format!("/v1/hosts/{host}")).await
+        self.bare(Method::DELETE, &format!("/v1/hosts/{host}"))
+            .await
     }
 
     /// Voids every certificate issued to the host until now.
     pub async fn revoke_host(&self, host: &HostName) -> Answer<()> {
-        self.bare(Method::POST, &format!("/v1/hosts/{host}/revoke")).await
+        self.bare(Method::POST, &format!("/v1/hosts/{host}/revoke"))
+            .await
     }
 
     /// Revokes certificates, and returns all that is now revoked under that role and name.
@@ -99,7 +112,8 @@ impl Client {
 
     pub async fn set_rack_uplink(&self, rack: &str, bytes_per_second: Option<u64>) -> Answer<Rack> {
         let path = format!("/v1/racks/{}/uplink", segment(rack)?);
-        self.send(Method::PUT, &path, &SetRate { bytes_per_second }).await
+        self.send(Method::PUT, &path, &SetRate { bytes_per_second })
+            .await
     }
 
     pub async fn disks(&self, filter: &DiskFilter) -> Answer<Vec<Disk>> {
@@ -119,38 +133,51 @@ impl Client {
     }
 
     pub async fn recover_disk(&self, disk: &DiskName, request: &RecoverDisk) -> Answer<Disk> {
-        self.send(Method::POST, &format!("/v1/disks/{disk}/recover"), request).await
+        self.send(Method::POST, &format!("/v1/disks/{disk}/recover"), request)
+            .await
     }
 
     /// Deletes the stale copy of `disk` on `host`, or else the kept one, with any writes that only it has.
     pub async fn discard_copy(&self, disk: &DiskName, host: &HostName) -> Answer<()> {
-        self.bare(Method::DELETE, &format!("/v1/disks/{disk}/copies/{host}")).await
+        self.bare(Method::DELETE, &format!("/v1/disks/{disk}/copies/{host}"))
+            .await
     }
 
     pub async fn resize_disk(&self, disk: &DiskName, size_bytes: u64) -> Answer<Disk> {
-        self.send(Method::PUT, &format!("/v1/disks/{disk}/size"), &ResizeDisk { size_bytes }).await
+        self.send(
+            Method::PUT,
+            &format!("/v1/disks/{disk}/size"),
+            &ResizeDisk { size_bytes },
+        )
+        .await
     }
 
     /// Like [`Client::delete_disk`], but also if the disk is in use.
     pub async fn force_delete_disk(&self, disk: &DiskName) -> Answer<Disk> {
         let path = format!("/v1/disks/{disk}");
         let options = DeleteOptions { force: true };
-        self.call(Pace::Patient, Method::DELETE, &path, |request| request.query(&options)).await
+        self.call(Pace::Patient, Method::DELETE, &path, |request| {
+            request.query(&options)
+        })
+        .await
     }
 
     /// Returns the disk as it last was. Refused while it is attached or a guest is connected.
     pub async fn delete_disk(&self, disk: &DiskName) -> Answer<Disk> {
-        self.bare(Method::DELETE, &format!("/v1/disks/{disk}")).await
+        self.bare(Method::DELETE, &format!("/v1/disks/{disk}"))
+            .await
     }
 
     /// Has an owner that waits for another host serve without it.
     pub async fn force_start_disk(&self, disk: &DiskName) -> Answer<Disk> {
-        self.bare(Method::POST, &format!("/v1/disks/{disk}/force-start")).await
+        self.bare(Method::POST, &format!("/v1/disks/{disk}/force-start"))
+            .await
     }
 
     /// Copies that differ are an answer, not an error.
     pub async fn verify_disk(&self, disk: &DiskName) -> Answer<Verification> {
-        self.bare(Method::POST, &format!("/v1/disks/{disk}/verify")).await
+        self.bare(Method::POST, &format!("/v1/disks/{disk}/verify"))
+            .await
     }
 
     /// Returns once the disk's owner enforces any fence that the attachment has raised.
@@ -162,23 +189,33 @@ impl Client {
     ) -> Answer<Attachment> {
         let path = format!("/v1/disks/{disk}/attachments/{host}");
         let options = AttachOptions { mode };
-        self.call(Pace::Patient, Method::PUT, &path, |request| request.query(&options)).await
+        self.call(Pace::Patient, Method::PUT, &path, |request| {
+            request.query(&options)
+        })
+        .await
     }
 
     pub async fn detach_disk(&self, disk: &DiskName, host: &HostName) -> Answer<Disk> {
-        self.bare(Method::DELETE, &format!("/v1/disks/{disk}/attachments/{host}")).await
+        self.bare(
+            Method::DELETE,
+            &format!("/v1/disks/{disk}/attachments/{host}"),
+        )
+        .await
     }
 
     pub async fn add_standby(&self, disk: &DiskName, request: &AddStandby) -> Answer<Disk> {
-        self.send(Method::POST, &format!("/v1/disks/{disk}/standby"), request).await
+        self.send(Method::POST, &format!("/v1/disks/{disk}/standby"), request)
+            .await
     }
 
     pub async fn remove_standby(&self, disk: &DiskName) -> Answer<Disk> {
-        self.bare(Method::DELETE, &format!("/v1/disks/{disk}/standby")).await
+        self.bare(Method::DELETE, &format!("/v1/disks/{disk}/standby"))
+            .await
     }
 
     pub async fn promote_standby(&self, disk: &DiskName) -> Answer<Disk> {
-        self.bare(Method::POST, &format!("/v1/disks/{disk}/standby/promote")).await
+        self.bare(Method::POST, &format!("/v1/disks/{disk}/standby/promote"))
+            .await
     }
 
     /// Oldest first.
@@ -195,16 +232,19 @@ impl Client {
     }
 
     pub async fn complete_move(&self, id: MoveId) -> Answer<Move> {
-        self.bare(Method::POST, &format!("/v1/moves/{id}/complete")).await
+        self.bare(Method::POST, &format!("/v1/moves/{id}/complete"))
+            .await
     }
 
     pub async fn abort_move(&self, id: MoveId) -> Answer<Move> {
-        self.bare(Method::POST, &format!("/v1/moves/{id}/abort")).await
+        self.bare(Method::POST, &format!("/v1/moves/{id}/abort"))
+            .await
     }
 
     pub async fn limit_move(&self, id: MoveId, bytes_per_second: Option<u64>) -> Answer<Move> {
         let path = format!("/v1/moves/{id}/limit");
-        self.send(Method::PUT, &path, &SetRate { bytes_per_second }).await
+        self.send(Method::PUT, &path, &SetRate { bytes_per_second })
+            .await
     }
 
     pub async fn evacuations(&self) -> Answer<Vec<Evacuation>> {
@@ -212,7 +252,8 @@ impl Client {
     }
 
     pub async fn evacuation(&self, id: &str) -> Answer<Evacuation> {
-        self.bare(Method::GET, &format!("/v1/evacuations/{}", segment(id)?)).await
+        self.bare(Method::GET, &format!("/v1/evacuations/{}", segment(id)?))
+            .await
     }
 
     pub async fn evacuate(&self, request: &StartEvacuation) -> Answer<Evacuation> {
@@ -220,16 +261,28 @@ impl Client {
     }
 
     pub async fn pause_evacuation(&self, id: &str) -> Answer<Evacuation> {
-        self.bare(Method::POST, &format!("/v1/evacuations/{}/pause", segment(id)?)).await
+        self.bare(
+            Method::POST,
+            &format!("/v1/evacuations/{}/pause", segment(id)?),
+        )
+        .await
     }
 
     pub async fn resume_evacuation(&self, id: &str) -> Answer<Evacuation> {
-        self.bare(Method::POST, &format!("/v1/evacuations/{}/resume", segment(id)?)).await
+        self.bare(
+            Method::POST,
+            &format!("/v1/evacuations/{}/resume", segment(id)?),
+        )
+        .await
     }
 
     /// Aborts its moves. Its hosts stay cordoned.
     pub async fn cancel_evacuation(&self, id: &str) -> Answer<Evacuation> {
-        self.bare(Method::POST, &format!("/v1/evacuations/{}/cancel", segment(id)?)).await
+        self.bare(
+            Method::POST,
+            &format!("/v1/evacuations/{}/cancel", segment(id)?),
+        )
+        .await
     }
 
     pub async fn alerts(&self) -> Answer<Vec<Alert>> {
@@ -239,7 +292,8 @@ impl Client {
     /// Waits up to about 20 seconds for events later than the cursor `after`.
     pub async fn events(&self, after: Option<&str>) -> Answer<Events> {
         let query = |request: RequestBuilder| request.query(&[("after", after)]);
-        self.call(Pace::Patient, Method::GET, "/v1/events", query).await
+        self.call(Pace::Patient, Method::GET, "/v1/events", query)
+            .await
     }
 
     /// The whole registry at one revision.
@@ -270,7 +324,8 @@ impl Client {
     }
 
     async fn bare<T: DeserializeOwned>(&self, method: Method, path: &str) -> Answer<T> {
-        self.call(Pace::Patient, method, path, |request| request).await
+        self.call(Pace::Patient, method, path, |request| request)
+            .await
     }
 
     async fn send<T: DeserializeOwned>(
@@ -279,7 +334,8 @@ impl Client {
         path: &str,
         body: &impl Serialize,
     ) -> Answer<T> {
-        self.call(Pace::Patient, method, path, |request| request.json(body)).await
+        self.call(Pace::Patient, method, path, |request| request.json(body))
+            .await
     }
 
     async fn call<T: DeserializeOwned>(
@@ -300,8 +356,9 @@ impl Client {
 
 /// Free text may go in a path only if it follows the rule for names.
 fn segment(text: &str) -> Answer<HostName> {
-    text.parse().map_err(|error: tidewater_ownership::BadName| ClientError::Refused {
-        kind: ProblemKind::Invalid,
-        message: error.to_string(),
-    })
+    text.parse()
+        .map_err(|error: tidewater_ownership::BadName| ClientError::Refused {
+            kind: ProblemKind::Invalid,
+            message: error.to_string(),
+        })
 }

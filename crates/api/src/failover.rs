@@ -67,7 +67,10 @@ struct NoVerdict {
 
 impl Controllers {
     pub(crate) fn new(addresses: &[String], security: &Security) -> Self {
-        let urls = addresses.iter().map(|address| wire::base_url(address, security)).collect();
+        let urls = addresses
+            .iter()
+            .map(|address| wire::base_url(address, security))
+            .collect();
         Self {
             http: wire::http_client(security).into(),
             security: security.clone(),
@@ -97,21 +100,31 @@ impl Controllers {
             if let Some(id) = id {
                 request = request.header(REQUEST_ID_HEADER, id.to_string());
             }
-            if is_retry { request.header(RETRY_HEADER, "1") } else { request }
+            if is_retry {
+                request.header(RETRY_HEADER, "1")
+            } else {
+                request
+            }
         };
         let (started, mut delivered) = (Instant::now(), false);
         let mut first_failure = None;
         loop {
-            let NoVerdict { reasons, was_answered } =
-                match self.pass(pace, &build, &mut delivered).await {
-                    Ok(verdict) => return verdict,
-                    Err(no_verdict) => no_verdict,
-                };
+            let NoVerdict {
+                reasons,
+                was_answered,
+            } = match self.pass(pace, &build, &mut delivered).await {
+                Ok(verdict) => return verdict,
+                Err(no_verdict) => no_verdict,
+            };
             // A request that ran long before it failed still gets its full share of retries.
             let ran_long = started.elapsed() > PATIENCE;
             let since =
                 *first_failure.get_or_insert(if ran_long { Instant::now() } else { started });
-            let patience = if delivered { PATIENCE } else { PATIENCE_WHEN_ABSENT };
+            let patience = if delivered {
+                PATIENCE
+            } else {
+                PATIENCE_WHEN_ABSENT
+            };
             if pace != Pace::Patient || since.elapsed() > patience {
                 let effect = if delivered && id.is_some() {
                     "The change may still take effect: look before trying again"
@@ -184,7 +197,8 @@ impl Controllers {
                 }
             };
             if index != first {
-                self.preferred.send_if_modified(|now| std::mem::replace(now, index) != index);
+                self.preferred
+                    .send_if_modified(|now| std::mem::replace(now, index) != index);
             }
             return Ok(verdict);
         }
@@ -202,7 +216,10 @@ impl Controllers {
     async fn unwell(&self, index: usize, patience: Duration) {
         loop {
             sleep(HEAD_START / 2).await;
-            let probe = self.http().get(format!("{}/healthz", self.urls[index])).send();
+            let probe = self
+                .http()
+                .get(format!("{}/healthz", self.urls[index]))
+                .send();
             if !matches!(timeout(patience, probe).await, Ok(Ok(_))) {
                 return;
             }
@@ -241,11 +258,13 @@ async fn exchange(request: RequestBuilder) -> Result<Bytes, Failure> {
     if status.is_success() {
         return Ok(body);
     }
-    Err(match serde_json::from_slice::<Problem>(&body).map(ClientError::from) {
-        Ok(ClientError::Unknown(reason)) => Failure::Undecided(reason),
-        Ok(refusal) => Failure::Refused(refusal),
-        Err(_) => Failure::Unsure(format!("it answered {status}, unlike a controller")),
-    })
+    Err(
+        match serde_json::from_slice::<Problem>(&body).map(ClientError::from) {
+            Ok(ClientError::Unknown(reason)) => Failure::Undecided(reason),
+            Ok(refusal) => Failure::Refused(refusal),
+            Err(_) => Failure::Unsure(format!("it answered {status}, unlike a controller")),
+        },
+    )
 }
 
 fn classify(error: &reqwest::Error) -> Failure {
@@ -262,7 +281,10 @@ fn classify(error: &reqwest::Error) -> Failure {
             "the controller turned this certificate down ({alert:?}). Check that it is from the \
              cluster's authority, and neither expired nor revoked"
         );
-        return Failure::Refused(ClientError::Refused { kind: ProblemKind::Forbidden, message });
+        return Failure::Refused(ClientError::Refused {
+            kind: ProblemKind::Forbidden,
+            message,
+        });
     }
     if error.is_connect() || error.is_builder() {
         Failure::Absent(cause.to_string())

@@ -36,7 +36,9 @@ impl Scrape {
     ) {
         let family = Labelled::<Gauge<f64, AtomicU64>>::default();
         for (series, value) in values {
-            family.get_or_create(&[(label, series.to_string())]).inc_by(value);
+            family
+                .get_or_create(&[(label, series.to_string())])
+                .inc_by(value);
         }
         self.0.register(name, help, family);
     }
@@ -51,7 +53,9 @@ impl Scrape {
     ) {
         let family = Labelled::<Counter<f64, AtomicU64>>::default();
         for (series, value) in values {
-            family.get_or_create(&[(label, series.to_string())]).inc_by(value);
+            family
+                .get_or_create(&[(label, series.to_string())])
+                .inc_by(value);
         }
         self.0.register(name, help, family);
     }
@@ -69,8 +73,10 @@ pub fn count<K: ToString>(
     kinds: impl IntoIterator<Item = K>,
     seen: impl Iterator<Item = K>,
 ) -> BTreeMap<String, f64> {
-    let mut counts: BTreeMap<_, _> =
-        kinds.into_iter().map(|kind| (kind.to_string(), 0.0)).collect();
+    let mut counts: BTreeMap<_, _> = kinds
+        .into_iter()
+        .map(|kind| (kind.to_string(), 0.0))
+        .collect();
     seen.for_each(|kind| *counts.entry(kind.to_string()).or_default() += 1.0);
     counts
 }

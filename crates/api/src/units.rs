@@ -21,7 +21,10 @@ pub fn parse_size(text: &str) -> Result<u64, BadQuantity> {
     let size = || {
         let (number, unit) = Decimal::split(text)?;
         let unit = unit.to_ascii_lowercase();
-        let prefix = unit.strip_suffix("ib").or(unit.strip_suffix('b')).unwrap_or(&unit);
+        let prefix = unit
+            .strip_suffix("ib")
+            .or(unit.strip_suffix('b'))
+            .unwrap_or(&unit);
         let (bytes, is_exact) = number.times(1024_u64.pow(power(prefix)?))?;
         is_exact.then_some(bytes)
     };
@@ -66,12 +69,20 @@ pub fn parse_duration(text: &str) -> Result<Duration, BadQuantity> {
 
 /// `1.5 GiB`
 pub fn show_size(bytes: u64) -> String {
-    scaled(bytes, 1024.0, &["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"])
+    scaled(
+        bytes,
+        1024.0,
+        &["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"],
+    )
 }
 
 /// `300 MB/s`
 pub fn show_rate(bytes_per_second: u64) -> String {
-    scaled(bytes_per_second, 1000.0, &["B/s", "kB/s", "MB/s", "GB/s", "TB/s"])
+    scaled(
+        bytes_per_second,
+        1000.0,
+        &["B/s", "kB/s", "MB/s", "GB/s", "TB/s"],
+    )
 }
 
 /// `25 Gbit/s`
@@ -82,7 +93,10 @@ pub fn show_link_rate(bytes_per_second: u64) -> String {
 
 /// `4.2s`, `3m 05s` or `2h 10m`
 pub fn show_seconds(seconds: f64) -> String {
-    match Duration::try_from_secs_f64(seconds.round()).unwrap_or_default().as_secs() {
+    match Duration::try_from_secs_f64(seconds.round())
+        .unwrap_or_default()
+        .as_secs()
+    {
         ..60 => format!("{seconds:.1}s"),
         whole @ 60..3600 => format!("{}m {:02}s", whole / 60, whole % 60),
         whole => format!("{}h {:02}m", whole / 3600, whole / 60 % 60),
@@ -94,12 +108,21 @@ fn scaled(count: u64, base: f64, units: &[&str]) -> String {
     while value >= base && unit + 1 < units.len() {
         (value, unit) = (value / base, unit + 1);
     }
-    let digits = if value < 100.0 { format!("{value:.1}") } else { format!("{value:.0}") };
+    let digits = if value < 100.0 {
+        format!("{value:.1}")
+    } else {
+        format!("{value:.0}")
+    };
     format!("{} {}", digits.trim_end_matches(".0"), units[unit])
 }
 
 fn power(prefix: &str) -> Option<u32> {
-    ["", "k", "m", "g", "t", "p"].into_iter().zip(0..).find(|(name, _)| *name == prefix)?.1.into()
+    ["", "k", "m", "g", "t", "p"]
+        .into_iter()
+        .zip(0..)
+        .find(|(name, _)| *name == prefix)?
+        .1
+        .into()
 }
 
 /// `digits / divisor`, so that no size is ever rounded.
@@ -111,7 +134,9 @@ struct Decimal {
 impl Decimal {
     /// The number that `text` starts with, and the rest.
     fn split(text: &str) -> Option<(Self, &str)> {
-        let end = text.find(|c: char| !c.is_ascii_digit() && c != '.').unwrap_or(text.len());
+        let end = text
+            .find(|c: char| !c.is_ascii_digit() && c != '.')
+            .unwrap_or(text.len());
         let (number, unit) = text.split_at(end);
         let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
         let digits = format!("{whole}{fraction}").parse().ok()?;
@@ -122,7 +147,10 @@ impl Decimal {
     /// The product rounded down, and whether it is exact.
     fn times(&self, factor: u64) -> Option<(u64, bool)> {
         let product = self.digits.checked_mul(factor.into())?;
-        Some(((product / self.divisor).try_into().ok()?, product.is_multiple_of(self.divisor)))
+        Some((
+            (product / self.divisor).try_into().ok()?,
+            product.is_multiple_of(self.divisor),
+        ))
     }
 }
 
@@ -132,7 +160,12 @@ mod tests {
 
     #[test]
     fn sizes_are_powers_of_two() {
-        let good = [("4096", 4096), ("4K", 4096), ("512m", 512 << 20), ("1.5GiB", 3 << 29)];
+        let good = [
+            ("4096", 4096),
+            ("4K", 4096),
+            ("512m", 512 << 20),
+            ("1.5GiB", 3 << 29),
+        ];
         for (text, bytes) in good.into_iter().chain([("2T", 2 << 40), ("0", 0)]) {
             assert_eq!(parse_size(text), Ok(bytes), "{text}");
         }
@@ -143,11 +176,17 @@ mod tests {
 
     #[test]
     fn rates_are_decimal_and_never_ambiguous() {
-        let good = [("25Gbit", 3_125_000_000), ("300MB", 300_000_000), ("0.5gbit/s", 62_500_000)];
+        let good = [
+            ("25Gbit", 3_125_000_000),
+            ("300MB", 300_000_000),
+            ("0.5gbit/s", 62_500_000),
+        ];
         for (text, rate) in good.into_iter().chain([("1MiB", 1 << 20), ("1000B", 1000)]) {
             assert_eq!(parse_rate(text), Ok(rate), "{text}");
         }
-        for text in ["", "0", "100", "100/s", "0MB", "1bit", "300M", "300Mb", "fast"] {
+        for text in [
+            "", "0", "100", "100/s", "0MB", "1bit", "300M", "300Mb", "fast",
+        ] {
             assert_eq!(parse_rate(text), Err(BadQuantity::Rate), "{text}");
         }
     }
@@ -161,9 +200,15 @@ mod tests {
 
     #[test]
     fn figures_are_shown_to_about_three_digits() {
-        assert_eq!([0, 100, 3 << 29, 2 << 40].map(show_size), ["0 B", "100 B", "1.5 GiB", "2 TiB"]);
+        assert_eq!(
+            [0, 100, 3 << 29, 2 << 40].map(show_size),
+            ["0 B", "100 B", "1.5 GiB", "2 TiB"]
+        );
         assert_eq!(show_rate(299_600_000), "300 MB/s");
         assert_eq!(show_link_rate(3_125_000_000), "25 Gbit/s");
-        assert_eq!([4.21, 185.0, 7800.0].map(show_seconds), ["4.2s", "3m 05s", "2h 10m"]);
+        assert_eq!(
+            [4.21, 185.0, 7800.0].map(show_seconds),
+            ["4.2s", "3m 05s", "2h 10m"]
+        );
     }
 }

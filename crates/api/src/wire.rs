@@ -41,7 +41,13 @@ pub enum ClientError {
 
 impl ClientError {
     pub fn is_not_found(&self) -> bool {
-        matches!(self, Self::Refused { kind: ProblemKind::NotFound, .. })
+        matches!(
+            self,
+            Self::Refused {
+                kind: ProblemKind::NotFound,
+                ..
+            }
+        )
     }
 }
 
@@ -84,5 +90,8 @@ pub fn http_client(security: &tidewater_transport::Security) -> reqwest::Client 
 }
 
 pub fn base_url(address: &str, security: &tidewater_transport::Security) -> String {
-    format!("{}://{address}", if security.is_tls() { "https" } else { "http" })
+    format!(
+        "{}://{address}",
+        if security.is_tls() { "https" } else { "http" }
+    )
 }

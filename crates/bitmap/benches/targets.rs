@@ -136,22 +136,36 @@ fn measure<C: Candidate>() -> Figures {
         million_marks_per_second::<C>(1),
         million_marks_per_second::<C>(8),
     );
-    Figures { clean_mebibytes, dirty_mebibytes: tenth_mebibytes.max(mebibytes()), find }
+    Figures {
+        clean_mebibytes,
+        dirty_mebibytes: tenth_mebibytes.max(mebibytes()),
+        find,
+    }
 }
 
 fn main() {
     println!(
         "            MiB: clean  1,000 bits  10% dirty      all  find 1,000  Mmarks/s on 1  on 8 threads"
     );
-    let Figures { clean_mebibytes, dirty_mebibytes, find } = measure::<Bitmap>();
+    let Figures {
+        clean_mebibytes,
+        dirty_mebibytes,
+        find,
+    } = measure::<Bitmap>();
     measure::<Mutex<RoaringBitmap>>();
     let speedup = measure::<Mutex<FixedBitSet>>().find.div_duration_f64(find);
 
     let verdict = |met| if met { "met" } else { "MISSED" };
-    println!("\nclean, under 1 MiB: {clean_mebibytes:.3} MiB, {}", verdict(clean_mebibytes < 1.0));
+    println!(
+        "\nclean, under 1 MiB: {clean_mebibytes:.3} MiB, {}",
+        verdict(clean_mebibytes < 1.0)
+    );
     println!(
         "dirty, at most 70 MiB: {dirty_mebibytes:.1} MiB, {}",
         verdict(dirty_mebibytes <= 70.0)
     );
-    println!("finding, 100 times a flat scan: {speedup:.0} times, {}", verdict(speedup >= 100.0));
+    println!(
+        "finding, 100 times a flat scan: {speedup:.0} times, {}",
+        verdict(speedup >= 100.0)
+    );
 }

@@ -50,9 +50,17 @@ impl Bitmap {
     pub fn new(len: u64) -> Self {
         let len = usize::try_from(len).expect("a bitmap's length fits the address size");
         let branches = len.div_ceil(LEAF_BITS * LEAVES_PER_BRANCH);
-        let summary = (0..branches.div_ceil(WORD_BITS)).map(|_| AtomicU64::new(0)).collect();
+        let summary = (0..branches.div_ceil(WORD_BITS))
+            .map(|_| AtomicU64::new(0))
+            .collect();
         let branches = (0..branches).map(|_| OnceLock::new()).collect();
-        Self { len, count: AtomicU64::new(0), heap_bytes: AtomicUsize::new(0), summary, branches }
+        Self {
+            len,
+            count: AtomicU64::new(0),
+            heap_bytes: AtomicUsize::new(0),
+            summary,
+            branches,
+        }
     }
 
     /// The number of bits, set or not.
@@ -79,7 +87,10 @@ impl Bitmap {
     /// # Panics
     /// If `bits` reaches past the end: a mark that is dropped is a write that is lost.
     pub fn set(&self, bits: Range<u64>) {
-        assert!(bits.is_empty() || bits.end <= self.len(), "{bits:?} is outside {self:?}");
+        assert!(
+            bits.is_empty() || bits.end <= self.len(),
+            "{bits:?} is outside {self:?}"
+        );
         let mut rest = self.clip(bits);
         while !rest.is_empty() {
             let mut leaf = self.lock(rest.start / LEAF_BITS);
@@ -124,7 +135,9 @@ impl Bitmap {
     pub fn take_run(&self, within: Range<u64>, len_max: u64) -> Option<Range<u64>> {
         assert!(len_max > 0, "a run has at least one bit");
         let len_max = usize::try_from(len_max).unwrap_or(usize::MAX);
-        self.find_run(self.clip(within), len_max, |leaf, part| leaf.assign(part, false))
+        self.find_run(self.clip(within), len_max, |leaf, part| {
+            leaf.assign(part, false)
+        })
     }
 
     /// Calls `visit` on each leaf's part of the run, under the lock that it was found under.
@@ -175,14 +188,22 @@ impl Bitmap {
 
     fn lock(&self, index: usize) -> LockedLeaf<'_> {
         let leaf = self.branch(index / LEAVES_PER_BRANCH).leaves[index % LEAVES_PER_BRANCH].lock();
-        LockedLeaf { bitmap: self, index, leaf }
+        LockedLeaf {
+            bitmap: self,
+            index,
+            leaf,
+        }
     }
 
     fn branch(&self, index: usize) -> &Branch {
         self.branches[index].get_or_init(|| {
             self.heap_bytes.fetch_add(size_of::<Branch>(), SeqCst);
             let leaves = std::array::from_fn(|_| Mutex::default());
-            Box::new(Branch { summary: AtomicU64::new(0), summary_writer: Mutex::new(()), leaves })
+            Box::new(Branch {
+                summary: AtomicU64::new(0),
+                summary_writer: Mutex::new(()),
+                leaves,
+            })
         })
     }
 
@@ -248,10 +269,14 @@ impl LockedLeaf<'_> {
         let (count, bytes) = (self.leaf.count(), self.leaf.heap_bytes());
         // Adding a wrapped difference subtracts.
         if count != old_count {
-            self.bitmap.count.fetch_add((count as u64).wrapping_sub(old_count as u64), SeqCst);
+            self.bitmap
+                .count
+                .fetch_add((count as u64).wrapping_sub(old_count as u64), SeqCst);
         }
         if bytes != old_bytes {
-            self.bitmap.heap_bytes.fetch_add(bytes.wrapping_sub(old_bytes), SeqCst);
+            self.bitmap
+                .heap_bytes
+                .fetch_add(bytes.wrapping_sub(old_bytes), SeqCst);
         }
         if (count == 0) != (old_count == 0) {
             self.bitmap.flip_summaries(self.index);

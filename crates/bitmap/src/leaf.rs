@@ -37,18 +37,30 @@ impl Leaf {
     }
 
     pub(crate) fn heap_bytes(&self) -> usize {
-        if matches!(self, Self::Mixed(_)) { size_of::<Words>() } else { 0 }
+        if matches!(self, Self::Mixed(_)) {
+            size_of::<Words>()
+        } else {
+            0
+        }
     }
 
     /// `bits` must not be empty.
     pub(crate) fn assign(&mut self, bits: Range<usize>, value: bool) {
         match self {
             Self::Run(run) => {
-                let edited = if value { union(run, &bits) } else { difference(run, &bits) };
+                let edited = if value {
+                    union(run, &bits)
+                } else {
+                    difference(run, &bits)
+                };
                 if let Some(edited) = edited {
                     *run = edited;
                 } else {
-                    let mut mixed = Box::new(Words { count: 0, summary: [0; _], words: [0; _] });
+                    let mut mixed = Box::new(Words {
+                        count: 0,
+                        summary: [0; _],
+                        words: [0; _],
+                    });
                     mixed.assign(run.clone(), true);
                     mixed.assign(bits, value);
                     *self = Self::Mixed(mixed);

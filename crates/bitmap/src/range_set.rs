@@ -59,7 +59,10 @@ impl RangeSet {
 
     /// The ranges that overlap `within`, in order, clipped to it.
     pub fn overlapping(&self, within: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-        let Range { start: from, end: until } = within;
+        let Range {
+            start: from,
+            end: until,
+        } = within;
         let straddling = self.end_by_start.range(..from).next_back();
         let inside = self.end_by_start.range(from..until.max(from));
         let candidates = straddling.into_iter().chain(inside);

@@ -12,7 +12,8 @@ struct Flat(FixedBitSet);
 
 impl Flat {
     fn assign(&mut self, range: &Range<u64>, value: bool) {
-        self.0.set_range(index(range.start)..index(range.end), value);
+        self.0
+            .set_range(index(range.start)..index(range.end), value);
     }
 
     fn runs(&self, within: &Range<u64>) -> Vec<Range<u64>> {
@@ -29,7 +30,9 @@ impl Flat {
                 differing &= differing - 1;
             }
         }
-        let clipped = edges.chunks(2).map(|run| run[0].max(within.start)..run[1].min(within.end));
+        let clipped = edges
+            .chunks(2)
+            .map(|run| run[0].max(within.start)..run[1].min(within.end));
         clipped.filter(|run| !run.is_empty()).collect()
     }
 }
@@ -94,7 +97,10 @@ fn check(len: u64, steps: Vec<(Step, Range<u64>)>) {
             }
             Step::Look => {
                 let expected = flat.runs(&range);
-                assert_eq!(bitmap.contains(range.start), flat.0.contains(index(range.start)));
+                assert_eq!(
+                    bitmap.contains(range.start),
+                    flat.0.contains(index(range.start))
+                );
                 assert_eq!(bitmap.runs(range.clone()).collect::<Vec<_>>(), expected);
                 assert_eq!(ranges.overlapping(range).collect::<Vec<_>>(), expected);
             }
@@ -105,7 +111,10 @@ fn check(len: u64, steps: Vec<(Step, Range<u64>)>) {
     assert_eq!(bitmap.runs(0..u64::MAX).collect::<Vec<_>>(), expected);
     assert_eq!(ranges.iter().collect::<Vec<_>>(), expected);
     assert_eq!(index(bitmap.count()), flat.0.count_ones(..));
-    assert_eq!((bitmap.is_empty(), ranges.is_empty()), (expected.is_empty(), expected.is_empty()));
+    assert_eq!(
+        (bitmap.is_empty(), ranges.is_empty()),
+        (expected.is_empty(), expected.is_empty())
+    );
     assert_eq!(ranges, expected.into_iter().rev().collect());
 }
 
@@ -135,7 +144,9 @@ fn memory_follows_what_is_set() {
     let bitmap = Bitmap::new(TWO_TEBIBYTES);
     assert!(bitmap.memory_bytes() < 5 << 10);
 
-    (0..TWO_TEBIBYTES).step_by(4096).for_each(|bit| bitmap.set(bit..bit + 1));
+    (0..TWO_TEBIBYTES)
+        .step_by(4096)
+        .for_each(|bit| bitmap.set(bit..bit + 1));
     assert!((64 << 20..70 << 20).contains(&bitmap.memory_bytes()));
 
     while bitmap.take_run(0..TWO_TEBIBYTES, 1).is_some() {}

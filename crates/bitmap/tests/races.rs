@@ -51,7 +51,10 @@ fn a_copy_made_under_racing_writes_ends_up_identical() {
             assert_eq!(finished, [true; 3]);
         });
         copy_pass();
-        assert_eq!(copy.map(AtomicU64::into_inner), source.map(AtomicU64::into_inner));
+        assert_eq!(
+            copy.map(AtomicU64::into_inner),
+            source.map(AtomicU64::into_inner)
+        );
         assert!(bitmap.is_empty());
     }
 }

@@ -17,5 +17,7 @@ pub(crate) fn from_unix_millis(millis: u64) -> Timestamp {
 }
 
 pub(crate) fn age(moment: Timestamp) -> SignedDuration {
-    Timestamp::now().duration_since(moment).max(SignedDuration::ZERO)
+    Timestamp::now()
+        .duration_since(moment)
+        .max(SignedDuration::ZERO)
 }

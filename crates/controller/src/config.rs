@@ -41,7 +41,10 @@ fn parse_retention(text: &str) -> Result<SignedDuration, BadRetention> {
         Ok(duration) => SignedDuration::try_from(duration),
         Err(_) => text.parse(),
     };
-    duration.ok().filter(|duration| !duration.is_negative()).ok_or(BadRetention)
+    duration
+        .ok()
+        .filter(|duration| !duration.is_negative())
+        .ok_or(BadRetention)
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -55,7 +58,10 @@ mod tests {
     #[test]
     fn a_retention_has_a_unit_and_is_not_negative() {
         for (text, minutes) in [("0s", 0), ("1h 30m", 90), ("7d", 7 * 24 * 60)] {
-            assert_eq!(parse_retention(text).unwrap(), SignedDuration::from_mins(minutes));
+            assert_eq!(
+                parse_retention(text).unwrap(),
+                SignedDuration::from_mins(minutes)
+            );
         }
         for text in ["", "7", "-1h", "1h ago", "soon"] {
             assert!(parse_retention(text).is_err(), "{text}");

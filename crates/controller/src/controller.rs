@@ -79,7 +79,10 @@ pub(crate) struct Caller {
 impl Caller {
     /// For steps that are harmless to repeat.
     pub(crate) fn without_request(&self) -> Self {
-        Self { request: None, ..self.clone() }
+        Self {
+            request: None,
+            ..self.clone()
+        }
     }
 }
 
@@ -125,9 +128,16 @@ impl Controller {
 
     pub(crate) async fn reach(&self, revision: Revision) -> Answer<()> {
         let mut mirrored = self.mirrored.subscribe();
-        match timeout(CATCH_UP_TIMEOUT, mirrored.wait_for(|now| *now >= Some(revision))).await {
+        match timeout(
+            CATCH_UP_TIMEOUT,
+            mirrored.wait_for(|now| *now >= Some(revision)),
+        )
+        .await
+        {
             Ok(Ok(_)) => Ok(()),
-            _ => Err(Failure::unavailable("this controller has fallen behind the registry")),
+            _ => Err(Failure::unavailable(
+                "this controller has fallen behind the registry",
+            )),
         }
     }
 
@@ -150,10 +160,15 @@ impl Controller {
         let deadline = Instant::now() + LAST_REPORT_TIMEOUT;
         for _ in 0..CONFLICTS_MAX {
             let time_left = deadline.saturating_duration_since(Instant::now());
-            self.briefly(time_left, |cluster| !cluster.awaits_last_report(only)).await;
+            self.briefly(time_left, |cluster| !cluster.awaits_last_report(only))
+                .await;
             let seen = self.read(|cluster| {
                 let unstored = cluster.final_tallies(only);
-                if unstored.is_empty() { Ok(look(cluster)) } else { Err(unstored) }
+                if unstored.is_empty() {
+                    Ok(look(cluster))
+                } else {
+                    Err(unstored)
+                }
             });
             match seen {
                 Ok(answer) => return answer,
@@ -177,8 +192,9 @@ impl Controller {
             self.catch_up().await?;
             let (mut edit, verdict) = {
                 let cluster = self.cluster.read();
-                if let Some(earlier) =
-                    caller.request.and_then(|id| cluster.catalog.requests.get(&id))
+                if let Some(earlier) = caller
+                    .request
+                    .and_then(|id| cluster.catalog.requests.get(&id))
                 {
                     return serde_json::from_value(earlier.verdict.clone().map_err(Failure)?)
                         .map_err(|_| {
@@ -200,23 +216,38 @@ impl Controller {
                     Ok(result) => Ok(serde_json::to_value(result).map_err(Failure::invalid)?),
                     Err(refusal) => Err(refusal.0.clone()),
                 };
-                edit = edit.replace(id, None, &RequestEntry { at: Timestamp::now(), verdict });
+                edit = edit.replace(
+                    id,
+                    None,
+                    &RequestEntry {
+                        at: Timestamp::now(),
+                        verdict,
+                    },
+                );
             }
             if let Some(revision) = self.store.commit(edit, &caller.name).await? {
                 self.reach(revision).await?;
                 return verdict;
             }
         }
-        Err(Failure::unavailable("too many other changes came in between"))
+        Err(Failure::unavailable(
+            "too many other changes came in between",
+        ))
     }
 
     /// Commits each edit that still can be. What conflicts is for the next round to decide again.
     pub(crate) async fn commit_all(&self, edits: Vec<Edit>, by: &str) -> Answer<()> {
-        let commits: Vec<_> = edits.into_iter().map(|edit| self.store.commit(edit, by)).collect();
-        let outcomes =
-            stream::iter(commits).buffer_unordered(COMMITS_AT_ONCE).collect::<Vec<_>>().await;
+        let commits: Vec<_> = edits
+            .into_iter()
+            .map(|edit| self.store.commit(edit, by))
+            .collect();
+        let outcomes = stream::iter(commits)
+            .buffer_unordered(COMMITS_AT_ONCE)
+            .collect::<Vec<_>>()
+            .await;
         let revisions = outcomes.into_iter().collect::<Answer<Vec<_>>>()?;
-        self.reach(revisions.into_iter().flatten().max().unwrap_or_default()).await
+        self.reach(revisions.into_iter().flatten().max().unwrap_or_default())
+            .await
     }
 
     pub(crate) async fn until<T>(&self, mut look: impl FnMut(&Cluster) -> Option<T>) -> T {
@@ -238,7 +269,12 @@ impl Controller {
         patience: Duration,
         condition: impl Fn(&Cluster) -> bool,
     ) -> bool {
-        timeout(patience, self.until(|cluster| condition(cluster).then_some(()))).await.is_ok()
+        timeout(
+            patience,
+            self.until(|cluster| condition(cluster).then_some(())),
+        )
+        .await
+        .is_ok()
     }
 
     /// Gives the hosts time to report to a fresh leader, before their absence counts against them.
@@ -253,7 +289,12 @@ impl Controller {
     /// Likewise, before progress and lag are shown: these need reports whose age is known.
     pub(crate) async fn await_figures(&self) {
         self.await_reports(|cluster| {
-            let busy = cluster.catalog.index.moving.iter().chain(&cluster.catalog.index.protected);
+            let busy = cluster
+                .catalog
+                .index
+                .moving
+                .iter()
+                .chain(&cluster.catalog.index.protected);
             cluster
                 .catalog
                 .records(busy)
@@ -271,8 +312,11 @@ impl Controller {
     /// Gives the source of move `id` time to tell a fresh leader what the move has sent.
     pub(crate) async fn await_move_report(&self, id: MoveId) {
         self.await_reports(|cluster| {
-            let under_way =
-                cluster.catalog.moves.get(&id).and_then(|entry| cluster.under_way(entry));
+            let under_way = cluster
+                .catalog
+                .moves
+                .get(&id)
+                .and_then(|entry| cluster.under_way(entry));
             under_way.is_none_or(|(record, _)| cluster.has_heard_of_move(record))
         })
         .await;
@@ -300,15 +344,25 @@ impl Controller {
 
     /// Only for hosts that are registered, which bounds the table.
     pub(crate) fn bell(&self, host: &HostName) -> watch::Receiver<()> {
-        self.bells.lock().entry(host.clone()).or_default().subscribe()
+        self.bells
+            .lock()
+            .entry(host.clone())
+            .or_default()
+            .subscribe()
     }
 
     pub(crate) fn ring<'a>(&self, hosts: impl IntoIterator<Item = &'a HostName>) {
         let bells = self.bells.lock();
-        hosts.into_iter().filter_map(|host| bells.get(host)).for_each(|bell| bell.send_replace(()));
+        hosts
+            .into_iter()
+            .filter_map(|host| bells.get(host))
+            .for_each(|bell| bell.send_replace(()));
     }
 
     pub(crate) fn ring_all(&self) {
-        self.bells.lock().values().for_each(|bell| bell.send_replace(()));
+        self.bells
+            .lock()
+            .values()
+            .for_each(|bell| bell.send_replace(()));
     }
 }

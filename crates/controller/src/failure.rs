@@ -33,7 +33,10 @@ impl Failure {
     }
 
     fn new(kind: ProblemKind, message: impl Display) -> Self {
-        Self(Problem { kind, message: message.to_string() })
+        Self(Problem {
+            kind,
+            message: message.to_string(),
+        })
     }
 
     pub(crate) fn is_verdict(&self) -> bool {

@@ -35,6 +35,8 @@ impl Inbox {
             }
         }
         self.arrived.notify_one();
-        reception.await.map_err(|_| Failure::unavailable("too many reports are waiting"))
+        reception
+            .await
+            .map_err(|_| Failure::unavailable("too many reports are waiting"))
     }
 }

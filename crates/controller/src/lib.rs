@@ -68,11 +68,20 @@ pub async fn run_on(
     security: Security,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), StartError> {
-    let bound = listener.local_addr().map_err(|error| StartError::Listen(config.listen, error))?;
-    let address =
-        config.advertise.clone().unwrap_or_else(|| reachable(bound, &config.store).to_string());
+    let bound = listener
+        .local_addr()
+        .map_err(|error| StartError::Listen(config.listen, error))?;
+    let address = config
+        .advertise
+        .clone()
+        .unwrap_or_else(|| reachable(bound, &config.store).to_string());
     tracing::info!(listen = %bound, store = config.store, "the controller is starting");
-    let controller = Arc::new(Controller::new(config, security, address, Store { registry }));
+    let controller = Arc::new(Controller::new(
+        config,
+        security,
+        address,
+        Store { registry },
+    ));
     tokio::select! {
         () = duties::run(&controller) => {}
         () = http::serve(listener, controller.clone()) => {}
@@ -82,7 +91,11 @@ pub async fn run_on(
 }
 
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
@@ -97,5 +110,10 @@ fn reachable(bound: SocketAddr, store: &str) -> SocketAddr {
         probe.connect(member).ok()?;
         Some(SocketAddr::new(probe.local_addr().ok()?.ip(), bound.port()))
     };
-    bound.ip().is_unspecified().then(toward_etcd).flatten().unwrap_or(bound)
+    bound
+        .ip()
+        .is_unspecified()
+        .then(toward_etcd)
+        .flatten()
+        .unwrap_or(bound)
 }

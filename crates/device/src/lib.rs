@@ -112,7 +112,9 @@ impl Request {
         if self.is_write() && device.is_read_only() {
             return Err(Error::ReadOnly);
         }
-        let inside = offset.checked_add(length).is_some_and(|end| end <= device.size_bytes());
+        let inside = offset
+            .checked_add(length)
+            .is_some_and(|end| end <= device.size_bytes());
         let aligned = offset.is_multiple_of(SECTOR_BYTES) && length.is_multiple_of(SECTOR_BYTES);
         let too_long = carries_data && length > u64::from(PAYLOAD_BYTES_MAX);
         if !inside && matches!(self, Self::Write { .. }) {

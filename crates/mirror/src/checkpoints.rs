@@ -64,7 +64,13 @@ pub(crate) fn highest_used_number(epoch: Epoch, last_cut: u64, resumed_from: u64
 
 impl Checkpoints {
     pub(crate) fn after(number: u64, now: Instant) -> Self {
-        Self { number, cut_at: now, copied_bytes: 0, unsaved: VecDeque::new(), saved_bytes: 0 }
+        Self {
+            number,
+            cut_at: now,
+            copied_bytes: 0,
+            unsaved: VecDeque::new(),
+            saved_bytes: 0,
+        }
     }
 
     pub(crate) fn number(&self) -> u64 {
@@ -80,7 +86,10 @@ impl Checkpoints {
     }
 
     pub(crate) fn is_due(&self, now: Instant) -> bool {
-        let cut_bytes = self.unsaved.back().map_or(self.saved_bytes, |(_, bytes)| *bytes);
+        let cut_bytes = self
+            .unsaved
+            .back()
+            .map_or(self.saved_bytes, |(_, bytes)| *bytes);
         self.copied_bytes - cut_bytes >= BYTES
             || (now >= self.cut_at + INTERVAL && self.unsaved.len() < 2)
     }

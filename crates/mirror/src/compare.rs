@@ -30,7 +30,9 @@ pub(crate) fn by_hash(
     let mut their = their.chunks(HASH_BYTES);
     for piece in pieces(bytes, PIECE_BYTES) {
         let seed = replica.read_seed(piece.clone());
-        let ours = seed.clone().map_or_else(|| replica.read(piece.clone()), Ok)?;
+        let ours = seed
+            .clone()
+            .map_or_else(|| replica.read(piece.clone()), Ok)?;
         let find = |(block, theirs): (&[u8], &[u8])| {
             let has_hash = |block| hashes(key, block).all(|ours| ours == theirs);
             match seed {

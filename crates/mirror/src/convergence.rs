@@ -57,9 +57,15 @@ impl Convergence {
 
     /// Converging is final. Passes go on while each leaves at most half of what it found.
     pub(crate) fn observe(&mut self, seen: Observation, now: Instant) -> Mode {
-        let Observation { pass, bytes_remaining, .. } = seen;
+        let Observation {
+            pass,
+            bytes_remaining,
+            ..
+        } = seen;
         let is_new_pass = self.pass.is_none_or(|(current, _)| current != pass);
-        let found = is_new_pass.then(|| self.pass.replace((pass, bytes_remaining))).flatten();
+        let found = is_new_pass
+            .then(|| self.pass.replace((pass, bytes_remaining)))
+            .flatten();
         let has_stopped_shrinking = found.is_some_and(|(ended, bytes)| match ended {
             // A pass is judged by what the guest dirtied during it, against all that it covered.
             0 | 1 => {
@@ -73,7 +79,9 @@ impl Convergence {
         if has_stopped_shrinking || (seen.is_swept && bytes_remaining <= seen.little_bytes) {
             self.mode = Mode::Converging;
         } else if self.mode == Mode::Eager && !is_free {
-            let failed = self.retry.filter(|(tried_at, _)| now < *tried_at + FAIR_TRY);
+            let failed = self
+                .retry
+                .filter(|(tried_at, _)| now < *tried_at + FAIR_TRY);
             let wait = failed.map_or(RETRY_MIN, |(_, wait)| wait * 2);
             (self.mode, self.retry) = (Mode::Passes, Some((now + wait, wait)));
         } else if self.mode == Mode::Passes && is_free && may_retry {
@@ -118,7 +126,10 @@ mod tests {
     fn a_hot_guest_gets_passes_until_one_fails_to_halve() {
         let steps = [(1, 8), (2, 4), (3, 2), (3, 9), (4, 2), (4, 1)]
             .map(|(pass, gib)| (pass, gib, 0.9, false));
-        assert_eq!(modes(steps), [Passes, Passes, Passes, Passes, Converging, Converging]);
+        assert_eq!(
+            modes(steps),
+            [Passes, Passes, Passes, Passes, Converging, Converging]
+        );
     }
 
     #[test]

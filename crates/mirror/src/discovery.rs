@@ -71,8 +71,13 @@ impl Lookout {
             flow.waiting_bytes >= QUEUE_BYTES && flow.held_by_peer == last.held_by_peer;
         self.queued_since = is_waiting.then(|| self.queued_since.unwrap_or(now));
         // A peer that is cut off has a queue too, but it doesn't move.
-        let is_standing = self.queued_since.is_some_and(|since| now >= since + QUEUE_TIME);
-        Sighting { delivered_bytes, is_queued: is_standing && delivered_bytes > 0 }
+        let is_standing = self
+            .queued_since
+            .is_some_and(|since| now >= since + QUEUE_TIME);
+        Sighting {
+            delivered_bytes,
+            is_queued: is_standing && delivered_bytes > 0,
+        }
     }
 }
 
@@ -138,13 +143,18 @@ mod tests {
         let (mut now, mut flow, mut ticks) = (Instant::now(), Flow::default(), Vec::new());
         for rate in rates.iter().flat_map(|rate| [*rate; 5000]) {
             now += TICK;
-            let offered = discovery.rate().map_or(u64::MAX, |rate| whole(rate / 500.0));
+            let offered = discovery
+                .rate()
+                .map_or(u64::MAX, |rate| whole(rate / 500.0));
             let waiting = flow.waiting_bytes.saturating_add(offered).min(4_000_000);
             let delivered = waiting.min(rate / 500);
             flow.delivered_bytes += delivered;
             flow.waiting_bytes = waiting - delivered;
             discovery.observe(lookout.see(flow, now), 1.0, now);
-            let other = Sighting { delivered_bytes: 0, is_queued: another_is_queued };
+            let other = Sighting {
+                delivered_bytes: 0,
+                is_queued: another_is_queued,
+            };
             discovery.observe(other, 1.0, now);
             let millis = |bytes: u64| bytes as f64 / rate as f64 * 1e3;
             ticks.push((millis(delivered) / 2.0, millis(flow.waiting_bytes)));
@@ -158,7 +168,10 @@ mod tests {
     fn the_link_is_kept_full_with_a_short_queue_however_its_rate_changes() {
         for rates in [&[LINK][..], &[LINK, LINK / 4], &[LINK / 10, 4 * LINK]] {
             let (share, queue_millis) = outcome(rates, false);
-            assert!(share > 0.97 && queue_millis < 8.0, "{rates:?}: {share}, {queue_millis} ms");
+            assert!(
+                share > 0.97 && queue_millis < 8.0,
+                "{rates:?}: {share}, {queue_millis} ms"
+            );
         }
     }
 
@@ -174,10 +187,22 @@ mod tests {
             (Lookout::default(), Lookout::default(), Instant::now());
         for tick in 1..500 {
             let (time, waiting_bytes) = (TICK * tick, 1 << 20);
-            let flow = Flow { delivered_bytes: tick.into(), waiting_bytes, held_by_peer: time };
+            let flow = Flow {
+                delivered_bytes: tick.into(),
+                waiting_bytes,
+                held_by_peer: time,
+            };
             assert!(!slow.see(flow, start + time).is_queued);
             assert!(
-                !cut_off.see(Flow { waiting_bytes, ..Flow::default() }, start + time).is_queued
+                !cut_off
+                    .see(
+                        Flow {
+                            waiting_bytes,
+                            ..Flow::default()
+                        },
+                        start + time
+                    )
+                    .is_queued
             );
         }
     }

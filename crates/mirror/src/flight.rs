@@ -104,11 +104,17 @@ impl Flight {
     /// How long the peer has left a frame unanswered.
     pub(crate) fn silence(&self, now: Instant) -> Duration {
         let sent_at = self.entries.front().and_then(|entry| entry.sent_at);
-        sent_at.map_or(Duration::ZERO, |at| now.saturating_duration_since(at.max(self.heard_at)))
+        sent_at.map_or(Duration::ZERO, |at| {
+            now.saturating_duration_since(at.max(self.heard_at))
+        })
     }
 
     pub(crate) fn plan(&mut self, bytes: u64, meaning: Meaning) {
-        self.entries.push_back(Entry { bytes, meaning, sent_at: None });
+        self.entries.push_back(Entry {
+            bytes,
+            meaning,
+            sent_at: None,
+        });
         self.bytes += bytes;
         self.planned += 1;
     }

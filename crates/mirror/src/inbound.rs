@@ -87,7 +87,12 @@ impl Inbound {
             bytes_received,
         };
         Ok((
-            Self { volume: Arc::clone(volume), start: None, frames: 0, has_committed: false },
+            Self {
+                volume: Arc::clone(volume),
+                start: None,
+                frames: 0,
+                has_committed: false,
+            },
             welcome,
         ))
     }
@@ -109,7 +114,10 @@ impl Inbound {
     pub fn save(volume: &Volume, checkpoint: Checkpoint) -> io::Result<Reply> {
         volume.replica().save(checkpoint)?;
         crash::point("checkpoint-before-reply");
-        Ok(Reply::Saved { checkpoint: checkpoint.number, durable: volume.durable_position() })
+        Ok(Reply::Saved {
+            checkpoint: checkpoint.number,
+            durable: volume.durable_position(),
+        })
     }
 
     /// Applies consecutive frames of blocks, with one write for each stretch of adjacent data.
@@ -138,7 +146,9 @@ impl Inbound {
             let threads = frames.iter().map(|(spans, payload)| {
                 let compare =
                     || self.apply_spans(spans, payload.clone(), key, &mut Stretch::default());
-                std::thread::Builder::new().name("compare".into()).spawn_scoped(scope, compare)
+                std::thread::Builder::new()
+                    .name("compare".into())
+                    .spawn_scoped(scope, compare)
             });
             let threads = threads.collect::<io::Result<Vec<_>>>()?;
             threads
@@ -158,7 +168,14 @@ impl Inbound {
         let frames_before = self.frames;
         self.frames += 1;
         let Some((lineage, _)) = self.start else {
-            let Message::Start { lineage, resumes, key, size_bytes, .. } = message else {
+            let Message::Start {
+                lineage,
+                resumes,
+                key,
+                size_bytes,
+                ..
+            } = message
+            else {
                 return Err(refuse("did not start"));
             };
             let ours = self.volume.size_bytes();
@@ -169,11 +186,18 @@ impl Inbound {
             }
             if !resumes {
                 replica.forget_checkpoint()?;
-            } else if replica.checkpoint().is_none_or(|ours| ours.lineage != lineage) {
-                return Err(refuse("resumes from a checkpoint that this copy does not have"));
+            } else if replica
+                .checkpoint()
+                .is_none_or(|ours| ours.lineage != lineage)
+            {
+                return Err(refuse(
+                    "resumes from a checkpoint that this copy does not have",
+                ));
             }
             self.start = Some((lineage, key));
-            return Ok(Step::Done { differing: Runs::new() });
+            return Ok(Step::Done {
+                differing: Runs::new(),
+            });
         };
         match message {
             Message::Start { .. } => return Err(refuse("started twice")),
@@ -199,7 +223,9 @@ impl Inbound {
             }
             Message::Go(_) => return Err(refuse("said \"go\" for another stream")),
         }
-        Ok(Step::Done { differing: Runs::new() })
+        Ok(Step::Done {
+            differing: Runs::new(),
+        })
     }
 
     fn get_ready(&self, go: &Go) -> io::Result<()> {
@@ -207,13 +233,20 @@ impl Inbound {
         let blocks = self.volume.size_bytes().div_ceil(BLOCK_BYTES);
         let is_possible = |(ledger, owed): &(Ledger, Runs)| {
             ledger.horizon <= blocks
-                && owed.iter().all(|run| run.start < run.end && run.end <= blocks)
+                && owed
+                    .iter()
+                    .all(|run| run.start < run.end && run.end <= blocks)
         };
         if go.standbys.len() > INHERITED_VIEWS_MAX || !go.standbys.iter().all(is_possible) {
-            return Err(refuse("hands on too many standbys, or blocks outside the disk"));
+            return Err(refuse(
+                "hands on too many standbys, or blocks outside the disk",
+            ));
         }
         let replica = self.volume.replica();
-        if replica.point().is_some_and(|point| point.position != go.checkpoint.position) {
+        if replica
+            .point()
+            .is_some_and(|point| point.position != go.checkpoint.position)
+        {
             return Err(refuse("said \"go\" to a standby without its last point"));
         }
         replica.settle()?;
@@ -227,8 +260,12 @@ impl Inbound {
             })?;
         }
         // What an earlier "go" left is out of date.
-        self.volume
-            .track_only(&go.standbys.iter().map(|(ledger, _)| ledger.peer).collect::<Vec<_>>())
+        self.volume.track_only(
+            &go.standbys
+                .iter()
+                .map(|(ledger, _)| ledger.peer)
+                .collect::<Vec<_>>(),
+        )
     }
 
     fn apply_spans(

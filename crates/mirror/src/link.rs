@@ -77,7 +77,11 @@ impl Census {
     }
 }
 
-#[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it saturates")]
+#[expect(
+    clippy::cast_possible_truncation,
+    clippy::cast_sign_loss,
+    reason = "it saturates"
+)]
 pub(crate) fn whole(value: f64) -> u64 {
     value as u64
 }
@@ -91,7 +95,10 @@ impl Link {
     pub fn new(bytes_per_second: Option<u64>) -> Self {
         let discovery = bytes_per_second.is_none().then(Discovery::default);
         let link = Self {
-            bucket: Mutex::new(Bucket { discovery, ..Bucket::default() }),
+            bucket: Mutex::new(Bucket {
+                discovery,
+                ..Bucket::default()
+            }),
             ..Self::default()
         };
         link.set_rate(bytes_per_second);
@@ -129,7 +136,9 @@ impl Link {
     /// How long `class` must wait from `now` before it sends. Ask again afterwards.
     pub fn delay(&self, class: Class, now: Instant) -> Duration {
         let mut bucket = self.bucket.lock();
-        let Some((rate, step)) = bucket.fill(now) else { return Duration::ZERO };
+        let Some((rate, step)) = bucket.fill(now) else {
+            return Duration::ZERO;
+        };
         let steps = match class {
             Class::Guest | Class::Standby | Class::Forwarded if bucket.discovery.is_some() => {
                 return Duration::ZERO;
@@ -151,15 +160,29 @@ impl Link {
     /// `overhead` is the bytes on the link for each of `bytes`.
     pub fn charge(&self, class: Class, bytes: u64, overhead: f64, now: Instant) {
         let mut bucket = self.bucket.lock();
-        let Some((_, step)) = bucket.fill(now) else { return };
+        let Some((_, step)) = bucket.fill(now) else {
+            return;
+        };
         let bytes = bytes as f64 * overhead;
         let is_bulk = matches!(class, Class::Bulk { .. });
         // What is never held back must not run up a debt that bulk copy could not pay.
-        let floor = if bucket.discovery.is_some() && !is_bulk { -2.5 * step } else { f64::MIN };
+        let floor = if bucket.discovery.is_some() && !is_bulk {
+            -2.5 * step
+        } else {
+            f64::MIN
+        };
         bucket.level = (bucket.level - bytes).max(floor.min(bucket.level));
-        let earned = if is_bulk { -bytes } else { bytes / BULK_GUARANTEE as f64 };
+        let earned = if is_bulk {
+            -bytes
+        } else {
+            bytes / BULK_GUARANTEE as f64
+        };
         bucket.credit = (bucket.credit + earned).clamp(0.0, 4.0 * step);
-        let earned = if class == Class::Forwarded { -bytes } else { bytes };
+        let earned = if class == Class::Forwarded {
+            -bytes
+        } else {
+            bytes
+        };
         bucket.forwarding_credit = (bucket.forwarding_credit + earned).clamp(0.0, 4.0 * step);
     }
 
@@ -170,7 +193,11 @@ impl Link {
     /// Enters or leaves the order of bulk copies.
     pub(crate) fn set_queued(&self, rank: Rank, is_queued: bool) {
         let ranks = &mut self.bucket.lock().ranks;
-        let _ = if is_queued { ranks.insert(rank) } else { ranks.remove(&rank) };
+        let _ = if is_queued {
+            ranks.insert(rank)
+        } else {
+            ranks.remove(&rank)
+        };
     }
 }
 
@@ -231,10 +258,19 @@ mod tests {
 
     #[test]
     fn forwarded_requests_and_mirrored_writes_cannot_starve_each_other() {
-        assert_eq!(shares([(Class::Guest, 9.0), (Class::Forwarded, 9.0)]), [0.5, 0.5]);
-        assert_eq!(shares([(Class::Standby, 0.3), (Class::Forwarded, 9.0)]), [0.3, 0.7]);
+        assert_eq!(
+            shares([(Class::Guest, 9.0), (Class::Forwarded, 9.0)]),
+            [0.5, 0.5]
+        );
+        assert_eq!(
+            shares([(Class::Standby, 0.3), (Class::Forwarded, 9.0)]),
+            [0.3, 0.7]
+        );
         assert_eq!(shares([(Class::Forwarded, 0.7), (FIRST, 9.0)]), [0.7, 0.3]);
-        assert_eq!(shares([(Class::Forwarded, 9.0), (FIRST, 9.0)]), [0.88, 0.12]);
+        assert_eq!(
+            shares([(Class::Forwarded, 9.0), (FIRST, 9.0)]),
+            [0.88, 0.12]
+        );
     }
 
     #[test]

@@ -119,7 +119,10 @@ pub struct Frame {
 
 impl From<Message> for Frame {
     fn from(message: Message) -> Self {
-        Self { message, payload: Vec::new() }
+        Self {
+            message,
+            payload: Vec::new(),
+        }
     }
 }
 
@@ -174,7 +177,10 @@ impl Blocks {
 
 impl From<Blocks> for Frame {
     fn from(Blocks { spans, payload }: Blocks) -> Self {
-        Self { message: Message::Blocks(spans), payload }
+        Self {
+            message: Message::Blocks(spans),
+            payload,
+        }
     }
 }
 

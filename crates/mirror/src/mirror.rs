@@ -135,19 +135,43 @@ pub fn bequest(
     let tracker = volume.tracker()?;
     let blocks = volume.size_bytes().div_ceil(BLOCK_BYTES);
     let mut standbys = Vec::new();
-    for view in tracker.views().iter().filter(|view| view.peer() != destination) {
+    for view in tracker
+        .views()
+        .iter()
+        .filter(|view| view.peer() != destination)
+    {
         let backlog = view.backlog();
-        let owed: Runs = backlog.owed_in(0..blocks).take(INHERITED_RUNS_MAX + 1).collect();
+        let owed: Runs = backlog
+            .owed_in(0..blocks)
+            .take(INHERITED_RUNS_MAX + 1)
+            .collect();
         if owed.len() <= INHERITED_RUNS_MAX {
             standbys.push((backlog.ledger(), owed));
         }
     }
     let heir = successor.map(|copy| {
-        let (lineage, position) = (fastrand::u64(..), tracker.position(tracker.applied_sequence()));
-        let ledger = Ledger { settled: 1, horizon: blocks, ..Ledger::new(copy, lineage, false) };
+        let (lineage, position) = (
+            fastrand::u64(..),
+            tracker.position(tracker.applied_sequence()),
+        );
+        let ledger = Ledger {
+            settled: 1,
+            horizon: blocks,
+            ..Ledger::new(copy, lineage, false)
+        };
         standbys.push((ledger, Runs::new()));
-        let point = Point { position, taken_at: unix_millis };
-        Heir { checkpoint: Checkpoint { lineage, number: 1, position }, point }
+        let point = Point {
+            position,
+            taken_at: unix_millis,
+        };
+        Heir {
+            checkpoint: Checkpoint {
+                lineage,
+                number: 1,
+                position,
+            },
+            point,
+        }
     });
     Some((standbys, heir))
 }
@@ -172,7 +196,10 @@ impl Mirror {
             peer,
             purpose,
             wishes: watch::Sender::default(),
-            status: watch::Sender::new(Status { is_lost: true, ..Status::default() }),
+            status: watch::Sender::new(Status {
+                is_lost: true,
+                ..Status::default()
+            }),
             gauges: gauges.into(),
             has_failed: false.into(),
             rest: None.into(),
@@ -200,7 +227,10 @@ impl Mirror {
 
     pub fn gauges(&self) -> Gauges {
         let (gauges, rest) = (self.gauges.lock().clone(), self.rest.lock().clone());
-        Gauges { as_of: gauges.as_of.max(rest.and_then(|rest| rest.as_of())), ..gauges }
+        Gauges {
+            as_of: gauges.as_of.max(rest.and_then(|rest| rest.as_of())),
+            ..gauges
+        }
     }
 
     /// Has the peer get ready for "go". Like the other commands, `None` if the stream ends first.
@@ -212,7 +242,11 @@ impl Mirror {
     /// result is dropped.
     pub async fn squeeze(&self) -> Option<impl Sized + Send + use<>> {
         let (sender, mut is_little) = watch::channel(false);
-        self.commands.lock().as_ref()?.try_send(Command::Squeeze(sender)).ok()?;
+        self.commands
+            .lock()
+            .as_ref()?
+            .try_send(Command::Squeeze(sender))
+            .ok()?;
         is_little.wait_for(|is_little| *is_little).await.ok()?;
         Some(is_little)
     }
@@ -229,8 +263,16 @@ impl Mirror {
     ) -> Option<(Option<Heir>, oneshot::Receiver<Record>)> {
         let (standbys, heir) = bequest(&self.volume, self.peer, successor, unix_millis())?;
         let (verdict, coming) = oneshot::channel();
-        let cutover = Cutover { attempt, tally, standbys };
-        self.commands.lock().as_ref()?.try_send(Command::Go(cutover, verdict)).ok()?;
+        let cutover = Cutover {
+            attempt,
+            tally,
+            standbys,
+        };
+        self.commands
+            .lock()
+            .as_ref()?
+            .try_send(Command::Go(cutover, verdict))
+            .ok()?;
         Some((heir, coming))
     }
 
@@ -241,7 +283,11 @@ impl Mirror {
 
     async fn ask<T>(&self, command: impl FnOnce(oneshot::Sender<T>) -> Command) -> Option<T> {
         let (answer, coming) = oneshot::channel();
-        self.commands.lock().as_ref()?.try_send(command(answer)).ok()?;
+        self.commands
+            .lock()
+            .as_ref()?
+            .try_send(command(answer))
+            .ok()?;
         coming.await.ok()
     }
 }

@@ -31,7 +31,11 @@ impl Packer {
         {
             return None;
         }
-        if self.resting.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok() {
+        if self
+            .resting
+            .fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1))
+            .is_ok()
+        {
             return None;
         }
         let mut packed = Buffer::new(lz4_flex::block::get_maximum_output_size(data.len()));
@@ -46,10 +50,16 @@ impl Packer {
 
 /// The output has the size that the span names, whatever `packed` would expand to.
 pub(crate) fn unpack(packed: &[u8], length: u64) -> io::Result<Bytes> {
-    let invalid =
-        || io::Error::new(io::ErrorKind::InvalidData, "a span does not unpack to its size");
-    let length =
-        usize::try_from(length).ok().filter(|_| length <= BYTES_MAX).ok_or_else(invalid)?;
+    let invalid = || {
+        io::Error::new(
+            io::ErrorKind::InvalidData,
+            "a span does not unpack to its size",
+        )
+    };
+    let length = usize::try_from(length)
+        .ok()
+        .filter(|_| length <= BYTES_MAX)
+        .ok_or_else(invalid)?;
     let mut data = Buffer::new(length);
     match lz4_flex::block::decompress_into(packed, &mut data) {
         Ok(written) if written == length => Ok(data.freeze()),
@@ -62,14 +72,20 @@ mod tests {
     use super::*;
 
     fn eager() -> Packer {
-        Packer { is_wanted: true.into(), ..Packer::default() }
+        Packer {
+            is_wanted: true.into(),
+            ..Packer::default()
+        }
     }
 
     #[test]
     fn data_is_packed_only_while_the_link_is_the_limit() {
         let data = vec![7; 64 << 10];
         assert_eq!(Packer::default().pack(&data), None);
-        assert_eq!(unpack(&eager().pack(&data).unwrap(), 64 << 10).unwrap(), data);
+        assert_eq!(
+            unpack(&eager().pack(&data).unwrap(), 64 << 10).unwrap(),
+            data
+        );
     }
 
     #[test]

@@ -186,8 +186,9 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                     let mut tally = go.tally;
                     let micros = u64::try_from(arrived.elapsed().as_micros()).unwrap_or(0);
                     tally.pause_micros = tally.pause_micros.saturating_add(micros);
-                    let record =
-                        custodian.commit(go.checkpoint.position.epoch, go.id, tally).await?;
+                    let record = custodian
+                        .commit(go.checkpoint.position.epoch, go.id, tally)
+                        .await?;
                     crash::point("destination-before-verdict");
                     return self.reply(Reply::Verdict(Box::new(record))).await;
                 }
@@ -210,11 +211,19 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         mut inbound: Inbound,
         frames: Vec<(Vec<Span>, Bytes)>,
     ) -> io::Result<Inbound> {
-        let is_quick =
-            frames.iter().all(|(spans, _)| spans.iter().all(|span| span.content == Content::Data))
-                && frames.iter().map(|(_, payload)| payload.len()).sum::<usize>() <= LITTLE_BYTES;
-        let apply =
-            move |_: &Volume| inbound.apply_blocks(frames).map(|differing| (inbound, differing));
+        let is_quick = frames
+            .iter()
+            .all(|(spans, _)| spans.iter().all(|span| span.content == Content::Data))
+            && frames
+                .iter()
+                .map(|(_, payload)| payload.len())
+                .sum::<usize>()
+                <= LITTLE_BYTES;
+        let apply = move |_: &Volume| {
+            inbound
+                .apply_blocks(frames)
+                .map(|differing| (inbound, differing))
+        };
         let (inbound, differing) = self.in_step(is_quick, apply).await?;
         let durable = self.volume.durable_position();
         for differing in differing {
@@ -248,9 +257,14 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         mut unsaved: watch::Receiver<Option<Checkpoint>>,
     ) -> io::Result<()> {
         while unsaved.changed().await.is_ok() {
-            let Some(checkpoint) = *unsaved.borrow_and_update() else { continue };
-            let saved =
-                self.holding(&self.chores, move |volume| Inbound::save(volume, checkpoint)).await?;
+            let Some(checkpoint) = *unsaved.borrow_and_update() else {
+                continue;
+            };
+            let saved = self
+                .holding(&self.chores, move |volume| {
+                    Inbound::save(volume, checkpoint)
+                })
+                .await?;
             self.reply(saved).await?;
         }
         Ok(())

@@ -47,7 +47,11 @@ impl SyncWait {
         }
         if let Some(wanted) = wanted.filter(|wanted| !self.confirmed.covers(*wanted)) {
             let (_, since) = *self.followed.get_or_insert((wanted, now));
-            let timeout = if is_catching_up { CATCH_UP_TIMEOUT } else { CONFIRMATION_TIMEOUT };
+            let timeout = if is_catching_up {
+                CATCH_UP_TIMEOUT
+            } else {
+                CONFIRMATION_TIMEOUT
+            };
             self.is_overdue |= now >= since + timeout;
         }
     }
@@ -63,7 +67,11 @@ mod tests {
     use super::*;
 
     fn up_to(number: u64) -> Progress {
-        Progress { received: number, durable: number, ticket: number }
+        Progress {
+            received: number,
+            durable: number,
+            ticket: number,
+        }
     }
 
     #[test]
@@ -72,7 +80,11 @@ mod tests {
         let start = Instant::now();
         for second in 1..100 {
             wait.confirm(up_to(second - 1));
-            wait.observe(Some(up_to(second)), true, start + Duration::from_secs(second));
+            wait.observe(
+                Some(up_to(second)),
+                true,
+                start + Duration::from_secs(second),
+            );
             assert!(!wait.is_overdue());
         }
     }
@@ -88,10 +100,16 @@ mod tests {
         wait.observe(Some(up_to(6)), false, later);
         assert!(wait.is_overdue());
 
-        wait.confirm(Progress { ticket: 0, ..up_to(4) });
+        wait.confirm(Progress {
+            ticket: 0,
+            ..up_to(4)
+        });
         wait.observe(None, false, later);
         assert!(wait.is_overdue());
-        wait.confirm(Progress { ticket: 0, ..up_to(5) });
+        wait.confirm(Progress {
+            ticket: 0,
+            ..up_to(5)
+        });
         wait.observe(None, false, later);
         assert!(!wait.is_overdue());
     }

@@ -61,7 +61,10 @@ impl Pacing {
         if elapsed >= MEMORY {
             *self = Self::default();
         } else if elapsed >= PERIOD {
-            self.end_period(self.copied_bytes as f64 / elapsed.as_secs_f64(), is_strained);
+            self.end_period(
+                self.copied_bytes as f64 / elapsed.as_secs_f64(),
+                is_strained,
+            );
             (self.started, self.copied_bytes) = (Some(now), 0);
         }
         self.copied_bytes += bytes;
@@ -73,7 +76,9 @@ impl Pacing {
             let slower = self.rate.unwrap_or(copied).min(copied) * BACK_OFF;
             Some(slower.max(self.best * GUARANTEE))
         } else {
-            self.rate.map(|rate| rate + self.best * CREEP).filter(|rate| *rate < self.best)
+            self.rate
+                .map(|rate| rate + self.best * CREEP)
+                .filter(|rate| *rate < self.best)
         };
     }
 }
@@ -94,7 +99,10 @@ mod tests {
                 now += Duration::from_millis(10);
                 let share = pacing.rate.unwrap_or(DEVICE) / DEVICE;
                 pacing.observe(whole(share * DEVICE / 100.0), share > *room, now);
-                last = (last.0 + share / 1000.0, last.1 + f64::from(share > *room) / 1000.0);
+                last = (
+                    last.0 + share / 1000.0,
+                    last.1 + f64::from(share > *room) / 1000.0,
+                );
             }
         }
         last
@@ -103,7 +111,10 @@ mod tests {
     #[test]
     fn copying_takes_most_of_what_guests_can_bear_and_seldom_more() {
         let (share, suffering) = outcome(&[0.6]);
-        assert!((0.48..0.6).contains(&share) && suffering < 0.25, "{share}, {suffering}");
+        assert!(
+            (0.48..0.6).contains(&share) && suffering < 0.25,
+            "{share}, {suffering}"
+        );
     }
 
     #[test]

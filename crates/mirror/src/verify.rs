@@ -108,7 +108,10 @@ impl StepReader {
                 spans.push((run, Some(hashes(&self.key, &data).flatten().collect())));
                 continue;
             }
-            let data = image.data_in(bytes_of(start..end, size_bytes)).next().transpose()?;
+            let data = image
+                .data_in(bytes_of(start..end, size_bytes))
+                .next()
+                .transpose()?;
             let data = data.map_or(end..end, blocks_of);
             if start < data.start {
                 spans.push((start..data.start, None));
@@ -117,7 +120,11 @@ impl StepReader {
             self.data_end = data.end;
         }
         let sequence = self.view.backlog().begun_sequence();
-        Ok(HashedStep { spans, data_end: self.data_end, sequence })
+        Ok(HashedStep {
+            spans,
+            data_end: self.data_end,
+            sequence,
+        })
     }
 }
 
@@ -163,12 +170,23 @@ impl Verification {
             hashed: None,
         });
         let data_end = self.data_end;
-        StepReader { volume: Arc::clone(volume), view: Arc::clone(view), key, blocks, data_end }
+        StepReader {
+            volume: Arc::clone(volume),
+            view: Arc::clone(view),
+            key,
+            blocks,
+            data_end,
+        }
     }
 
     /// Call for all blocks that the stream plans to send, whether they are mirrored or copied.
     pub(crate) fn note_sent(&mut self, runs: impl Iterator<Item = Range<u64>>) {
-        let Some(OpenStep { watched, changed, .. }) = &mut self.step else { return };
+        let Some(OpenStep {
+            watched, changed, ..
+        }) = &mut self.step
+        else {
+            return;
+        };
         for run in runs {
             changed.insert(run.start.max(watched.start)..run.end.min(watched.end));
             if changed.range_count() > CHANGED_RUNS_MAX {
@@ -191,14 +209,22 @@ impl Verification {
         self.step.as_ref().is_some_and(|step| {
             frames_applied >= step.frames_before
                 && !backlog.has_copied_unrecorded_writes()
-                && step.hashed.as_ref().is_some_and(|hashed| backlog.sequence() >= hashed.sequence)
+                && step
+                    .hashed
+                    .as_ref()
+                    .is_some_and(|hashed| backlog.sequence() >= hashed.sequence)
         })
     }
 
     /// Closes a step that is ready, and returns its frame unless all its blocks were left out.
     /// The backlog's feed must have been planned since the step was found to be ready.
     pub(crate) fn close_step(&mut self, backlog: &Backlog, size_bytes: u64) -> Option<Blocks> {
-        let OpenStep { watched, changed, hashed, .. } = self.step.take()?;
+        let OpenStep {
+            watched,
+            changed,
+            hashed,
+            ..
+        } = self.step.take()?;
         let hashed = hashed?;
         let mut frame = Blocks::default();
         for (span, hashes) in &hashed.spans {
@@ -206,8 +232,10 @@ impl Verification {
             while (span.start..end).contains(&self.remaining.start) && frame.len() < STEP_SPANS_MAX
             {
                 let start = self.remaining.start;
-                let skipped =
-                    [backlog.next_dirty(start..end), changed.overlapping(start..end).next()];
+                let skipped = [
+                    backlog.next_dirty(start..end),
+                    changed.overlapping(start..end).next(),
+                ];
                 let skipped = skipped.into_iter().flatten().min_by_key(|run| run.start);
                 let skipped = skipped.unwrap_or(end..end);
                 self.remaining.start = skipped.end;
@@ -232,7 +260,11 @@ impl Verification {
             .spans
             .last()
             .is_some_and(|(span, hashes)| hashes.is_some() && span.start <= self.remaining.start);
-        self.data_end = if is_in_last_extent { hashed.data_end } else { 0 };
+        self.data_end = if is_in_last_extent {
+            hashed.data_end
+        } else {
+            0
+        };
         self.unanswered += usize::from(frame.len() > 0);
         (frame.len() > 0).then_some(frame)
     }

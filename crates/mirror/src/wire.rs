@@ -33,11 +33,15 @@ fn invalid(what: impl Into<String>) -> io::Error {
 pub async fn exchange_versions(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> io::Result<()> {
-    stream.write_u64_le(u64::from(VERSION) << 32 | u64::from(MAGIC)).await?;
+    stream
+        .write_u64_le(u64::from(VERSION) << 32 | u64::from(MAGIC))
+        .await?;
     stream.flush().await?;
     let (magic, version) = (stream.read_u32_le().await?, stream.read_u32_le().await?);
     if magic != MAGIC {
-        return Err(invalid("the other end is not a Tidewater agent, or only one end uses TLS"));
+        return Err(invalid(
+            "the other end is not a Tidewater agent, or only one end uses TLS",
+        ));
     }
     if version != VERSION {
         return Err(invalid(format!(
@@ -87,14 +91,23 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
         cursor.put_uint_le(value.len() as u64, 4);
         cursor.put_uint_le(payload_bytes as u64, 4);
         cursor.put_uint_le(
-            body_crc([&*value].into_iter().chain(payload.iter().map(|it| &it[..]))),
+            body_crc(
+                [&*value]
+                    .into_iter()
+                    .chain(payload.iter().map(|it| &it[..])),
+            ),
             4,
         );
         check.put_u32_le(header_crc(fields, self.number));
         self.number += 1;
 
-        let parts = [&head[..]].into_iter().chain(payload.iter().map(|part| &part[..]));
-        let mut slices: Vec<_> = parts.filter(|part| !part.is_empty()).map(IoSlice::new).collect();
+        let parts = [&head[..]]
+            .into_iter()
+            .chain(payload.iter().map(|part| &part[..]));
+        let mut slices: Vec<_> = parts
+            .filter(|part| !part.is_empty())
+            .map(IoSlice::new)
+            .collect();
         let mut left = &mut slices[..];
         while !left.is_empty() {
             match self.stream.write_vectored(left).await? {
@@ -110,7 +123,12 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// It reads nothing past the frames that it is asked for.
     pub fn new(stream: R, bytes_max: usize) -> Self {
-        Self { stream, number: 0, bytes_max, bytes_read: 0 }
+        Self {
+            stream,
+            number: 0,
+            bytes_max,
+            bytes_read: 0,
+        }
     }
 
     pub fn bytes_read(&self) -> u64 {
@@ -123,7 +141,10 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         self.stream.read_exact(&mut header).await?;
         let (mut fields, mut check) = header.split_at(HEADER_BYTES - 4);
         if check.get_u32_le() != header_crc(fields, self.number) {
-            return Err(invalid(format!("the header of frame {} fails its checksum", self.number)));
+            return Err(invalid(format!(
+                "the header of frame {} fails its checksum",
+                self.number
+            )));
         }
         let (value_bytes, payload_bytes) =
             (fields.get_u32_le() as usize, fields.get_u32_le() as usize);
@@ -132,14 +153,19 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                 "a frame of {value_bytes} + {payload_bytes} bytes is too large"
             )));
         }
-        let (value, payload) =
-            (self.read_part(value_bytes).await?, self.read_part(payload_bytes).await?);
+        let (value, payload) = (
+            self.read_part(value_bytes).await?,
+            self.read_part(payload_bytes).await?,
+        );
         if fields.get_uint_le(4) != body_crc([&value[..], &payload[..]]) {
             return Err(invalid(format!("frame {} fails its checksum", self.number)));
         }
         self.number += 1;
         self.bytes_read += (HEADER_BYTES + value_bytes + payload_bytes) as u64;
-        Ok((postcard::from_bytes(&value).map_err(|error| invalid(error.to_string()))?, payload))
+        Ok((
+            postcard::from_bytes(&value).map_err(|error| invalid(error.to_string()))?,
+            payload,
+        ))
     }
 
     async fn read_part(&mut self, length: usize) -> io::Result<Bytes> {

@@ -18,7 +18,9 @@ fn frames(random: &mut fastrand::Rng) -> Frames {
     let zeroes_hash = blake3::keyed_hash(&KEY, &[0; 4096]);
     let mut next = 0;
     let frame = |mark: u8| {
-        let content = random.choice([Content::Data, Content::Hashes, Content::Zeroes]).unwrap();
+        let content = random
+            .choice([Content::Data, Content::Hashes, Content::Zeroes])
+            .unwrap();
         let is_next = content == Content::Data && random.u8(..4) > 0;
         let block = if is_next { next } else { random.u64(..BLOCKS) };
         let payload = match content {
@@ -26,7 +28,11 @@ fn frames(random: &mut fastrand::Rng) -> Frames {
             Content::Hashes => zeroes_hash.as_bytes()[..16].to_vec(),
             _ => Vec::new(),
         };
-        next = if content == Content::Data { (block + 1) % BLOCKS } else { next };
+        next = if content == Content::Data {
+            (block + 1) % BLOCKS
+        } else {
+            next
+        };
         let bytes = block * BLOCK_BYTES..(block + 1) * BLOCK_BYTES;
         (vec![Span { bytes, content }], payload.into())
     };
@@ -37,11 +43,22 @@ fn frames(random: &mut fastrand::Rng) -> Frames {
 fn outcome(frames: &Frames, at_once: usize) -> (Vec<u8>, Vec<Runs>) {
     let folder = tempfile::tempdir().unwrap();
     let name = "db".parse().unwrap();
-    let identity = Identity { disk: DiskId::nil(), name, copy: CopyId(1), image: "image".into() };
+    let identity = Identity {
+        disk: DiskId::nil(),
+        name,
+        copy: CopyId(1),
+        image: "image".into(),
+    };
     let (directory, size_bytes) = (LocalDirectory(folder.path().into()), BLOCKS * BLOCK_BYTES);
     let volume = Arc::new(Volume::create(Arc::new(directory), &identity, size_bytes).unwrap());
     let (mut inbound, _) = Inbound::open(&volume, 0).unwrap();
-    let start = Message::Start { lineage: 1, resumes: false, key: KEY, bytes_sent: 0, size_bytes };
+    let start = Message::Start {
+        lineage: 1,
+        resumes: false,
+        key: KEY,
+        bytes_sent: 0,
+        size_bytes,
+    };
     inbound.apply(start, Bytes::new()).unwrap();
     let apply = |batch: &[_]| inbound.apply_blocks(batch.to_vec()).unwrap();
     let answers = frames.chunks(at_once).flat_map(apply).collect();

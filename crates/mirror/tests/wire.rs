@@ -36,7 +36,10 @@ async fn a_stream_that_is_cut_anywhere_yields_only_its_whole_frames() {
     let sent = frames(3).await;
     for length in 0..=sent.len() {
         let whole: Vec<_> = (0..3).take(length / (sent.len() / 3)).collect();
-        assert_eq!(take(&sent[..length], 64).await, (whole, ErrorKind::UnexpectedEof));
+        assert_eq!(
+            take(&sent[..length], 64).await,
+            (whole, ErrorKind::UnexpectedEof)
+        );
     }
 }
 
@@ -46,7 +49,11 @@ async fn any_flipped_bit_is_detected() {
     for bit in 0..sent.len() * 8 {
         let mut damaged = sent.clone();
         damaged[bit / 8] ^= 1 << (bit % 8);
-        assert_eq!(take(&damaged, 64).await, (vec![], ErrorKind::InvalidData), "bit {bit}");
+        assert_eq!(
+            take(&damaged, 64).await,
+            (vec![], ErrorKind::InvalidData),
+            "bit {bit}"
+        );
     }
 }
 
@@ -55,13 +62,19 @@ async fn a_lost_or_repeated_frame_is_detected() {
     let sent = frames(3).await;
     let each: Vec<_> = sent.chunks(sent.len() / 3).collect();
     for second in [each[0], each[2]] {
-        assert_eq!(take(&[each[0], second].concat(), 64).await, (vec![0], ErrorKind::InvalidData));
+        assert_eq!(
+            take(&[each[0], second].concat(), 64).await,
+            (vec![0], ErrorKind::InvalidData)
+        );
     }
 }
 
 #[tokio::test]
 async fn a_frame_that_is_too_large_is_refused_from_its_header_alone() {
-    assert_eq!(take(&frames(1).await[..16], 6).await, (vec![], ErrorKind::InvalidData));
+    assert_eq!(
+        take(&frames(1).await[..16], 6).await,
+        (vec![], ErrorKind::InvalidData)
+    );
 }
 
 #[tokio::test]
@@ -71,17 +84,41 @@ async fn another_version_or_protocol_is_refused() {
         exchange_versions(&mut tokio::io::join(theirs, Vec::new())).await
     };
     greet(b"TIDE", VERSION).await.unwrap();
-    assert!(greet(b"TIDE", VERSION + 1).await.unwrap_err().to_string().contains("upgrade"));
-    assert!(greet(b"HTTP", VERSION).await.unwrap_err().to_string().contains("not a Tidewater"));
+    assert!(
+        greet(b"TIDE", VERSION + 1)
+            .await
+            .unwrap_err()
+            .to_string()
+            .contains("upgrade")
+    );
+    assert!(
+        greet(b"HTTP", VERSION)
+            .await
+            .unwrap_err()
+            .to_string()
+            .contains("not a Tidewater")
+    );
 }
 
 #[tokio::test]
 async fn a_verdict_arrives_whole_though_its_record_has_empty_fields() {
-    let owner = Holder { host: "birch".parse().unwrap(), copy: CopyId(1) };
-    let record = Record::new(DiskId::nil(), "db".parse().unwrap(), 512, Origin::Zeroes, owner);
+    let owner = Holder {
+        host: "birch".parse().unwrap(),
+        copy: CopyId(1),
+    };
+    let record = Record::new(
+        DiskId::nil(),
+        "db".parse().unwrap(),
+        512,
+        Origin::Zeroes,
+        owner,
+    );
     let mut sent = Vec::new();
     let verdict = Reply::Verdict(Box::new(record.clone()));
-    FrameWriter::new(&mut sent).write(&verdict, &[]).await.unwrap();
+    FrameWriter::new(&mut sent)
+        .write(&verdict, &[])
+        .await
+        .unwrap();
     let (heard, _) = FrameReader::new(&sent[..], 1024).read().await.unwrap();
     assert!(matches!(heard, Reply::Verdict(heard) if *heard == record));
 }

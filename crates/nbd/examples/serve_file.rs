@@ -36,13 +36,20 @@ impl BlockDevice for Image {
                 return Ok(Reply::Data(data.into()));
             }
             Request::Extents { length, .. } => {
-                return Ok(Reply::Extents(vec![Extent { length, hole: false }]));
+                return Ok(Reply::Extents(vec![Extent {
+                    length,
+                    hole: false,
+                }]));
             }
             Request::Write { offset, data, fua } => {
                 self.file.write_all_at(&data, offset)?;
                 fua
             }
-            Request::Zero { offset, length, fua } => {
+            Request::Zero {
+                offset,
+                length,
+                fua,
+            } => {
                 let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
                 fallocate(&self.file, punch, offset, length).map_err(io::Error::from)?;
                 fua
@@ -74,7 +81,15 @@ async fn main() -> io::Result<()> {
         return Err(io::Error::other("usage: serve_file IMAGE IP:PORT"));
     };
     let file = File::options().read(true).write(true).open(path)?;
-    let image = Image { size_bytes: file.metadata()?.len(), file: Arc::new(file) };
-    serve(TcpListener::bind(address).await?, Security::insecure(), Arc::new(image)).await;
+    let image = Image {
+        size_bytes: file.metadata()?.len(),
+        file: Arc::new(file),
+    };
+    serve(
+        TcpListener::bind(address).await?,
+        Security::insecure(),
+        Arc::new(image),
+    )
+    .await;
     Ok(())
 }

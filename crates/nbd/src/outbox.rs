@@ -25,7 +25,12 @@ impl Frame {
         let mut unused = &mut header[..];
         write_header(&mut unused);
         let unsent_header = 0..HEADER_BYTES_MAX - unused.len();
-        Self { header, unsent_header, body_bytes: body.len(), body }
+        Self {
+            header,
+            unsent_header,
+            body_bytes: body.len(),
+            body,
+        }
     }
 
     fn unsent(&self) -> [&[u8]; 2] {
@@ -62,7 +67,11 @@ impl Outbox {
     ) -> Poll<io::Result<()>> {
         while !self.frames.is_empty() {
             let mut slices = [IoSlice::new(&[]); SLICES_PER_WRITE];
-            let parts = self.frames.iter().flat_map(Frame::unsent).filter(|part| !part.is_empty());
+            let parts = self
+                .frames
+                .iter()
+                .flat_map(Frame::unsent)
+                .filter(|part| !part.is_empty());
             let mut count = 0;
             for (slice, part) in slices.iter_mut().zip(parts) {
                 *slice = IoSlice::new(part);

@@ -148,7 +148,10 @@ impl Command {
     }
 
     pub(crate) fn invalid(&self) -> Error {
-        Error::Invalid { offset: self.offset, length: self.length.into() }
+        Error::Invalid {
+            offset: self.offset,
+            length: self.length.into(),
+        }
     }
 
     /// What an error number in the reply to this command means.

@@ -34,15 +34,28 @@ async fn clients_that_hold_every_shared_buffer_starve_nobody() {
 
     // Trouble in a later piece is reported if the report would be true.
     let data = vec![1; PAYLOAD_BYTES_MAX as usize];
-    let write = Request::Write { offset: 0, data: data.clone().into(), fua: false };
+    let write = Request::Write {
+        offset: 0,
+        data: data.clone().into(),
+        fua: false,
+    };
     disk.faults.lock().insert(MIDWAY, Error::NoSpace);
-    assert_eq!(client.execute(write.clone()).await, Err(Error::NoSpace.into()));
-    let read = Request::Read { offset: MIDWAY, length: PAYLOAD_BYTES_MAX };
+    assert_eq!(
+        client.execute(write.clone()).await,
+        Err(Error::NoSpace.into())
+    );
+    let read = Request::Read {
+        offset: MIDWAY,
+        length: PAYLOAD_BYTES_MAX,
+    };
     assert_eq!(client.execute(read).await, Err(Error::NoSpace.into()));
 
     // A write that has partly landed is not called refused, nor a failed read complete.
     disk.faults.lock().insert(MIDWAY, Error::NotOwner);
-    assert_eq!(client.execute(write.clone()).await, Err(ClientError::Disconnected));
+    assert_eq!(
+        client.execute(write.clone()).await,
+        Err(ClientError::Disconnected)
+    );
     let mut reader = Raw::attached(server.address, "db").await;
     reader.send(&request(READ, 0, PAYLOAD_BYTES_MAX)).await;
     assert!(remainder(reader.0).await.len() < data.len());

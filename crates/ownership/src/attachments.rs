@@ -88,7 +88,12 @@ impl Attachments {
                 predates_numbers: true,
             })
             .collect();
-        Self { issued: live.last().map_or(AttachmentNumber::NONE, |last| last.number), live }
+        Self {
+            issued: live
+                .last()
+                .map_or(AttachmentNumber::NONE, |last| last.number),
+            live,
+        }
     }
 
     /// Whether the disk has never been attached.
@@ -113,7 +118,9 @@ impl Attachments {
 
     /// The attachment with this number, unless there is none or it has been fenced.
     pub fn get(&self, number: AttachmentNumber) -> Option<&Attachment> {
-        self.live.iter().find(|attachment| attachment.number == number)
+        self.live
+            .iter()
+            .find(|attachment| attachment.number == number)
     }
 
     /// Whether this list is recent enough to say what has become of the attachment.
@@ -129,12 +136,18 @@ impl Attachments {
     /// Combines two versions of the list. An attachment that either has fenced stays fenced.
     #[must_use]
     pub fn merge(&self, other: &Self) -> Self {
-        let (newer, older) =
-            if self.issued >= other.issued { (self, other) } else { (other, self) };
+        let (newer, older) = if self.issued >= other.issued {
+            (self, other)
+        } else {
+            (other, self)
+        };
         let survives = |attachment: &&Attachment| {
             !older.has_issued(attachment.number) || older.live.contains(attachment)
         };
-        Self { issued: newer.issued, live: newer.live.iter().filter(survives).cloned().collect() }
+        Self {
+            issued: newer.issued,
+            live: newer.live.iter().filter(survives).cloned().collect(),
+        }
     }
 
     /// Whether this list already reflects every attachment and every fence in `other`.
@@ -156,7 +169,11 @@ impl Attachments {
         require(self.live.len() < ATTACHED_MAX, Refusal::Attachments)?;
         let number = AttachmentNumber(self.issued.0.checked_add(1).ok_or(Refusal::Attachments)?);
         self.issued = number;
-        self.live.push(Attachment { number, host: host.clone(), predates_numbers: false });
+        self.live.push(Attachment {
+            number,
+            host: host.clone(),
+            predates_numbers: false,
+        });
         Ok(())
     }
 

@@ -22,7 +22,10 @@ pub struct BadContinuity;
 impl Record {
     pub fn continuity(&self) -> Continuity {
         let disk = self.id.as_u64_pair().1 & u64::from(u32::MAX);
-        Continuity { since: self.unbroken_since, disk }
+        Continuity {
+            since: self.unbroken_since,
+            disk,
+        }
     }
 
     /// Whether this record shows that `continuity` is over. An older record cannot.
@@ -44,7 +47,10 @@ impl FromStr for Continuity {
     fn from_str(text: &str) -> Result<Self, BadContinuity> {
         let (since, disk) = text.split_once('-').ok_or(BadContinuity)?;
         match (since.parse(), u64::from_str_radix(disk, 16)) {
-            (Ok(since), Ok(disk)) => Ok(Self { since: Epoch(since), disk }),
+            (Ok(since), Ok(disk)) => Ok(Self {
+                since: Epoch(since),
+                disk,
+            }),
             _ => Err(BadContinuity),
         }
     }

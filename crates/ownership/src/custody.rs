@@ -41,7 +41,11 @@ pub enum Event {
     /// rollback may have landed since.
     RolledBack,
     /// The controller's verdict on a swap, and the record as it then stood.
-    Answered { change: Change, won: bool, record: Record },
+    Answered {
+        change: Change,
+        won: bool,
+        record: Record,
+    },
 
     /// Replica: an owner at this epoch opens a stream. Nothing may be taken from it before this.
     Connected(Epoch),
@@ -56,7 +60,11 @@ pub enum Event {
     /// Destination: "go" is coming.
     Prepare(Epoch),
     /// Destination: all that "go" named is applied and durable.
-    Go { from: Epoch, id: MoveId, tally: Tally },
+    Go {
+        from: Epoch,
+        id: MoveId,
+        tally: Tally,
+    },
 
     /// Owner: guests wait for this standby, and it has all that was acknowledged. `at` bears the
     /// epoch at which they began to wait.
@@ -67,7 +75,11 @@ pub enum Event {
     OwnerSilent { from: Epoch },
     /// Standby: it has fenced `from`, made all that it holds durable, and is still current.
     /// Only now is it known whether a failed sync has dropped writes that it had acknowledged.
-    OwnerFenced { from: Epoch, id: MoveId, lost_writes: bool },
+    OwnerFenced {
+        from: Epoch,
+        id: MoveId,
+        lost_writes: bool,
+    },
     /// Rebuilt copy: it durably equals the point that the standby had once it had fenced this epoch.
     Rebuilt(Epoch),
 }
@@ -114,7 +126,14 @@ impl Custody {
     /// A copy as it is after a start: closed, whatever it was before. Its memory may have been
     /// rolled back, so show it a record read since the start before it takes any stream.
     pub fn new(copy: CopyId, size_bytes: u64, memory: Memory, lost_writes: bool) -> Self {
-        Self { copy, size_bytes, memory, gate: Gate::Closed, asking: None, lost_writes }
+        Self {
+            copy,
+            size_bytes,
+            memory,
+            gate: Gate::Closed,
+            asking: None,
+            lost_writes,
+        }
     }
 
     pub fn memory(&self) -> Memory {
@@ -162,7 +181,14 @@ impl Custody {
         match (self.gate, event) {
             (_, Event::Saw(record)) => self.saw(&record),
             (_, Event::RolledBack) => self.stand_down(Standing::Quarantined),
-            (_, Event::Answered { change, won, record }) => self.answered(&change, won, &record),
+            (
+                _,
+                Event::Answered {
+                    change,
+                    won,
+                    record,
+                },
+            ) => self.answered(&change, won, &record),
 
             // A former owner may not know it yet, and would put its old bytes over newer ones.
             (Gate::Closed, Event::Connected(epoch))
@@ -197,13 +223,22 @@ impl Custody {
                 self.will_ask(from.next())
             }
             (Gate::Closed, Event::Go { from, id, tally }) if self.accepts_stream(from) => {
-                self.ask(Change::Commit { copy, from, id, tally })
+                self.ask(Change::Commit {
+                    copy,
+                    from,
+                    id,
+                    tally,
+                })
             }
 
             (Gate::Open, Event::StandbyCaughtUp { standby, at })
                 if idle && at.epoch == self.memory.won =>
             {
-                self.ask(Change::Enrol { copy, standby, from: at })
+                self.ask(Change::Enrol {
+                    copy,
+                    standby,
+                    from: at,
+                })
             }
             // A new epoch unlists the standby, and outruns any enrolment or seizure under way.
             (Gate::Open, Event::StandbyLost) if !self.is_asking_for_epoch() => {
@@ -216,11 +251,21 @@ impl Custody {
                 self.memory.asked = self.memory.asked.max(from.next());
                 vec![Action::Remember(self.memory)]
             }
-            (Gate::Closed, Event::OwnerFenced { from, id, lost_writes })
-                if idle && self.memory.won == Epoch::UNBORN && self.memory.fence > from =>
-            {
+            (
+                Gate::Closed,
+                Event::OwnerFenced {
+                    from,
+                    id,
+                    lost_writes,
+                },
+            ) if idle && self.memory.won == Epoch::UNBORN && self.memory.fence > from => {
                 self.lost_writes |= lost_writes;
-                self.ask(Change::Seize { copy, from, id, lost_writes: self.lost_writes })
+                self.ask(Change::Seize {
+                    copy,
+                    from,
+                    id,
+                    lost_writes: self.lost_writes,
+                })
             }
 
             (Gate::Closed, Event::Rebuilt(from)) if self.accepts_stream(from) => {
@@ -304,12 +349,25 @@ impl Custody {
     }
 
     fn claim(&mut self, from: Epoch) -> Vec<Action> {
-        let Self { copy, lost_writes, size_bytes, .. } = *self;
-        self.ask(Change::Claim { copy, from, lost_writes, size_bytes })
+        let Self {
+            copy,
+            lost_writes,
+            size_bytes,
+            ..
+        } = *self;
+        self.ask(Change::Claim {
+            copy,
+            from,
+            lost_writes,
+            size_bytes,
+        })
     }
 
     fn ask(&mut self, change: Change) -> Vec<Action> {
-        let mut actions = change.prize().map(|epoch| self.will_ask(epoch)).unwrap_or_default();
+        let mut actions = change
+            .prize()
+            .map(|epoch| self.will_ask(epoch))
+            .unwrap_or_default();
         self.asking = Some(change.clone());
         actions.push(Action::Swap(change));
         actions
@@ -325,6 +383,8 @@ impl Custody {
 
     /// Whether the copy waits for the verdict of a swap that would win it an epoch.
     pub fn is_asking_for_epoch(&self) -> bool {
-        self.asking.as_ref().is_some_and(|change| change.prize().is_some())
+        self.asking
+            .as_ref()
+            .is_some_and(|change| change.prize().is_some())
     }
 }

@@ -53,7 +53,12 @@ pub struct GuestFence {
 impl GuestFence {
     /// The fence of a copy that has just been opened, with the list that it last stored.
     pub fn new(stored: Attachments) -> Self {
-        Self { known: stored.clone(), enforced: stored, writes_in_progress: 0, takeover: None }
+        Self {
+            known: stored.clone(),
+            enforced: stored,
+            writes_in_progress: 0,
+            takeover: None,
+        }
     }
 
     /// Takes in a list from the registry, however old. Returns whether it held anything new.

@@ -75,7 +75,11 @@ impl TryFrom<Vec<Restart>> for RestartHistory {
     type Error = HistoryTooLong;
 
     fn try_from(restarts: Vec<Restart>) -> Result<Self, HistoryTooLong> {
-        if restarts.len() > RESTARTS_MAX { Err(HistoryTooLong) } else { Ok(Self(restarts)) }
+        if restarts.len() > RESTARTS_MAX {
+            Err(HistoryTooLong)
+        } else {
+            Ok(Self(restarts))
+        }
     }
 }
 
@@ -89,7 +93,10 @@ impl RestartHistory {
             restart.grounds = restart.grounds.max(unfinished.grounds);
         }
         if self.0.len() == RESTARTS_MAX {
-            let proven = self.0.iter().position(|old| old.grounds == StartGrounds::Proven);
+            let proven = self
+                .0
+                .iter()
+                .position(|old| old.grounds == StartGrounds::Proven);
             self.0.remove(proven.unwrap_or(0));
         }
         self.0.push(restart);
@@ -99,9 +106,10 @@ impl RestartHistory {
     pub fn check_replica(&self, held: Position) -> Result<(), ReplicaAhead> {
         let skips = |restart: &&Restart| restart.from < held && held.epoch < restart.resumed_in;
         match self.0.iter().find(skips) {
-            Some(restart) => {
-                Err(ReplicaAhead { held, was_forced: restart.grounds == StartGrounds::Forced })
-            }
+            Some(restart) => Err(ReplicaAhead {
+                held,
+                was_forced: restart.grounds == StartGrounds::Forced,
+            }),
             None => Ok(()),
         }
     }
@@ -112,11 +120,18 @@ mod tests {
     use super::*;
 
     fn at(epoch: u64, sequence: u64) -> Position {
-        Position { epoch: Epoch(epoch), sequence }
+        Position {
+            epoch: Epoch(epoch),
+            sequence,
+        }
     }
 
     fn restart(from: Position, resumed_in: u64, grounds: StartGrounds) -> Restart {
-        Restart { from, resumed_in: Epoch(resumed_in), grounds }
+        Restart {
+            from,
+            resumed_in: Epoch(resumed_in),
+            grounds,
+        }
     }
 
     #[test]
@@ -124,11 +139,24 @@ mod tests {
         let mut history = RestartHistory::default();
         history.record(restart(at(3, 40), 5, StartGrounds::Presumed));
         history.record(restart(at(5, 200), 6, StartGrounds::Proven));
-        for held in [at(0, 0), at(2, 900), at(3, 40), at(5, 40), at(5, 200), at(6, 300)] {
+        for held in [
+            at(0, 0),
+            at(2, 900),
+            at(3, 40),
+            at(5, 40),
+            at(5, 200),
+            at(6, 300),
+        ] {
             assert_eq!(history.check_replica(held), Ok(()), "{held}");
         }
         for held in [at(3, 41), at(4, 0), at(5, 201)] {
-            assert_eq!(history.check_replica(held), Err(ReplicaAhead { held, was_forced: false }));
+            assert_eq!(
+                history.check_replica(held),
+                Err(ReplicaAhead {
+                    held,
+                    was_forced: false
+                })
+            );
         }
     }
 
@@ -142,6 +170,12 @@ mod tests {
         }
         assert_eq!(history.0.len(), RESTARTS_MAX);
         let held = at(1, 41);
-        assert_eq!(history.check_replica(held), Err(ReplicaAhead { held, was_forced: true }));
+        assert_eq!(
+            history.check_replica(held),
+            Err(ReplicaAhead {
+                held,
+                was_forced: true
+            })
+        );
     }
 }

@@ -34,7 +34,10 @@ impl Predecessors {
 
     /// The last epoch of `copy` that is part of the history, if `copy` is a predecessor.
     pub fn last_epoch_of(&self, copy: CopyId) -> Option<Epoch> {
-        self.0.iter().find(|(listed, _)| *listed == copy).map(|(_, epoch)| *epoch)
+        self.0
+            .iter()
+            .find(|(listed, _)| *listed == copy)
+            .map(|(_, epoch)| *epoch)
     }
 
     /// Whether all that `copy` acknowledged up to the end of the epoch `won` is part of the history.
@@ -46,7 +49,11 @@ impl Predecessors {
 impl Record {
     /// The predecessors of whichever replica takes the disk over from this record.
     pub fn predecessors_of_next_owner(&self) -> Predecessors {
-        let retired = self.retired.iter().rev().filter(|retired| retired.kept.is_none());
+        let retired = self
+            .retired
+            .iter()
+            .rev()
+            .filter(|retired| retired.kept.is_none());
         let former = retired.filter_map(|retired| Some((retired.holder.copy, retired.owned?)));
         let owners = std::iter::once((self.owner.copy, self.epoch)).chain(former);
         Predecessors(owners.take(PREDECESSORS_MAX).collect())
@@ -64,14 +71,19 @@ impl Record {
 
     /// The epoch from which the registry carried on with this disk in `generation`, if it has.
     pub fn resumed_from(&self, generation: u64) -> Option<Epoch> {
-        self.resumed.filter(|resumed| resumed.generation == generation).map(|resumed| resumed.from)
+        self.resumed
+            .filter(|resumed| resumed.generation == generation)
+            .map(|resumed| resumed.from)
     }
 
     /// Notes that the registry carries on from the present epoch, unless it has already done so in
     /// `generation`. From then on the owner no longer waits for the hosts that have not reported.
     pub fn resume(&mut self, generation: u64) {
         if self.resumed_from(generation).is_none() {
-            self.resumed = Some(Resumed { generation, from: self.epoch });
+            self.resumed = Some(Resumed {
+                generation,
+                from: self.epoch,
+            });
         }
         self.rivals.clear();
     }
@@ -94,15 +106,19 @@ impl Record {
     /// of the owner nor its successor. `generation` is the registry's present one.
     pub fn has_diverged(&self, copy: CopyId, won: Epoch, generation: u64) -> bool {
         let is_known_winner = self.owner.copy == copy
-            || self.retired.iter().any(|old| old.holder.copy == copy && old.owned >= Some(won));
+            || self
+                .retired
+                .iter()
+                .any(|old| old.holder.copy == copy && old.owned >= Some(won));
         if won == Epoch::UNBORN || is_known_winner {
             return false;
         }
         // A deleted disk can have no successor, so any later epoch is a branch too.
         let shares_owners_epoch =
             won >= self.first_epoch_of_owner() && (won <= self.epoch || self.deleted);
-        let was_given_twice =
-            self.resumed_from(generation).is_some_and(|from| won > from && self.epoch > from);
+        let was_given_twice = self
+            .resumed_from(generation)
+            .is_some_and(|from| won > from && self.epoch > from);
         shares_owners_epoch || was_given_twice
     }
 }

@@ -239,18 +239,34 @@ impl Record {
     pub fn copies(&self) -> impl Iterator<Item = (&Holder, Role)> {
         let owner = (!self.deleted).then_some((&self.owner, Role::Owner));
         let standbys = self.standby_holders().map(|holder| (holder, Role::Standby));
-        let incoming = self.moving.iter().filter(|job| job.admitted && !self.is_promotion(job));
+        let incoming = self
+            .moving
+            .iter()
+            .filter(|job| job.admitted && !self.is_promotion(job));
         let retired = self.retired.iter().map(|retired| {
-            (&retired.holder, if retired.discard { Role::Discarded } else { Role::Retired })
+            (
+                &retired.holder,
+                if retired.discard {
+                    Role::Discarded
+                } else {
+                    Role::Retired
+                },
+            )
         });
         let incoming = incoming.map(|job| &job.to).chain(&self.rebuilding);
         let incoming = incoming.map(|holder| (holder, Role::Incoming));
-        owner.into_iter().chain(standbys).chain(incoming).chain(retired)
+        owner
+            .into_iter()
+            .chain(standbys)
+            .chain(incoming)
+            .chain(retired)
     }
 
     /// The hosts whose orders carry this record. One may come twice.
     pub fn hosts(&self) -> impl Iterator<Item = &HostName> {
-        self.copies().map(|(holder, _)| &holder.host).chain(&self.attached)
+        self.copies()
+            .map(|(holder, _)| &holder.host)
+            .chain(&self.attached)
     }
 
     /// Which guests may use the disk.
@@ -262,7 +278,9 @@ impl Record {
     }
 
     pub fn role(&self, copy: CopyId) -> Option<Role> {
-        self.copies().find(|(holder, _)| holder.copy == copy).map(|(_, role)| role)
+        self.copies()
+            .find(|(holder, _)| holder.copy == copy)
+            .map(|(_, role)| role)
     }
 
     /// The retired copies that only an operator may discard, each with the reason for that.
@@ -279,37 +297,57 @@ impl Record {
     }
 
     pub fn reign(&self) -> Reign {
-        Reign { owner: self.owner.copy, epoch: self.epoch, unbroken_since: self.unbroken_since }
+        Reign {
+            owner: self.owner.copy,
+            epoch: self.epoch,
+            unbroken_since: self.unbroken_since,
+        }
     }
 
     pub fn standby_holders(&self) -> impl Iterator<Item = &Holder> {
-        self.standby.iter().flat_map(|it| std::iter::once(&it.holder).chain(&it.replacement))
+        self.standby
+            .iter()
+            .flat_map(|it| std::iter::once(&it.holder).chain(&it.replacement))
     }
 
     /// The copies that the owner mirrors to.
     pub fn replicas(&self) -> impl Iterator<Item = &Holder> {
-        let job = self.moving.iter().filter(|job| job.admitted && !self.is_promotion(job));
+        let job = self
+            .moving
+            .iter()
+            .filter(|job| job.admitted && !self.is_promotion(job));
         self.standby_holders().chain(job.map(|job| &job.to))
     }
 
     /// The standby, if it is listed as holding every acknowledged write.
     pub fn in_sync(&self) -> Option<&Holder> {
-        self.standby.as_ref().filter(|it| it.in_sync_from.is_some()).map(|it| &it.holder)
+        self.standby
+            .as_ref()
+            .filter(|it| it.in_sync_from.is_some())
+            .map(|it| &it.holder)
     }
 
     pub fn is_rebuilding(&self, copy: CopyId) -> bool {
-        self.rebuilding.as_ref().is_some_and(|holder| holder.copy == copy)
+        self.rebuilding
+            .as_ref()
+            .is_some_and(|holder| holder.copy == copy)
     }
 
     /// Whether `job` goes to the standby, so that the two copies will swap roles.
     pub fn is_promotion(&self, job: &Move) -> bool {
-        self.standby.as_ref().is_some_and(|standby| standby.holder == job.to)
+        self.standby
+            .as_ref()
+            .is_some_and(|standby| standby.holder == job.to)
     }
 
     /// The image's path, if `copy` adopted a file of the operator's.
     pub fn imported_path(&self, copy: CopyId) -> Option<&PathBuf> {
         match &self.origin {
-            Origin::Import { copy: adopter, path, .. } if *adopter == copy => Some(path),
+            Origin::Import {
+                copy: adopter,
+                path,
+                ..
+            } if *adopter == copy => Some(path),
             _ => None,
         }
     }

@@ -88,7 +88,11 @@ mod tests {
                 may_have_handed_over,
             };
             let waits = evidence.wait_for_replica(is_in_sync) == ReplicaWait::UntilAnswered;
-            assert_eq!(waits, matches!(case, 2 | 4 | 6), "{evidence:?}, in sync: {is_in_sync}");
+            assert_eq!(
+                waits,
+                matches!(case, 2 | 4 | 6),
+                "{evidence:?}, in sync: {is_in_sync}"
+            );
         }
     }
 }

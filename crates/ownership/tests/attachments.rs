@@ -20,22 +20,42 @@ fn attach(name: &str, mode: AttachMode) -> Change {
 }
 
 fn take_over(number: u32) -> Change {
-    Change::TakeOver { copy: OWNER, attachment: AttachmentNumber(number) }
+    Change::TakeOver {
+        copy: OWNER,
+        attachment: AttachmentNumber(number),
+    }
 }
 
 fn apply(record: Record, changes: &[Change]) -> Result<Record, Refusal> {
-    changes.iter().try_fold(record, |record, change| Ok(record.apply(change, 0)?.record))
+    changes
+        .iter()
+        .try_fold(record, |record, change| Ok(record.apply(change, 0)?.record))
 }
 
 fn disk() -> Record {
-    let owner = Holder { host: host("ash"), copy: OWNER };
-    let new = Record::new(DiskId::nil(), "db".parse().unwrap(), 512, Origin::Zeroes, owner);
-    Record { epoch: Epoch(1), ..new }
+    let owner = Holder {
+        host: host("ash"),
+        copy: OWNER,
+    };
+    let new = Record::new(
+        DiskId::nil(),
+        "db".parse().unwrap(),
+        512,
+        Origin::Zeroes,
+        owner,
+    );
+    Record {
+        epoch: Epoch(1),
+        ..new
+    }
 }
 
 /// A disk that was attached to ash, and then changed.
 fn after(changes: &[Change]) -> Result<Record, Refusal> {
-    apply(apply(disk(), &[attach("ash", AttachMode::Exclusive)])?, changes)
+    apply(
+        apply(disk(), &[attach("ash", AttachMode::Exclusive)])?,
+        changes,
+    )
 }
 
 fn list_after(changes: &[Change]) -> Attachments {
@@ -43,7 +63,11 @@ fn list_after(changes: &[Change]) -> Attachments {
 }
 
 fn numbers(attachments: &Attachments) -> Vec<u32> {
-    attachments.live().iter().map(|attachment| attachment.number.0).collect()
+    attachments
+        .live()
+        .iter()
+        .map(|attachment| attachment.number.0)
+        .collect()
 }
 
 fn enforce(fence: &mut GuestFence) -> bool {
@@ -55,14 +79,21 @@ fn enforce(fence: &mut GuestFence) -> bool {
 fn a_second_host_needs_a_flag_and_the_same_host_keeps_its_attachment() {
     let refused = after(&[attach("birch", AttachMode::Exclusive)]);
     assert_eq!(refused, Err(Refusal::AttachedElsewhere(host("ash"))));
-    for mode in [AttachMode::Exclusive, AttachMode::Migrating, AttachMode::Force] {
+    for mode in [
+        AttachMode::Exclusive,
+        AttachMode::Migrating,
+        AttachMode::Force,
+    ] {
         assert_eq!(numbers(&list_after(&[attach("ash", mode)])), [1]);
     }
 }
 
 #[test]
 fn a_host_that_was_fenced_gets_a_new_attachment() {
-    let list = list_after(&[attach("birch", AttachMode::Force), attach("ash", AttachMode::Force)]);
+    let list = list_after(&[
+        attach("birch", AttachMode::Force),
+        attach("ash", AttachMode::Force),
+    ]);
     assert_eq!(numbers(&list), [3]);
     assert!(list.is_fenced(AttachmentNumber(1)));
 }
@@ -70,15 +101,26 @@ fn a_host_that_was_fenced_gets_a_new_attachment() {
 #[test]
 fn a_late_takeover_neither_revives_a_newcomer_nor_fences_a_later_one() {
     let migrate = |name| attach(name, AttachMode::Migrating);
-    let aborted = after(&[migrate("birch"), Change::Detach(host("birch")), take_over(2)]);
+    let aborted = after(&[
+        migrate("birch"),
+        Change::Detach(host("birch")),
+        take_over(2),
+    ]);
     assert_eq!(aborted, Err(Refusal::Fenced(AttachmentNumber(2))));
-    let repeated = list_after(&[migrate("birch"), take_over(2), migrate("cedar"), take_over(2)]);
+    let repeated = list_after(&[
+        migrate("birch"),
+        take_over(2),
+        migrate("cedar"),
+        take_over(2),
+    ]);
     assert_eq!(numbers(&repeated), [2, 3]);
 }
 
 #[test]
 fn fenced_hosts_make_room_for_new_ones() {
-    let forced: Vec<_> = (0..40).map(|n| attach(&format!("h{n}"), AttachMode::Force)).collect();
+    let forced: Vec<_> = (0..40)
+        .map(|n| attach(&format!("h{n}"), AttachMode::Force))
+        .collect();
     let record = after(&forced).unwrap();
     assert_eq!(record.attached.len(), ATTACHED_MAX);
     assert_eq!(record.attached.last(), Some(&host("h39")));
@@ -86,9 +128,15 @@ fn fenced_hosts_make_room_for_new_ones() {
 
 #[test]
 fn a_record_from_before_numbers_keeps_its_guests_until_one_writes() {
-    let old = Record { attached: vec![host("ash"), host("birch")], ..disk() };
+    let old = Record {
+        attached: vec![host("ash"), host("birch")],
+        ..disk()
+    };
     assert_eq!(numbers(&old.attachments()), [1, 2]);
-    assert_eq!(numbers(&apply(old, &[take_over(2)]).unwrap().attachments()), [2]);
+    assert_eq!(
+        numbers(&apply(old, &[take_over(2)]).unwrap().attachments()),
+        [2]
+    );
 }
 
 /// Every history of three changes is merged with every other, as after a restore from any backup.
@@ -103,7 +151,9 @@ fn merging_never_revives_a_fenced_attachment() {
     let mut records = vec![disk(), after(&[]).unwrap()];
     for _ in 0..3 {
         for record in records.clone() {
-            let next = changes.iter().filter_map(|change| record.apply(change, 0).ok());
+            let next = changes
+                .iter()
+                .filter_map(|change| record.apply(change, 0).ok());
             records.extend(next.map(|applied| applied.record));
         }
     }
@@ -145,7 +195,10 @@ fn a_successor_writes_only_after_the_last_write_of_the_fenced_guest() {
     assert!(fence.finish_write());
     assert!(enforce(&mut fence));
     assert_eq!(fence.admit(SECOND, WRITE), Admission::Admit);
-    assert!(!fence.learn(&list_after(&[])), "an older record changed the fence");
+    assert!(
+        !fence.learn(&list_after(&[])),
+        "an older record changed the fence"
+    );
 }
 
 #[test]

@@ -8,9 +8,15 @@ use tidewater_ownership::{
 const OWNER: CopyId = CopyId(1);
 
 fn record(epoch: u64) -> Record {
-    let owner = Holder { host: "ash".parse().expect("a valid name"), copy: OWNER };
+    let owner = Holder {
+        host: "ash".parse().expect("a valid name"),
+        copy: OWNER,
+    };
     let name = "db".parse().expect("a valid name");
-    Record { epoch: Epoch(epoch), ..Record::new(DiskId::nil(), name, 512, Origin::Zeroes, owner) }
+    Record {
+        epoch: Epoch(epoch),
+        ..Record::new(DiskId::nil(), name, 512, Origin::Zeroes, owner)
+    }
 }
 
 #[track_caller]
@@ -22,15 +28,29 @@ fn swap(mut actions: Vec<Action>) -> Change {
 }
 
 fn answer(change: Change, won: bool, epoch: u64) -> Event {
-    Event::Answered { change, won, record: record(epoch) }
+    Event::Answered {
+        change,
+        won,
+        record: record(epoch),
+    }
 }
 
 fn caught_up(epoch: u64) -> Event {
-    Event::StandbyCaughtUp { standby: CopyId(2), at: Position { epoch: Epoch(epoch), sequence: 0 } }
+    Event::StandbyCaughtUp {
+        standby: CopyId(2),
+        at: Position {
+            epoch: Epoch(epoch),
+            sequence: 0,
+        },
+    }
 }
 
 fn restarted(lost_writes: bool) -> Custody {
-    let memory = Memory { won: Epoch(1), asked: Epoch(1), ..Memory::default() };
+    let memory = Memory {
+        won: Epoch(1),
+        asked: Epoch(1),
+        ..Memory::default()
+    };
     Custody::new(OWNER, 512, memory, lost_writes)
 }
 
@@ -43,7 +63,15 @@ fn serving_at_epoch_2() -> Custody {
 
 #[test]
 fn lost_writes_are_admitted_until_a_claim_is_known_to_have_won() {
-    let admits = |change: &Change| matches!(change, Change::Claim { lost_writes: true, .. });
+    let admits = |change: &Change| {
+        matches!(
+            change,
+            Change::Claim {
+                lost_writes: true,
+                ..
+            }
+        )
+    };
     let mut custody = restarted(true);
     let first = swap(custody.step(Event::Saw(record(1))));
     let second = swap(custody.step(answer(first.clone(), false, 2)));
@@ -60,7 +88,10 @@ fn news_of_a_standby_that_was_dropped_changes_nothing() {
     let claim = swap(custody.step(Event::StandbyLost));
     assert_eq!(custody.step(answer(enrol, true, 2)), []);
 
-    assert_eq!(custody.step(answer(claim, true, 3)).last(), Some(&Action::Open(Epoch(3))));
+    assert_eq!(
+        custody.step(answer(claim, true, 3)).last(),
+        Some(&Action::Open(Epoch(3)))
+    );
     assert_eq!(custody.step(caught_up(2)), []);
 }
 
@@ -77,9 +108,15 @@ fn a_source_that_gave_up_claims_again_once_a_restored_record_has_caught_up() {
 
 #[test]
 fn a_rolled_back_standby_that_finds_itself_owner_fences_the_former_owner_for_good() {
-    let before_seizing = Memory { asked: Epoch(2), fence: Epoch(1), ..Memory::default() };
+    let before_seizing = Memory {
+        asked: Epoch(2),
+        fence: Epoch(1),
+        ..Memory::default()
+    };
     let actions = Custody::new(OWNER, 512, before_seizing, false).step(Event::Saw(record(2)));
-    let Action::Remember(memory) = actions[0] else { panic!("{actions:?}") };
+    let Action::Remember(memory) = actions[0] else {
+        panic!("{actions:?}")
+    };
     assert!(!Custody::new(OWNER, 512, memory, false).accepts_stream(Epoch(1)));
 }
 
@@ -93,11 +130,27 @@ fn an_epoch_that_a_copy_never_asked_for_proves_a_rollback() {
 #[test]
 fn a_standby_admits_the_writes_that_it_finds_lost_while_it_fences_the_owner() {
     let from = Epoch(1);
-    let fenced = Event::OwnerFenced { from, id: MoveId(1), lost_writes: true };
+    let fenced = Event::OwnerFenced {
+        from,
+        id: MoveId(1),
+        lost_writes: true,
+    };
     let mut custody = Custody::new(CopyId(2), 512, Memory::default(), false);
     assert_eq!(custody.step(fenced.clone()), [], "the fence comes first");
 
     let actions = custody.step(Event::OwnerSilent { from });
-    assert!(matches!(actions[..], [Action::Remember(Memory { fence: Epoch(2), .. })]));
-    assert!(matches!(swap(custody.step(fenced)), Change::Seize { lost_writes: true, .. }));
+    assert!(matches!(
+        actions[..],
+        [Action::Remember(Memory {
+            fence: Epoch(2),
+            ..
+        })]
+    ));
+    assert!(matches!(
+        swap(custody.step(fenced)),
+        Change::Seize {
+            lost_writes: true,
+            ..
+        }
+    ));
 }

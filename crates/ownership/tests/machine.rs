@@ -68,7 +68,10 @@ impl Rig {
         let mut owner = Self::owner(&add_standby(BIRCH, Mode::Sync));
         owner.confirm(Epoch(1));
         owner.win_swap();
-        let mut rig = Self { record: owner.record, ..Self::new(BIRCH) };
+        let mut rig = Self {
+            record: owner.record,
+            ..Self::new(BIRCH)
+        };
         rig.order(&promote(FIRST, BIRCH));
         rig
     }
@@ -106,7 +109,10 @@ impl Rig {
     }
 
     fn after(&self, change: &Change) -> Record {
-        self.record.apply(change, 0).expect("the record accepts the change").record
+        self.record
+            .apply(change, 0)
+            .expect("the record accepts the change")
+            .record
     }
 
     fn order(&mut self, change: &Change) {
@@ -118,7 +124,11 @@ impl Rig {
         let change = self.swap.take().expect("the copy has asked for a swap");
         self.record = self.after(&change);
         let record = self.record.clone();
-        self.step(Input::Ownership(Event::Answered { change, won: true, record }));
+        self.step(Input::Ownership(Event::Answered {
+            change,
+            won: true,
+            record,
+        }));
     }
 
     fn serving(&self) -> Option<Epoch> {
@@ -147,37 +157,58 @@ impl Rig {
 
     fn time_out_drain(&mut self) -> Duration {
         let timeout = self.reach_drain();
-        self.step(Input::Handoff(HandoffEvent::Failed(HandoffAbort::DrainTimedOut(timeout))));
+        self.step(Input::Handoff(HandoffEvent::Failed(
+            HandoffAbort::DrainTimedOut(timeout),
+        )));
         timeout
     }
 
     fn time_out_commit(&mut self) -> Duration {
         let timeout = self.reach_cutover();
-        self.step(Input::Handoff(HandoffEvent::Failed(HandoffAbort::CommitTimedOut(timeout))));
+        self.step(Input::Handoff(HandoffEvent::Failed(
+            HandoffAbort::CommitTimedOut(timeout),
+        )));
         self.win_swap();
         timeout
     }
 
     fn answer_cutover(&mut self, claimed: Record) {
         let known = Box::new(self.record.clone());
-        self.step(Input::Handoff(HandoffEvent::Answered { claimed: Box::new(claimed), known }));
+        self.step(Input::Handoff(HandoffEvent::Answered {
+            claimed: Box::new(claimed),
+            known,
+        }));
     }
 
     fn confirm(&mut self, epoch: Epoch) {
-        self.step(Input::Enrollment(EnrollmentEvent::Confirmed(Position { epoch, sequence: 7 })));
+        self.step(Input::Enrollment(EnrollmentEvent::Confirmed(Position {
+            epoch,
+            sequence: 7,
+        })));
     }
 }
 
 fn commit_by_birch() -> Change {
-    Change::Commit { copy: BIRCH, from: Epoch(1), id: FIRST, tally: Tally::default() }
+    Change::Commit {
+        copy: BIRCH,
+        from: Epoch(1),
+        id: FIRST,
+        tally: Tally::default(),
+    }
 }
 
 #[test]
 fn the_drains_timeout_doubles_up_to_its_limit_and_the_gate_reopens_without_a_swap() {
     let mut rig = Rig::owner(&start_move(FIRST, BIRCH));
     let timeouts: Vec<_> = (0..8).map(|_| rig.time_out_drain().as_millis()).collect();
-    assert_eq!(timeouts, [350, 700, 1400, 2800, 5600, 11_200, 12_000, 12_000]);
-    assert_eq!(rig.ended, Some(Err(HandoffAbort::DrainTimedOut(TIMING.drain.max))));
+    assert_eq!(
+        timeouts,
+        [350, 700, 1400, 2800, 5600, 11_200, 12_000, 12_000]
+    );
+    assert_eq!(
+        rig.ended,
+        Some(Err(HandoffAbort::DrainTimedOut(TIMING.drain.max)))
+    );
     assert_eq!(rig.serving(), Some(Epoch(1)));
     assert_eq!(rig.reach_cutover(), TIMING.commit.first);
 }
@@ -187,7 +218,10 @@ fn the_commits_timeout_grows_only_from_the_second_failure_on() {
     let mut rig = Rig::owner(&start_move(FIRST, BIRCH));
     let timeouts: Vec<_> = (0..6).map(|_| rig.time_out_commit().as_millis()).collect();
     assert_eq!(timeouts, [2200, 2200, 4400, 8800, 17_000, 17_000]);
-    assert_eq!(rig.ended, Some(Err(HandoffAbort::CommitTimedOut(TIMING.commit.max))));
+    assert_eq!(
+        rig.ended,
+        Some(Err(HandoffAbort::CommitTimedOut(TIMING.commit.max)))
+    );
 }
 
 #[test]
@@ -211,7 +245,10 @@ fn a_redirected_move_does_not_inherit_the_timeouts_of_a_slow_destination() {
     for _ in 0..4 {
         rig.time_out_commit();
     }
-    rig.order(&Change::Redirect { id: FIRST, to: holder(CEDAR) });
+    rig.order(&Change::Redirect {
+        id: FIRST,
+        to: holder(CEDAR),
+    });
     rig.order(&Change::Admit(FIRST));
     assert_eq!(rig.reach_cutover(), TIMING.commit.first);
 }
@@ -243,7 +280,11 @@ fn a_destination_is_believed_about_its_commit_and_about_nothing_else() {
     let mut rig = Rig::owner(&start_move(FIRST, BIRCH));
     rig.reach_cutover();
     let honest = rig.after(&commit_by_birch());
-    let mut forged = Record { version: u64::MAX, epoch: Epoch(99), ..honest.clone() };
+    let mut forged = Record {
+        version: u64::MAX,
+        epoch: Epoch(99),
+        ..honest.clone()
+    };
     forged.retired[0].discard = true;
     rig.answer_cutover(forged);
     assert_eq!(honest.role(ASH), Some(Role::Retired));
@@ -255,7 +296,10 @@ fn a_destination_is_believed_about_its_commit_and_about_nothing_else() {
 fn an_answer_that_names_a_stranger_as_the_owner_is_a_refusal() {
     let mut rig = Rig::owner(&start_move(FIRST, BIRCH));
     rig.reach_cutover();
-    rig.answer_cutover(Record { owner: holder(CEDAR), ..rig.after(&commit_by_birch()) });
+    rig.answer_cutover(Record {
+        owner: holder(CEDAR),
+        ..rig.after(&commit_by_birch())
+    });
     assert_eq!(rig.announced, None);
     rig.win_swap();
     assert_eq!(rig.ended, Some(Err(HandoffAbort::CommitRefused)));
@@ -295,7 +339,10 @@ fn no_guest_is_made_to_wait_for_a_standby_while_no_controller_is_in_touch() {
 #[test]
 fn a_new_epoch_cancels_a_confirmation() {
     let mut rig = Rig::owner(&add_standby(BIRCH, Mode::Sync));
-    assert!(matches!(rig.enrollment, Some(EnrollmentOperation::Confirm { .. })));
+    assert!(matches!(
+        rig.enrollment,
+        Some(EnrollmentOperation::Confirm { .. })
+    ));
     rig.stream = StreamState::Behind;
     rig.step(Input::Ownership(Event::StandbyLost));
     rig.win_swap();
@@ -325,7 +372,9 @@ fn a_standby_asks_for_the_disk_only_after_a_good_inspection_and_admits_lost_writ
     assert_eq!(rig.swap, None);
 
     rig.step(Input::Failover(FailoverEvent::Finished));
-    rig.step(Input::Failover(FailoverEvent::Current { lost_writes: true }));
+    rig.step(Input::Failover(FailoverEvent::Current {
+        lost_writes: true,
+    }));
     rig.win_swap();
     assert_eq!(rig.serving(), Some(Epoch(2)));
     assert_eq!(rig.record.unbroken_since, Epoch(2));
@@ -334,7 +383,10 @@ fn a_standby_asks_for_the_disk_only_after_a_good_inspection_and_admits_lost_writ
 #[test]
 fn an_aborted_promotion_stops_watching_the_owner() {
     let mut rig = Rig::promoted_standby();
-    assert!(matches!(rig.failover, Some(FailoverOperation::WatchOwner { .. })));
+    assert!(matches!(
+        rig.failover,
+        Some(FailoverOperation::WatchOwner { .. })
+    ));
     rig.order(&Change::Abort(FIRST));
     assert_eq!(rig.failover, None);
 }

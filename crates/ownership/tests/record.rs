@@ -12,19 +12,41 @@ use tidewater_ownership::{
 };
 
 fn claim(copy: CopyId, from: u64, lost_writes: bool) -> Change {
-    Change::Claim { copy, from: Epoch(from), lost_writes, size_bytes: SIZE_BYTES }
+    Change::Claim {
+        copy,
+        from: Epoch(from),
+        lost_writes,
+        size_bytes: SIZE_BYTES,
+    }
 }
 
 fn commit(copy: CopyId, from: u64) -> Change {
-    Change::Commit { copy, from: Epoch(from), id: FIRST, tally: Tally::default() }
+    Change::Commit {
+        copy,
+        from: Epoch(from),
+        id: FIRST,
+        tally: Tally::default(),
+    }
 }
 
 fn seize(copy: CopyId, from: u64) -> Change {
-    Change::Seize { copy, from: Epoch(from), id: FIRST, lost_writes: false }
+    Change::Seize {
+        copy,
+        from: Epoch(from),
+        id: FIRST,
+        lost_writes: false,
+    }
 }
 
 fn enrol(standby: CopyId, epoch: u64) -> Change {
-    Change::Enrol { copy: ASH, standby, from: Position { epoch: Epoch(epoch), sequence: 7 } }
+    Change::Enrol {
+        copy: ASH,
+        standby,
+        from: Position {
+            epoch: Epoch(epoch),
+            sequence: 7,
+        },
+    }
 }
 
 /// The record of a disk that ash owned at epoch 1, after these changes.
@@ -32,7 +54,10 @@ fn enrol(standby: CopyId, epoch: u64) -> Change {
 fn after(changes: &[Change]) -> Record {
     let mut record = unborn_disk();
     for change in [claim(ASH, 0, false)].iter().chain(changes) {
-        record = record.apply(change, 0).expect("the change is accepted").record;
+        record = record
+            .apply(change, 0)
+            .expect("the change is accepted")
+            .record;
     }
     record
 }
@@ -48,11 +73,21 @@ fn occupied(copy: CopyId) -> Refusal {
 
 #[test]
 fn only_the_first_claim_sets_the_size() {
-    let sized =
-        |from, size_bytes| Change::Claim { copy: ASH, from, lost_writes: false, size_bytes };
-    let born = unborn_disk().apply(&sized(Epoch::UNBORN, 512), 0).unwrap().record;
+    let sized = |from, size_bytes| Change::Claim {
+        copy: ASH,
+        from,
+        lost_writes: false,
+        size_bytes,
+    };
+    let born = unborn_disk()
+        .apply(&sized(Epoch::UNBORN, 512), 0)
+        .unwrap()
+        .record;
     let restarted = born.apply(&sized(Epoch(1), 4096), 0).unwrap().record;
-    assert_eq!((restarted.size_bytes, restarted.epoch, restarted.version), (512, Epoch(2), 2));
+    assert_eq!(
+        (restarted.size_bytes, restarted.epoch, restarted.version),
+        (512, Epoch(2), 2)
+    );
 }
 
 #[test]
@@ -64,7 +99,10 @@ fn an_unborn_disk_is_not_copied() {
 
 #[test]
 fn lost_writes_are_remembered_through_later_epochs() {
-    assert_eq!(after(&[claim(ASH, 1, true), claim(ASH, 2, false)]).unbroken_since, Epoch(2));
+    assert_eq!(
+        after(&[claim(ASH, 1, true), claim(ASH, 2, false)]).unbroken_since,
+        Epoch(2)
+    );
 }
 
 #[test]
@@ -74,10 +112,16 @@ fn of_a_commit_and_a_claim_exactly_one_wins() {
         (committed.role(BIRCH), committed.role(ASH)),
         (Some(Role::Owner), Some(Role::Retired))
     );
-    assert_eq!(refusal(&committed, &claim(ASH, 1, false)), Refusal::Copy(ASH));
+    assert_eq!(
+        refusal(&committed, &claim(ASH, 1, false)),
+        Refusal::Copy(ASH)
+    );
 
     let taken_back = after(&[start_move(FIRST, BIRCH), claim(ASH, 1, false)]);
-    let too_late = Refusal::Epoch { expected: Epoch(1), now: Epoch(2) };
+    let too_late = Refusal::Epoch {
+        expected: Epoch(1),
+        now: Epoch(2),
+    };
     assert_eq!(refusal(&taken_back, &commit(BIRCH, 1)), too_late);
     assert_eq!(taken_back.role(BIRCH), Some(Role::Incoming));
 }
@@ -87,7 +131,11 @@ fn of_a_commit_and_an_abort_exactly_one_wins() {
     let moving = after(&[start_move(FIRST, BIRCH)]);
     let abort = Change::Abort(FIRST);
     for (winner, outcome, loser) in [
-        (&commit(BIRCH, 1), Outcome::Completed(Tally::default()), &abort),
+        (
+            &commit(BIRCH, 1),
+            Outcome::Completed(Tally::default()),
+            &abort,
+        ),
         (&abort, Outcome::Aborted(None), &commit(BIRCH, 1)),
     ] {
         let applied = moving.apply(winner, 0).unwrap();
@@ -98,18 +146,28 @@ fn of_a_commit_and_an_abort_exactly_one_wins() {
 
 #[test]
 fn a_move_hands_over_only_when_admitted_and_let_go() {
-    let start = Change::StartMove(Move { admitted: false, held: true, ..job(FIRST, BIRCH) });
+    let start = Change::StartMove(Move {
+        admitted: false,
+        held: true,
+        ..job(FIRST, BIRCH)
+    });
     let (admit, let_go) = (Change::Admit(FIRST), Change::LetGo(FIRST));
     for half in [&admit, &let_go] {
         let record = after(&[start.clone(), half.clone()]);
         assert_eq!(refusal(&record, &commit(BIRCH, 1)), Refusal::Held(FIRST));
     }
-    assert_eq!(after(&[start, admit, let_go, commit(BIRCH, 1)]).owner, holder(BIRCH));
+    assert_eq!(
+        after(&[start, admit, let_go, commit(BIRCH, 1)]).owner,
+        holder(BIRCH)
+    );
 }
 
 #[test]
 fn a_redirected_move_refuses_its_old_destination() {
-    let redirect = Change::Redirect { id: FIRST, to: holder(CEDAR) };
+    let redirect = Change::Redirect {
+        id: FIRST,
+        to: holder(CEDAR),
+    };
     let record = after(&[start_move(FIRST, BIRCH), redirect, Change::Admit(FIRST)]);
     assert_eq!(refusal(&record, &commit(BIRCH, 1)), Refusal::Copy(BIRCH));
     assert_eq!(record.role(BIRCH), Some(Role::Retired));
@@ -118,8 +176,14 @@ fn a_redirected_move_refuses_its_old_destination() {
 #[test]
 fn a_disk_has_one_move_one_standby_and_one_live_copy_a_host() {
     let moving = after(&[start_move(FIRST, BIRCH)]);
-    assert_eq!(refusal(&moving, &start_move(SECOND, CEDAR)), Refusal::Moving(FIRST));
-    assert_eq!(refusal(&moving, &add_standby(ASH_AGAIN, Mode::Sync)), occupied(ASH));
+    assert_eq!(
+        refusal(&moving, &start_move(SECOND, CEDAR)),
+        Refusal::Moving(FIRST)
+    );
+    assert_eq!(
+        refusal(&moving, &add_standby(ASH_AGAIN, Mode::Sync)),
+        occupied(ASH)
+    );
 
     let guarded = after(&[add_standby(BIRCH, Mode::Async)]);
     let has_one = Refusal::HasStandby(holder(BIRCH).host);
@@ -129,11 +193,18 @@ fn a_disk_has_one_move_one_standby_and_one_live_copy_a_host() {
 #[test]
 fn an_order_that_arrives_twice_never_revives_a_retired_copy() {
     let (start, add) = (start_move(FIRST, BIRCH), add_standby(BIRCH, Mode::Async));
-    let redirect = Change::Redirect { id: FIRST, to: holder(CEDAR) };
+    let redirect = Change::Redirect {
+        id: FIRST,
+        to: holder(CEDAR),
+    };
     let rehome = Change::RehomeStandby(Some(holder(CEDAR)));
     for (changes, again, copy) in [
         (vec![start.clone(), Change::Abort(FIRST)], &start, BIRCH),
-        (vec![start.clone(), redirect.clone(), Change::Admit(FIRST)], &redirect, CEDAR),
+        (
+            vec![start.clone(), redirect.clone(), Change::Admit(FIRST)],
+            &redirect,
+            CEDAR,
+        ),
         (vec![add.clone(), Change::RemoveStandby], &add, BIRCH),
         (vec![add.clone(), rehome.clone()], &rehome, CEDAR),
     ] {
@@ -147,22 +218,39 @@ fn a_standby_seizes_only_while_it_is_listed_as_in_sync() {
     let unlisted = after(&[add.clone(), promotion.clone()]);
     assert_eq!(refusal(&unlisted, &seize(BIRCH, 1)), Refusal::OutOfSync);
 
-    let dropped = after(&[add.clone(), enrol(BIRCH, 1), promotion.clone(), claim(ASH, 1, false)]);
+    let dropped = after(&[
+        add.clone(),
+        enrol(BIRCH, 1),
+        promotion.clone(),
+        claim(ASH, 1, false),
+    ]);
     assert_eq!(refusal(&dropped, &seize(BIRCH, 2)), Refusal::OutOfSync);
-    assert!(matches!(refusal(&dropped, &enrol(BIRCH, 1)), Refusal::Epoch { .. }));
+    assert!(matches!(
+        refusal(&dropped, &enrol(BIRCH, 1)),
+        Refusal::Epoch { .. }
+    ));
 
     let seized = after(&[add, enrol(BIRCH, 1), promotion, seize(BIRCH, 1)]);
     let roles = [BIRCH, ASH, ASH_AGAIN].map(|copy| seized.role(copy));
-    assert_eq!(roles, [Role::Owner, Role::Discarded, Role::Standby].map(Some));
+    assert_eq!(
+        roles,
+        [Role::Owner, Role::Discarded, Role::Standby].map(Some)
+    );
     assert_eq!(seized.standby.unwrap().in_sync_from, None);
 }
 
 #[test]
 fn a_plain_move_to_the_standby_is_no_licence_to_seize() {
-    let record =
-        after(&[add_standby(BIRCH, Mode::Sync), enrol(BIRCH, 1), start_move(FIRST, BIRCH)]);
+    let record = after(&[
+        add_standby(BIRCH, Mode::Sync),
+        enrol(BIRCH, 1),
+        start_move(FIRST, BIRCH),
+    ]);
     assert_eq!(refusal(&record, &seize(BIRCH, 1)), Refusal::Held(FIRST));
-    assert_eq!(refusal(&record, &Change::RemoveStandby), Refusal::Moving(FIRST));
+    assert_eq!(
+        refusal(&record, &Change::RemoveStandby),
+        Refusal::Moving(FIRST)
+    );
 }
 
 #[test]
@@ -187,14 +275,23 @@ fn a_replacement_does_not_inherit_being_in_sync() {
 #[test]
 fn only_a_retired_copy_gets_a_tombstone_and_only_then_is_it_released() {
     let record = after(&[start_move(FIRST, BIRCH), commit(BIRCH, 1)]);
-    assert_eq!(refusal(&record, &Change::Discard { copy: BIRCH }), Refusal::Copy(BIRCH));
-    assert_eq!(refusal(&record, &Change::Release { copy: ASH }), Refusal::Copy(ASH));
+    assert_eq!(
+        refusal(&record, &Change::Discard { copy: BIRCH }),
+        Refusal::Copy(BIRCH)
+    );
+    assert_eq!(
+        refusal(&record, &Change::Release { copy: ASH }),
+        Refusal::Copy(ASH)
+    );
 }
 
 #[test]
 fn a_deleted_disk_stays_until_every_copy_is_released() {
-    let mut record =
-        after(&[add_standby(CEDAR, Mode::Async), start_move(FIRST, BIRCH), Change::Delete]);
+    let mut record = after(&[
+        add_standby(CEDAR, Mode::Async),
+        start_move(FIRST, BIRCH),
+        Change::Delete,
+    ]);
     assert_eq!(refusal(&record, &commit(BIRCH, 1)), Refusal::Deleted);
     for copy in [ASH, BIRCH, CEDAR] {
         assert!(!record.is_gone());
@@ -207,9 +304,15 @@ fn a_deleted_disk_stays_until_every_copy_is_released() {
 fn a_disk_grows_only_at_rest_and_never_shrinks() {
     let grow = |size_bytes| Change::Grow { size_bytes };
     assert_eq!(after(&[grow(2 * SIZE_BYTES)]).size_bytes, 2 * SIZE_BYTES);
-    assert_eq!(refusal(&after(&[]), &grow(512)), Refusal::Shrink(SIZE_BYTES));
+    assert_eq!(
+        refusal(&after(&[]), &grow(512)),
+        Refusal::Shrink(SIZE_BYTES)
+    );
     let moving = after(&[start_move(FIRST, BIRCH)]);
-    assert_eq!(refusal(&moving, &grow(2 * SIZE_BYTES)), Refusal::Moving(FIRST));
+    assert_eq!(
+        refusal(&moving, &grow(2 * SIZE_BYTES)),
+        Refusal::Moving(FIRST)
+    );
 }
 
 #[test]
@@ -221,17 +324,27 @@ fn a_restored_record_catches_up_and_never_goes_back() {
         size_bytes: SIZE_BYTES,
     };
     let record = after(&[start_move(FIRST, BIRCH), adopt(BIRCH, Epoch(5))]);
-    assert_eq!((record.epoch, &record.owner, &record.moving), (Epoch(5), &holder(BIRCH), &None));
+    assert_eq!(
+        (record.epoch, &record.owner, &record.moving),
+        (Epoch(5), &holder(BIRCH), &None)
+    );
     assert_eq!(record.role(ASH), Some(Role::Retired));
-    assert!(matches!(refusal(&record, &adopt(ASH, Epoch(4))), Refusal::Epoch { .. }));
+    assert!(matches!(
+        refusal(&record, &adopt(ASH, Epoch(4))),
+        Refusal::Epoch { .. }
+    ));
 }
 
 #[test]
 fn an_attachment_outlives_moves_and_ends_with_the_disk() {
     let cedar = holder(CEDAR).host;
     let attach = Change::Attach(cedar.clone(), AttachMode::Exclusive);
-    let moved =
-        after(&[attach.clone(), attach.clone(), start_move(FIRST, BIRCH), commit(BIRCH, 1)]);
+    let moved = after(&[
+        attach.clone(),
+        attach.clone(),
+        start_move(FIRST, BIRCH),
+        commit(BIRCH, 1),
+    ]);
     assert_eq!(moved.hosts().filter(|host| **host == cedar).count(), 1);
     assert_eq!(after(&[attach.clone(), Change::Detach(cedar)]).attached, []);
     assert_eq!(after(&[attach, Change::Delete]).attached, []);
@@ -239,8 +352,11 @@ fn an_attachment_outlives_moves_and_ends_with_the_disk() {
 
 #[test]
 fn a_record_survives_json() {
-    let record =
-        after(&[add_standby(CEDAR, Mode::Sync), enrol(CEDAR, 1), start_move(FIRST, BIRCH)]);
+    let record = after(&[
+        add_standby(CEDAR, Mode::Sync),
+        enrol(CEDAR, 1),
+        start_move(FIRST, BIRCH),
+    ]);
     let text = serde_json::to_string(&record).unwrap();
     assert_eq!(serde_json::from_str::<Record>(&text).unwrap(), record);
 }
@@ -256,7 +372,10 @@ fn a_kept_copy_outlasts_every_change_but_an_operators_discard() {
     };
     let record = after(&[add_standby(BIRCH, Mode::Sync), keep]);
     assert_eq!(record.role(CopyId(99)), Some(Role::Standby));
-    assert_eq!(refusal(&record, &Change::Discard { copy: BIRCH }), Refusal::Kept(BIRCH));
+    assert_eq!(
+        refusal(&record, &Change::Discard { copy: BIRCH }),
+        Refusal::Kept(BIRCH)
+    );
 
     let deleted = apply(record, Change::Delete);
     assert_eq!(deleted.role(BIRCH), Some(Role::Retired));
@@ -270,11 +389,20 @@ fn only_an_epoch_that_was_given_out_twice_marks_a_copy_as_diverged() {
     let mut record = after(&[start_move(FIRST, BIRCH), commit(BIRCH, 1)]);
     let has_diverged = |record: &Record, won| record.has_diverged(CEDAR, Epoch(won), GENERATION);
     assert!(!has_diverged(&record, 1), "a predecessor");
-    assert!(has_diverged(&record, 2), "a second winner of the owner's epoch");
+    assert!(
+        has_diverged(&record, 2),
+        "a second winner of the owner's epoch"
+    );
     assert!(!has_diverged(&record, 5), "a successor");
 
     record.resume(GENERATION);
-    assert!(!has_diverged(&record, 5), "nothing has been given out since the restore");
+    assert!(
+        !has_diverged(&record, 5),
+        "nothing has been given out since the restore"
+    );
     let record = record.apply(&claim(BIRCH, 2, false), 0).unwrap().record;
-    assert!(has_diverged(&record, 5), "epoch 3 has been given out on both branches");
+    assert!(
+        has_diverged(&record, 5),
+        "epoch 3 has been given out on both branches"
+    );
 }

@@ -15,7 +15,14 @@ const RECORD: &[u8] = &[7; 400];
 const TRIALS: usize = 5;
 
 async fn swap(store: &dyn Registry, key: &str, version: Option<Revision>) -> Result<Revision> {
-    match store.commit(Transaction::new().if_unchanged(key, version).put(key, RECORD)).await? {
+    match store
+        .commit(
+            Transaction::new()
+                .if_unchanged(key, version)
+                .put(key, RECORD),
+        )
+        .await?
+    {
         Outcome::Committed(revision) => Ok(revision),
         Outcome::Conflict => Err("a conflict with nobody".into()),
     }
@@ -24,12 +31,17 @@ async fn swap(store: &dyn Registry, key: &str, version: Option<Revision>) -> Res
 async fn throughput(name: &str, store: &dyn Registry) -> Result<()> {
     for hundred in 0..400 {
         let keys = (0..100).map(|n| format!("disk/{hundred}-{n}"));
-        let _ =
-            store.commit(keys.fold(Transaction::new(), |all, key| all.put(key, RECORD))).await?;
+        let _ = store
+            .commit(keys.fold(Transaction::new(), |all, key| all.put(key, RECORD)))
+            .await?;
     }
     let start = Instant::now();
     let entries = store.list("disk/").await?.entries;
-    println!("{name}: listed {} records in {:.0?}", entries.len(), start.elapsed());
+    println!(
+        "{name}: listed {} records in {:.0?}",
+        entries.len(),
+        start.elapsed()
+    );
 
     for (writers, entries) in [(1, &entries[..1]), (64, &entries[1..65])] {
         let start = Instant::now();
@@ -90,14 +102,24 @@ async fn trials(name: &str, mut trial: impl AsyncFnMut() -> Result<Duration>) ->
 #[tokio::main]
 async fn main() -> Result<()> {
     let directory = tempfile::tempdir()?;
-    throughput("embedded", &*open(&directory.path().to_string_lossy(), None).await?).await?;
+    throughput(
+        "embedded",
+        &*open(&directory.path().to_string_lossy(), None).await?,
+    )
+    .await?;
     let mut etcd = Etcd::start(3);
     let store = open(&etcd.url(), None).await?;
     throughput("etcd, 3 members, no fsync", &*store).await?;
 
-    trials("a new controller leads", async || succession(etcd.url(), &store).await).await?;
+    trials("a new controller leads", async || {
+        succession(etcd.url(), &store).await
+    })
+    .await?;
     for (role, distance) in [("follower", 1), ("leader", 0)] {
-        for (name, fault) in [("killed", Etcd::kill as fn(&mut _, _)), ("paused", Etcd::pause)] {
+        for (name, fault) in [
+            ("killed", Etcd::kill as fn(&mut _, _)),
+            ("paused", Etcd::pause),
+        ] {
             trials(&format!("a swap past a {name} {role}"), async || {
                 let member = (etcd.leader() + distance) % 3;
                 failover(&mut etcd, member, fault).await

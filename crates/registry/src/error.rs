@@ -41,12 +41,19 @@ pub enum OpenError {
         "the store in {directory} has format {found}, and this version reads format \
          {supported}. Run the version of Tidewater that wrote it"
     )]
-    Format { directory: PathBuf, found: u64, supported: u64 },
+    Format {
+        directory: PathBuf,
+        found: u64,
+        supported: u64,
+    },
     #[error("{0} already holds a store. Write the backup to a new directory")]
     Occupied(PathBuf),
     #[error(
         "cannot use the store in {directory}: {cause}. Check the directory's permissions and \
          free space; if the file is damaged, restore a backup"
     )]
-    Storage { directory: PathBuf, cause: Box<dyn std::error::Error + Send + Sync> },
+    Storage {
+        directory: PathBuf,
+        cause: Box<dyn std::error::Error + Send + Sync>,
+    },
 }

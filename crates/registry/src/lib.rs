@@ -28,11 +28,14 @@ pub async fn open(
     match location.split_once("://") {
         Some(("etcd", addresses)) => {
             let addresses: Result<Vec<_>, _> = addresses.split(',').map(str::parse).collect();
-            Ok(Arc::new(etcd::Etcd::new(&addresses.map_err(|_| malformed())?, tls)))
+            Ok(Arc::new(etcd::Etcd::new(
+                &addresses.map_err(|_| malformed())?,
+                tls,
+            )))
         }
-        None if !location.is_empty() => {
-            Ok(Arc::new(embedded::Embedded::open(Path::new(location)).await?))
-        }
+        None if !location.is_empty() => Ok(Arc::new(
+            embedded::Embedded::open(Path::new(location)).await?,
+        )),
         _ => Err(malformed()),
     }
 }

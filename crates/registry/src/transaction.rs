@@ -72,8 +72,10 @@ impl Transaction {
     pub(crate) fn validate(&self) -> Result<(), Error> {
         let operations = self.conditions.len().max(self.writes.len());
         let condition_bytes = self.conditions.iter().map(|(key, _)| key.len());
-        let write_bytes =
-            self.writes.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len));
+        let write_bytes = self
+            .writes
+            .iter()
+            .map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len));
         let bytes: usize = condition_bytes.chain(write_bytes).sum();
         if operations > Self::OPERATIONS_MAX || bytes > Self::BYTES_MAX {
             return Err(Error::Refused(format!(
@@ -84,7 +86,11 @@ impl Transaction {
             )));
         }
         // etcd would take this for "absent".
-        match self.conditions.iter().find(|(_, version)| *version == Some(Revision(0))) {
+        match self
+            .conditions
+            .iter()
+            .find(|(_, version)| *version == Some(Revision(0)))
+        {
             Some((key, _)) => Err(Error::Refused(format!("{key} cannot have version 0"))),
             None => Ok(()),
         }

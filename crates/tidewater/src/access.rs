@@ -42,13 +42,17 @@ impl Access {
 
     pub(crate) fn security(&self) -> anyhow::Result<Security> {
         let inherited = (
-            env::var_os("TIDEWATER_TLS").filter(|value| !value.is_empty()).map(PathBuf::from),
+            env::var_os("TIDEWATER_TLS")
+                .filter(|value| !value.is_empty())
+                .map(PathBuf::from),
             env::var("TIDEWATER_INSECURE").is_ok_and(|value| value == "1" || value == "true"),
         );
-        Ok(match certificates((self.tls.clone(), self.insecure), inherited)? {
-            Some(directory) => Security::load(directory)?,
-            None => Security::insecure(),
-        })
+        Ok(
+            match certificates((self.tls.clone(), self.insecure), inherited)? {
+                Some(directory) => Security::load(directory)?,
+                None => Security::insecure(),
+            },
+        )
     }
 }
 
@@ -89,8 +93,14 @@ mod tests {
     #[test]
     fn only_an_unopposed_request_turns_tls_off() {
         let directory = || Some(PathBuf::from("certificates"));
-        assert_eq!(certificates((directory(), false), (None, true)).unwrap(), directory());
-        assert_eq!(certificates((None, true), (directory(), false)).unwrap(), None);
+        assert_eq!(
+            certificates((directory(), false), (None, true)).unwrap(),
+            directory()
+        );
+        assert_eq!(
+            certificates((None, true), (directory(), false)).unwrap(),
+            None
+        );
         assert!(certificates((None, false), (None, false)).is_err());
         assert!(certificates((None, false), (directory(), true)).is_err());
         assert!(certificates((directory(), true), (None, false)).is_err());

@@ -63,7 +63,10 @@ mod tests {
             "tidewater disk --insecure list --controller a:1,b:2 --json",
         ] {
             let arguments = Arguments::parse_from(line.split(' '));
-            assert!(arguments.json && arguments.access.client().is_ok(), "{line}");
+            assert!(
+                arguments.json && arguments.access.client().is_ok(),
+                "{line}"
+            );
         }
     }
 }

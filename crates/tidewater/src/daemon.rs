@@ -14,7 +14,12 @@ pub(crate) struct Daemon<Config: Args> {
     #[command(flatten)]
     config: Config,
     /// How to log to stderr. RUST_LOG says how much
-    #[arg(long, env = "TIDEWATER_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    #[arg(
+        long,
+        env = "TIDEWATER_LOG_FORMAT",
+        value_name = "FORMAT",
+        default_value = "text"
+    )]
     log_format: LogFormat,
 }
 
@@ -31,7 +36,13 @@ impl<Config: Args> Daemon<Config> {
         abort_on_panic();
         // Each disk, guest and peer holds descriptors, and the usual 1,024 are soon gone.
         let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-        if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        if let Err(error) = setrlimit(
+            Resource::Nofile,
+            Rlimit {
+                current: maximum,
+                maximum,
+            },
+        ) {
             tracing::warn!(%error, "cannot raise the limit on open files");
         }
         self.config
@@ -46,7 +57,10 @@ fn log_to_stderr(format: LogFormat) {
         // Reporting that stderr is full or closed, to stderr, would panic.
         .log_internal_errors(false);
     match format {
-        LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).with_target(false).init(),
+        LogFormat::Text => logger
+            .with_ansi(io::stderr().is_terminal())
+            .with_target(false)
+            .init(),
         LogFormat::Json => logger.json().flatten_event(true).init(),
     }
 }

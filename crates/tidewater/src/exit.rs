@@ -25,7 +25,9 @@ pub(crate) fn unparsed(error: &clap::Error) -> ! {
 }
 
 pub(crate) fn conclude(outcome: anyhow::Result<()>, output: &Output) -> ExitCode {
-    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    let Err(error) = outcome else {
+        return ExitCode::SUCCESS;
+    };
     remark(format_args!("error: {error:#}"));
     output.answer_with_error(&format!("{error:#}"));
     ExitCode::from(match error.downcast_ref() {

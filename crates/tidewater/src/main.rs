@@ -33,7 +33,12 @@ fn main() -> ExitCode {
     exit::conclude(outcome, &output)
 }
 
-fn run(Arguments { command, access, .. }: Arguments, output: &Output) -> anyhow::Result<()> {
+fn run(
+    Arguments {
+        command, access, ..
+    }: Arguments,
+    output: &Output,
+) -> anyhow::Result<()> {
     match command {
         Command::Operate(command) => {
             let client = access.client()?;
@@ -71,7 +76,10 @@ fn run_on(
     mut runtime: Builder,
     work: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
-    let runtime = runtime.thread_keep_alive(HELPER_KEEP_ALIVE).enable_all().build()?;
+    let runtime = runtime
+        .thread_keep_alive(HELPER_KEEP_ALIVE)
+        .enable_all()
+        .build()?;
     let outcome = runtime.block_on(work);
     // A name that is still being resolved must not keep the process alive.
     runtime.shutdown_background();

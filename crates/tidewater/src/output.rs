@@ -19,7 +19,10 @@ pub(crate) struct Output {
 
 impl Output {
     pub(crate) fn new(json: bool) -> Self {
-        Self { json, answered: Cell::new(false) }
+        Self {
+            json,
+            answered: Cell::new(false),
+        }
     }
 
     pub(crate) fn show(&self, value: &(impl Serialize + ForPeople)) -> anyhow::Result<()> {
@@ -29,7 +32,11 @@ impl Output {
     /// Prints `value` for a script, or else `text`.
     pub(crate) fn answer(&self, value: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
         self.answered.set(true);
-        let line = if self.json { serde_json::to_string(value)? } else { text.to_string() };
+        let line = if self.json {
+            serde_json::to_string(value)?
+        } else {
+            text.to_string()
+        };
         match writeln!(io::stdout(), "{line}") {
             // A reader such as `head` has all that it wants, and the command itself succeeded.
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
@@ -40,7 +47,11 @@ impl Output {
     /// Prints one of a stream of values, and says whether anyone is still reading.
     pub(crate) fn stream(&self, value: &(impl Serialize + ForPeople)) -> anyhow::Result<bool> {
         self.answered.set(true);
-        let line = if self.json { serde_json::to_string(value)? } else { value.for_people() };
+        let line = if self.json {
+            serde_json::to_string(value)?
+        } else {
+            value.for_people()
+        };
         Ok(writeln!(io::stdout(), "{line}").is_ok())
     }
 

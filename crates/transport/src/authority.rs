@@ -34,7 +34,10 @@ const PUBLIC_MODE: u32 = 0o644;
 
 /// Makes a new authority, but never over an old one.
 pub fn init(directory: &Path) -> Result<(), Error> {
-    if [AUTHORITY_FILE, AUTHORITY_KEY_FILE].iter().any(|file| directory.join(file).exists()) {
+    if [AUTHORITY_FILE, AUTHORITY_KEY_FILE]
+        .iter()
+        .any(|file| directory.join(file).exists())
+    {
         return Err(Error::AuthorityExists(directory.to_owned()));
     }
     let name = "Tidewater cluster authority";
@@ -45,7 +48,12 @@ pub fn init(directory: &Path) -> Result<(), Error> {
     request.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     let key = KeyPair::generate().map_err(failed)?;
     let certificate = request.self_signed(&key).map_err(failed)?;
-    replace(directory, AUTHORITY_KEY_FILE, &key.serialize_pem(), SECRET_MODE)?;
+    replace(
+        directory,
+        AUTHORITY_KEY_FILE,
+        &key.serialize_pem(),
+        SECRET_MODE,
+    )?;
     replace(directory, AUTHORITY_FILE, &certificate.pem(), PUBLIC_MODE)
 }
 
@@ -63,8 +71,10 @@ pub fn issue(
 ) -> Result<(), Error> {
     let request = request(role, name, addresses, validity)?;
     let read = |path| fs::read_to_string(path).map_err(|error| Error::unusable(path, error));
-    let (trusted_path, key_path) =
-        (authority.join(AUTHORITY_FILE), authority.join(AUTHORITY_KEY_FILE));
+    let (trusted_path, key_path) = (
+        authority.join(AUTHORITY_FILE),
+        authority.join(AUTHORITY_KEY_FILE),
+    );
     let trusted = read(&trusted_path)?;
     let signing_key =
         KeyPair::from_pem(&read(&key_path)?).map_err(|error| Error::unusable(&key_path, error))?;
@@ -72,12 +82,19 @@ pub fn issue(
         .map_err(|error| Error::unusable(&trusted_path, error))?;
 
     let key = KeyPair::generate().map_err(|error| unissuable(name, error))?;
-    let certificate = request.signed_by(&key, &issuer).map_err(|error| unissuable(name, error))?;
+    let certificate = request
+        .signed_by(&key, &issuer)
+        .map_err(|error| unissuable(name, error))?;
     // The record comes first, so that no certificate is handed out without one.
     let identity = Identity::from_certificate(certificate.der())
         .ok_or_else(|| unissuable(name, "the name does not fit in a certificate"))?;
     let record = format!("{}.pem", identity.serial);
-    replace(&authority.join(ISSUED_DIRECTORY), &record, &certificate.pem(), PUBLIC_MODE)?;
+    replace(
+        &authority.join(ISSUED_DIRECTORY),
+        &record,
+        &certificate.pem(),
+        PUBLIC_MODE,
+    )?;
     replace(out, AUTHORITY_FILE, &trusted, PUBLIC_MODE)?;
     replace(out, KEY_FILE, &key.serialize_pem(), SECRET_MODE)?;
     replace(out, CERTIFICATE_FILE, &certificate.pem(), PUBLIC_MODE)
@@ -101,7 +118,9 @@ pub fn issued(authority: &Path) -> Result<Vec<Issued>, Error> {
     };
     let mut issued = Vec::new();
     for entry in entries {
-        let path = entry.map_err(|error| Error::unusable(&directory, error))?.path();
+        let path = entry
+            .map_err(|error| Error::unusable(&directory, error))?
+            .path();
         if path.extension().is_none_or(|extension| extension != "pem") {
             continue;
         }
@@ -109,7 +128,10 @@ pub fn issued(authority: &Path) -> Result<Vec<Issued>, Error> {
             let (identity, expires_at) = Identity::from_certificate(&der)
                 .zip(expiry(&der))
                 .ok_or_else(|| Error::unusable(&path, "it has no role and name"))?;
-            issued.push(Issued { identity, expires_at });
+            issued.push(Issued {
+                identity,
+                expires_at,
+            });
         }
     }
     issued.sort_by_key(|certificate| certificate.identity.issued_at);
@@ -126,7 +148,10 @@ fn request(
         return Err(unissuable(name, "give a name of printable characters"));
     }
     if validity > AUTHORITY_VALIDITY {
-        return Err(unissuable(name, "it would outlive any authority: ask for 20 years at most"));
+        return Err(unissuable(
+            name,
+            "it would outlive any authority: ask for 20 years at most",
+        ));
     }
     let is_address = |text: &str| text.parse::<IpAddr>().is_ok() || DnsName::try_from(text).is_ok();
     if let Some(bad) = addresses.iter().find(|address| !is_address(address)) {
@@ -140,12 +165,16 @@ fn request(
     };
     let mut request = CertificateParams::new(addresses).map_err(|error| unissuable(name, error))?;
     describe(&mut request, name, validity);
-    request.distinguished_name.push(DnType::OrganizationalUnitName, role.as_str());
+    request
+        .distinguished_name
+        .push(DnType::OrganizationalUnitName, role.as_str());
     request.is_ca = IsCa::ExplicitNoCa;
     request.use_authority_key_identifier_extension = true;
     // No plain key usage: given one, QEMU demands key encipherment, which an ECDSA key cannot do.
     request.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-    request.extended_key_usages.extend(serves.then_some(ExtendedKeyUsagePurpose::ServerAuth));
+    request
+        .extended_key_usages
+        .extend(serves.then_some(ExtendedKeyUsagePurpose::ServerAuth));
     Ok(request)
 }
 
@@ -155,11 +184,16 @@ fn describe(request: &mut CertificateParams, name: &str, validity: Duration) {
     request.not_after = (now + validity).into();
     request.distinguished_name = DistinguishedName::new();
     request.distinguished_name.push(DnType::CommonName, name);
-    request.distinguished_name.push(DnType::from_oid(&ISSUED_AT_OID), issued_at.to_string());
+    request
+        .distinguished_name
+        .push(DnType::from_oid(&ISSUED_AT_OID), issued_at.to_string());
 }
 
 fn unissuable(name: &str, reason: impl ToString) -> Error {
-    Error::Unissuable { name: name.to_owned(), reason: reason.to_string() }
+    Error::Unissuable {
+        name: name.to_owned(),
+        reason: reason.to_string(),
+    }
 }
 
 /// A process that is reading the directory sees the old file or the new one, never a part.
@@ -168,7 +202,8 @@ fn replace(directory: &Path, name: &str, contents: &str, mode: u32) -> Result<()
     let write = || -> io::Result<()> {
         fs::create_dir_all(directory)?;
         let mut file = NamedTempFile::new_in(directory)?;
-        file.as_file().set_permissions(Permissions::from_mode(mode))?;
+        file.as_file()
+            .set_permissions(Permissions::from_mode(mode))?;
         file.write_all(contents.as_bytes())?;
         file.as_file().sync_all()?;
         file.persist(&path)?;

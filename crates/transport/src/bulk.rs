@@ -21,7 +21,11 @@ const SHORT_ROUND_TRIP: Duration = Duration::from_micros(500);
 pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
     let mut failure = io::Error::other("the name has no address");
     for peer in lookup_host(address).await? {
-        let socket = if peer.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() };
+        let socket = if peer.is_ipv4() {
+            TcpSocket::new_v4()
+        } else {
+            TcpSocket::new_v6()
+        };
         match async { connect_socket(socket?, peer, SHORT_ROUND_TRIP).await }.await {
             Ok(stream) => return Ok(stream),
             Err(error) => failure = error,
@@ -76,18 +80,28 @@ mod tests {
             ("reno", none_is_short, "reno"),
         ] {
             let outcome = outcome(before, short_round_trip).await;
-            assert!(outcome.as_ref().is_none_or(|it| it == after), "{before} became {outcome:?}");
+            assert!(
+                outcome.as_ref().is_none_or(|it| it == after),
+                "{before} became {outcome:?}"
+            );
         }
     }
 
     #[tokio::test]
     async fn a_name_is_resolved_and_a_refusal_is_reported() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        connect(&format!("localhost:{}", listener.local_addr().unwrap().port())).await.unwrap();
+        connect(&format!(
+            "localhost:{}",
+            listener.local_addr().unwrap().port()
+        ))
+        .await
+        .unwrap();
 
         let deaf = TcpSocket::new_v4().unwrap();
         deaf.bind("127.0.0.1:0".parse().unwrap()).unwrap();
-        let refused = connect(&deaf.local_addr().unwrap().to_string()).await.unwrap_err();
+        let refused = connect(&deaf.local_addr().unwrap().to_string())
+            .await
+            .unwrap_err();
         assert_eq!(refused.kind(), io::ErrorKind::ConnectionRefused);
     }
 }

@@ -44,7 +44,9 @@ impl Connection {
 
     /// The other end's address, over TCP.
     pub fn origin(&self) -> Option<IpAddr> {
-        let Socket::Tcp(stream) = self.socket() else { return None };
+        let Socket::Tcp(stream) = self.socket() else {
+            return None;
+        };
         Some(stream.peer_addr().ok()?.ip())
     }
 
@@ -54,17 +56,30 @@ impl Connection {
 
     pub(crate) fn secured(mut stream: TlsStream<Socket>, voucher: Option<Voucher>) -> Self {
         match &mut stream {
-            TlsStream::Client(tls) => {
-                tls.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_BYTES))
-            }
-            TlsStream::Server(tls) => {
-                tls.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_BYTES))
-            }
+            TlsStream::Client(tls) => tls
+                .get_mut()
+                .1
+                .set_buffer_limit(Some(TLS_WRITE_BUFFER_BYTES)),
+            TlsStream::Server(tls) => tls
+                .get_mut()
+                .1
+                .set_buffer_limit(Some(TLS_WRITE_BUFFER_BYTES)),
         }
-        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let certificate = stream
+            .get_ref()
+            .1
+            .peer_certificates()
+            .and_then(<[_]>::first);
         let peer = certificate.and_then(|der| Identity::from_certificate(der));
-        assert!(peer.is_some(), "the handshake admitted a peer with no identity");
-        Self { stream: Stream::Tls(Box::new(stream)), peer, voucher }
+        assert!(
+            peer.is_some(),
+            "the handshake admitted a peer with no identity"
+        );
+        Self {
+            stream: Stream::Tls(Box::new(stream)),
+            peer,
+            voucher,
+        }
     }
 
     pub(crate) fn into_socket(self) -> io::Result<Socket> {
@@ -89,17 +104,30 @@ impl Connection {
     }
 }
 
-forward_io!(Connection, |connection| &mut connection.stream, Stream::Plain, Stream::Tls);
+forward_io!(
+    Connection,
+    |connection| &mut connection.stream,
+    Stream::Plain,
+    Stream::Tls
+);
 
 impl From<TcpStream> for Connection {
     fn from(stream: TcpStream) -> Self {
-        Self { stream: Stream::Plain(Socket::tcp(stream)), peer: None, voucher: None }
+        Self {
+            stream: Stream::Plain(Socket::tcp(stream)),
+            peer: None,
+            voucher: None,
+        }
     }
 }
 
 impl From<UnixStream> for Connection {
     fn from(stream: UnixStream) -> Self {
-        Self { stream: Stream::Plain(Socket::Unix(stream)), peer: None, voucher: None }
+        Self {
+            stream: Stream::Plain(Socket::Unix(stream)),
+            peer: None,
+            voucher: None,
+        }
     }
 }
 

@@ -25,7 +25,10 @@ pub const CERTIFICATE_FILE: &str = "client-cert.pem";
 pub const KEY_FILE: &str = "client-key.pem";
 
 pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with cc alone")]
+    #[allow(
+        deprecated,
+        reason = "ring has no post-quantum key exchange, but builds with cc alone"
+    )]
     let mut provider = ring::default_provider();
     // Every block of every disk passes through the cipher: prefer the one with the fewest rounds.
     provider
@@ -56,7 +59,10 @@ type Fingerprint = [Option<(u64, u64, i64, i64)>; 3];
 impl Directory {
     pub(crate) fn open(path: &Path) -> Result<Self, Error> {
         let latest = (fingerprint(path), Arc::new(read(path)?));
-        Ok(Self { path: path.to_owned(), latest: Mutex::new(latest) })
+        Ok(Self {
+            path: path.to_owned(),
+            latest: Mutex::new(latest),
+        })
     }
 
     /// A renewal replaces the files one by one, so for a moment they disagree. Until they make
@@ -91,7 +97,9 @@ fn read(directory: &Path) -> Result<Credentials, Error> {
     let mut trusted_until = None;
     for authority in read_certificates(&path)? {
         trusted_until = trusted_until.max(expiry(&authority));
-        authorities.add(authority).map_err(|error| Error::unusable(&path, error))?;
+        authorities
+            .add(authority)
+            .map_err(|error| Error::unusable(&path, error))?;
     }
     let authorities = Arc::new(authorities);
     let client_verifier =
@@ -101,17 +109,32 @@ fn read(directory: &Path) -> Result<Credentials, Error> {
 
     let path = directory.join(CERTIFICATE_FILE);
     let chain = read_certificates(&path)?;
-    let identity = chain.first().and_then(|own| Identity::from_certificate(own));
-    let expires_at = chain.iter().filter_map(|link| expiry(link)).chain(trusted_until).min();
+    let identity = chain
+        .first()
+        .and_then(|own| Identity::from_certificate(own));
+    let expires_at = chain
+        .iter()
+        .filter_map(|link| expiry(link))
+        .chain(trusted_until)
+        .min();
     let (identity, expires_at) = identity.zip(expires_at).ok_or_else(|| {
-        Error::unusable(&path, "its subject needs one OU (the role) and one CN (the name)")
+        Error::unusable(
+            &path,
+            "its subject needs one OU (the role) and one CN (the name)",
+        )
     })?;
 
     let path = directory.join(KEY_FILE);
     let key = PrivateKeyDer::from_pem_file(&path).map_err(|error| Error::unusable(&path, error))?;
     let key = CertifiedKey::from_der(chain, key, &PROVIDER)
         .map_err(|error| Error::unusable(&path, error))?;
-    Ok(Credentials { identity, expires_at, key: Arc::new(key), authorities, client_verifier })
+    Ok(Credentials {
+        identity,
+        expires_at,
+        key: Arc::new(key),
+        authorities,
+        client_verifier,
+    })
 }
 
 pub(crate) fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {

@@ -12,7 +12,10 @@ pub enum Error {
     )]
     Unusable { path: PathBuf, reason: String },
     #[error("cannot write {path}: {reason}. Choose a directory that you may write to")]
-    Unwritable { path: PathBuf, reason: std::io::Error },
+    Unwritable {
+        path: PathBuf,
+        reason: std::io::Error,
+    },
     #[error(
         "{0} already holds an authority, and replacing it would lock out all that it has signed. \
          Issue from it, or choose another directory"
@@ -26,6 +29,9 @@ pub enum Error {
 
 impl Error {
     pub(crate) fn unusable(path: &Path, reason: impl Display) -> Self {
-        Self::Unusable { path: path.to_owned(), reason: reason.to_string() }
+        Self::Unusable {
+            path: path.to_owned(),
+            reason: reason.to_string(),
+        }
     }
 }

@@ -26,7 +26,10 @@ pub struct Gathering {
 
 impl Gathering {
     pub fn new(connection: Connection) -> Self {
-        Self { connection, awaited_bytes: 1 }
+        Self {
+            connection,
+            awaited_bytes: 1,
+        }
     }
 }
 

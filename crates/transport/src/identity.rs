@@ -80,8 +80,13 @@ impl fmt::Display for Serial {
 }
 
 impl Role {
-    pub const ALL: [Self; 5] =
-        [Self::Controller, Self::Host, Self::Operator, Self::Viewer, Self::Guest];
+    pub const ALL: [Self; 5] = [
+        Self::Controller,
+        Self::Host,
+        Self::Operator,
+        Self::Viewer,
+        Self::Guest,
+    ];
 
     pub fn as_str(self) -> &'static str {
         match self {
@@ -116,7 +121,10 @@ impl Identity {
         let certificate = parse(der)?;
         let subject = certificate.subject();
         let noted = subject.iter_attributes().filter(|attribute| {
-            attribute.attr_type().iter().is_some_and(|arcs| arcs.eq(ISSUED_AT_OID))
+            attribute
+                .attr_type()
+                .iter()
+                .is_some_and(|arcs| arcs.eq(ISSUED_AT_OID))
         });
         Some(Self {
             role: only(subject.iter_organizational_unit())?.parse().ok()?,
@@ -144,7 +152,9 @@ pub(crate) fn expiry(der: &[u8]) -> Option<Timestamp> {
 }
 
 fn parse(der: &[u8]) -> Option<X509Certificate<'_>> {
-    x509_parser::parse_x509_certificate(der).ok().map(|(_, certificate)| certificate)
+    x509_parser::parse_x509_certificate(der)
+        .ok()
+        .map(|(_, certificate)| certificate)
 }
 
 fn timestamp(time: ASN1Time) -> Option<Timestamp> {

@@ -35,7 +35,11 @@ struct Seat {
 
 impl Lobby {
     pub fn new(capacity: usize, patience: Duration) -> Self {
-        Self { capacity, patience, waiting: Arc::default() }
+        Self {
+            capacity,
+            patience,
+            waiting: Arc::default(),
+        }
     }
 
     /// Takes a seat now, and runs `handshake` until it ends, times out or is evicted.
@@ -51,8 +55,16 @@ impl Lobby {
         }
         waiting.arrivals += 1;
         waiting.count += 1;
-        let seat = Seat { from, number: waiting.arrivals, waiting: self.waiting.clone() };
-        waiting.seats.entry(from).or_default().insert(seat.number, evict);
+        let seat = Seat {
+            from,
+            number: waiting.arrivals,
+            waiting: self.waiting.clone(),
+        };
+        waiting
+            .seats
+            .entry(from)
+            .or_default()
+            .insert(seat.number, evict);
         let patience = self.patience;
         async move {
             let _seat = seat;
@@ -73,7 +85,11 @@ impl Lobby {
 impl Waiting {
     fn evict(&mut self) {
         let longest_waiters = self.seats.iter().filter_map(|(from, seats)| {
-            Some((std::cmp::Reverse(seats.len()), *seats.first_key_value()?.0, *from))
+            Some((
+                std::cmp::Reverse(seats.len()),
+                *seats.first_key_value()?.0,
+                *from,
+            ))
         });
         if let Some((_, number, from)) = longest_waiters.min() {
             self.vacate(from, number);
@@ -81,7 +97,9 @@ impl Waiting {
     }
 
     fn vacate(&mut self, from: Option<IpAddr>, number: u64) {
-        let Some(seats) = self.seats.get_mut(&from) else { return };
+        let Some(seats) = self.seats.get_mut(&from) else {
+            return;
+        };
         self.count -= usize::from(seats.remove(&number).is_some());
         if seats.is_empty() {
             self.seats.remove(&from);

@@ -22,7 +22,9 @@ impl Revocation {
     /// Whether the certificate that proved `identity` is void.
     pub fn covers(&self, identity: &Identity) -> bool {
         identity.is(self.role, &self.name)
-            && (self.issued_until.is_some_and(|until| identity.issued_at <= until)
+            && (self
+                .issued_until
+                .is_some_and(|until| identity.issued_at <= until)
                 || self.serials.contains(&identity.serial))
     }
 }
@@ -43,7 +45,10 @@ impl FromIterator<Revocation> for Revocations {
     fn from_iter<T: IntoIterator<Item = Revocation>>(revocations: T) -> Self {
         let mut by_name = BTreeMap::<_, Vec<_>>::new();
         for revocation in revocations {
-            by_name.entry(revocation.name.clone()).or_default().push(revocation);
+            by_name
+                .entry(revocation.name.clone())
+                .or_default()
+                .push(revocation);
         }
         Self(by_name)
     }

@@ -37,7 +37,10 @@ impl Security {
     /// Every later use looks at the directory again, so a renewal needs no restart.
     pub fn load(directory: impl AsRef<Path>) -> Result<Self, Error> {
         let directory = Directory::open(directory.as_ref())?;
-        Ok(Self(Some(Arc::new(Trust { directory, revocations: watch::Sender::default() }))))
+        Ok(Self(Some(Arc::new(Trust {
+            directory,
+            revocations: watch::Sender::default(),
+        }))))
     }
 
     pub fn is_tls(&self) -> bool {
@@ -81,24 +84,36 @@ impl Security {
     }
 
     pub fn is_revoked(&self, identity: &Identity) -> bool {
-        self.0.as_ref().is_some_and(|trust| trust.is_revoked(identity))
+        self.0
+            .as_ref()
+            .is_some_and(|trust| trust.is_revoked(identity))
     }
 
     /// Reads the certificate in a file or in a `--tls` directory, and checks that this process's
     /// authority issued it. It may have expired, because expiry ends no open connection.
     pub fn identify_file(&self, path: &Path) -> Result<Identity, Error> {
-        let path = if path.is_dir() { path.join(CERTIFICATE_FILE) } else { path.to_owned() };
+        let path = if path.is_dir() {
+            path.join(CERTIFICATE_FILE)
+        } else {
+            path.to_owned()
+        };
         let foreign = |reason: &dyn fmt::Display| Error::Foreign {
             path: path.clone(),
             reason: reason.to_string(),
         };
-        let trust = self.0.as_ref().ok_or_else(|| foreign(&"this command runs without --tls"))?;
+        let trust = self
+            .0
+            .as_ref()
+            .ok_or_else(|| foreign(&"this command runs without --tls"))?;
         let chain = read_certificates(&path)?;
         let (own, intermediates) = chain.split_first().ok_or_else(|| foreign(&"it is empty"))?;
         let identity =
             Identity::from_certificate(own).ok_or_else(|| foreign(&"it has no role and name"))?;
         let expires_at = chain.iter().filter_map(|link| expiry(link)).min();
-        let last_valid = expires_at.unwrap_or(identity.issued_at).as_duration().unsigned_abs();
+        let last_valid = expires_at
+            .unwrap_or(identity.issued_at)
+            .as_duration()
+            .unsigned_abs();
         let verifier = &trust.directory.current().client_verifier;
         verifier
             .verify_client_cert(own, intermediates, UnixTime::since_unix_epoch(last_valid))
@@ -110,7 +125,9 @@ impl Security {
     pub fn revoked(&self, peer: Option<&Identity>) -> impl Future<Output = ()> + Send + use<> {
         let watched = self.0.clone().zip(peer.cloned());
         async move {
-            let Some((trust, peer)) = watched else { return std::future::pending().await };
+            let Some((trust, peer)) = watched else {
+                return std::future::pending().await;
+            };
             let mut revocations = trust.revocations.subscribe();
             // `trust` holds the sender, so this cannot fail.
             let _ = revocations.wait_for(|all| all.cover(&peer)).await;
@@ -119,32 +136,44 @@ impl Security {
 
     /// The server's side of mutual TLS. When insecure, returns the connection as it is.
     pub async fn accept(&self, connection: Connection) -> io::Result<Connection> {
-        let Some(trust) = &self.0 else { return Ok(connection) };
+        let Some(trust) = &self.0 else {
+            return Ok(connection);
+        };
         let (config, check) = trust.server_config();
         let handshake = TlsAcceptor::from(Arc::new(config)).accept(connection.into_socket()?);
         let stream = in_time(handshake).await?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         let chain = chain.iter().map(|link| link.to_vec()).collect();
         let signed = check.signed.get().cloned();
-        let voucher = signed.map(|(signed, signature)| Voucher { chain, signed, signature });
+        let voucher = signed.map(|(signed, signature)| Voucher {
+            chain,
+            signed,
+            signature,
+        });
         Ok(Connection::secured(stream.into(), voucher))
     }
 
     /// Whom a voucher from another host speaks for.
     pub fn vouched_for(&self, voucher: &Voucher) -> Result<Identity, rustls::Error> {
-        voucher.verify(self.0.as_ref().ok_or(rustls::Error::NoCertificatesPresented)?)
+        voucher.verify(
+            self.0
+                .as_ref()
+                .ok_or(rustls::Error::NoCertificatesPresented)?,
+        )
     }
 
     /// Dials `address`, where under TLS only the host of that name may answer.
     pub async fn connect(&self, address: &str, host_name: &str) -> io::Result<Connection> {
         let connection = in_time(TcpStream::connect(address)).await?.into();
-        self.secure(connection, Expected::Host(host_name.to_owned())).await
+        self.secure(connection, Expected::Host(host_name.to_owned()))
+            .await
     }
 
     /// Like [`Security::connect`], for a stream that carries gigabytes.
     pub async fn connect_for_bulk(&self, address: &str, host_name: &str) -> io::Result<Connection> {
         let connection = in_time(bulk::connect(address)).await?.into();
-        self.secure(connection, Expected::Host(host_name.to_owned())).await
+        self.secure(connection, Expected::Host(host_name.to_owned()))
+            .await
     }
 
     /// The client's side of mutual TLS on an open connection, for a guest: any host will do.
@@ -153,7 +182,9 @@ impl Security {
     }
 
     async fn secure(&self, connection: Connection, expected: Expected) -> io::Result<Connection> {
-        let Some(trust) = &self.0 else { return Ok(connection) };
+        let Some(trust) = &self.0 else {
+            return Ok(connection);
+        };
         let connector = TlsConnector::from(Arc::new(trust.client_config(expected)));
         // Hosts are not known by address, so none is named.
         let handshake = connector.connect(Ipv4Addr::UNSPECIFIED.into(), connection.into_socket()?);
@@ -162,7 +193,12 @@ impl Security {
 }
 
 async fn in_time<T>(step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-    tokio::time::timeout(HANDSHAKE_TIMEOUT, step).await.map_err(|_| {
-        io::Error::new(io::ErrorKind::TimedOut, format!("no answer in {HANDSHAKE_TIMEOUT:?}"))
-    })?
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, step)
+        .await
+        .map_err(|_| {
+            io::Error::new(
+                io::ErrorKind::TimedOut,
+                format!("no answer in {HANDSHAKE_TIMEOUT:?}"),
+            )
+        })?
 }

@@ -41,7 +41,13 @@ pub(crate) fn wake_reader_at(socket: BorrowedFd<'_>, bytes: usize) -> io::Result
     let (descriptor, from) = (socket.as_raw_fd(), (&raw const bytes).cast());
     // SAFETY: the kernel reads `bytes`, which outlives the call, and no further.
     check(unsafe {
-        libc::setsockopt(descriptor, libc::SOL_SOCKET, libc::SO_RCVLOWAT, from, length_of(&bytes))
+        libc::setsockopt(
+            descriptor,
+            libc::SOL_SOCKET,
+            libc::SO_RCVLOWAT,
+            from,
+            length_of(&bytes),
+        )
     })
 }
 
@@ -52,7 +58,13 @@ fn info(socket: BorrowedFd<'_>) -> io::Result<libc::tcp_info> {
     let (descriptor, into) = (socket.as_raw_fd(), (&raw mut info).cast());
     // SAFETY: the kernel writes at most `length` bytes, which is the size of `info`.
     check(unsafe {
-        libc::getsockopt(descriptor, libc::SOL_TCP, libc::TCP_INFO, into, &raw mut length)
+        libc::getsockopt(
+            descriptor,
+            libc::SOL_TCP,
+            libc::TCP_INFO,
+            into,
+            &raw mut length,
+        )
     })?;
     Ok(info)
 }
@@ -62,5 +74,9 @@ fn length_of<T>(option: &T) -> libc::socklen_t {
 }
 
 fn check(result: libc::c_int) -> io::Result<()> {
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    if result == 0 {
+        Ok(())
+    } else {
+        Err(io::Error::last_os_error())
+    }
 }

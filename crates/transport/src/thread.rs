@@ -26,23 +26,27 @@ where
 {
     let (finish, finished) = oneshot::channel();
     let span = tracing::Span::current();
-    let spawned = std::thread::Builder::new().name(name.replace('\0', "")).spawn(move || {
-        let _entered = span.enter();
-        // The outcome is sent before the runtime is dropped, which waits for blocking tasks.
-        let _ = match tokio::runtime::Builder::new_current_thread()
-            .thread_keep_alive(HELPER_KEEP_ALIVE)
-            .enable_all()
-            .build()
-        {
-            Ok(runtime) => finish.send(runtime.block_on(async {
-                connection.reregister()?;
-                Ok(work(connection).await)
-            })),
-            Err(error) => finish.send(Err(error)),
-        };
-    });
+    let spawned = std::thread::Builder::new()
+        .name(name.replace('\0', ""))
+        .spawn(move || {
+            let _entered = span.enter();
+            // The outcome is sent before the runtime is dropped, which waits for blocking tasks.
+            let _ = match tokio::runtime::Builder::new_current_thread()
+                .thread_keep_alive(HELPER_KEEP_ALIVE)
+                .enable_all()
+                .build()
+            {
+                Ok(runtime) => finish.send(runtime.block_on(async {
+                    connection.reregister()?;
+                    Ok(work(connection).await)
+                })),
+                Err(error) => finish.send(Err(error)),
+            };
+        });
     async move {
         spawned?;
-        finished.await.map_err(|_| io::Error::other("the connection's thread panicked"))?
+        finished
+            .await
+            .map_err(|_| io::Error::other("the connection's thread panicked"))?
     }
 }

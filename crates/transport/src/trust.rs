@@ -59,7 +59,10 @@ const HAS_VERSIONS: &str = "ring supports the default TLS versions";
 // revocation or a change of authority.
 impl Trust {
     pub(crate) fn client_config(self: &Arc<Self>, expected: Expected) -> ClientConfig {
-        let check = ServerCheck { trust: self.clone(), expected };
+        let check = ServerCheck {
+            trust: self.clone(),
+            expected,
+        };
         let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
             .with_safe_default_protocol_versions()
             .expect(HAS_VERSIONS)
@@ -71,7 +74,10 @@ impl Trust {
     }
 
     pub(crate) fn server_config(self: &Arc<Self>) -> (ServerConfig, Arc<ClientCheck>) {
-        let check = Arc::new(ClientCheck { trust: self.clone(), signed: OnceLock::new() });
+        let check = Arc::new(ClientCheck {
+            trust: self.clone(),
+            signed: OnceLock::new(),
+        });
         let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
             .with_safe_default_protocol_versions()
             .expect(HAS_VERSIONS)
@@ -103,7 +109,9 @@ macro_rules! signature_checks {
         signature_checks!(verify_tls13_signature, $note);
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-            PROVIDER.signature_verification_algorithms.supported_schemes()
+            PROVIDER
+                .signature_verification_algorithms
+                .supported_schemes()
         }
     };
     ($verify:ident, $note:expr) => {
@@ -114,7 +122,12 @@ macro_rules! signature_checks {
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
             $note(self, message, signature);
-            $verify(message, certificate, signature, &PROVIDER.signature_verification_algorithms)
+            $verify(
+                message,
+                certificate,
+                signature,
+                &PROVIDER.signature_verification_algorithms,
+            )
         }
     };
 }
@@ -152,7 +165,9 @@ impl ServerCertVerifier for ServerCheck {
             Expected::Host(name) if !server.is(Role::Host, name) => format!("host {name}"),
             _ => return Ok(ServerCertVerified::assertion()),
         };
-        Err(Error::General(format!("{server} answered, not {wanted}: check the address")))
+        Err(Error::General(format!(
+            "{server} answered, not {wanted}: check the address"
+        )))
     }
 
     signature_checks!(|_, _, _| ());
@@ -160,7 +175,8 @@ impl ServerCertVerifier for ServerCheck {
 
 impl ClientCheck {
     fn keep(&self, message: &[u8], signature: &DigitallySignedStruct) {
-        self.signed.get_or_init(|| (message.to_vec(), signature.signature().to_vec()));
+        self.signed
+            .get_or_init(|| (message.to_vec(), signature.signature().to_vec()));
     }
 }
 

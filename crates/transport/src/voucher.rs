@@ -31,7 +31,11 @@ impl Voucher {
     /// A guest's certificate may have expired since it connected. That ends no connection, so it
     /// must not end one at the disk's next move either. An operator's opens too much for that.
     pub(crate) fn verify(&self, trust: &Trust) -> Result<Identity, Error> {
-        let chain: Vec<_> = self.chain.iter().map(|der| CertificateDer::from(&der[..])).collect();
+        let chain: Vec<_> = self
+            .chain
+            .iter()
+            .map(|der| CertificateDer::from(&der[..]))
+            .collect();
         let (own, intermediates) = chain.split_first().ok_or(Error::NoCertificatesPresented)?;
         let identity = trust.identify(own)?;
         let expired_at = chain.iter().filter_map(|link| expiry(link)).min();
@@ -40,13 +44,24 @@ impl Voucher {
             .and_then(|at| at.as_duration().try_into().ok())
             .map(UnixTime::since_unix_epoch);
         let moment = last_moment.into_iter().fold(UnixTime::now(), Ord::min);
-        trust.directory.current().client_verifier.verify_client_cert(own, intermediates, moment)?;
+        trust
+            .directory
+            .current()
+            .client_verifier
+            .verify_client_cert(own, intermediates, moment)?;
 
         let key = EndEntityCert::try_from(own).map_err(|_| CertificateError::BadEncoding)?;
-        let is_signed = PROVIDER.signature_verification_algorithms.all.iter().any(|algorithm| {
-            key.verify_signature(*algorithm, &self.signed, &self.signature).is_ok()
-        });
-        let is_handshake = HANDSHAKE_BEGINNINGS.iter().any(|it| self.signed.starts_with(it));
+        let is_signed = PROVIDER
+            .signature_verification_algorithms
+            .all
+            .iter()
+            .any(|algorithm| {
+                key.verify_signature(*algorithm, &self.signed, &self.signature)
+                    .is_ok()
+            });
+        let is_handshake = HANDSHAKE_BEGINNINGS
+            .iter()
+            .any(|it| self.signed.starts_with(it));
         if is_signed && is_handshake {
             Ok(identity)
         } else {

@@ -35,8 +35,15 @@ impl Cluster {
     }
 
     fn issue(&self, role: Role, name: &str, validity: Duration) -> Security {
-        authority::issue(&self.path("authority"), role, name, &[], validity, &self.path(name))
-            .unwrap();
+        authority::issue(
+            &self.path("authority"),
+            role,
+            name,
+            &[],
+            validity,
+            &self.path(name),
+        )
+        .unwrap();
         Security::load(self.path(name)).unwrap()
     }
 
@@ -48,8 +55,11 @@ impl Cluster {
     fn issue_by_hand(&self, directory: &str, subject: &str) -> Result<Security, Error> {
         let out = self.path(directory);
         std::fs::create_dir(&out).unwrap();
-        std::fs::copy(self.path("authority").join(AUTHORITY_FILE), out.join(AUTHORITY_FILE))
-            .unwrap();
+        std::fs::copy(
+            self.path("authority").join(AUTHORITY_FILE),
+            out.join(AUTHORITY_FILE),
+        )
+        .unwrap();
         self.openssl(&format!(
             "-subj {subject} -keyout {directory}/{KEY_FILE} -out {directory}/{CERTIFICATE_FILE} \
              -CA authority/{AUTHORITY_FILE} -CAkey authority/{AUTHORITY_KEY_FILE} \
@@ -61,7 +71,11 @@ impl Cluster {
     fn openssl(&self, arguments: &str) {
         let arguments = format!("req -x509 -newkey rsa:2048 -nodes {arguments}");
         let mut openssl = Command::new("openssl");
-        let output = openssl.args(arguments.split(' ')).current_dir(&self.0).output().unwrap();
+        let output = openssl
+            .args(arguments.split(' '))
+            .current_dir(&self.0)
+            .output()
+            .unwrap();
         assert!(output.status.success(), "{output:?}");
     }
 }
@@ -89,9 +103,15 @@ async fn call(config: &ClientConfig, server: &Security) -> io::Result<()> {
 #[tokio::test]
 async fn each_side_learns_who_the_other_is() {
     let cluster = Cluster::new();
-    let (ash, birch) = (cluster.member(Role::Host, "ash"), cluster.member(Role::Host, "birch"));
+    let (ash, birch) = (
+        cluster.member(Role::Host, "ash"),
+        cluster.member(Role::Host, "birch"),
+    );
     let (near, far) = meet(&ash, &birch, "birch").await.unwrap();
-    assert_eq!((near.peer().cloned(), far.peer().cloned()), (birch.identity(), ash.identity()));
+    assert_eq!(
+        (near.peer().cloned(), far.peer().cloned()),
+        (birch.identity(), ash.identity())
+    );
     assert!(near.peer().unwrap().is(Role::Host, "birch"));
 
     let insecure = Security::insecure();
@@ -103,8 +123,15 @@ async fn each_side_learns_who_the_other_is() {
 async fn only_the_named_host_passes_as_a_peer() {
     let cluster = Cluster::new();
     let ash = cluster.member(Role::Host, "ash");
-    let error = meet(&ash, &cluster.member(Role::Host, "cedar"), "birch").await.unwrap_err();
-    assert!(error.to_string().contains("host cedar answered, not host birch"), "{error}");
+    let error = meet(&ash, &cluster.member(Role::Host, "cedar"), "birch")
+        .await
+        .unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("host cedar answered, not host birch"),
+        "{error}"
+    );
     for role in Role::ALL {
         let met = meet(&ash, &cluster.member(role, "birch"), "birch").await;
         assert_eq!(met.is_ok(), role == Role::Host, "{role}");
@@ -115,7 +142,10 @@ async fn only_the_named_host_passes_as_a_peer() {
 async fn only_a_controller_passes_as_the_api_or_the_store() {
     let cluster = Cluster::new();
     let operator = cluster.member(Role::Operator, "olive");
-    for config in [operator.client_config().unwrap(), operator.store_client_config().unwrap()] {
+    for config in [
+        operator.client_config().unwrap(),
+        operator.store_client_config().unwrap(),
+    ] {
         for role in Role::ALL {
             let called = call(&config, &cluster.member(role, "server")).await;
             assert_eq!(called.is_ok(), role == Role::Controller, "{role}");
@@ -126,7 +156,10 @@ async fn only_a_controller_passes_as_the_api_or_the_store() {
 #[tokio::test]
 async fn a_stranger_passes_in_neither_direction() {
     let (ours, theirs) = (Cluster::new(), Cluster::new());
-    let (ash, stranger) = (ours.member(Role::Host, "ash"), theirs.member(Role::Host, "birch"));
+    let (ash, stranger) = (
+        ours.member(Role::Host, "ash"),
+        theirs.member(Role::Host, "birch"),
+    );
     // The stranger trusts us, so every refusal is ours.
     let trusted = |cluster: &Cluster, name| cluster.path(name).join(AUTHORITY_FILE);
     std::fs::copy(trusted(&ours, "ash"), trusted(&theirs, "birch")).unwrap();
@@ -135,8 +168,11 @@ async fn a_stranger_passes_in_neither_direction() {
 
     // Until its authority is added to ours, which takes no restart.
     let both = [trusted(&ours, "authority"), trusted(&theirs, "authority")];
-    std::fs::write(trusted(&ours, "ash"), both.map(|path| std::fs::read(path).unwrap()).concat())
-        .unwrap();
+    std::fs::write(
+        trusted(&ours, "ash"),
+        both.map(|path| std::fs::read(path).unwrap()).concat(),
+    )
+    .unwrap();
     meet(&ash, &stranger, "birch").await.unwrap();
     meet(&stranger, &ash, "ash").await.unwrap();
 }
@@ -162,16 +198,25 @@ async fn an_expired_certificate_is_refused_until_it_is_renewed_in_place() {
 #[tokio::test]
 async fn a_half_finished_renewal_leaves_the_old_certificate_in_use() {
     let cluster = Cluster::new();
-    let (ash, birch) = (cluster.member(Role::Host, "ash"), cluster.member(Role::Host, "birch"));
-    std::fs::copy(cluster.path("birch").join(KEY_FILE), cluster.path("ash").join(KEY_FILE))
-        .unwrap();
+    let (ash, birch) = (
+        cluster.member(Role::Host, "ash"),
+        cluster.member(Role::Host, "birch"),
+    );
+    std::fs::copy(
+        cluster.path("birch").join(KEY_FILE),
+        cluster.path("ash").join(KEY_FILE),
+    )
+    .unwrap();
     meet(&birch, &ash, "ash").await.unwrap();
 }
 
 #[tokio::test]
 async fn a_revoked_host_is_out_until_it_is_issued_a_new_certificate() {
     let cluster = Cluster::new();
-    let (ash, birch) = (cluster.member(Role::Host, "ash"), cluster.member(Role::Host, "birch"));
+    let (ash, birch) = (
+        cluster.member(Role::Host, "ash"),
+        cluster.member(Role::Host, "birch"),
+    );
     let (_near, far) = meet(&birch, &ash, "ash").await.unwrap();
     let cut_off = tokio::spawn(ash.revoked(far.peer()));
 
@@ -185,11 +230,16 @@ async fn a_revoked_host_is_out_until_it_is_issued_a_new_certificate() {
     cut_off.await.unwrap();
     meet(&birch, &ash, "ash").await.unwrap_err();
     meet(&ash, &birch, "birch").await.unwrap_err();
-    meet(&cluster.member(Role::Host, "cedar"), &ash, "ash").await.unwrap();
+    meet(&cluster.member(Role::Host, "cedar"), &ash, "ash")
+        .await
+        .unwrap();
 
     cluster.member(Role::Host, "birch");
     meet(&birch, &ash, "ash").await.unwrap();
-    assert!(ash.is_revoked(far.peer().unwrap()), "the old certificate stays revoked");
+    assert!(
+        ash.is_revoked(far.peer().unwrap()),
+        "the old certificate stays revoked"
+    );
 }
 
 #[test]
@@ -202,7 +252,12 @@ fn a_serial_number_revokes_one_certificate_whatever_the_clocks_said() {
         .args(["x509", "-noout", "-serial", "-in"])
         .arg(cluster.path("db").join(CERTIFICATE_FILE));
     let printed = String::from_utf8(openssl.output().unwrap().stdout).unwrap();
-    let serial = printed.trim().strip_prefix("serial=").unwrap().parse().unwrap();
+    let serial = printed
+        .trim()
+        .strip_prefix("serial=")
+        .unwrap()
+        .parse()
+        .unwrap();
 
     let revocation = Revocation {
         role: Role::Guest,
@@ -221,7 +276,9 @@ async fn an_operators_own_authority_works() {
     cluster.openssl(&format!(
         "-subj /CN=Example -keyout authority/{AUTHORITY_KEY_FILE} -out authority/{AUTHORITY_FILE}"
     ));
-    let ash = cluster.issue_by_hand("ash", "/O=Example/OU=host/CN=ash").unwrap();
+    let ash = cluster
+        .issue_by_hand("ash", "/O=Example/OU=host/CN=ash")
+        .unwrap();
     let birch = cluster.member(Role::Host, "birch");
     meet(&ash, &birch, "birch").await.unwrap();
     meet(&birch, &ash, "ash").await.unwrap();
@@ -237,20 +294,38 @@ fn keys_are_private_and_an_authority_is_never_overwritten() {
     let cluster = Cluster::new();
     cluster.member(Role::Guest, "db");
     let authority = cluster.path("authority");
-    for key in [authority.join(AUTHORITY_KEY_FILE), cluster.path("db").join(KEY_FILE)] {
+    for key in [
+        authority.join(AUTHORITY_KEY_FILE),
+        cluster.path("db").join(KEY_FILE),
+    ] {
         assert_eq!(key.metadata().unwrap().permissions().mode() & 0o777, 0o600);
     }
-    assert!(matches!(authority::init(&authority), Err(Error::AuthorityExists(_))));
+    assert!(matches!(
+        authority::init(&authority),
+        Err(Error::AuthorityExists(_))
+    ));
 
     let (with_port, out) = (["10.0.0.1:7000".to_owned()], cluster.path("ash"));
-    authority::issue(&authority, Role::Host, "ash", &with_port, DEFAULT_VALIDITY, &out)
-        .unwrap_err();
+    authority::issue(
+        &authority,
+        Role::Host,
+        "ash",
+        &with_port,
+        DEFAULT_VALIDITY,
+        &out,
+    )
+    .unwrap_err();
     assert!(!out.exists());
 }
 
 #[test]
 fn a_connection_on_its_own_thread_needs_nothing_of_the_runtime_that_accepted_it() {
-    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let runtime = || {
+        tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()
+            .unwrap()
+    };
     let cluster = Cluster::new();
     let ash = cluster.member(Role::Host, "ash");
     let accepting = runtime();
@@ -283,7 +358,10 @@ async fn a_full_lobby_evicts_whoever_has_waited_longest() {
     for _ in 0..3 {
         lobby.admit(None, async { Ok(()) }).await.unwrap();
     }
-    assert_eq!(oldest.await.unwrap_err().kind(), ErrorKind::ConnectionAborted);
+    assert_eq!(
+        oldest.await.unwrap_err().kind(),
+        ErrorKind::ConnectionAborted
+    );
     second.await.unwrap();
 }
 

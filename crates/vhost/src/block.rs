@@ -44,7 +44,10 @@ pub(crate) fn configuration(size_bytes: u64) -> [u8; 256] {
     let mut space = [0; 256];
     let mut set =
         |offset: usize, value: &[u8]| space[offset..][..value.len()].copy_from_slice(value);
-    set(offset_of!(Config, capacity), &(size_bytes / SECTOR_BYTES).to_le_bytes());
+    set(
+        offset_of!(Config, capacity),
+        &(size_bytes / SECTOR_BYTES).to_le_bytes(),
+    );
     set(offset_of!(Config, num_queues), &RINGS_MAX.to_le_bytes());
     set(offset_of!(Config, write_zeroes_may_unmap), &[1]);
     for (offset, value) in [
@@ -52,8 +55,14 @@ pub(crate) fn configuration(size_bytes: u64) -> [u8; 256] {
         (offset_of!(Config, seg_max), SEGMENTS_MAX),
         (offset_of!(Config, max_discard_sectors), ZERO_SECTORS_MAX),
         (offset_of!(Config, max_discard_seg), 1),
-        (offset_of!(Config, discard_sector_alignment), DISCARD_ALIGNMENT_SECTORS),
-        (offset_of!(Config, max_write_zeroes_sectors), ZERO_SECTORS_MAX),
+        (
+            offset_of!(Config, discard_sector_alignment),
+            DISCARD_ALIGNMENT_SECTORS,
+        ),
+        (
+            offset_of!(Config, max_write_zeroes_sectors),
+            ZERO_SECTORS_MAX,
+        ),
         (offset_of!(Config, max_write_zeroes_seg), 1),
     ] {
         set(offset, &value.to_le_bytes());
@@ -66,7 +75,9 @@ pub(crate) fn command(chain: &Chain, memory: &Memory, features: u64) -> Result<C
     const HEADER_BYTES: u64 = 16;
     let bounded = |bytes: Option<u64>| {
         let bytes = bytes.and_then(|bytes| u32::try_from(bytes).ok());
-        bytes.filter(|it| *it <= PAYLOAD_BYTES_MAX).ok_or(Fault::Rule("a request has a bad length"))
+        bytes
+            .filter(|it| *it <= PAYLOAD_BYTES_MAX)
+            .ok_or(Fault::Rule("a request has a bad length"))
     };
     let in_bytes = bounded(length(&chain.readable).checked_sub(HEADER_BYTES))?;
     let out_bytes = bounded(length(&chain.writable).checked_sub(1))?;
@@ -75,7 +86,9 @@ pub(crate) fn command(chain: &Chain, memory: &Memory, features: u64) -> Result<C
             .try_for_each(|(address, range)| memory.read(address, &mut into[range]))
     };
     let offset_of = |sector| {
-        u64::from_le_bytes(sector).checked_mul(SECTOR_BYTES).ok_or(Fault::Rule("no such sector"))
+        u64::from_le_bytes(sector)
+            .checked_mul(SECTOR_BYTES)
+            .ok_or(Fault::Rule("no such sector"))
     };
     let mut header = [0; 16];
     read(0, &mut header)?;
@@ -83,16 +96,26 @@ pub(crate) fn command(chain: &Chain, memory: &Memory, features: u64) -> Result<C
     // A driver that knows nothing of flushes takes every write to be durable.
     let fua = features & 1 << VIRTIO_BLK_F_FLUSH == 0;
     Ok(Command::Disk(match u32::from_le_bytes([k0, k1, k2, k3]) {
-        VIRTIO_BLK_T_IN => Request::Read { offset: offset_of(sector)?, length: out_bytes },
+        VIRTIO_BLK_T_IN => Request::Read {
+            offset: offset_of(sector)?,
+            length: out_bytes,
+        },
         VIRTIO_BLK_T_OUT => {
             let mut data = vec![0; in_bytes as usize];
             read(HEADER_BYTES, &mut data)?;
-            Request::Write { offset: offset_of(sector)?, data: data.into(), fua }
+            Request::Write {
+                offset: offset_of(sector)?,
+                data: data.into(),
+                fua,
+            }
         }
         VIRTIO_BLK_T_FLUSH => Request::Flush,
         kind @ (VIRTIO_BLK_T_DISCARD | VIRTIO_BLK_T_WRITE_ZEROES) => {
             let mut range = [0; 16];
-            require(in_bytes as usize == range.len(), "a request must have one range")?;
+            require(
+                in_bytes as usize == range.len(),
+                "a request must have one range",
+            )?;
             read(HEADER_BYTES, &mut range)?;
             let [sector @ .., n0, n1, n2, n3, f0, f1, f2, f3] = range;
             let may_unmap = u32::from(kind == VIRTIO_BLK_T_WRITE_ZEROES);
@@ -100,7 +123,11 @@ pub(crate) fn command(chain: &Chain, memory: &Memory, features: u64) -> Result<C
                 return Ok(Command::Unsupported);
             }
             let length = u64::from(u32::from_le_bytes([n0, n1, n2, n3])) * SECTOR_BYTES;
-            Request::Zero { offset: offset_of(sector)?, length, fua }
+            Request::Zero {
+                offset: offset_of(sector)?,
+                length,
+                fua,
+            }
         }
         VIRTIO_BLK_T_GET_ID => return Ok(Command::Identify),
         _ => return Ok(Command::Unsupported),
@@ -108,20 +135,26 @@ pub(crate) fn command(chain: &Chain, memory: &Memory, features: u64) -> Result<C
 }
 
 pub(crate) fn serial(name: &str) -> Bytes {
-    name.bytes().chain(std::iter::repeat(0)).take(VIRTIO_BLK_ID_BYTES as usize).collect()
+    name.bytes()
+        .chain(std::iter::repeat(0))
+        .take(VIRTIO_BLK_ID_BYTES as usize)
+        .collect()
 }
 
 /// Writes the data and then the status, which is the last byte. Returns how much was written.
 pub(crate) fn reply(writable: &[Buffer], outcome: &Outcome, memory: &Memory) -> u32 {
-    let Some(room) = length(writable).checked_sub(1) else { return 0 };
+    let Some(room) = length(writable).checked_sub(1) else {
+        return 0;
+    };
     let write = |skip, bytes: &[u8]| {
         pieces(writable, skip, bytes.len())
             .try_for_each(|(address, range)| memory.write(address, &bytes[range]))
     };
     let (status, data_bytes) = match outcome {
-        Outcome::Done(data) if data.len() as u64 <= room && write(0, data).is_ok() => {
-            (VIRTIO_BLK_S_OK, u32::try_from(data.len()).unwrap_or_default())
-        }
+        Outcome::Done(data) if data.len() as u64 <= room && write(0, data).is_ok() => (
+            VIRTIO_BLK_S_OK,
+            u32::try_from(data.len()).unwrap_or_default(),
+        ),
         Outcome::Done(_) | Outcome::Failed => (VIRTIO_BLK_S_IOERR, 0),
         Outcome::Unsupported => (VIRTIO_BLK_S_UNSUPP, 0),
     };

@@ -10,5 +10,9 @@ pub(crate) enum Fault {
 }
 
 pub(crate) fn require(condition: bool, broken_rule: &'static str) -> Result<(), Fault> {
-    if condition { Ok(()) } else { Err(Fault::Rule(broken_rule)) }
+    if condition {
+        Ok(())
+    } else {
+        Err(Fault::Rule(broken_rule))
+    }
 }

@@ -27,7 +27,9 @@ pub(crate) struct Memory {
 pub(crate) fn map(file: File, offset: u64, length: u64) -> io::Result<MmapRegion> {
     let metadata = file.metadata()?;
     if metadata.is_file() && offset.saturating_add(length) > metadata.len() {
-        return Err(io::Error::other("shared memory is smaller than the hypervisor says"));
+        return Err(io::Error::other(
+            "shared memory is smaller than the hypervisor says",
+        ));
     }
     let length = length.try_into().map_err(io::Error::other)?;
     MmapRegion::from_file(FileOffset::new(file, offset), length).map_err(io::Error::other)
@@ -75,25 +77,31 @@ impl Memory {
     }
 
     pub(crate) fn load_index(&self, address: u64) -> Result<u16, Fault> {
-        Ok(u16::from_le(self.guest.load(GuestAddress(address), Ordering::Acquire)?))
+        Ok(u16::from_le(
+            self.guest.load(GuestAddress(address), Ordering::Acquire)?,
+        ))
     }
 
     pub(crate) fn store_index(&self, address: u64, index: u16) -> Result<(), Fault> {
-        self.guest.store(index.to_le(), GuestAddress(address), Ordering::Release)?;
+        self.guest
+            .store(index.to_le(), GuestAddress(address), Ordering::Release)?;
         self.touch(address, 2);
         Ok(())
     }
 
     /// Stores all four bytes at once, after every earlier store.
     pub(crate) fn store_word(&self, address: u64, word: u32) -> Result<(), Fault> {
-        self.guest.store(word.to_le(), GuestAddress(address), Ordering::Release)?;
+        self.guest
+            .store(word.to_le(), GuestAddress(address), Ordering::Release)?;
         self.touch(address, 4);
         Ok(())
     }
 
     /// Logs a range that has been written.
     pub(crate) fn touch(&self, address: u64, length: u64) {
-        let Some(log) = self.log.as_ref().filter(|_| self.is_logging) else { return };
+        let Some(log) = self.log.as_ref().filter(|_| self.is_logging) else {
+            return;
+        };
         let end = address.saturating_add(length).div_ceil(LOG_PAGE_BYTES);
         for page in address / LOG_PAGE_BYTES..end {
             let byte = usize::try_from(page / 8).unwrap_or(usize::MAX);

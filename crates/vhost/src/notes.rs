@@ -64,7 +64,10 @@ impl Notes {
     }
 
     pub(crate) fn open(file: File, offset: u64, rings: u16) -> io::Result<Self> {
-        Ok(Self { mapping: memory::map(file, offset, Self::size_bytes(rings))?, rings })
+        Ok(Self {
+            mapping: memory::map(file, offset, Self::size_bytes(rings))?,
+            rings,
+        })
     }
 
     pub(crate) fn standing(&self) -> Standing {
@@ -87,17 +90,25 @@ impl Notes {
     /// Hanging up would only make the hypervisor come back, with the guest none the wiser.
     pub(crate) fn sever(&self, why: &str) {
         if self.word(0).swap(SEVERED, Ordering::AcqRel) != SEVERED {
-            tracing::error!(why, "the guest will get only errors from this disk until it reboots");
+            tracing::error!(
+                why,
+                "the guest will get only errors from this disk until it reboots"
+            );
         }
     }
 
     pub(crate) fn ring(&self, ring: usize) -> Option<RingNotes<'_>> {
         let first_word = HEADER_WORDS + ring * RING_WORDS;
-        (ring < self.rings.into()).then_some(RingNotes { notes: self, first_word })
+        (ring < self.rings.into()).then_some(RingNotes {
+            notes: self,
+            first_word,
+        })
     }
 
     fn word(&self, word: usize) -> &AtomicU64 {
-        self.mapping.get_atomic_ref(8 * word).expect("rings and heads are checked against the size")
+        self.mapping
+            .get_atomic_ref(8 * word)
+            .expect("rings and heads are checked against the size")
     }
 
     fn load(&self, word: usize) -> u64 {
@@ -118,9 +129,14 @@ impl RingNotes<'_> {
         let is_visible = answer >> 16 == ANSWERING >> 16 | u64::from(used);
         let answered = is_visible.then(|| u16::from_le_bytes([low, high]) % RING_SIZE_MAX);
         let is_taken = |head: u16| {
-            self.notes.load(self.first_word + 1 + usize::from(head / 64)) & 1 << (head % 64) != 0
+            self.notes
+                .load(self.first_word + 1 + usize::from(head / 64))
+                & 1 << (head % 64)
+                != 0
         };
-        (0..RING_SIZE_MAX).filter(|head| is_taken(*head) && answered != Some(*head)).collect()
+        (0..RING_SIZE_MAX)
+            .filter(|head| is_taken(*head) && answered != Some(*head))
+            .collect()
     }
 }
 

@@ -36,27 +36,44 @@ pub(crate) struct Outstanding {
 impl Outstanding {
     /// Starts a list with these heads, for a ring whose memory holds none. See [`Self::store`].
     pub(crate) fn new(address: u64, ring_size: u16, next_used: u16, heads: Vec<u16>) -> Self {
-        Self { address, ring_size, next_used, heads: heads.into() }
+        Self {
+            address,
+            ring_size,
+            next_used,
+            heads: heads.into(),
+        }
     }
 
     /// Reads the list that an earlier server left, and finishes an exchange that it had begun.
     pub(crate) fn load(&mut self, memory: &Memory) -> Result<(), Fault> {
-        let count = memory.load_index(self.taken_address())?.wrapping_sub(self.next_used);
-        require(count <= self.ring_size, "more requests are unanswered than the ring holds")?;
+        let count = memory
+            .load_index(self.taken_address())?
+            .wrapping_sub(self.next_used);
+        require(
+            count <= self.ring_size,
+            "more requests are unanswered than the ring holds",
+        )?;
         let heads = (0..count.into()).map(|place| memory.load_index(self.entry_address(place)));
         let mut heads = heads.collect::<Result<VecDeque<_>, _>>()?;
         if let Some(&first) = heads.front()
-            && let Some(displaced) =
-                memory.load_index(self.entry_address(0).wrapping_add(2))?.checked_sub(1)
+            && let Some(displaced) = memory
+                .load_index(self.entry_address(0).wrapping_add(2))?
+                .checked_sub(1)
         {
-            if let Some(place) = heads.iter().rposition(|head| *head == first).filter(|at| *at > 0)
+            if let Some(place) = heads
+                .iter()
+                .rposition(|head| *head == first)
+                .filter(|at| *at > 0)
             {
                 memory.store_word(self.entry_address(place), displaced.into())?;
                 heads[place] = displaced;
             }
             memory.store_word(self.entry_address(0), first.into())?;
         }
-        require(heads.iter().all(|head| *head < self.ring_size), "a request is outside its ring")?;
+        require(
+            heads.iter().all(|head| *head < self.ring_size),
+            "a request is outside its ring",
+        )?;
         self.heads = heads;
         Ok(())
     }
@@ -79,7 +96,10 @@ impl Outstanding {
     }
 
     /// The number of requests that have been taken, as the ring counts them.
-    #[expect(clippy::cast_possible_truncation, reason = "there are at most `ring_size` heads")]
+    #[expect(
+        clippy::cast_possible_truncation,
+        reason = "there are at most `ring_size` heads"
+    )]
     pub(crate) fn taken(&self) -> u16 {
         self.next_used.wrapping_add(self.heads.len() as u16)
     }
@@ -87,7 +107,10 @@ impl Outstanding {
     /// Adds the next request of the ring.
     pub(crate) fn take(&mut self, head: u16, memory: &Memory) -> Result<(), Fault> {
         require(head < self.ring_size, "a request starts outside its ring")?;
-        require(!self.heads.contains(&head), "a request was made again before its answer")?;
+        require(
+            !self.heads.contains(&head),
+            "a request was made again before its answer",
+        )?;
         memory.store_word(self.entry_address(self.heads.len()), head.into())?;
         memory.store_index(self.taken_address(), self.taken().wrapping_add(1))?;
         self.heads.push_back(head);
@@ -114,7 +137,10 @@ impl Outstanding {
             self.heads.swap(0, place);
         }
         memory.store_word(first.wrapping_add(LENGTH), written_bytes)?;
-        memory.store_index(self.address.wrapping_add(INDEX), self.next_used.wrapping_add(1))?;
+        memory.store_index(
+            self.address.wrapping_add(INDEX),
+            self.next_used.wrapping_add(1),
+        )?;
         self.next_used = self.next_used.wrapping_add(1);
         self.heads.pop_front();
         Ok(())
@@ -126,6 +152,7 @@ impl Outstanding {
     }
 
     fn taken_address(&self) -> u64 {
-        self.address.wrapping_add(ENTRIES + ENTRY_BYTES * u64::from(self.ring_size))
+        self.address
+            .wrapping_add(ENTRIES + ENTRY_BYTES * u64::from(self.ring_size))
     }
 }

@@ -38,9 +38,12 @@ impl StampCode {
     const MAX: u16 = (1 << 14) - 1;
 
     pub(crate) fn of(standing: Standing) -> Self {
-        let Standing::Stamped([word, _]) = standing else { return Self::UNUSABLE };
+        let Standing::Stamped([word, _]) = standing else {
+            return Self::UNUSABLE;
+        };
         let code = u16::try_from(word.saturating_add(Self::FIRST_STAMP)).ok();
-        code.filter(|code| *code <= Self::MAX).map_or(Self::UNUSABLE, Self)
+        code.filter(|code| *code <= Self::MAX)
+            .map_or(Self::UNUSABLE, Self)
     }
 
     /// Whether a guest that left this code on another host may carry on under `standing` here.
@@ -203,7 +206,10 @@ impl Ring {
         let (mut table, mut entries) = (self.layout.descriptors, u32::from(self.size));
         let (mut next, mut is_indirect, mut chain) = (head, false, Chain::default());
         for _ in 0..=RING_SIZE_MAX {
-            require(u32::from(next) < entries, "a descriptor is outside its table")?;
+            require(
+                u32::from(next) < entries,
+                "a descriptor is outside its table",
+            )?;
             let place = table.wrapping_add(u64::from(next) * u64::from(DESCRIPTOR_BYTES));
             let (Buffer { address, length }, flags, link) = descriptor(memory.read_value(place)?);
             if flags & VRING_DESC_F_INDIRECT != 0 {
@@ -213,7 +219,10 @@ impl Ring {
             } else if flags & VRING_DESC_F_WRITE != 0 {
                 chain.writable.push(Buffer { address, length });
             } else {
-                require(chain.writable.is_empty(), "a readable buffer follows a writable one")?;
+                require(
+                    chain.writable.is_empty(),
+                    "a readable buffer follows a writable one",
+                )?;
                 chain.readable.push(Buffer { address, length });
             }
             if flags & VRING_DESC_F_NEXT == 0 {
@@ -260,6 +269,13 @@ impl Ring {
 /// Its buffer, its flags, and the next descriptor.
 fn descriptor(bytes: [u8; 16]) -> (Buffer, u32, u16) {
     let [address @ .., l0, l1, l2, l3, f0, f1, n0, n1] = bytes;
-    let (address, length) = (u64::from_le_bytes(address), u32::from_le_bytes([l0, l1, l2, l3]));
-    (Buffer { address, length }, u16::from_le_bytes([f0, f1]).into(), u16::from_le_bytes([n0, n1]))
+    let (address, length) = (
+        u64::from_le_bytes(address),
+        u32::from_le_bytes([l0, l1, l2, l3]),
+    );
+    (
+        Buffer { address, length },
+        u16::from_le_bytes([f0, f1]).into(),
+        u16::from_le_bytes([n0, n1]),
+    )
 }

@@ -46,12 +46,15 @@ pub fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
         held_bytes: 0,
         turn: 0,
     };
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let ended = session.run(socket, Arc::clone(&setup)).await;
-        // The rings may be another server's by now, so these get no answer.
-        while session.running.next().await.is_some() {}
-        ended
-    })
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?
+        .block_on(async {
+            let ended = session.run(socket, Arc::clone(&setup)).await;
+            // The rings may be another server's by now, so these get no answer.
+            while session.running.next().await.is_some() {}
+            ended
+        })
 }
 
 struct Session<'a, D: Disk> {
@@ -84,8 +87,15 @@ impl<'a, D: Disk> Session<'a, D> {
             let setup = self.setup;
             let kicked = poll_fn(|context| {
                 let rings = &lock(setup).rings;
-                let kicks = rings.iter().filter(|ring| ring.poll_kick(context).is_ready()).count();
-                if kicks > 0 { Poll::Ready(()) } else { Poll::Pending }
+                let kicks = rings
+                    .iter()
+                    .filter(|ring| ring.poll_kick(context).is_ready())
+                    .count();
+                if kicks > 0 {
+                    Poll::Ready(())
+                } else {
+                    Poll::Pending
+                }
             });
             tokio::select! {
                 biased;
@@ -119,7 +129,10 @@ impl<'a, D: Disk> Session<'a, D> {
     fn take_requests(&mut self) -> bool {
         let setup = &mut *self.setup();
         if setup.standing() == Standing::New {
-            let has_requests = setup.rings.iter().any(|ring| ring.has_requests(&setup.memory));
+            let has_requests = setup
+                .rings
+                .iter()
+                .any(|ring| ring.has_requests(&setup.memory));
             return has_requests || setup.has_inherited();
         }
         setup.check_inherited(setup.standing());
@@ -145,7 +158,9 @@ impl<'a, D: Disk> Session<'a, D> {
     }
 
     fn start(&mut self, setup: &Setup, ring: usize, head: u16) {
-        let chain = setup.rings[ring].chain(head, &setup.memory).unwrap_or_default();
+        let chain = setup.rings[ring]
+            .chain(head, &setup.memory)
+            .unwrap_or_default();
         let command = block::command(&chain, &setup.memory, setup.features)
             .inspect_err(|fault| tracing::debug!(%fault, "a guest's request is malformed"));
         let held_bytes = size_of_val(&*chain.writable)
@@ -155,7 +170,12 @@ impl<'a, D: Disk> Session<'a, D> {
                 _ => 0,
             };
         self.held_bytes += held_bytes;
-        let job = Job { ring, head, writable: chain.writable, held_bytes };
+        let job = Job {
+            ring,
+            head,
+            writable: chain.writable,
+            held_bytes,
+        };
         let outcome = match (command, self.device(setup.standing())) {
             (Ok(Command::Disk(request)), Some(device)) => {
                 return self
@@ -166,13 +186,19 @@ impl<'a, D: Disk> Session<'a, D> {
             (Ok(Command::Unsupported), _) => Outcome::Unsupported,
             (Ok(Command::Disk(_)), None) | (Err(_), _) => Outcome::Failed,
         };
-        self.running.push(std::future::ready((job, Ok(outcome))).boxed());
+        self.running
+            .push(std::future::ready((job, Ok(outcome))).boxed());
     }
 
     fn device(&mut self, standing: Standing) -> Option<Arc<D::Device>> {
-        let Standing::Stamped(stamp) = standing else { return None };
-        self.device.take_if(|(opened_with, _)| *opened_with != stamp);
-        let (_, device) = self.device.get_or_insert_with(|| (stamp, self.disk.open(stamp).into()));
+        let Standing::Stamped(stamp) = standing else {
+            return None;
+        };
+        self.device
+            .take_if(|(opened_with, _)| *opened_with != stamp);
+        let (_, device) = self
+            .device
+            .get_or_insert_with(|| (stamp, self.disk.open(stamp).into()));
         Some(Arc::clone(device))
     }
 
@@ -189,7 +215,10 @@ impl<'a, D: Disk> Session<'a, D> {
                 abandon(setup, job.ring, &fault);
             }
         }
-        setup.rings.iter_mut().for_each(|ring| ring.call_if_due(&setup.memory));
+        setup
+            .rings
+            .iter_mut()
+            .for_each(|ring| ring.call_if_due(&setup.memory));
     }
 
     /// Readies the rings to be stopped: every request that any server has taken is answered. Says
@@ -212,9 +241,14 @@ impl<'a, D: Disk> Session<'a, D> {
             }
         }
         let standing = self.setup().standing();
-        let Some(device) = self.device(standing) else { return standing == Standing::New };
+        let Some(device) = self.device(standing) else {
+            return standing == Standing::New;
+        };
         let flushed = execute(&*device, Request::Flush).await;
-        matches!(flushed.unwrap_or_else(|severed| sever(&self.setup(), &severed)), Outcome::Done(_))
+        matches!(
+            flushed.unwrap_or_else(|severed| sever(&self.setup(), &severed)),
+            Outcome::Done(_)
+        )
     }
 }
 
@@ -226,7 +260,11 @@ fn lock(setup: &Mutex<Setup>) -> MutexGuard<'_, Setup> {
 async fn peek(socket: &AsyncFd<OwnedFd>) -> io::Result<u32> {
     let mut kind = [0; 4];
     let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT;
-    socket.async_io(Interest::READABLE, |socket| Ok(recv(socket, &mut kind, flags)?)).await?;
+    socket
+        .async_io(Interest::READABLE, |socket| {
+            Ok(recv(socket, &mut kind, flags)?)
+        })
+        .await?;
     Ok(u32::from_ne_bytes(kind))
 }
 

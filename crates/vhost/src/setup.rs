@@ -47,12 +47,18 @@ impl Setup {
 
     /// Whether a ring has come from another host in use, and has not been checked yet.
     pub(crate) fn has_inherited(&self) -> bool {
-        self.rings.iter().any(|ring| ring.is_started() && ring.inherited.is_some())
+        self.rings
+            .iter()
+            .any(|ring| ring.is_started() && ring.inherited.is_some())
     }
 
     /// Gives the guest errors if it came from another host with writes that may have been lost.
     pub(crate) fn check_inherited(&mut self, standing: Standing) {
-        for code in self.rings.iter_mut().filter_map(|ring| ring.inherited.take()) {
+        for code in self
+            .rings
+            .iter_mut()
+            .filter_map(|ring| ring.inherited.take())
+        {
             if let (Some(notes), false) = (&self.notes, code.vouches_for(standing)) {
                 notes.sever("it has migrated with unflushed writes that may have been lost");
             }
@@ -65,7 +71,8 @@ impl Setup {
         if index >= block::RINGS_MAX.into() {
             return Err(Error::InvalidParam);
         }
-        self.rings.resize_with(self.rings.len().max(index + 1), Ring::default);
+        self.rings
+            .resize_with(self.rings.len().max(index + 1), Ring::default);
         Ok(index)
     }
 
@@ -83,7 +90,11 @@ impl Setup {
     }
 
     fn expect_idle(&self) -> Result<()> {
-        if self.is_busy { Err(Error::InvalidOperation("requests are running")) } else { Ok(()) }
+        if self.is_busy {
+            Err(Error::InvalidOperation("requests are running"))
+        } else {
+            Ok(())
+        }
     }
 }
 
@@ -122,7 +133,10 @@ impl VhostUserBackendReqHandlerMut for Setup {
 
     fn get_config(&mut self, offset: u32, size: u32, _: VhostUserConfigFlags) -> Result<Vec<u8>> {
         let (space, offset) = (block::configuration(self.size_bytes), offset as usize);
-        space.get(offset..offset + size as usize).map(Vec::from).ok_or(Error::InvalidParam)
+        space
+            .get(offset..offset + size as usize)
+            .map(Vec::from)
+            .ok_or(Error::InvalidParam)
     }
 
     /// Nothing in it can be changed.
@@ -136,7 +150,10 @@ impl VhostUserBackendReqHandlerMut for Setup {
         files: Vec<File>,
         _postcopy: Option<bool>,
     ) -> Result<Option<Vec<VhostUserMemoryRegionBase>>> {
-        self.memory.set_regions(regions, files).map(|()| None).map_err(failed)
+        self.memory
+            .set_regions(regions, files)
+            .map(|()| None)
+            .map_err(failed)
     }
 
     fn set_log_base(&mut self, log: &VhostUserLog, file: File) -> Result<()> {
@@ -147,7 +164,10 @@ impl VhostUserBackendReqHandlerMut for Setup {
     fn get_inflight_fd(&mut self, asked: &VhostUserInflight) -> Result<(VhostUserInflight, File)> {
         let (mmap_size, rings) = (Notes::size_bytes(asked.num_queues), asked.num_queues);
         let file = Notes::blank_file(rings).map_err(failed)?;
-        Ok((VhostUserInflight::new(mmap_size, 0, rings, asked.queue_size), file))
+        Ok((
+            VhostUserInflight::new(mmap_size, 0, rings, asked.queue_size),
+            file,
+        ))
     }
 
     fn set_inflight_fd(&mut self, given: &VhostUserInflight, file: File) -> Result<()> {
@@ -159,8 +179,9 @@ impl VhostUserBackendReqHandlerMut for Setup {
     }
 
     fn set_vring_num(&mut self, index: u32, size: u32) -> Result<()> {
-        let size =
-            u16::try_from(size).ok().filter(|it| it.is_power_of_two() && *it <= RING_SIZE_MAX);
+        let size = u16::try_from(size)
+            .ok()
+            .filter(|it| it.is_power_of_two() && *it <= RING_SIZE_MAX);
         self.stopped_ring(index)?.size = size.ok_or(Error::InvalidParam)?;
         Ok(())
     }
@@ -176,7 +197,11 @@ impl VhostUserBackendReqHandlerMut for Setup {
     ) -> Result<()> {
         let translate = |address| self.memory.translate(address).ok_or(Error::InvalidParam);
         let (descriptors, available) = (translate(descriptors)?, translate(available)?);
-        self.ring(index)?.layout = Layout { descriptors, available, used: translate(used)? };
+        self.ring(index)?.layout = Layout {
+            descriptors,
+            available,
+            used: translate(used)?,
+        };
         Ok(())
     }
 
@@ -195,7 +220,8 @@ impl VhostUserBackendReqHandlerMut for Setup {
         ))?;
         let ring = &mut self.rings[usize::from(index)];
         let ring_notes = notes.ring(index.into()).ok_or(Error::InvalidParam)?;
-        ring.start(kick, &self.memory, ring_notes, self.is_new_here).map_err(failed)
+        ring.start(kick, &self.memory, ring_notes, self.is_new_here)
+            .map_err(failed)
     }
 
     fn set_vring_call(&mut self, index: u8, call: Option<File>) -> Result<()> {

@@ -51,7 +51,11 @@ impl Piece {
         // Only a hint.
         let _ = slab.advise_range(Advice::HugePage, first, bytes);
         let slab = Arc::new(MmapRaw::from(slab));
-        let piece = move |start| Self { slab: Arc::clone(&slab), start, size };
+        let piece = move |start| Self {
+            slab: Arc::clone(&slab),
+            start,
+            size,
+        };
         (first..first + bytes).step_by(size).map(piece)
     }
 
@@ -64,15 +68,24 @@ impl Piece {
 impl Buffer {
     pub fn new(length: usize) -> Self {
         if length < POOLED_BYTES_MIN {
-            return Self { memory: Memory::Small(vec![0; length]), length };
+            return Self {
+                memory: Memory::Small(vec![0; length]),
+                length,
+            };
         }
         let size = length.next_power_of_two();
         let mut spare = SPARE.lock();
-        let found = spare.iter().rposition(|piece| piece.size == size).unwrap_or_else(|| {
-            spare.extend(Piece::cut(size));
-            spare.len() - 1
-        });
-        Self { memory: Memory::Pooled(spare.remove(found)), length }
+        let found = spare
+            .iter()
+            .rposition(|piece| piece.size == size)
+            .unwrap_or_else(|| {
+                spare.extend(Piece::cut(size));
+                spare.len() - 1
+            });
+        Self {
+            memory: Memory::Pooled(spare.remove(found)),
+            length,
+        }
     }
 
     pub fn freeze(self) -> Bytes {
@@ -132,9 +145,15 @@ mod tests {
 
     #[test]
     fn buffers_are_aligned_and_never_share_a_byte() {
-        let lengths = [64 << 10, 65 << 10, 1 << 20, 3 << 20].into_iter().cycle().take(24);
+        let lengths = [64 << 10, 65 << 10, 1 << 20, 3 << 20]
+            .into_iter()
+            .cycle()
+            .take(24);
         let mut buffers: Vec<_> = lengths.map(Buffer::new).collect();
-        buffers.iter_mut().zip(0..).for_each(|(buffer, mark)| buffer.fill(mark));
+        buffers
+            .iter_mut()
+            .zip(0..)
+            .for_each(|(buffer, mark)| buffer.fill(mark));
         Buffer::free_spare();
         for (buffer, mark) in buffers.iter().zip(0..) {
             assert!(buffer.as_ptr().addr().is_multiple_of(ALIGNMENT));

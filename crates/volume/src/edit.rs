@@ -19,7 +19,10 @@ pub enum Edit {
 
 impl Edit {
     pub fn zero(bytes: Range<u64>) -> Self {
-        Self::Zero { offset: bytes.start, length: bytes.end - bytes.start }
+        Self::Zero {
+            offset: bytes.start,
+            length: bytes.end - bytes.start,
+        }
     }
 
     /// `data` at `offset`, with each block of zeroes turned into a hole.
@@ -34,7 +37,10 @@ impl Edit {
             let run = start..data.len().min(start + count * ZEROES.len());
             start = run.end;
             let bytes = offset + run.start as u64..offset + run.end as u64;
-            Some(Self::rejoin(bytes, if zero { Bytes::new() } else { data.slice(run) }))
+            Some(Self::rejoin(
+                bytes,
+                if zero { Bytes::new() } else { data.slice(run) },
+            ))
         })
     }
 
@@ -66,8 +72,14 @@ impl Edit {
         let mut rest = Some(self);
         std::iter::from_fn(move || match rest.take()? {
             Self::Data { offset, mut data } if data.len() as u64 > bytes_max => {
-                let first = Self::Data { offset, data: data.split_to(in_memory(bytes_max)) };
-                rest = Some(Self::Data { offset: offset + bytes_max, data });
+                let first = Self::Data {
+                    offset,
+                    data: data.split_to(in_memory(bytes_max)),
+                };
+                rest = Some(Self::Data {
+                    offset: offset + bytes_max,
+                    data,
+                });
                 Some(first)
             }
             last => Some(last),
@@ -85,7 +97,10 @@ impl Edit {
         if payload.is_empty() {
             Self::zero(bytes)
         } else {
-            Self::Data { offset: bytes.start, data: payload }
+            Self::Data {
+                offset: bytes.start,
+                data: payload,
+            }
         }
     }
 
@@ -107,12 +122,15 @@ pub(crate) fn net_effect(edits: &[Edit]) -> Vec<Edit> {
     let (mut covered, mut net) = (RangeSet::new(), Vec::new());
     for edit in edits.iter().rev() {
         let mut visible = RangeSet::from_iter([edit.bytes()]);
-        covered.overlapping(edit.bytes()).for_each(|hidden| visible.remove(hidden));
+        covered
+            .overlapping(edit.bytes())
+            .for_each(|hidden| visible.remove(hidden));
         covered.insert(edit.bytes());
         net.extend(visible.iter().map(|part| match edit {
-            Edit::Data { offset, data } => {
-                Edit::Data { offset: part.start, data: data.slice(within(&part, *offset)) }
-            }
+            Edit::Data { offset, data } => Edit::Data {
+                offset: part.start,
+                data: data.slice(within(&part, *offset)),
+            },
             Edit::Zero { .. } => Edit::zero(part),
         }));
     }
@@ -144,5 +162,7 @@ pub(crate) fn in_memory(length: u64) -> usize {
 /// Cuts `range` into pieces no longer than `length_max`.
 pub fn pieces(range: Range<u64>, length_max: u64) -> impl Iterator<Item = Range<u64>> {
     let end = range.end;
-    range.step_by(in_memory(length_max)).map(move |start| start..end.min(start + length_max))
+    range
+        .step_by(in_memory(length_max))
+        .map(move |start| start..end.min(start + length_max))
 }

@@ -37,11 +37,15 @@ impl Exclusion {
         let is_in_the_way = |(other, theirs, kind): &(u64, Range<u64>, Access)| {
             *other < ticket && *kind != access && overlap(theirs, &bytes).is_some()
         };
-        self.left.wait_while(&mut users, |users| users.inside.iter().any(is_in_the_way));
+        self.left
+            .wait_while(&mut users, |users| users.inside.iter().any(is_in_the_way));
         drop(users);
 
         let result = work();
-        self.users.lock().inside.retain(|(other, ..)| *other != ticket);
+        self.users
+            .lock()
+            .inside
+            .retain(|(other, ..)| *other != ticket);
         self.left.notify_all();
         result
     }

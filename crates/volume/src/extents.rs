@@ -17,8 +17,14 @@ pub(crate) fn extents(
     let mut offset = bytes.start;
     for data in data.chain([Ok(bytes.end..bytes.end)]).take(EXTENTS_MAX / 2) {
         let data = data?;
-        extents.push(Extent { length: data.start - offset, hole: true });
-        extents.push(Extent { length: data.end - data.start, hole: false });
+        extents.push(Extent {
+            length: data.start - offset,
+            hole: true,
+        });
+        extents.push(Extent {
+            length: data.end - data.start,
+            hole: false,
+        });
         offset = data.end;
     }
     extents.retain(|extent| extent.length > 0);

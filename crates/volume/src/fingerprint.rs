@@ -44,8 +44,12 @@ impl Fingerprint {
     /// The fingerprint of the copy's files as they are now.
     pub(crate) fn take(directory: &dyn Directory, identity: &Identity) -> Self {
         let identity_path = Path::new(IDENTITY_FILE);
-        let found = directory.metadata(identity_path).zip(directory.metadata(&identity.image));
-        let Some((identity_file, image)) = found else { return Self::default() };
+        let found = directory
+            .metadata(identity_path)
+            .zip(directory.metadata(&identity.image));
+        let Some((identity_file, image)) = found else {
+            return Self::default();
+        };
         let files = Files {
             identity_inode: identity_file.inode,
             identity_changed: identity_file.changed,
@@ -53,14 +57,20 @@ impl Fingerprint {
             image_created: image.created,
         };
         let can_revert = identity_file.can_revert_while_mounted || image.can_revert_while_mounted;
-        let caches =
-            directory.cache_identity(identity_path).zip(directory.cache_identity(&identity.image));
-        let mount = caches.filter(|_| !can_revert).map(|(identity_cache, image_cache)| Mount {
-            identity_cache,
-            image_cache,
-            device: identity_file.device,
-        });
-        Self { files: Some(files), mount }
+        let caches = directory
+            .cache_identity(identity_path)
+            .zip(directory.cache_identity(&identity.image));
+        let mount = caches
+            .filter(|_| !can_revert)
+            .map(|(identity_cache, image_cache)| Mount {
+                identity_cache,
+                image_cache,
+                device: identity_file.device,
+            });
+        Self {
+            files: Some(files),
+            mount,
+        }
     }
 
     /// What has happened to the files since this fingerprint was taken, given the one of `now`.
@@ -78,5 +88,7 @@ impl Fingerprint {
 /// Whether something other than a write changed the state file last. That is the trace of a tool
 /// such as `rsync --inplace`, which skips the identity file because its content is the same.
 pub(crate) fn was_state_restored_in_place(directory: &dyn Directory) -> bool {
-    directory.metadata(Path::new(STATE_FILE)).is_some_and(|state| !state.was_last_written)
+    directory
+        .metadata(Path::new(STATE_FILE))
+        .is_some_and(|state| !state.was_last_written)
 }

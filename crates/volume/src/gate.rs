@@ -41,8 +41,15 @@ pub(crate) struct Pass<'a> {
 impl Gate {
     /// A closed gate, for a copy that last stored these attachments.
     pub(crate) fn new(stored: Attachments) -> Self {
-        let state = State { setting: Setting::Closed, inside: 0, fence: GuestFence::new(stored) };
-        Self { state: Mutex::new(state), changed: Notify::new() }
+        let state = State {
+            setting: Setting::Closed,
+            inside: 0,
+            fence: GuestFence::new(stored),
+        };
+        Self {
+            state: Mutex::new(state),
+            changed: Notify::new(),
+        }
     }
 
     pub fn open(&self) {
@@ -96,7 +103,8 @@ impl Gate {
 
     /// Waits for the former writer's writes to end, and then lets the writer in `stored` write.
     pub async fn enforce_attachments(&self, stored: &Attachments) {
-        self.until(|state| state.fence.enforce(stored).then_some(())).await;
+        self.until(|state| state.fence.enforce(stored).then_some(()))
+            .await;
         self.changed.notify_waiters();
     }
 
@@ -108,7 +116,13 @@ impl Gate {
     /// Waits until a newcomer's write needs the registry to fence the older attachments.
     pub async fn wanted_takeover(&self) -> AttachmentNumber {
         let is_refusing = |state: &State| state.setting == Setting::Refusing;
-        self.until(|state| state.fence.wanted_takeover().filter(|_| !is_refusing(state))).await
+        self.until(|state| {
+            state
+                .fence
+                .wanted_takeover()
+                .filter(|_| !is_refusing(state))
+        })
+        .await
     }
 
     pub(crate) async fn enter(
@@ -116,7 +130,8 @@ impl Gate {
         requester: Requester,
         is_write: bool,
     ) -> Result<Pass<'_>, Error> {
-        self.until(|state| self.admit(state, requester, is_write)).await
+        self.until(|state| self.admit(state, requester, is_write))
+            .await
     }
 
     /// Like [`Gate::enter`], but returns `None` instead of waiting.
@@ -142,7 +157,10 @@ impl Gate {
         match state.fence.admit(requester, is_write) {
             Admission::Admit => {
                 state.inside += 1;
-                Some(Ok(Pass { gate: self, is_write }))
+                Some(Ok(Pass {
+                    gate: self,
+                    is_write,
+                }))
             }
             Admission::Wait => None,
             Admission::WaitAndTakeOver => {
@@ -159,7 +177,10 @@ impl Gate {
         let mut state = self.state.lock();
         (state.setting == Setting::Open).then(|| {
             state.inside += 1;
-            Pass { gate: self, is_write: false }
+            Pass {
+                gate: self,
+                is_write: false,
+            }
         })
     }
 

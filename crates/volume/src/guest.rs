@@ -59,11 +59,16 @@ impl Volume {
             Request::Write { offset, data, .. } => {
                 for piece in pieces(offset..offset + data.len() as u64, PIECE_BYTES_MAX) {
                     let data = self.piece_of(&data, within(&piece, offset));
-                    self.write(Edit::Data { offset: piece.start, data }).await?;
+                    self.write(Edit::Data {
+                        offset: piece.start,
+                        data,
+                    })
+                    .await?;
                 }
             }
             Request::Zero { offset, length, .. } => {
-                self.elsewhere(move |volume| volume.edit(&Edit::Zero { offset, length })).await?;
+                self.elsewhere(move |volume| volume.edit(&Edit::Zero { offset, length }))
+                    .await?;
             }
             // It changes nothing, so a handoff need not wait for it. The new owner syncs for itself.
             Request::Flush => drop(pass),
@@ -105,12 +110,16 @@ impl Volume {
             drop(place);
             drop(self.gate().enter(requester, true).await?);
         }
-        Ok((self.gate().enter(requester, request.is_write()).await?, None))
+        Ok((
+            self.gate().enter(requester, request.is_write()).await?,
+            None,
+        ))
     }
 
     /// Returns once the sync standby, if guests wait for one, has every write made so far.
     pub async fn wait_for_standby(&self, durably: bool) -> Result<(), Error> {
-        self.wait_for_standby_to_sync(|newest| if durably { newest } else { 0 }).await
+        self.wait_for_standby_to_sync(|newest| if durably { newest } else { 0 })
+            .await
     }
 
     /// As [`Volume::wait_for_standby`]. Given the newest sequence, `durable` says up to which one
@@ -119,7 +128,9 @@ impl Volume {
         if self.lockstep().standby().is_none() {
             return Ok(());
         }
-        let newest = self.tracker().map_or(0, |tracker| tracker.newest_sequence());
+        let newest = self
+            .tracker()
+            .map_or(0, |tracker| tracker.newest_sequence());
         self.hurry();
         self.lockstep().wait(newest, durable(newest)).await
     }
@@ -192,7 +203,9 @@ impl Volume {
 
     async fn read(self: &Arc<Self>, bytes: Range<u64>) -> io::Result<Vec<u8>> {
         let overlaid = |mut buffer: Vec<u8>, edits: Vec<Edit>| {
-            edits.iter().for_each(|edit| edit.overlay(&mut buffer, bytes.start));
+            edits
+                .iter()
+                .for_each(|edit| edit.overlay(&mut buffer, bytes.start));
             buffer
         };
         if let Some(tracker) = self.tracker() {
@@ -207,8 +220,14 @@ impl Volume {
             }
         }
         // Looked up first: an edit that has left the stage by the time of the read is in the image.
-        let staged = self.tracker().map(|tracker| tracker.staged_in(&bytes).1).unwrap_or_default();
-        Ok(overlaid(self.read_image(bytes.clone(), true).await?, staged))
+        let staged = self
+            .tracker()
+            .map(|tracker| tracker.staged_in(&bytes).1)
+            .unwrap_or_default();
+        Ok(overlaid(
+            self.read_image(bytes.clone(), true).await?,
+            staged,
+        ))
     }
 
     async fn read_image(
@@ -219,11 +238,14 @@ impl Volume {
         let offset = bytes.start;
         let mut buffer = vec![0; in_memory(bytes.end - offset)];
         let guarded = if is_steady { bytes } else { offset..offset };
-        if self.image().steadily(guarded.clone(), |file| file.read_cached(&mut buffer, offset)) {
+        if self.image().steadily(guarded.clone(), |file| {
+            file.read_cached(&mut buffer, offset)
+        }) {
             return Ok(buffer);
         }
         let read = move |file: &dyn File| file.read_at(&mut buffer, offset).map(|()| buffer);
-        self.elsewhere(move |volume| volume.image().steadily(guarded, read)).await
+        self.elsewhere(move |volume| volume.image().steadily(guarded, read))
+            .await
     }
 
     /// Which parts of `bytes` are holes. It blocks.

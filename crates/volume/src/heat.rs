@@ -22,7 +22,9 @@ pub(crate) struct Heat {
 /// `disk` is always the disk's size in blocks.
 impl Heat {
     pub(crate) fn note(&self, written: Range<u64>, disk: u64) {
-        let counts = self.counts.get_or_init(|| (0..SLICES).map(|_| 0.into()).collect());
+        let counts = self
+            .counts
+            .get_or_init(|| (0..SLICES).map(|_| 0.into()).collect());
         let blocks = written.end - written.start;
         count_of(counts, written.start, disk).fetch_add(blocks, Relaxed);
         if self.total.fetch_add(blocks, Relaxed) >= MEMORY_BLOCKS {
@@ -60,11 +62,15 @@ mod tests {
     fn write(heat: &Heat, within: Range<u64>) {
         let mut random = fastrand::Rng::with_seed(1);
         let blocks = std::iter::repeat_with(|| random.u64(within.clone()));
-        blocks.take(1_000_000).for_each(|block| heat.note(block..block + 1, DISK));
+        blocks
+            .take(1_000_000)
+            .for_each(|block| heat.note(block..block + 1, DISK));
     }
 
     fn hot_slices(heat: &Heat) -> Vec<u64> {
-        (0..SLICES).filter(|slice| heat.hot_until(DISK / SLICES * slice, DISK).is_some()).collect()
+        (0..SLICES)
+            .filter(|slice| heat.hot_until(DISK / SLICES * slice, DISK).is_some())
+            .collect()
     }
 
     #[test]

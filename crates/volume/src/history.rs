@@ -72,7 +72,11 @@ impl HistoryFile {
     }
 
     pub(crate) fn restarts(&self) -> RestartHistory {
-        self.stored.lock().as_ref().map(|stored| stored.restarts.clone()).unwrap_or_default()
+        self.stored
+            .lock()
+            .as_ref()
+            .map(|stored| stored.restarts.clone())
+            .unwrap_or_default()
     }
 
     pub(crate) fn begin_restart(&self, from: Position, grounds: StartGrounds) {
@@ -84,7 +88,11 @@ impl HistoryFile {
     pub(crate) fn note_win(&self, epoch: Epoch) -> io::Result<()> {
         let mut restarts = self.restarts();
         if let Some((from, grounds)) = *self.starting.lock() {
-            restarts.record(Restart { from, resumed_in: epoch, grounds });
+            restarts.record(Restart {
+                from,
+                resumed_in: epoch,
+                grounds,
+            });
         }
         self.confirm(restarts)?;
         *self.starting.lock() = None;
@@ -97,13 +105,20 @@ impl HistoryFile {
     }
 
     fn store(&self, fingerprint: Fingerprint, restarts: RestartHistory) -> io::Result<()> {
-        let contents = Contents { fingerprint, restarts };
+        let contents = Contents {
+            fingerprint,
+            restarts,
+        };
         let mut slot = self.slot.lock();
         match &mut *slot {
             Some(_) if self.stored.lock().as_ref() == Some(&contents) => return Ok(()),
             Some(slot) => slot.store_large(&contents)?,
             None => {
-                *slot = Some(Slot::create(&*self.directory, Path::new(HISTORY_FILE), &contents)?);
+                *slot = Some(Slot::create(
+                    &*self.directory,
+                    Path::new(HISTORY_FILE),
+                    &contents,
+                )?);
             }
         }
         *self.stored.lock() = Some(contents);

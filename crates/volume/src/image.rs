@@ -79,12 +79,17 @@ impl Image {
     }
 
     pub fn allocated_bytes(&self) -> u64 {
-        self.file.allocated_bytes().map_or(0, |bytes| bytes.min(self.size_bytes()))
+        self.file
+            .allocated_bytes()
+            .map_or(0, |bytes| bytes.min(self.size_bytes()))
     }
 
     /// Why this image takes no more writes. Only opening the volume anew clears it.
     pub fn failure(&self) -> Option<&str> {
-        self.failure.get().map(String::as_str).or_else(|| self.state.as_ref()?.failure())
+        self.failure
+            .get()
+            .map(String::as_str)
+            .or_else(|| self.state.as_ref()?.failure())
     }
 
     pub fn read(&self, bytes: Range<u64>) -> io::Result<Vec<u8>> {
@@ -96,11 +101,16 @@ impl Image {
     /// Keeps it out of the cache. No guest may be writing to this image.
     pub(crate) fn read_once(&self, bytes: Range<u64>) -> io::Result<Bytes> {
         let mut buffer = Buffer::new(in_memory(bytes.end - bytes.start));
-        self.file.read_once(&mut buffer, bytes.start, true).map(|()| buffer.freeze())
+        self.file
+            .read_once(&mut buffer, bytes.start, true)
+            .map(|()| buffer.freeze())
     }
 
     pub(crate) fn read_edit(&self, bytes: Range<u64>) -> io::Result<Edit> {
-        Ok(Edit::Data { offset: bytes.start, data: Bytes::from(self.read(bytes)?) })
+        Ok(Edit::Data {
+            offset: bytes.start,
+            data: Bytes::from(self.read(bytes)?),
+        })
     }
 
     pub fn data_in(&self, bytes: Range<u64>) -> impl Iterator<Item = io::Result<Range<u64>>> {
@@ -108,17 +118,22 @@ impl Image {
     }
 
     pub fn is_hole(&self, bytes: &Range<u64>) -> io::Result<bool> {
-        Ok(self.file.seek_data(bytes.start)?.is_none_or(|data| data >= bytes.end))
+        Ok(self
+            .file
+            .seek_data(bytes.start)?
+            .is_none_or(|data| data >= bytes.end))
     }
 
     /// Call for each write of a guest.
     pub(crate) fn warm(&self, blocks: Range<u64>) {
-        self.heat.note(blocks, self.size_bytes().div_ceil(BLOCK_BYTES));
+        self.heat
+            .note(blocks, self.size_bytes().div_ceil(BLOCK_BYTES));
     }
 
     /// If the guest writes around `block` far more than elsewhere, the block at which that ends.
     pub(crate) fn hot_until(&self, block: u64) -> Option<u64> {
-        self.heat.hot_until(block, self.size_bytes().div_ceil(BLOCK_BYTES))
+        self.heat
+            .hot_until(block, self.size_bytes().div_ceil(BLOCK_BYTES))
     }
 
     pub(crate) fn file(&self) -> &dyn File {
@@ -127,7 +142,8 @@ impl Image {
 
     /// Runs `read` while nothing writes to `bytes`.
     pub(crate) fn steadily<T>(&self, bytes: Range<u64>, read: impl FnOnce(&dyn File) -> T) -> T {
-        self.exclusion.with(bytes, Access::Read, || read(&*self.file))
+        self.exclusion
+            .with(bytes, Access::Read, || read(&*self.file))
     }
 
     pub(crate) fn edits(&self) -> u64 {
@@ -136,10 +152,12 @@ impl Image {
 
     pub(crate) fn apply(&self, edit: &Edit) -> io::Result<()> {
         self.check()?;
-        let result = self.exclusion.with(edit.bytes(), Access::Write, || match edit {
-            Edit::Data { offset, data } => self.overwrite(data, *offset),
-            Edit::Zero { .. } => self.zero(edit.bytes()),
-        });
+        let result = self
+            .exclusion
+            .with(edit.bytes(), Access::Write, || match edit {
+                Edit::Data { offset, data } => self.overwrite(data, *offset),
+                Edit::Zero { .. } => self.zero(edit.bytes()),
+            });
         self.edits.fetch_add(1, Ordering::Release);
         result
     }
@@ -147,7 +165,8 @@ impl Image {
     /// Applies an edit that must not fail for lack of space: one that has been acknowledged, or a
     /// trim, which on XFS needs a few free blocks itself.
     pub(crate) fn apply_from_reserve(&self, edit: &Edit) -> io::Result<()> {
-        self.reserve.spend(edit.payload().len() as u64, || self.apply(edit))
+        self.reserve
+            .spend(edit.payload().len() as u64, || self.apply(edit))
     }
 
     /// Applies a guest's edit that has not been acknowledged yet. It fails if it needs new blocks
@@ -165,7 +184,8 @@ impl Image {
     /// Claims enough of the reserve for a later write to `bytes`, if that much can be spared.
     pub(crate) fn pledge(&self, bytes: Range<u64>) -> Option<Pledge> {
         let blocks = blocks_of(bytes);
-        self.reserve.pledge((blocks.end - blocks.start) * BLOCK_BYTES)
+        self.reserve
+            .pledge((blocks.end - blocks.start) * BLOCK_BYTES)
     }
 
     /// Makes sure that `bytes` have their blocks, so that a later write to them needs no free space.
@@ -174,7 +194,11 @@ impl Image {
         if self.has_blocks(bytes.clone())? {
             return Ok(());
         }
-        match self.reserve.refill().and_then(|()| self.file.allocate(bytes)) {
+        match self
+            .reserve
+            .refill()
+            .and_then(|()| self.file.allocate(bytes))
+        {
             // Nothing can be promised on such a file system, but it must still take writes.
             Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(()),
             result => result,
@@ -196,9 +220,13 @@ impl Image {
     /// A power cut would then leave it so. Write-back can still begin just after the wait for it.
     fn overwrite(&self, data: &[u8], offset: u64) -> io::Result<()> {
         let bytes = offset..offset + data.len() as u64;
-        self.file.await_write_back(bytes).inspect_err(|error| self.fail(error))?;
+        self.file
+            .await_write_back(bytes)
+            .inspect_err(|error| self.fail(error))?;
         self.file.write_at(&[data], offset)?;
-        self.file.mend(data, offset).inspect_err(|error| self.fail(error))
+        self.file
+            .mend(data, offset)
+            .inspect_err(|error| self.fail(error))
     }
 
     /// Part of a block can't become a hole, so it is overwritten like any data.
@@ -273,7 +301,10 @@ impl Image {
     fn write_back(&self, bytes: Range<u64>) -> io::Result<()> {
         let synced = self.synced.lock();
         self.check()?;
-        let written = self.file.write_back(bytes).inspect_err(|error| self.fail(error));
+        let written = self
+            .file
+            .write_back(bytes)
+            .inspect_err(|error| self.fail(error));
         MutexGuard::unlock_fair(synced);
         written
     }
@@ -281,12 +312,16 @@ impl Image {
     /// Like [`Image::check`], and also asks about write-back that no sync has yet heard of.
     pub(crate) fn check_with_device(&self) -> io::Result<()> {
         let nothing = self.size_bytes()..self.size_bytes() + 1;
-        self.file.await_write_back(nothing).inspect_err(|error| self.fail(error))?;
+        self.file
+            .await_write_back(nothing)
+            .inspect_err(|error| self.fail(error))?;
         self.check()
     }
 
     fn fail(&self, error: &io::Error) {
-        let _ = self.failure.set(format!("syncing the image failed: {error}"));
+        let _ = self
+            .failure
+            .set(format!("syncing the image failed: {error}"));
         if let Some(state) = &self.state {
             // The kernel has told of it once, and will not tell the next process.
             let _ = state.update(|state| state.cache = Cache::Lost);
@@ -294,7 +329,8 @@ impl Image {
     }
 
     pub(crate) fn check(&self) -> io::Result<()> {
-        self.failure().map_or(Ok(()), |failure| Err(io::Error::other(failure)))
+        self.failure()
+            .map_or(Ok(()), |failure| Err(io::Error::other(failure)))
     }
 }
 
@@ -310,7 +346,11 @@ mod tests {
         fn note(&self, call: &'static str, bytes: Range<u64>) -> io::Result<()> {
             let calls = &mut *self.0.lock();
             calls.push((call, bytes));
-            if calls.len() == 10 { Err(io::ErrorKind::Other.into()) } else { Ok(()) }
+            if calls.len() == 10 {
+                Err(io::ErrorKind::Other.into())
+            } else {
+                Ok(())
+            }
         }
     }
 
@@ -363,16 +403,27 @@ mod tests {
     #[test]
     fn the_ragged_ends_of_a_trim_are_kept_from_write_back_as_data_is() {
         let file = Arc::new(Witness::default());
-        Image::new(file.clone(), 16384, None).apply(&Edit::zero(512..8704)).unwrap();
+        Image::new(file.clone(), 16384, None)
+            .apply(&Edit::zero(512..8704))
+            .unwrap();
         let guarded = |bytes: Range<u64>| ["await", "write", "mend"].map(|it| (it, bytes.clone()));
-        let expected = [&guarded(512..4096)[..], &guarded(8192..8704), &[("punch", 4096..8192)]];
+        let expected = [
+            &guarded(512..4096)[..],
+            &guarded(8192..8704),
+            &[("punch", 4096..8192)],
+        ];
         assert_eq!(*file.0.lock(), expected.concat());
     }
 
     #[test]
     fn a_failure_of_write_back_that_a_write_hears_of_fails_every_later_sync() {
         let image = Image::new(Arc::new(Witness::default()), 4096, None);
-        let write = || image.apply(&Edit::Data { offset: 512, data: vec![1; 512].into() });
+        let write = || {
+            image.apply(&Edit::Data {
+                offset: 512,
+                data: vec![1; 512].into(),
+            })
+        };
         assert!((0..3).all(|_| write().is_ok()) && image.sync().is_ok());
         assert!(write().is_err() && image.sync().is_err());
     }

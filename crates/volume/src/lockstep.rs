@@ -100,7 +100,11 @@ impl Lockstep {
     pub(crate) async fn wait(&self, received: u64, durable: u64) -> Result<(), Error> {
         let (term, needed) = {
             let mut state = self.state.lock();
-            let needed = Progress { received, durable, ticket: state.wanted.ticket + 1 };
+            let needed = Progress {
+                received,
+                durable,
+                ticket: state.wanted.ticket + 1,
+            };
             state.wanted = state.wanted.join(needed);
             (state.standby.map(|_| state.term), needed)
         };

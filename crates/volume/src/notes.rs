@@ -53,7 +53,9 @@ pub struct MoveBaseline {
 impl MoveBaseline {
     /// Returns what the move has sent, given that its mirror has sent `mirror_bytes` in all.
     pub fn bytes_sent(&self, mirror_bytes: u64) -> u64 {
-        mirror_bytes.saturating_sub(self.mirror_bytes).saturating_add(self.earlier_bytes)
+        mirror_bytes
+            .saturating_sub(self.mirror_bytes)
+            .saturating_add(self.earlier_bytes)
     }
 }
 
@@ -73,8 +75,14 @@ impl NotesFile {
             None => {
                 let old = Slot::<HostName>::open(&**directory, Path::new(OLD_RIVAL_FILE))?;
                 // The old file does not say which copy it was, and no copy has this id.
-                let replica = old.map(|(_, host)| Holder { host, copy: CopyId(0) });
-                Notes { replicas: replica.into_iter().collect(), ..Notes::default() }
+                let replica = old.map(|(_, host)| Holder {
+                    host,
+                    copy: CopyId(0),
+                });
+                Notes {
+                    replicas: replica.into_iter().collect(),
+                    ..Notes::default()
+                }
             }
         };
         Ok(Self {

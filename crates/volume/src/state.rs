@@ -85,7 +85,11 @@ pub(crate) enum Staging {
     /// Points, in the journal's segments from `first` on.
     Journal { salt: u64, first: u64 },
     /// Part of a catch-up. Once `committed`, it is whole and belongs in the image.
-    Spill { salt: u64, index_bytes: u64, committed: bool },
+    Spill {
+        salt: u64,
+        index_bytes: u64,
+        committed: bool,
+    },
 }
 
 impl State {
@@ -93,10 +97,16 @@ impl State {
     /// can neither serve nor be promoted with what they cover.
     pub(crate) fn position(&self) -> Position {
         if self.memory.won > Epoch::UNBORN {
-            return Position { epoch: self.memory.won, sequence: self.sequence };
+            return Position {
+                epoch: self.memory.won,
+                sequence: self.sequence,
+            };
         }
         let checkpoint = self.checkpoint.map(|checkpoint| checkpoint.position);
-        self.point.map(|point| point.position).or(checkpoint).unwrap_or_default()
+        self.point
+            .map(|point| point.position)
+            .or(checkpoint)
+            .unwrap_or_default()
     }
 }
 
@@ -117,7 +127,11 @@ impl StateFile {
     pub(crate) fn open(directory: &Arc<dyn Directory>) -> io::Result<Self> {
         let (mut slot, mut state) = Slot::open(&**directory, Path::new(STATE_FILE))?
             .ok_or_else(|| corrupt("the state file is missing"))?;
-        let State { size_bytes, sequence, .. } = state;
+        let State {
+            size_bytes,
+            sequence,
+            ..
+        } = state;
         if size_bytes > DISK_BYTES_MAX || sequence > COUNT_MAX {
             return Err(corrupt("the state file has an impossible size or sequence"));
         }
@@ -162,7 +176,8 @@ impl StateFile {
         }
         if state != self.get() {
             slot.store(&state).inspect_err(|error| {
-                self.failure.get_or_init(|| format!("storing the copy's state failed: {error}"));
+                self.failure
+                    .get_or_init(|| format!("storing the copy's state failed: {error}"));
                 if state.cache == Cache::Lost {
                     self.create_loss_marker();
                 }

@@ -89,7 +89,13 @@ impl Volume {
             image.set_length(size_bytes)?;
         }
         image.sync()?;
-        StateFile::create(&*directory, State { size_bytes, ..State::default() })?;
+        StateFile::create(
+            &*directory,
+            State {
+                size_bytes,
+                ..State::default()
+            },
+        )?;
         Slot::create(&*directory, Path::new(IDENTITY_FILE), identity)?;
         Self::open(directory)?.ok_or_else(|| io::ErrorKind::NotFound.into())
     }
@@ -109,7 +115,9 @@ impl Volume {
         directory.sync()?;
         let history = HistoryFile::open(&directory, &identity)?;
         let state = Arc::new(StateFile::open(&directory)?);
-        let State { size_bytes, cache, .. } = state.get();
+        let State {
+            size_bytes, cache, ..
+        } = state.get();
         let file = open_image(&*directory, &identity)?;
         let Some(file) = file.filter(|file| file.length().is_ok_and(|bytes| bytes >= size_bytes))
         else {
@@ -221,9 +229,13 @@ impl Volume {
     }
 
     pub fn activity(&self) -> Activity {
-        let [writes, written_bytes, flushes, requests] =
-            [&self.writes, &self.written_bytes, &self.flushes, &self.requests]
-                .map(|count| count.load(Ordering::Relaxed));
+        let [writes, written_bytes, flushes, requests] = [
+            &self.writes,
+            &self.written_bytes,
+            &self.flushes,
+            &self.requests,
+        ]
+        .map(|count| count.load(Ordering::Relaxed));
         Activity {
             writes,
             written_bytes,
@@ -235,19 +247,27 @@ impl Volume {
 
     /// Whether writes that were acknowledged from the cache are piling up there.
     pub fn is_sync_overdue(&self) -> bool {
-        self.tracker().is_some_and(|tracker| tracker.is_sync_overdue())
+        self.tracker()
+            .is_some_and(|tracker| tracker.is_sync_overdue())
     }
 
     /// Where this copy will be after a power cut, at the least.
     pub fn durable_position(&self) -> Position {
-        self.state.get().position().max(self.replica.durable_position())
+        self.state
+            .get()
+            .position()
+            .max(self.replica.durable_position())
     }
 
     /// The furthest that this copy knows the disk to have got, whether or not it has all of that.
     pub fn furthest_heard(&self) -> Position {
-        let checkpoint = self.replica.checkpoint().map(|checkpoint| checkpoint.position);
+        let checkpoint = self
+            .replica
+            .checkpoint()
+            .map(|checkpoint| checkpoint.position);
         let point = self.replica.point().map(|point| point.position);
-        self.durable_position().max(checkpoint.max(point).unwrap_or_default())
+        self.durable_position()
+            .max(checkpoint.max(point).unwrap_or_default())
     }
 
     /// Random, for each time that the copy is opened. Within one, it never loses ground.
@@ -329,8 +349,10 @@ impl Volume {
             return Ok(());
         }
         self.store_higher_sequence(has_flushed).inspect_err(|_| {
-            self.written_since_witnessed.fetch_or(has_written, Ordering::Relaxed);
-            self.flushed_since_witnessed.fetch_or(has_flushed, Ordering::Relaxed);
+            self.written_since_witnessed
+                .fetch_or(has_written, Ordering::Relaxed);
+            self.flushed_since_witnessed
+                .fetch_or(has_flushed, Ordering::Relaxed);
         })
     }
 
@@ -342,12 +364,17 @@ impl Volume {
         tracker.commit()?;
         // Recovery from a snapshot can find one batch more than the newest: a write that reached the
         // stage's file, but was refused or not yet answered. A flush must get past that batch too.
-        let batches = if has_flushed { newest..newest + 2 } else { 0..0 };
+        let batches = if has_flushed {
+            newest..newest + 2
+        } else {
+            0..0
+        };
         if !self.add_batches(&tracker, batches)? {
             self.flushed_since_witnessed.store(true, Ordering::Relaxed);
         }
         let sequence = tracker.applied_sequence();
-        self.state.update(|state| state.sequence = state.sequence.max(sequence))
+        self.state
+            .update(|state| state.sequence = state.sequence.max(sequence))
     }
 
     /// Flushes for a guest, and returns a sequence that covers the writes which were flushed.
@@ -358,7 +385,9 @@ impl Volume {
     pub(crate) fn flush_for_guest(&self) -> io::Result<u64> {
         let writes = self.writes.load(Ordering::Acquire);
         self.flush()?;
-        let Some(tracker) = self.tracker() else { return Ok(0) };
+        let Some(tracker) = self.tracker() else {
+            return Ok(0);
+        };
         let flushed = tracker.newest_sequence();
         if self.lockstep.standby().is_some() && self.writes_marked.load(Ordering::Acquire) < writes
         {
@@ -377,7 +406,9 @@ impl Volume {
         for committed in after {
             // A handoff relies on the sequence standing still once the gate has drained. So a
             // batch is added from inside the gate, as a write's would be.
-            let Some(pass) = self.gate.try_enter() else { return Ok(false) };
+            let Some(pass) = self.gate.try_enter() else {
+                return Ok(false);
+            };
             let editing = self.editing.read();
             tracker.require_batch_after(committed);
             drop((editing, pass));
@@ -405,7 +436,9 @@ impl Volume {
     /// Forgets what is owed to every peer but `kept`. With no peer left, tracking stops.
     pub fn track_only(&self, kept: &[CopyId]) -> io::Result<()> {
         let _switching = self.switching.lock();
-        let Some(tracker) = self.tracker() else { return Ok(()) };
+        let Some(tracker) = self.tracker() else {
+            return Ok(());
+        };
         if tracker.retain_views(kept)? == 0 {
             tracker.commit()?;
             let no_edits = self.editing.write();
@@ -463,7 +496,11 @@ impl Volume {
 
     fn cache(&self) -> Cache {
         let is_sound = self.image.failure().is_none();
-        if is_sound { cache_of(&*self.directory, &self.identity) } else { Cache::Lost }
+        if is_sound {
+            cache_of(&*self.directory, &self.identity)
+        } else {
+            Cache::Lost
+        }
     }
 
     pub(crate) fn count_write(&self, edit: &Edit) {
@@ -472,7 +509,8 @@ impl Volume {
             self.image.warm(edit.blocks());
         }
         self.writes.fetch_add(1, Ordering::Relaxed);
-        self.written_bytes.fetch_add(edit.payload().len() as u64, Ordering::Relaxed);
+        self.written_bytes
+            .fetch_add(edit.payload().len() as u64, Ordering::Relaxed);
     }
 }
 
@@ -491,12 +529,16 @@ fn open_seed(directory: &dyn Directory, replica: &Replica) -> io::Result<()> {
 fn cache_of(directory: &dyn Directory, identity: &Identity) -> Cache {
     let image = directory.cache_identity(&identity.image);
     let stage = directory.cache_identity(Path::new(IDENTITY_FILE));
-    image.zip(stage).map_or(Cache::Lost, |(image, stage)| Cache::Held(image ^ stage.rotate_left(1)))
+    image.zip(stage).map_or(Cache::Lost, |(image, stage)| {
+        Cache::Held(image ^ stage.rotate_left(1))
+    })
 }
 
 /// Opens a copy's image. An imported image is also locked, because other programs know its path.
 fn open_image(directory: &dyn Directory, identity: &Identity) -> io::Result<Option<Arc<dyn File>>> {
-    let Some(file) = directory.open(&identity.image)? else { return Ok(None) };
+    let Some(file) = directory.open(&identity.image)? else {
+        return Ok(None);
+    };
     if identity.image.is_absolute() {
         file.lock_for(identity.copy).map_err(|error| {
             let image = identity.image.display();

@@ -16,9 +16,17 @@ const SIZE_BYTES: u64 = 1 << 20;
 
 #[tokio::test]
 async fn a_newcomers_large_write_that_waits_for_the_registry_does_not_hold_up_the_writer() {
-    let owner = Holder { host: "ash".parse().unwrap(), copy: CopyId(1) };
-    let mut record =
-        Record::new(DiskId::nil(), "db".parse().unwrap(), SIZE_BYTES, Origin::Zeroes, owner);
+    let owner = Holder {
+        host: "ash".parse().unwrap(),
+        copy: CopyId(1),
+    };
+    let mut record = Record::new(
+        DiskId::nil(),
+        "db".parse().unwrap(),
+        SIZE_BYTES,
+        Origin::Zeroes,
+        owner,
+    );
     record.epoch = Epoch(1);
     for host in ["ash", "birch"] {
         let attach = Change::Attach(host.parse().unwrap(), AttachMode::Migrating);
@@ -27,19 +35,38 @@ async fn a_newcomers_large_write_that_waits_for_the_registry_does_not_hold_up_th
     let folder = tempfile::tempdir().unwrap();
     let directory = Arc::new(LocalDirectory(folder.path().into()));
     let name = record.name.clone();
-    let identity = Identity { disk: record.id, name, copy: CopyId(1), image: "image".into() };
+    let identity = Identity {
+        disk: record.id,
+        name,
+        copy: CopyId(1),
+        image: "image".into(),
+    };
     let volume = Arc::new(Volume::create(directory, &identity, SIZE_BYTES).unwrap());
     volume.gate().learn_attachments(&record.attachments());
-    volume.gate().enforce_attachments(&record.attachments()).await;
+    volume
+        .gate()
+        .enforce_attachments(&record.attachments())
+        .await;
     volume.gate().open();
     volume.brake().limit(SIZE_BYTES);
 
     let write = |attachment, bytes| {
-        let request = Request::Write { offset: 0, data: vec![1; bytes].into(), fua: false };
-        volume.execute(Requester::Attached(AttachmentNumber(attachment)), request, pending())
+        let request = Request::Write {
+            offset: 0,
+            data: vec![1; bytes].into(),
+            fua: false,
+        };
+        volume.execute(
+            Requester::Attached(AttachmentNumber(attachment)),
+            request,
+            pending(),
+        )
     };
     let context = &mut Context::from_waker(Waker::noop());
     let mut newcomers = pin!(write(2, 1 << 20));
     assert!(newcomers.as_mut().poll(context).is_pending());
-    assert!(matches!(pin!(write(1, 512)).poll(context), Poll::Ready(Ok(_))));
+    assert!(matches!(
+        pin!(write(1, 512)).poll(context),
+        Poll::Ready(Ok(_))
+    ));
 }

@@ -7,27 +7,66 @@ use tidewater_volume::storage::LocalDirectory;
 use tidewater_volume::{Checkpoint, Edit, Identity, Point, Volume};
 
 fn at(sequence: u64) -> Position {
-    Position { epoch: Epoch(1), sequence }
+    Position {
+        epoch: Epoch(1),
+        sequence,
+    }
 }
 
 #[test]
 fn a_standby_stays_at_its_point_until_a_catch_up_is_committed() {
     let folder = tempfile::tempdir().unwrap();
     let name = "db".parse().unwrap();
-    let identity = Identity { disk: DiskId::nil(), name, copy: CopyId(1), image: "image".into() };
+    let identity = Identity {
+        disk: DiskId::nil(),
+        name,
+        copy: CopyId(1),
+        image: "image".into(),
+    };
     let directory = Arc::new(LocalDirectory(folder.path().into()));
     let volume = Volume::create(directory.clone(), &identity, 1 << 20).unwrap();
     let replica = volume.replica();
-    replica.commit(Point { position: at(4), taken_at: 0 }, true).unwrap();
+    replica
+        .commit(
+            Point {
+                position: at(4),
+                taken_at: 0,
+            },
+            true,
+        )
+        .unwrap();
 
     replica.begin_catch_up().unwrap();
-    replica.apply(Edit::Data { offset: 0, data: vec![7; 4096].into() }).unwrap();
-    replica.save(Checkpoint { lineage: 1, number: 1, position: at(9) }).unwrap();
-    assert_eq!((volume.durable_position(), volume.furthest_heard()), (at(4), at(9)));
+    replica
+        .apply(Edit::Data {
+            offset: 0,
+            data: vec![7; 4096].into(),
+        })
+        .unwrap();
+    replica
+        .save(Checkpoint {
+            lineage: 1,
+            number: 1,
+            position: at(9),
+        })
+        .unwrap();
+    assert_eq!(
+        (volume.durable_position(), volume.furthest_heard()),
+        (at(4), at(9))
+    );
     drop(volume);
 
     let volume = Volume::open(directory).unwrap().unwrap();
     assert_eq!(volume.durable_position(), at(4));
-    volume.replica().commit(Point { position: at(10), taken_at: 0 }, true).unwrap();
+    volume
+        .replica()
+        .commit(
+            Point {
+                position: at(10),
+                taken_at: 0,
+            },
+            true,
+        )
+        .unwrap();
     assert_eq!(volume.durable_position(), at(10));
 }

@@ -12,8 +12,19 @@ const BLOCKS: u64 = 512;
 const HOT: Range<u64> = 100..104;
 
 fn write(volume: &Volume, blocks: Range<u64>) {
-    let data = vec![7; ((blocks.end - blocks.start) * BLOCK_BYTES).try_into().unwrap()].into();
-    volume.edit(&Edit::Data { offset: blocks.start * BLOCK_BYTES, data }).unwrap();
+    let data = vec![
+        7;
+        ((blocks.end - blocks.start) * BLOCK_BYTES)
+            .try_into()
+            .unwrap()
+    ]
+    .into();
+    volume
+        .edit(&Edit::Data {
+            offset: blocks.start * BLOCK_BYTES,
+            data,
+        })
+        .unwrap();
     volume.commit().unwrap();
 }
 
@@ -21,16 +32,25 @@ fn write(volume: &Volume, blocks: Range<u64>) {
 fn deferred_blocks_outlast_a_checkpoint_and_a_crash() {
     let folder = tempfile::tempdir().unwrap();
     let name = "db".parse().unwrap();
-    let identity = Identity { disk: DiskId::nil(), name, copy: CopyId(1), image: "image".into() };
+    let identity = Identity {
+        disk: DiskId::nil(),
+        name,
+        copy: CopyId(1),
+        image: "image".into(),
+    };
     let directory = Arc::new(LocalDirectory(folder.path().into()));
     let volume = Volume::create(directory.clone(), &identity, BLOCKS * BLOCK_BYTES).unwrap();
     // Written before the tracking, so that only the deferral can have recorded them.
     for block in HOT.cycle().take(100) {
         write(&volume, block..block + 1);
     }
-    let view = volume.track(|it| it.reset_view(Ledger::new(PEER, 1, false), Runs::new())).unwrap();
+    let view = volume
+        .track(|it| it.reset_view(Ledger::new(PEER, 1, false), Runs::new()))
+        .unwrap();
 
-    let claim = view.claim(&mut view.backlog(), BLOCKS * BLOCK_BYTES).unwrap();
+    let claim = view
+        .claim(&mut view.backlog(), BLOCKS * BLOCK_BYTES)
+        .unwrap();
     assert_eq!(claim.deferred_bytes, (HOT.end - HOT.start) * BLOCK_BYTES);
     view.backlog().close_claim();
     view.backlog().cut(1);

@@ -16,7 +16,12 @@ const SCATTERED_RUNS: u64 = 7_000_000;
 
 fn create(folder: &Path, blocks: u64) -> Arc<Volume> {
     let name = "db".parse().unwrap();
-    let identity = Identity { disk: DiskId::nil(), name, copy: CopyId(1), image: "image".into() };
+    let identity = Identity {
+        disk: DiskId::nil(),
+        name,
+        copy: CopyId(1),
+        image: "image".into(),
+    };
     let directory = Arc::new(LocalDirectory(folder.into()));
     Arc::new(Volume::create(directory, &identity, blocks * BLOCK_BYTES).unwrap())
 }
@@ -27,7 +32,9 @@ fn a_checkpoint_that_leaves_millions_of_blocks_owed_is_stored_and_recovered() {
     let volume = create(folder.path(), BLOCKS);
     let tracker = volume.track(|tracker| Ok(Arc::clone(tracker))).unwrap();
     tracker.sync_image().unwrap();
-    let view = tracker.reset_view(Ledger::new(PEER, 1, false), Runs::new()).unwrap();
+    let view = tracker
+        .reset_view(Ledger::new(PEER, 1, false), Runs::new())
+        .unwrap();
 
     // The first pass takes the whole empty disk as one hole, and the guest then writes behind it.
     let mut backlog = view.backlog();
@@ -39,10 +46,15 @@ fn a_checkpoint_that_leaves_millions_of_blocks_owed_is_stored_and_recovered() {
     drop(backlog);
     tracker.settle(&view, 1).unwrap();
 
-    let reopened = Volume::open(Arc::new(LocalDirectory(folder.path().into()))).unwrap().unwrap();
+    let reopened = Volume::open(Arc::new(LocalDirectory(folder.path().into())))
+        .unwrap()
+        .unwrap();
     let view = reopened.tracker().unwrap().view(PEER).unwrap();
     let backlog = view.backlog();
-    assert_eq!((backlog.ledger().settled, backlog.ledger().horizon), (1, BLOCKS));
+    assert_eq!(
+        (backlog.ledger().settled, backlog.ledger().horizon),
+        (1, BLOCKS)
+    );
     assert_eq!(backlog.dirty_bytes(), SCATTERED_RUNS * BLOCK_BYTES);
 }
 
@@ -52,14 +64,29 @@ async fn a_mirror_that_queues_part_of_a_large_write_does_not_keep_all_of_it_in_m
     let volume = create(folder.path(), (32 << 20) / BLOCK_BYTES);
     volume.gate().open();
     // The first pass has covered one megabyte, so only that much of the write is queued.
-    let ledger = Ledger { horizon: (1 << 20) / BLOCK_BYTES, ..Ledger::new(PEER, 1, false) };
-    let view = volume.track(|tracker| tracker.reset_view(ledger, Runs::new())).unwrap();
+    let ledger = Ledger {
+        horizon: (1 << 20) / BLOCK_BYTES,
+        ..Ledger::new(PEER, 1, false)
+    };
+    let view = volume
+        .track(|tracker| tracker.reset_view(ledger, Runs::new()))
+        .unwrap();
     view.backlog().start_mirroring();
 
     let data = Bytes::from(vec![1; 32 << 20]);
-    let write = Request::Write { offset: 0, data: data.clone(), fua: true };
-    volume.execute(Requester::Plain, write, std::future::pending()).await.unwrap();
+    let write = Request::Write {
+        offset: 0,
+        data: data.clone(),
+        fua: true,
+    };
+    volume
+        .execute(Requester::Plain, write, std::future::pending())
+        .await
+        .unwrap();
 
     assert!((1 << 20..2 << 20).contains(&view.backlog().fed_bytes()));
-    assert!(data.is_unique(), "the queue counts one megabyte, and holds on to 32");
+    assert!(
+        data.is_unique(),
+        "the queue counts one megabyte, and holds on to 32"
+    );
 }

@@ -12,7 +12,12 @@ const BYTES: u32 = 256 << 10;
 async fn race(is_tracked: bool) {
     let folder = tempfile::tempdir().unwrap();
     let name = "db".parse().unwrap();
-    let identity = Identity { disk: DiskId::nil(), name, copy: CopyId(1), image: "image".into() };
+    let identity = Identity {
+        disk: DiskId::nil(),
+        name,
+        copy: CopyId(1),
+        image: "image".into(),
+    };
     let directory = Arc::new(LocalDirectory(folder.path().into()));
     let volume = Arc::new(Volume::create(directory, &identity, BYTES.into()).unwrap());
     volume.gate().open();
@@ -22,9 +27,15 @@ async fn race(is_tracked: bool) {
 
     let writer = Arc::clone(&volume);
     let writing = std::thread::spawn(move || {
-        for fill in (0..=u8::MAX).cycle().take(if is_tracked { 200 } else { 5000 }) {
+        for fill in (0..=u8::MAX)
+            .cycle()
+            .take(if is_tracked { 200 } else { 5000 })
+        {
             writer
-                .edit(&Edit::Data { offset: 0, data: vec![fill; BYTES as usize].into() })
+                .edit(&Edit::Data {
+                    offset: 0,
+                    data: vec![fill; BYTES as usize].into(),
+                })
                 .unwrap();
             writer.commit().unwrap();
         }
@@ -32,11 +43,19 @@ async fn race(is_tracked: bool) {
     while !writing.is_finished() {
         let read = volume.execute(
             Requester::Plain,
-            Request::Read { offset: 0, length: BYTES },
+            Request::Read {
+                offset: 0,
+                length: BYTES,
+            },
             std::future::pending(),
         );
-        let Reply::Data(data) = read.await.unwrap() else { panic!("a read returns data") };
-        assert!(data.chunks(512).all(|sector| sector == [sector[0]; 512]), "a sector is torn");
+        let Reply::Data(data) = read.await.unwrap() else {
+            panic!("a read returns data")
+        };
+        assert!(
+            data.chunks(512).all(|sector| sector == [sector[0]; 512]),
+            "a sector is torn"
+        );
     }
     writing.join().unwrap();
 }

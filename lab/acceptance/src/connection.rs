@@ -18,7 +18,10 @@ pub struct Connection {
 impl Connection {
     pub fn open(uri: &str) -> Result<Self> {
         let runtime = runtime()?;
-        Ok(Self { client: runtime.block_on(connect(uri))?, runtime })
+        Ok(Self {
+            client: runtime.block_on(connect(uri))?,
+            runtime,
+        })
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -26,8 +29,12 @@ impl Connection {
     }
 
     pub fn write(&self, offset: u64, data: &[u8]) -> Result<()> {
-        self.execute(Request::Write { offset, data: Bytes::copy_from_slice(data), fua: false })
-            .map(drop)
+        self.execute(Request::Write {
+            offset,
+            data: Bytes::copy_from_slice(data),
+            fua: false,
+        })
+        .map(drop)
     }
 
     pub fn read(&self, offset: u64, length: u32) -> Result<Bytes> {
@@ -58,5 +65,7 @@ pub(crate) async fn connect(uri: &str) -> Result<Client> {
 /// # Panics
 /// If the request hangs, which no story may mistake for a refusal.
 pub(crate) async fn execute(client: &Client, request: Request) -> Result<Reply, ClientError> {
-    timeout(PATIENCE, client.execute(request)).await.expect("a request was never answered")
+    timeout(PATIENCE, client.execute(request))
+        .await
+        .expect("a request was never answered")
 }

@@ -48,10 +48,16 @@ impl Guest {
         let seed = env::var("TIDEWATER_SEED").map_or(Ok(fastrand::u64(..)), |seed| seed.parse())?;
         println!("the guest of {uri} has seed {seed}");
         let random = Arc::new(Mutex::new(Rng::with_seed(seed)));
-        let guest = Self { layout, ledger: Arc::default(), random };
+        let guest = Self {
+            layout,
+            ledger: Arc::default(),
+            random,
+        };
         runtime()?.block_on(async {
             let client = connect(uri).await?;
-            guest.play(&client, guest.layout.filling(), 8, &Progress::default()).await?;
+            guest
+                .play(&client, guest.layout.filling(), 8, &Progress::default())
+                .await?;
             anyhow::Ok(execute(&client, Request::Flush).await?)
         })?;
         Ok(guest)
@@ -84,7 +90,9 @@ impl Guest {
         for piece in pieces {
             let length = u32::try_from((piece.end - piece.start) * SECTOR_BYTES)?;
             let data = connection.read(piece.start * SECTOR_BYTES, length)?;
-            ledger.check(piece.start, &data).with_context(|| format!("{uri} is wrong"))?;
+            ledger
+                .check(piece.start, &data)
+                .with_context(|| format!("{uri} is wrong"))?;
         }
         Ok(())
     }
@@ -97,7 +105,11 @@ impl Guest {
             loop {
                 let life = async {
                     let client = connect(&uri).await?;
-                    anyhow::Ok(guest.play(&client, &mut steps, pattern.depth(), &shared).await?)
+                    anyhow::Ok(
+                        guest
+                            .play(&client, &mut steps, pattern.depth(), &shared)
+                            .await?,
+                    )
                 };
                 match life.await {
                     Err(_) if reconnects && shared.stopping.load(Relaxed) => return Ok(()),
@@ -132,12 +144,25 @@ impl Guest {
     }
 
     async fn perform(&self, client: &Client, step: Step) -> Result<(), ClientError> {
-        let Step { sectors, is_zero, fua, then_flush } = step;
+        let Step {
+            sectors,
+            is_zero,
+            fua,
+            then_flush,
+        } = step;
         let (offset, end) = (sectors.start * SECTOR_BYTES, sectors.end * SECTOR_BYTES);
         let write = self.ledger.lock().send(sectors, is_zero);
         let request = match is_zero {
-            true => Request::Zero { offset, length: end - offset, fua },
-            false => Request::Write { offset, data: write.data().into(), fua },
+            true => Request::Zero {
+                offset,
+                length: end - offset,
+                fua,
+            },
+            false => Request::Write {
+                offset,
+                data: write.data().into(),
+                fua,
+            },
         };
         let answer = execute(client, request).await;
         let outcome = match &answer {
@@ -155,7 +180,10 @@ impl Guest {
 }
 
 fn is_refusal(error: &ClientError) -> bool {
-    matches!(error, ClientError::Device(Error::NotOwner | Error::ReadOnly))
+    matches!(
+        error,
+        ClientError::Device(Error::NotOwner | Error::ReadOnly)
+    )
 }
 
 impl Writing {
@@ -163,7 +191,9 @@ impl Writing {
     pub fn wait_for_more(&mut self) -> Result<()> {
         let target = self.progress.acknowledged.load(Relaxed) + 40;
         let is_reached = || self.progress.acknowledged.load(Relaxed) >= target;
-        wait_until("the guest to write", PATIENCE, || Ok(is_reached() || self.has_ended()))?;
+        wait_until("the guest to write", PATIENCE, || {
+            Ok(is_reached() || self.has_ended())
+        })?;
         if !is_reached() {
             self.join()?;
         }
@@ -179,8 +209,13 @@ impl Writing {
     /// Waits for the guest's first error, which must say that the copy is not the owner.
     pub fn until_refused(mut self) -> Result<()> {
         wait_until("the guest to be refused", PATIENCE, || Ok(self.has_ended()))?;
-        let Err(error) = self.join() else { bail!("the guest stopped by itself") };
-        ensure!(error.downcast_ref().is_some_and(is_refusal), "not a refusal: {error:#}");
+        let Err(error) = self.join() else {
+            bail!("the guest stopped by itself")
+        };
+        ensure!(
+            error.downcast_ref().is_some_and(is_refusal),
+            "not a refusal: {error:#}"
+        );
         Ok(())
     }
 
@@ -190,7 +225,9 @@ impl Writing {
 
     fn join(&mut self) -> Result<()> {
         let thread = self.thread.take().context("the guest has already failed")?;
-        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        thread
+            .join()
+            .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 }
 

@@ -21,7 +21,11 @@ struct Candidate {
     is_zero: bool,
 }
 
-const UNWRITTEN: Candidate = Candidate { sent: 0, ended: Some(0), is_zero: true };
+const UNWRITTEN: Candidate = Candidate {
+    sent: 0,
+    ended: Some(0),
+    is_zero: true,
+};
 
 #[derive(Debug, Default)]
 pub(crate) struct Ledger {
@@ -47,22 +51,36 @@ impl Ledger {
     pub(crate) fn send(&mut self, sectors: Range<u64>, is_zero: bool) -> Write {
         self.now += 1;
         for sector in sectors.clone() {
-            let candidates = self.sectors.entry(sector).or_insert_with(|| vec![UNWRITTEN]);
-            candidates.push(Candidate { sent: self.now, ended: None, is_zero });
+            let candidates = self
+                .sectors
+                .entry(sector)
+                .or_insert_with(|| vec![UNWRITTEN]);
+            candidates.push(Candidate {
+                sent: self.now,
+                ended: None,
+                is_zero,
+            });
         }
-        Write { sent: self.now, sectors }
+        Write {
+            sent: self.now,
+            sectors,
+        }
     }
 
     pub(crate) fn end(&mut self, write: Write, outcome: Outcome) {
         self.now += 1;
         for sector in write.sectors {
-            self.sectors.entry(sector).or_default().retain_mut(|candidate| {
-                if candidate.sent == write.sent {
-                    candidate.ended = Some(self.now);
-                    return outcome != Outcome::Refused;
-                }
-                outcome != Outcome::Acknowledged || candidate.ended.is_none_or(|at| at > write.sent)
-            });
+            self.sectors
+                .entry(sector)
+                .or_default()
+                .retain_mut(|candidate| {
+                    if candidate.sent == write.sent {
+                        candidate.ended = Some(self.now);
+                        return outcome != Outcome::Refused;
+                    }
+                    outcome != Outcome::Acknowledged
+                        || candidate.ended.is_none_or(|at| at > write.sent)
+                });
         }
     }
 
@@ -70,7 +88,10 @@ impl Ledger {
     pub(crate) fn check(&self, first_sector: u64, data: &[u8]) -> Result<()> {
         let mut expected = [0; SECTOR];
         for (sector, found) in (first_sector..).zip(data.chunks(SECTOR)) {
-            let candidates = self.sectors.get(&sector).map_or(&[UNWRITTEN][..], Vec::as_slice);
+            let candidates = self
+                .sectors
+                .get(&sector)
+                .map_or(&[UNWRITTEN][..], Vec::as_slice);
             let is_right = candidates.iter().any(|candidate| {
                 match candidate.is_zero {
                     true => expected.fill(0),
@@ -79,7 +100,10 @@ impl Ledger {
                 expected == found
             });
             let writer = found.first_chunk().map(|name| Tick::from_le_bytes(*name));
-            ensure!(is_right, "sector {sector} holds write {writer:?}, not one of {candidates:?}");
+            ensure!(
+                is_right,
+                "sector {sector} holds write {writer:?}, not one of {candidates:?}"
+            );
         }
         Ok(())
     }

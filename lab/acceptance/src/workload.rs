@@ -22,11 +22,20 @@ impl Layout {
     /// About `data_bytes`, spread evenly. Both ends are used, and so is each side of the evenly
     /// spaced edges between, which are powers of two if the sizes are.
     pub fn scattered(size_bytes: u64, data_bytes: u64) -> Self {
-        let (sectors, pieces) =
-            (size_bytes / SECTOR_BYTES, data_bytes / SECTOR_BYTES / PIECE_SECTORS);
-        assert!(pieces > 0 && sectors / pieces >= 2 * PIECE_SECTORS, "the pieces would overlap");
+        let (sectors, pieces) = (
+            size_bytes / SECTOR_BYTES,
+            data_bytes / SECTOR_BYTES / PIECE_SECTORS,
+        );
+        assert!(
+            pieces > 0 && sectors / pieces >= 2 * PIECE_SECTORS,
+            "the pieces would overlap"
+        );
         let inner = (1..pieces).map(|index| index * (sectors / pieces) - PIECE_SECTORS / 2);
-        let starts = [0].into_iter().chain(inner).chain([sectors - PIECE_SECTORS]).collect();
+        let starts = [0]
+            .into_iter()
+            .chain(inner)
+            .chain([sectors - PIECE_SECTORS])
+            .collect();
         Self { size_bytes, starts }
     }
 
@@ -36,7 +45,9 @@ impl Layout {
     }
 
     pub(crate) fn pieces(&self) -> impl Iterator<Item = Range<u64>> {
-        self.starts.iter().map(|&start| start..start + PIECE_SECTORS)
+        self.starts
+            .iter()
+            .map(|&start| start..start + PIECE_SECTORS)
     }
 
     /// Every sector of the disk, in ranges of a piece's length.
@@ -48,7 +59,8 @@ impl Layout {
 
     /// The ends of the pieces, so that the disk's last sector has data.
     pub(crate) fn filling(&self) -> impl Iterator<Item = Step> {
-        self.pieces().map(|piece| Step::write(piece.end - FILLED_SECTORS..piece.end))
+        self.pieces()
+            .map(|piece| Step::write(piece.end - FILLED_SECTORS..piece.end))
     }
 }
 
@@ -74,7 +86,12 @@ pub(crate) struct Step {
 
 impl Step {
     fn write(sectors: Range<u64>) -> Self {
-        Self { sectors, is_zero: false, fua: false, then_flush: false }
+        Self {
+            sectors,
+            is_zero: false,
+            fua: false,
+            then_flush: false,
+        }
     }
 }
 
@@ -99,7 +116,11 @@ impl Pattern {
                 Self::Random => anywhere(BLOCK_SECTORS),
                 Self::FlushHeavy => {
                     let fua = number.is_multiple_of(4);
-                    Step { fua, then_flush: !fua, ..anywhere(4 * BLOCK_SECTORS) }
+                    Step {
+                        fua,
+                        then_flush: !fua,
+                        ..anywhere(4 * BLOCK_SECTORS)
+                    }
                 }
                 Self::Sequential => {
                     let length = 16 * BLOCK_SECTORS;
@@ -114,7 +135,10 @@ impl Pattern {
                     };
                     let length = random.u64(1..=5 * BLOCK_SECTORS);
                     let start = start_of(piece) + random.u64(..=span - length);
-                    Step { is_zero: random.u8(..4) == 0, ..Step::write(start..start + length) }
+                    Step {
+                        is_zero: random.u8(..4) == 0,
+                        ..Step::write(start..start + length)
+                    }
                 }
             }
         })

@@ -39,7 +39,12 @@ impl Content {
         let mut random = fastrand::Rng::with_seed(seed);
         let starts = (0..allocated_mib).map(|n| (n * stride_mib + random.u64(..stride_mib)) * MIB);
         let ranges = direct::merged(starts.map(|start| start..start + MIB).collect());
-        Self { size_bytes: size_mib * MIB, ranges, compressible_percent: 0, seed }
+        Self {
+            size_bytes: size_mib * MIB,
+            ranges,
+            compressible_percent: 0,
+            seed,
+        }
     }
 
     pub(crate) fn full(size_mib: u64, seed: u64) -> Self {
@@ -47,24 +52,37 @@ impl Content {
     }
 
     pub(crate) fn allocated_bytes(&self) -> u64 {
-        self.ranges.iter().map(|range| range.end - range.start).sum()
+        self.ranges
+            .iter()
+            .map(|range| range.end - range.start)
+            .sum()
     }
 
     /// Past the page cache, so that whoever reads it next starts cold.
     pub(crate) fn write(&self, path: &Path) -> Result<()> {
         direct::create(path, self.size_bytes, &self.ranges, |offset, buffer| {
             let offsets = (offset..).step_by(index(BLOCK));
-            offsets.zip(buffer.chunks_mut(index(BLOCK))).for_each(|(at, to)| self.block(at, to));
+            offsets
+                .zip(buffer.chunks_mut(index(BLOCK)))
+                .for_each(|(at, to)| self.block(at, to));
             Ok(())
         })
     }
 
     pub(crate) fn block(&self, offset: u64, block: &mut [u8]) {
-        let next = self.ranges.get(self.ranges.partition_point(|range| range.end <= offset));
+        let next = self
+            .ranges
+            .get(self.ranges.partition_point(|range| range.end <= offset));
         let allocated = next.is_some_and(|range| range.contains(&offset));
-        let noise_percent = if allocated { 100 - self.compressible_percent.min(100) } else { 0 };
+        let noise_percent = if allocated {
+            100 - self.compressible_percent.min(100)
+        } else {
+            0
+        };
         let (noise, zeroes) = block.split_at_mut(block.len() * usize::from(noise_percent) / 100);
-        fastrand::Rng::with_seed(self.seed << 48 ^ offset).fork().fill(noise);
+        fastrand::Rng::with_seed(self.seed << 48 ^ offset)
+            .fork()
+            .fill(noise);
         zeroes.fill(0);
     }
 }

@@ -19,8 +19,13 @@ const PIECE_BYTES: u64 = 4 * MIB;
 
 pub(crate) fn open(path: &Path) -> Result<File> {
     let mut options = File::options();
-    options.read(true).write(true).custom_flags(OFlags::DIRECT.bits().cast_signed());
-    options.open(path).with_context(|| format!("cannot open {} for direct I/O", path.display()))
+    options
+        .read(true)
+        .write(true)
+        .custom_flags(OFlags::DIRECT.bits().cast_signed());
+    options
+        .open(path)
+        .with_context(|| format!("cannot open {} for direct I/O", path.display()))
 }
 
 /// A new, durable, sparse image in which `fill` has written `ranges`.
@@ -34,7 +39,12 @@ pub(crate) fn create(
     let file = open(path)?;
     // Direct writes into holes would take turns at the inode's lock.
     for range in ranges {
-        fallocate(&file, FallocateFlags::empty(), range.start, range.end - range.start)?;
+        fallocate(
+            &file,
+            FallocateFlags::empty(),
+            range.start,
+            range.end - range.start,
+        )?;
     }
     for_each_piece(ranges, |offset, buffer| {
         fill(offset, buffer)?;
@@ -51,7 +61,10 @@ pub(crate) fn for_each_piece(
 ) -> Result<()> {
     let cut = |range: &Range<u64>| {
         let end = range.end;
-        range.clone().step_by(index(PIECE_BYTES)).map(move |at| (at, PIECE_BYTES.min(end - at)))
+        range
+            .clone()
+            .step_by(index(PIECE_BYTES))
+            .map(move |at| (at, PIECE_BYTES.min(end - at)))
     };
     let pieces: Vec<_> = ranges.iter().flat_map(cut).collect();
     let next = AtomicUsize::new(0);
@@ -72,8 +85,14 @@ pub(crate) fn in_parallel<I: Send, T: Send>(
     work: impl Fn(I) -> Result<T> + Sync,
 ) -> Result<Vec<T>> {
     thread::scope(|scope| {
-        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("a worker panicked")).collect()
+        let threads: Vec<_> = items
+            .into_iter()
+            .map(|item| scope.spawn(|| work(item)))
+            .collect();
+        threads
+            .into_iter()
+            .map(|thread| thread.join().expect("a worker panicked"))
+            .collect()
     })
 }
 

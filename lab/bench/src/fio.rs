@@ -36,7 +36,10 @@ pub(crate) struct Job(BTreeMap<String, Value>);
 
 impl Job {
     pub(crate) fn new(pattern: &str, block_size: &str, depth: u32) -> Self {
-        Self(BTreeMap::new()).with("rw", pattern).with("bs", block_size).with("iodepth", depth)
+        Self(BTreeMap::new())
+            .with("rw", pattern)
+            .with("bs", block_size)
+            .with("iodepth", depth)
     }
 
     /// One write at a time, and a flush after every eight.
@@ -51,19 +54,38 @@ impl Job {
 
     fn text(&self, option: &str) -> Option<String> {
         let value = self.0.get(option)?;
-        Some(value.as_str().map_or_else(|| value.to_string(), str::to_owned))
+        Some(
+            value
+                .as_str()
+                .map_or_else(|| value.to_string(), str::to_owned),
+        )
     }
 
     /// Runs `fio` as one process that reports in JSON, and never stops unless the job says when.
     pub(crate) fn apply(&self, fio: &mut Command) {
-        fio.args(["--output-format=json", "--eta=never", "--name=guest", "--thread"]);
-        fio.args(["--clocksource=clock_gettime", "--time_based", "--runtime=1d"]);
-        fio.args(self.0.keys().filter_map(|key| Some(format!("--{key}={}", self.text(key)?))));
+        fio.args([
+            "--output-format=json",
+            "--eta=never",
+            "--name=guest",
+            "--thread",
+        ]);
+        fio.args([
+            "--clocksource=clock_gettime",
+            "--time_based",
+            "--runtime=1d",
+        ]);
+        fio.args(
+            self.0
+                .keys()
+                .filter_map(|key| Some(format!("--{key}={}", self.text(key)?))),
+        );
     }
 
     /// The pause between bursts, which is not a stall.
     fn think_seconds(&self) -> Result<f64> {
-        let micros = self.text("thinktime").map_or(Ok(0.0), |text| text.parse::<f64>());
+        let micros = self
+            .text("thinktime")
+            .map_or(Ok(0.0), |text| text.parse::<f64>());
         Ok(micros.context("give thinktime as a number of microseconds")? / 1e6)
     }
 }
@@ -75,16 +97,22 @@ pub(crate) struct Totals(Value);
 impl Totals {
     pub(crate) fn parse(output: &str) -> Result<Self> {
         // Remarks about signals and errors come first.
-        let start =
-            output.find("{\n").with_context(|| format!("fio died, perhaps cut off: {output}"))?;
+        let start = output
+            .find("{\n")
+            .with_context(|| format!("fio died, perhaps cut off: {output}"))?;
         // More of them may follow.
         let mut values = serde_json::Deserializer::from_str(&output[start..]).into_iter::<Value>();
-        Ok(Self(values.next().context("fio printed no result")??["jobs"][0].take()))
+        Ok(Self(
+            values.next().context("fio printed no result")??["jobs"][0].take(),
+        ))
     }
 
     /// The number at a JSON pointer such as `/write/iops`; NaN if there is none.
     pub(crate) fn number(&self, pointer: &str) -> f64 {
-        self.0.pointer(pointer).and_then(Value::as_f64).unwrap_or(f64::NAN)
+        self.0
+            .pointer(pointer)
+            .and_then(Value::as_f64)
+            .unwrap_or(f64::NAN)
     }
 
     pub(crate) fn ensure_no_error(&self) -> Result<()> {
@@ -132,8 +160,14 @@ impl Guest {
             // As in a real guest; and otherwise nobody could say which write should have won.
             .with("serialize_overlap", 1);
         // A job that only reads would look for these headers in the disk's first content.
-        if job.text("rw").is_some_and(|rw| rw.contains("write") || rw.contains("rw")) {
-            job = job.with("verify", "crc32c").with("verify_interval", 4096).with("do_verify", 0);
+        if job
+            .text("rw")
+            .is_some_and(|rw| rw.contains("write") || rw.contains("rw"))
+        {
+            job = job
+                .with("verify", "crc32c")
+                .with("verify_interval", 4096)
+                .with("do_verify", 0);
             job = job.with("verify_state_save", 0);
         }
         if content.compressible_percent > 0 {
@@ -149,7 +183,10 @@ impl Guest {
         job: &Job,
         seconds: u64,
     ) -> Result<Totals> {
-        let job = job.clone().with("runtime", seconds).with("refill_buffers", 1);
+        let job = job
+            .clone()
+            .with("runtime", seconds)
+            .with("refill_buffers", 1);
         let mut guest = Self::start(sandbox, at, &job.with("norandommap", 1), "guest")?;
         guest.process.wait()?;
         let totals = Totals::parse(&guest.read("totals.json")?)?;
@@ -163,15 +200,27 @@ impl Guest {
         // Once its connection is lost, fio complains for ever. A full pipe ends it.
         let mut fio = at.place.command("bash");
         fio.args(["-c", r#"exec "$@" 2> >(head --lines=20 >&2)"#, "guest"]);
-        let (uri, certificates) = at.uri.split_once("?tls-certificates=").unwrap_or((&at.uri, ""));
+        let (uri, certificates) = at
+            .uri
+            .split_once("?tls-certificates=")
+            .unwrap_or((&at.uri, ""));
         if !certificates.is_empty() {
             give_certificates(&mut fio, &directory, certificates)?;
         }
-        job.apply(fio.current_dir(&directory).args(["fio", "--output=totals.json"]));
+        job.apply(
+            fio.current_dir(&directory)
+                .args(["fio", "--output=totals.json"]),
+        );
         fio.arg("--ioengine=nbd").arg(format!("--uri={uri}"));
         let process = sandbox.spawn(name, &mut fio)?;
         let (think_seconds, trims_are_hints) = (job.think_seconds()?, at.trims_are_hints);
-        Ok(Self { process, directory, think_seconds, trims_are_hints, stopped: false })
+        Ok(Self {
+            process,
+            directory,
+            think_seconds,
+            trims_are_hints,
+            stopped: false,
+        })
     }
 
     /// Tells it to finish the requests under way and leave. Doesn't wait.
@@ -186,22 +235,37 @@ impl Guest {
     /// Stops it, and returns as soon as its last request is answered: it then starts on its logs.
     pub(crate) fn drain(&mut self) -> Result<()> {
         self.stop()?;
-        wait_until("fio to drain", PATIENCE, || Ok(self.directory.join(DONE_LOG).exists()))
+        wait_until("fio to drain", PATIENCE, || {
+            Ok(self.directory.join(DONE_LOG).exists())
+        })
     }
 
     pub(crate) fn finish(mut self) -> Result<Record> {
         self.stop()?;
-        wait_until("fio to leave", PATIENCE, || Ok(self.process.exit_status()?.is_some()))?;
+        wait_until("fio to leave", PATIENCE, || {
+            Ok(self.process.exit_status()?.is_some())
+        })?;
         let totals = Totals::parse(&self.read("totals.json")?)?;
-        let issued = self.read("issued.log")?.lines().filter_map(parse_issued).collect();
+        let issued = self
+            .read("issued.log")?
+            .lines()
+            .filter_map(parse_issued)
+            .collect();
         let log = self.read(DONE_LOG)?;
         let done: Vec<_> = log.lines().map(parse_done).collect::<Result<_>>()?;
         let binding = |request: &Request| request.kind != Kind::Trim || !self.trims_are_hints;
-        let ledger = Ledger::new(issued, done.iter().map(|(request, _)| *request).filter(binding))?;
+        let ledger = Ledger::new(
+            issued,
+            done.iter().map(|(request, _)| *request).filter(binding),
+        )?;
         let completions = done.into_iter().map(|(_, completion)| completion).collect();
         let seconds = totals.number("/job_runtime") / 1e3;
         let timeline = Timeline::new(completions, seconds, self.think_seconds)?;
-        Ok(Record { totals, timeline, ledger })
+        Ok(Record {
+            totals,
+            timeline,
+            ledger,
+        })
     }
 
     fn read(&self, name: &str) -> Result<String> {
@@ -214,7 +278,9 @@ impl Guest {
 fn give_certificates(wrapper: &mut Command, home: &Path, certificates: &str) -> Result<()> {
     fs::create_dir(home.join(".pki"))?;
     symlink(certificates, home.join(".pki/libnbd"))?;
-    wrapper.args(["unshare", "--map-user=1", "--map-group=1"]).env("HOME", home);
+    wrapper
+        .args(["unshare", "--map-user=1", "--map-group=1"])
+        .env("HOME", home);
     Ok(())
 }
 
@@ -227,16 +293,34 @@ fn parse_issued(line: &str) -> Option<Request> {
         "trim" => Kind::Trim,
         _ => return None,
     };
-    Some(Request { kind, offset, length })
+    Some(Request {
+        kind,
+        offset,
+        length,
+    })
 }
 
 /// `MILLISECONDS, NANOSECONDS_TAKEN, DIRECTION, LENGTH, OFFSET, PRIORITY`; successes only.
 fn parse_done(line: &str) -> Result<(Request, Completion)> {
-    let numbers: Vec<u64> = line.split(", ").map_while(|word| word.parse().ok()).collect();
+    let numbers: Vec<u64> = line
+        .split(", ")
+        .map_while(|word| word.parse().ok())
+        .collect();
     let [at_ms, latency_ns, direction @ 0..=2, length, offset, ..] = numbers[..] else {
         bail!("cannot read fio's log line {line:?}");
     };
     let kind = [Kind::Read, Kind::Write, Kind::Trim][usize::try_from(direction)?];
     let (at, latency_seconds) = (at_ms as f64 / 1e3, latency_ns as f64 / 1e9);
-    Ok((Request { kind, offset, length }, Completion { at, latency_seconds, bytes: length }))
+    Ok((
+        Request {
+            kind,
+            offset,
+            length,
+        },
+        Completion {
+            at,
+            latency_seconds,
+            bytes: length,
+        },
+    ))
 }

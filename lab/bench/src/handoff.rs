@@ -43,16 +43,26 @@ pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Re
     for product in setup.products()? {
         let pauses = with_cluster(product.cluster(options.link_mbit).hosts(HOSTS), |cluster| {
             in_parallel(0..options.disks, |number| {
-                shuttle(cluster, options, &Content::full(setup.scaled_mib(32.0), number))
+                shuttle(
+                    cluster,
+                    options,
+                    &Content::full(setup.scaled_mib(32.0), number),
+                )
             })
         })?;
         let each = |figure: fn(&Pause) -> f64| pauses.iter().flatten().map(figure);
         let mut figures = Figures::default();
         figures.merit("handoffs", pauses.iter().flatten().count() as f64);
         for (name, fraction) in [("median", 0.5), ("p99", 0.99), ("longest", 1.0)] {
-            figures.cost(format!("seen_{name}_ms"), percentile(each(|p| p.seen_ms), fraction));
+            figures.cost(
+                format!("seen_{name}_ms"),
+                percentile(each(|p| p.seen_ms), fraction),
+            );
             let reported = each(|pause| pause.reported_ms).filter(|ms| ms.is_finite());
-            figures.cost(format!("reported_{name}_ms"), percentile(reported, fraction));
+            figures.cost(
+                format!("reported_{name}_ms"),
+                percentile(reported, fraction),
+            );
         }
         report.add(&product.label, figures);
     }
@@ -61,7 +71,12 @@ pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Re
 
 /// Moves one disk back and forth under its guest, and then checks every byte.
 fn shuttle(cluster: &Cluster, options: &Options, content: &Content) -> Result<Vec<Pause>> {
-    let disk = Imported::new(cluster, &format!("disk-{}", content.seed), HOSTS[0], content)?;
+    let disk = Imported::new(
+        cluster,
+        &format!("disk-{}", content.seed),
+        HOSTS[0],
+        content,
+    )?;
     let job = match content.seed % 2 {
         0 => Job::new("randwrite", "4k", 8),
         _ => Job::flush_heavy(),
@@ -80,7 +95,10 @@ fn shuttle(cluster: &Cluster, options: &Options, content: &Content) -> Result<Ve
         // Gaps are known only to the millisecond, and latencies leave flushes out.
         let gap = record.timeline.longest_stall_seconds(&span);
         let seen_ms = highest([gap, record.timeline.latency_seconds(&span, 1.0)]) * 1e3;
-        Pause { seen_ms, reported_ms: job.pause_ms.unwrap_or(f64::NAN) }
+        Pause {
+            seen_ms,
+            reported_ms: job.pause_ms.unwrap_or(f64::NAN),
+        }
     };
     Ok(moves.into_iter().map(pause).collect())
 }

@@ -55,9 +55,20 @@ impl Ledger {
         let mut ledger = Self::default();
         let mut writes = 0_u16;
         for request in issued {
-            let Request { kind, offset, length } = request;
-            ensure!((offset | length) % BLOCK == 0, "only whole 4 KiB blocks can be checked");
-            let version = if kind == Kind::Trim { Version::Zeroes } else { Version::Write(writes) };
+            let Request {
+                kind,
+                offset,
+                length,
+            } = request;
+            ensure!(
+                (offset | length) % BLOCK == 0,
+                "only whole 4 KiB blocks can be checked"
+            );
+            let version = if kind == Kind::Trim {
+                Version::Zeroes
+            } else {
+                Version::Write(writes)
+            };
             writes = writes.wrapping_add(u16::from(kind == Kind::Write));
             let blocks = (offset..offset + length).step_by(index(BLOCK));
             match answers.get_mut(&request) {
@@ -71,21 +82,34 @@ impl Ledger {
                 _ => blocks.for_each(|at| ledger.unanswered.entry(at).or_default().push(version)),
             }
         }
-        ensure!(answers.values().all(|left| *left == 0), "fio logged answers to no request");
+        ensure!(
+            answers.values().all(|left| *left == 0),
+            "fio logged answers to no request"
+        );
         Ok(ledger)
     }
 
     /// Fails unless every byte of the image at `path` is accounted for.
     pub(crate) fn check(&self, content: &Content, path: &Path) -> Result<()> {
         let file = direct::open(path)?;
-        ensure!(file.metadata()?.len() == content.size_bytes, "{}: wrong size", path.display());
+        ensure!(
+            file.metadata()?.len() == content.size_bytes,
+            "{}: wrong size",
+            path.display()
+        );
         // All else is a hole in the image, and should be.
         let mut ranges = image::extents(&file)?;
         ranges.extend(content.ranges.iter().cloned());
-        ranges.extend(self.acknowledged.keys().map(|&offset| offset..offset + BLOCK));
+        ranges.extend(
+            self.acknowledged
+                .keys()
+                .map(|&offset| offset..offset + BLOCK),
+        );
         let checked = direct::for_each_piece(&direct::merged(ranges), |start, buffer| {
             file.read_exact_at(buffer, start)?;
-            let mut blocks = (start..).step_by(index(BLOCK)).zip(buffer.chunks(index(BLOCK)));
+            let mut blocks = (start..)
+                .step_by(index(BLOCK))
+                .zip(buffer.chunks(index(BLOCK)));
             blocks.try_for_each(|(offset, block)| self.check_block(content, offset, block))
         });
         checked.with_context(|| format!("WRONG DATA in {}", path.display()))
@@ -103,7 +127,11 @@ impl Ledger {
         };
         let expected = self.acknowledged.get(&offset).unwrap_or(&Version::First);
         ensure!(
-            is(expected) || self.unanswered.get(&offset).is_some_and(|any| any.iter().any(is)),
+            is(expected)
+                || self
+                    .unanswered
+                    .get(&offset)
+                    .is_some_and(|any| any.iter().any(is)),
             "the block at {offset} should be {expected:?}, and is {:?}",
             [Version::First, Version::Zeroes]
                 .into_iter()
@@ -117,7 +145,10 @@ impl Ledger {
 /// Which of fio's writes this is, if it is whole and was meant for `offset`.
 fn write_number(offset: u64, block: &[u8]) -> Option<u16> {
     let field = |at: usize, length: usize| {
-        block[at..][..length].iter().rev().fold(0, |number, byte| number << 8 | u64::from(*byte))
+        block[at..][..length]
+            .iter()
+            .rev()
+            .fold(0, |number, byte| number << 8 | u64::from(*byte))
     };
     // fio leaves out CRC-32C's final inversion.
     let checksum = |bytes| u64::from(!crc_fast::crc32_iscsi(bytes));
@@ -146,12 +177,18 @@ mod tests {
         let path = directory.path().join("image");
         let content = Content::new(4, 1, crate::content::Layout::Front, 1);
         // Three writes to one block, the last of them unanswered.
-        let write = Request { kind: Kind::Write, offset: BLOCK, length: BLOCK };
+        let write = Request {
+            kind: Kind::Write,
+            offset: BLOCK,
+            length: BLOCK,
+        };
         let ledger = Ledger::new(vec![write; 3], [write; 2].into_iter()).unwrap();
         let passes = |changes: &[(u64, &[u8])]| {
             content.write(&path).unwrap();
             let file = File::options().write(true).open(&path).unwrap();
-            changes.iter().for_each(|(at, bytes)| file.write_all_at(bytes, *at).unwrap());
+            changes
+                .iter()
+                .for_each(|(at, bytes)| file.write_all_at(bytes, *at).unwrap());
             ledger.check(&content, &path).is_ok()
         };
         let [older, acknowledged, unanswered] = [0, 1, 2].map(|number| fio_block(BLOCK, number));
@@ -161,7 +198,10 @@ mod tests {
         assert!(!passes(&[]));
         assert!(!passes(&[(BLOCK, &older)]));
         for stray in [0, BLOCK + 100, 3 << 20] {
-            assert!(!passes(&[(BLOCK, &acknowledged), (stray, b"stray")]), "at {stray}");
+            assert!(
+                !passes(&[(BLOCK, &acknowledged), (stray, b"stray")]),
+                "at {stray}"
+            );
         }
     }
 }

@@ -19,7 +19,13 @@ pub(crate) fn goodput(dir: &Path, link_mbit: u64) -> Result<f64> {
     let _server = sandbox.spawn("iperf3", receiver.command("iperf3").arg("--server"))?;
     wait_for("iperf3 to measure the link", PATIENCE, || {
         let mut client = sender.command("iperf3");
-        client.args(["--json", "--time=2", "--parallel=4", "--zerocopy", "--client"]);
+        client.args([
+            "--json",
+            "--time=2",
+            "--parallel=4",
+            "--zerocopy",
+            "--client",
+        ]);
         let answer: Value =
             serde_json::from_str(&client.arg(receiver.address().to_string()).run()?)?;
         let bits = answer["end"]["sum_received"]["bits_per_second"].as_f64();
@@ -31,13 +37,18 @@ pub(crate) fn goodput(dir: &Path, link_mbit: u64) -> Result<f64> {
 pub(crate) fn copy_seconds(dir: &Path, disks: &[&Content]) -> Result<f64> {
     let sandbox = Sandbox::new(dir)?;
     let path = |side: &str, disk: &Content| sandbox.path(&format!("{side}-{}", disk.seed));
-    disks.iter().try_for_each(|disk| disk.write(&path("original", disk)))?;
+    disks
+        .iter()
+        .try_for_each(|disk| disk.write(&path("original", disk)))?;
     let start = Instant::now();
     direct::in_parallel(disks, |disk| {
         let original = direct::open(&path("original", disk))?;
-        direct::create(&path("copy", disk), disk.size_bytes, &disk.ranges, |offset, buffer| {
-            Ok(original.read_exact_at(buffer, offset)?)
-        })
+        direct::create(
+            &path("copy", disk),
+            disk.size_bytes,
+            &disk.ranges,
+            |offset, buffer| Ok(original.read_exact_at(buffer, offset)?),
+        )
     })?;
     Ok(start.elapsed().as_secs_f64())
 }
@@ -47,8 +58,12 @@ pub(crate) fn random_write_rate(dir: &Path, content: &Content) -> Result<f64> {
     let sandbox = Sandbox::new(dir)?;
     let path = sandbox.path("file");
     content.write(&path)?;
-    let job = Job::new("randwrite", "4k", 32).with("ioengine", "libaio").with("direct", 1);
+    let job = Job::new("randwrite", "4k", 32)
+        .with("ioengine", "libaio")
+        .with("direct", 1);
     let mut fio = Command::new("fio");
-    job.with("runtime", 3).with("filename", path.to_string_lossy()).apply(&mut fio);
+    job.with("runtime", 3)
+        .with("filename", path.to_string_lossy())
+        .apply(&mut fio);
     Ok(Totals::parse(&fio.run()?)?.number("/write/bw_bytes"))
 }

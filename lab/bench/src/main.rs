@@ -62,8 +62,16 @@ enum Benchmark {
 }
 
 fn main() -> Result<()> {
-    let Arguments { benchmark, setup, repeat, json } = Arguments::parse();
-    ensure!(tidewater_rig::have_root(), "the benchmarks make network namespaces: run them as root");
+    let Arguments {
+        benchmark,
+        setup,
+        repeat,
+        json,
+    } = Arguments::parse();
+    ensure!(
+        tidewater_rig::have_root(),
+        "the benchmarks make network namespaces: run them as root"
+    );
     let mut report = Report::default();
     let outcome = (0..repeat).try_for_each(|_| match &benchmark {
         Benchmark::Evacuate(options) => evacuate::round(&setup, options, &mut report),

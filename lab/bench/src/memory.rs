@@ -52,7 +52,10 @@ fn measure(cluster: &Cluster, count: u64, size_mib: u64) -> Result<Figures> {
         .with("io_size", writes * BLOCK_BYTES);
     in_parallel(&disks, |(disk, _)| {
         let totals = Guest::measure(cluster.sandbox(), &disk.own_copy()?, &everywhere, 3600)?;
-        ensure!(totals.number("/write/total_ios") == writes as f64, "a guest stopped early");
+        ensure!(
+            totals.number("/write/total_ios") == writes as f64,
+            "a guest stopped early"
+        );
         Ok(())
     })?;
     destination.resume()?;
@@ -64,6 +67,9 @@ fn measure(cluster: &Cluster, count: u64, size_mib: u64) -> Result<Figures> {
     })?;
     let mut figures = Figures::default();
     figures.cost("source_peak_mib", mib(source.usage()?.peak_rss_bytes));
-    figures.cost("destination_peak_mib", mib(destination.usage()?.peak_rss_bytes));
+    figures.cost(
+        "destination_peak_mib",
+        mib(destination.usage()?.peak_rss_bytes),
+    );
     Ok(figures)
 }

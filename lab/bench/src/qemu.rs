@@ -32,25 +32,41 @@ impl Daemon {
         file_options: &str,
     ) -> Result<Self> {
         let (host, port) = (place.address(), 20000 + 2 * u16::try_from(number)?);
-        let (nbd, monitor) = (SocketAddr::from((host, port)), SocketAddr::from((host, port + 1)));
+        let (nbd, monitor) = (
+            SocketAddr::from((host, port)),
+            SocketAddr::from((host, port + 1)),
+        );
         let file = format!("filename={},discard=unmap,{file_options}", image.display());
-        let socket = format!("host={host},port={},server=on,wait=off,nodelay=on", monitor.port());
+        let socket = format!(
+            "host={host},port={},server=on,wait=off,nodelay=on",
+            monitor.port()
+        );
         let mut command = place.command("qemu-storage-daemon");
         command
             .arg(format!("--blockdev=driver=file,node-name=file,{file}"))
             .arg("--blockdev=driver=raw,node-name=disk,file=file,discard=unmap")
-            .arg(format!("--nbd-server=addr.type=inet,addr.host={host},addr.port={port}"))
+            .arg(format!(
+                "--nbd-server=addr.type=inet,addr.host={host},addr.port={port}"
+            ))
             .arg("--export=type=nbd,id=export,node-name=disk,writable=on")
             .arg(format!("--chardev=socket,id=monitor,{socket}"))
             .arg("--monitor=chardev=monitor");
         let mut process = sandbox.spawn(&format!("qemu-{host}-{number}"), &mut command)?;
-        let stream = wait_for("QEMU's monitor", PATIENCE, || match process.exit_status()? {
-            None => place.connect(monitor, PATIENCE).map(Some),
-            Some(_) => Ok(None),
+        let stream = wait_for("QEMU's monitor", PATIENCE, || {
+            match process.exit_status()? {
+                None => place.connect(monitor, PATIENCE).map(Some),
+                Some(_) => Ok(None),
+            }
         })?;
-        let Some(stream) = stream else { bail!("qemu-storage-daemon did not start") };
-        let mut daemon =
-            Self { process, place: place.clone(), nbd, monitor: BufReader::new(stream) };
+        let Some(stream) = stream else {
+            bail!("qemu-storage-daemon did not start")
+        };
+        let mut daemon = Self {
+            process,
+            place: place.clone(),
+            nbd,
+            monitor: BufReader::new(stream),
+        };
         daemon.execute("qmp_capabilities", json!({}))?;
         Ok(daemon)
     }
@@ -59,7 +75,11 @@ impl Daemon {
     pub(crate) fn attachment(&self) -> Attachment {
         let uri = format!("nbd://{}/disk", self.nbd);
         // Ranges that are trimmed during a mirror were seen to keep their data.
-        Attachment { place: self.place.clone(), uri, trims_are_hints: true }
+        Attachment {
+            place: self.place.clone(),
+            uri,
+            trims_are_hints: true,
+        }
     }
 
     /// How another daemon names this one's export.
@@ -73,11 +93,17 @@ impl Daemon {
 
     pub(crate) fn execute(&mut self, command: &str, arguments: Value) -> Result<Value> {
         let request = json!({"execute": command, "arguments": arguments});
-        self.monitor.get_mut().write_all(request.to_string().as_bytes())?;
+        self.monitor
+            .get_mut()
+            .write_all(request.to_string().as_bytes())?;
         // The greeting and events come on the same stream.
         for line in (&mut self.monitor).lines() {
             let mut message: Value = serde_json::from_str(&line?)?;
-            ensure!(message["error"].is_null(), "QEMU refused {request}: {}", message["error"]);
+            ensure!(
+                message["error"].is_null(),
+                "QEMU refused {request}: {}",
+                message["error"]
+            );
             if let Some(answer) = message.get_mut("return") {
                 return Ok(answer.take());
             }

@@ -58,7 +58,9 @@ const LONG: Duration = Duration::from_hours(1);
 
 pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Result<()> {
     let allocated_mib = setup.scaled_mib(options.allocated_mib);
-    let size_mib = options.size_gib.map_or(allocated_mib, |gib| setup.scaled_mib(gib * 1024.0));
+    let size_mib = options
+        .size_gib
+        .map_or(allocated_mib, |gib| setup.scaled_mib(gib * 1024.0));
     let content = Content::new(size_mib, allocated_mib, Layout::Scattered, 0);
     let seed = fastrand::u64(..);
     eprintln!("seed of partial power cuts: {seed}");
@@ -69,10 +71,14 @@ pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Re
     ];
     for product in setup.products()? {
         let run = |crash| {
-            let builder = product.cluster(options.link_mbit).hosts(["source", "destination"]);
+            let builder = product
+                .cluster(options.link_mbit)
+                .hosts(["source", "destination"]);
             let builder =
                 builder.file_systems(FileSystem::Ext4, 2 * allocated_mib * MIB + 16 * GIB);
-            with_cluster(builder, |cluster| interrupted_move(cluster, options, &content, crash))
+            with_cluster(builder, |cluster| {
+                interrupted_move(cluster, options, &content, crash)
+            })
         };
         let undisturbed = run(None)?;
         for victim in ["source", "destination"] {
@@ -80,7 +86,10 @@ pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Re
                 let name = format!("{kind} {victim}");
                 if name.contains(&options.crash) {
                     let cost = run(Some(Crash { victim, power })).context(name.clone())?;
-                    report.add(&format!("{} {name}", product.label), cost.beyond(&undisturbed));
+                    report.add(
+                        &format!("{} {name}", product.label),
+                        cost.beyond(&undisturbed),
+                    );
                 }
             }
         }
@@ -122,11 +131,22 @@ fn interrupted_move(
     let (source, destination) = (cluster.node("source"), cluster.node("destination"));
     let victim = cluster.node(crash.map_or("destination", |crash| crash.victim));
     // Its counters run on through the crash.
-    let survivor = if victim.name() == "source" { destination } else { source };
-    let wire_bytes = || survivor.place().traffic().map(|t| t.sent_bytes + t.received_bytes);
+    let survivor = if victim.name() == "source" {
+        destination
+    } else {
+        source
+    };
+    let wire_bytes = || {
+        survivor
+            .place()
+            .traffic()
+            .map(|t| t.sent_bytes + t.received_bytes)
+    };
     let (cli, data_bytes) = (cluster.cli(), content.allocated_bytes());
     // Held, so that the crash can't come too late.
-    let id = cli.move_start("disk", &["--to", "destination", "--hold"])?.id;
+    let id = cli
+        .move_start("disk", &["--to", "destination", "--hold"])?
+        .id;
     let give_up = now() + LONG.as_secs_f64();
     while wire_bytes()? < data_bytes / 10 * 9
         || cli.move_show(&id)?.bytes_remaining > data_bytes / 10
@@ -153,11 +173,17 @@ fn interrupted_move(
     cli.move_complete(&id, &[])?;
     let job = wait_for("the move to end", LONG, || {
         let job = cli.move_show(&id)?;
-        ensure!(job.state.is_final() || cluster.ensure_no_crash().is_err(), "{job:?}");
+        ensure!(
+            job.state.is_final() || cluster.ensure_no_crash().is_err(),
+            "{job:?}"
+        );
         Ok(job)
     })?;
     let seconds = now() - returned;
-    ensure!(job.state == MoveState::Completed, "the move did not complete: {job:?}");
+    ensure!(
+        job.state == MoveState::Completed,
+        "the move did not complete: {job:?}"
+    );
     let read_bytes = bytes_read(&before[0], survivor)? + bytes_read(&before[1], victim)?;
     let wire_bytes = wire_bytes()?;
 
@@ -168,7 +194,12 @@ fn interrupted_move(
         record.ledger.check(content, &moved)?;
     }
     let guest_bytes = record.timeline.bytes(&(crashed - 5.0..returned));
-    Ok(Cost { wire_bytes, read_bytes, seconds, guest_bytes })
+    Ok(Cost {
+        wire_bytes,
+        read_bytes,
+        seconds,
+        guest_bytes,
+    })
 }
 
 impl Crash {

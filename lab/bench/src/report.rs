@@ -20,12 +20,20 @@ struct Figure {
 impl Figures {
     /// A figure that is better when lower.
     pub(crate) fn cost(&mut self, name: impl Into<String>, value: f64) {
-        self.push(Figure { name: name.into(), value, higher_is_better: false });
+        self.push(Figure {
+            name: name.into(),
+            value,
+            higher_is_better: false,
+        });
     }
 
     /// A figure that is better when higher.
     pub(crate) fn merit(&mut self, name: impl Into<String>, value: f64) {
-        self.push(Figure { name: name.into(), value, higher_is_better: true });
+        self.push(Figure {
+            name: name.into(),
+            value,
+            higher_is_better: true,
+        });
     }
 
     fn push(&mut self, figure: Figure) {
@@ -39,7 +47,10 @@ impl Figures {
     }
 
     fn to_json(&self) -> Value {
-        self.0.iter().map(|figure| (figure.name.clone(), figure.value)).collect()
+        self.0
+            .iter()
+            .map(|figure| (figure.name.clone(), figure.value))
+            .collect()
     }
 }
 
@@ -69,13 +80,27 @@ impl Column {
         let (median, worst) = if figures.first()?.higher_is_better {
             (percentile(values.clone(), 0.5), lowest(values))
         } else {
-            (-percentile(values.clone().map(|value| -value), 0.5), highest(values))
+            (
+                -percentile(values.clone().map(|value| -value), 0.5),
+                highest(values),
+            )
         };
-        Some(Summary { median, worst, runs })
+        Some(Summary {
+            median,
+            worst,
+            runs,
+        })
     }
 
     fn cell(&self, name: &str) -> String {
-        let Some(Summary { median, worst, runs }) = self.summary(name) else { return "-".into() };
+        let Some(Summary {
+            median,
+            worst,
+            runs,
+        }) = self.summary(name)
+        else {
+            return "-".into();
+        };
         match self.runs.len() {
             1 => number(median),
             all if all == runs => format!("{} ({})", number(median), number(worst)),
@@ -89,7 +114,10 @@ impl Report {
         eprintln!("measured: {label}");
         match self.columns.iter_mut().find(|column| column.label == label) {
             Some(column) => column.runs.push(figures),
-            None => self.columns.push(Column { label: label.into(), runs: vec![figures] }),
+            None => self.columns.push(Column {
+                label: label.into(),
+                runs: vec![figures],
+            }),
         }
     }
 
@@ -120,7 +148,10 @@ impl Report {
                 }
             }
             let runs: Value = column.runs.iter().map(Figures::to_json).collect();
-            (column.label.clone(), json!({"median": median, "worst": worst, "runs": runs}))
+            (
+                column.label.clone(),
+                json!({"median": median, "worst": worst, "runs": runs}),
+            )
         };
         self.columns.iter().map(describe).collect()
     }
@@ -128,17 +159,26 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Some(first) = self.columns.first() else { return Ok(()) };
+        let Some(first) = self.columns.first() else {
+            return Ok(());
+        };
         let corner = match first.runs.len() {
             1 => "one run".to_owned(),
             runs => format!("median (worst) of {runs}"),
         };
         let row = |head: &str, cell: &dyn Fn(&Column) -> String| -> Vec<String> {
-            [head.to_owned()].into_iter().chain(self.columns.iter().map(cell)).collect()
+            [head.to_owned()]
+                .into_iter()
+                .chain(self.columns.iter().map(cell))
+                .collect()
         };
         let mut rows = vec![row(&corner, &|column| column.label.clone())];
         rows.push(row("---", &|_| "---".into()));
-        rows.extend(self.names().into_iter().map(|name| row(name, &|column| column.cell(name))));
+        rows.extend(
+            self.names()
+                .into_iter()
+                .map(|name| row(name, &|column| column.cell(name))),
+        );
         for row in &rows {
             for (column, cell) in row.iter().enumerate() {
                 let width = rows.iter().map(|row| row[column].len()).max().unwrap_or(0);

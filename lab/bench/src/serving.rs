@@ -48,14 +48,25 @@ impl Options {
             ("read_d1", "read", Job::new("randread", "4k", 1)),
             ("read_d32", "read", Job::new("randread", "4k", 32)),
         ];
-        let chosen = all.into_iter().filter(|(name, ..)| name.contains(&self.pattern));
-        chosen.map(|(name, direction, job)| Pattern { name, direction, job }).collect()
+        let chosen = all
+            .into_iter()
+            .filter(|(name, ..)| name.contains(&self.pattern));
+        chosen
+            .map(|(name, direction, job)| Pattern {
+                name,
+                direction,
+                job,
+            })
+            .collect()
     }
 }
 
 /// Both go through the page cache. Each pattern gets a fresh, full, cold disk.
 pub(crate) fn against_qemu(setup: &Setup, options: &Options, report: &mut Report) -> Result<()> {
-    let (patterns, content) = (options.patterns(), Content::full(setup.scaled_mib(1024.0), 0));
+    let (patterns, content) = (
+        options.patterns(),
+        Content::full(setup.scaled_mib(1024.0), 0),
+    );
     let mut columns = Vec::new();
     for engine in ["threads", "io_uring"] {
         let totals = patterns.iter().map(|pattern| {
@@ -63,18 +74,29 @@ pub(crate) fn against_qemu(setup: &Setup, options: &Options, report: &mut Report
             let (image, place) = (sandbox.path("image"), network.add(0)?);
             content.write(&image)?;
             let file_options = format!("cache.direct=off,aio={engine}");
-            sandbox.explain(Daemon::start(&sandbox, (&place, 0), &image, &file_options).and_then(
-                |daemon| {
-                    Guest::measure(&sandbox, &daemon.attachment(), &pattern.job, options.seconds)
-                },
-            ))
+            sandbox.explain(
+                Daemon::start(&sandbox, (&place, 0), &image, &file_options).and_then(|daemon| {
+                    Guest::measure(
+                        &sandbox,
+                        &daemon.attachment(),
+                        &pattern.job,
+                        options.seconds,
+                    )
+                }),
+            )
         });
-        columns.push((format!("qemu-{engine}"), totals.collect::<Result<Vec<_>>>()?));
+        columns.push((
+            format!("qemu-{engine}"),
+            totals.collect::<Result<Vec<_>>>()?,
+        ));
     }
     let rivals = columns.len();
     for product in setup.products()? {
         let measure = |pattern| serve(&product, &content, Mirrored::Not, pattern, options);
-        columns.push((product.label.clone(), patterns.iter().map(measure).collect::<Result<_>>()?));
+        columns.push((
+            product.label.clone(),
+            patterns.iter().map(measure).collect::<Result<_>>()?,
+        ));
     }
     compare(&patterns, &columns, (rivals, "best_qemu"), report);
     Ok(())
@@ -84,7 +106,12 @@ pub(crate) fn against_qemu(setup: &Setup, options: &Options, report: &mut Report
 pub(crate) fn while_mirrored(setup: &Setup, options: &Options, report: &mut Report) -> Result<()> {
     let mut patterns = options.patterns();
     patterns.retain(|pattern| pattern.direction == "write");
-    let content = Content::new(setup.scaled_mib(f64::from(2 << 20)), 64, Layout::Scattered, 0);
+    let content = Content::new(
+        setup.scaled_mib(f64::from(2 << 20)),
+        64,
+        Layout::Scattered,
+        0,
+    );
     let states = [
         ("alone", Mirrored::Not),
         ("held move", Mirrored::HeldMove),
@@ -93,13 +120,28 @@ pub(crate) fn while_mirrored(setup: &Setup, options: &Options, report: &mut Repo
     ];
     for product in setup.products()? {
         let mut columns = Vec::new();
-        for (name, state) in states.into_iter().filter(|(name, _)| name.contains(&options.state)) {
-            let totals = patterns.iter().map(|p| serve(&product, &content, state, p, options));
-            columns.push((format!("{} {name}", product.label), totals.collect::<Result<_>>()?));
+        for (name, state) in states
+            .into_iter()
+            .filter(|(name, _)| name.contains(&options.state))
+        {
+            let totals = patterns
+                .iter()
+                .map(|p| serve(&product, &content, state, p, options));
+            columns.push((
+                format!("{} {name}", product.label),
+                totals.collect::<Result<_>>()?,
+            ));
         }
-        let baseline =
-            states.iter().map(|(name, _)| *name).find(|name| name.contains(&options.state));
-        compare(&patterns, &columns, (1, baseline.context("no state has that name")?), report);
+        let baseline = states
+            .iter()
+            .map(|(name, _)| *name)
+            .find(|name| name.contains(&options.state));
+        compare(
+            &patterns,
+            &columns,
+            (1, baseline.context("no state has that name")?),
+            report,
+        );
     }
     Ok(())
 }
@@ -114,7 +156,12 @@ fn serve(
     with_cluster(product.cluster(0).hosts(["owner", "peer"]), |cluster| {
         let disk = Imported::new(cluster, "disk", "owner", content)?;
         mirror(cluster, state)?;
-        Guest::measure(cluster.sandbox(), &disk.following()?, &pattern.job, options.seconds)
+        Guest::measure(
+            cluster.sandbox(),
+            &disk.following()?,
+            &pattern.job,
+            options.seconds,
+        )
     })
 }
 
@@ -128,7 +175,8 @@ fn mirror(cluster: &Cluster, state: Mirrored) -> Result<()> {
         }
         Mirrored::Standby(flags) => {
             cli.standby_add("disk", flags)?;
-            cli.wait_for_standby("disk", StandbyState::Current).map(drop)
+            cli.wait_for_standby("disk", StandbyState::Current)
+                .map(drop)
         }
     }
 }
@@ -142,16 +190,28 @@ fn compare(
 ) {
     for (label, column) in columns {
         let mut figures = Figures::default();
-        for (row, (Pattern { name, direction, .. }, totals)) in
-            patterns.iter().zip(column).enumerate()
+        for (
+            row,
+            (
+                Pattern {
+                    name, direction, ..
+                },
+                totals,
+            ),
+        ) in patterns.iter().zip(column).enumerate()
         {
             let iops = |totals: &Totals| totals.number(&format!("/{direction}/iops"));
-            let best = highest(columns[..baselines].iter().map(|(_, other)| iops(&other[row])));
+            let best = highest(
+                columns[..baselines]
+                    .iter()
+                    .map(|(_, other)| iops(&other[row])),
+            );
             figures.merit(format!("{name}_iops"), iops(totals));
             figures.merit(format!("{name}_over_{baseline_name}"), iops(totals) / best);
-            for (what, latency) in
-                [("", format!("{direction}/clat_ns")), ("_flush", "sync/lat_ns".into())]
-            {
+            for (what, latency) in [
+                ("", format!("{direction}/clat_ns")),
+                ("_flush", "sync/lat_ns".into()),
+            ] {
                 for rank in [50, 99] {
                     let nanoseconds =
                         totals.number(&format!("/{latency}/percentile/{rank}.000000"));

@@ -46,7 +46,11 @@ impl Setup {
     pub(crate) fn products(&self) -> Result<Vec<Product>> {
         let mut binaries = Vec::new();
         for given in &self.binary {
-            let unlabelled = if self.binary.len() == 1 { "tidewater" } else { given };
+            let unlabelled = if self.binary.len() == 1 {
+                "tidewater"
+            } else {
+                given
+            };
             let (label, path) = given.split_once('=').unwrap_or((unlabelled, given));
             binaries.push((label, path::absolute(path)?));
         }
@@ -61,7 +65,11 @@ impl Setup {
         let mut products = Vec::new();
         for (label, path) in binaries {
             products.extend(securities.iter().map(|&tls| Product {
-                label: if tls { format!("{label}+tls") } else { label.into() },
+                label: if tls {
+                    format!("{label}+tls")
+                } else {
+                    label.into()
+                },
                 builder: Cluster::builder(&path).under(&self.dir).tls(tls),
                 no_uplink: self.no_uplink,
             }));
@@ -107,7 +115,13 @@ impl<'a> Imported<'a> {
         let path = node.import_dir().join(name);
         content.write(&path)?;
         cluster.cli().disk_import(name, &path, host)?;
-        Ok(Self { cluster, name: name.into(), host: node, content: content.clone(), path })
+        Ok(Self {
+            cluster,
+            name: name.into(),
+            host: node,
+            content: content.clone(),
+            path,
+        })
     }
 
     /// A guest on the first host that uses that host's own copy, and is refused after a handoff.
@@ -122,13 +136,20 @@ impl<'a> Imported<'a> {
 
     fn attachment(&self, uri: &str) -> Result<Attachment> {
         let uri = self.cluster.guest_uri(uri, &self.name)?;
-        Ok(Attachment { place: self.host.place().clone(), uri, trims_are_hints: false })
+        Ok(Attachment {
+            place: self.host.place().clone(),
+            uri,
+            trims_are_hints: false,
+        })
     }
 
     pub(crate) fn owners_image(&self) -> Result<PathBuf> {
         let disk = self.cluster.cli().disk(&self.name)?;
         let copy = disk.copy_on(&disk.owner);
-        Ok(copy.ok_or_else(|| anyhow::anyhow!("the owner has no copy: {disk:?}"))?.path.clone())
+        Ok(copy
+            .ok_or_else(|| anyhow::anyhow!("the owner has no copy: {disk:?}"))?
+            .path
+            .clone())
     }
 }
 
@@ -139,5 +160,7 @@ pub(crate) fn with_cluster<T>(
 ) -> Result<T> {
     let cluster = builder.start()?;
     let measured = measure(&cluster);
-    cluster.sandbox().explain(cluster.ensure_no_crash().and(measured))
+    cluster
+        .sandbox()
+        .explain(cluster.ensure_no_crash().and(measured))
 }

@@ -34,8 +34,18 @@ pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Re
     let content = Content::new(data_mib + 1, data_mib, Layout::Front, 0);
     let random_rate = whole(limits::random_write_rate(&setup.dir, &content)? / 5.0);
     let guests = [
-        ("sequential", Job::new("write", "1m", 4), options.sequential_mb_s * 1_000_000, data_mib),
-        ("random", Job::new("randwrite", "4k", 16), random_rate, data_mib),
+        (
+            "sequential",
+            Job::new("write", "1m", 4),
+            options.sequential_mb_s * 1_000_000,
+            data_mib,
+        ),
+        (
+            "random",
+            Job::new("randwrite", "4k", 16),
+            random_rate,
+            data_mib,
+        ),
         // Rewrites of a few blocks, most of which need never be sent.
         ("hot", Job::new("randwrite", "4k", 4), 30_000_000, 1),
     ];
@@ -45,7 +55,11 @@ pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Re
         }
         let job = job.with("rate", rate).with("size", format!("{span_mib}m"));
         for product in setup.products()? {
-            let builder = || product.cluster(options.link_mbit).hosts(["owner", "standby"]);
+            let builder = || {
+                product
+                    .cluster(options.link_mbit)
+                    .hosts(["owner", "standby"])
+            };
             let alone = with_cluster(builder(), |cluster| {
                 let disk = Imported::new(cluster, "disk", "owner", &content)?;
                 let guest = Guest::recorded(cluster.sandbox(), &disk.following()?, &job, &content)?;
@@ -84,11 +98,18 @@ fn with_standby(
     let probe = start_probe(cluster, &disk)?;
     let (mut reported, end) = (Vec::new(), now() + options.seconds);
     while now() < end {
-        reported.push(cli.disk("disk")?.standby.context("the standby is gone")?.lag_seconds);
+        reported.push(
+            cli.disk("disk")?
+                .standby
+                .context("the standby is gone")?
+                .lag_seconds,
+        );
         sleep(0.1);
     }
     let lags = finish_probe(probe)?;
-    let Record { totals, timeline, .. } = guest.finish()?;
+    let Record {
+        totals, timeline, ..
+    } = guest.finish()?;
     totals.ensure_no_error()?;
     cli.wait_for_standby("disk", StandbyState::Current)?;
     let after = counters()?;
@@ -104,7 +125,10 @@ fn with_standby(
     figures.cost("reported_lag_p99_s", percentile(reported, 0.99));
     figures.merit("guest_alone_mb_s", rate_alone / 1e6);
     figures.merit("guest_share", timeline.bytes_per_second(life) / rate_alone);
-    figures.cost("guest_p99_alone_ms", alone.timeline.latency_seconds(life_alone, 0.99) * 1e3);
+    figures.cost(
+        "guest_p99_alone_ms",
+        alone.timeline.latency_seconds(life_alone, 0.99) * 1e3,
+    );
     figures.cost("guest_p99_ms", timeline.latency_seconds(life, 0.99) * 1e3);
     figures.cost("stall_ms", timeline.longest_stall_seconds(life) * 1e3);
     figures.cost("wire_over_guest", per_guest_byte(0));
@@ -119,7 +143,10 @@ fn start_probe(cluster: &Cluster, disk: &Imported) -> Result<Process> {
     for host in ["owner", "standby"] {
         probe.arg(cluster.guest_uri(&cluster.node(host).copy_uri(&disk.name), &disk.name)?);
     }
-    cluster.sandbox().spawn("probe", probe.arg(disk.content.allocated_bytes().to_string()))
+    cluster.sandbox().spawn(
+        "probe",
+        probe.arg(disk.content.allocated_bytes().to_string()),
+    )
 }
 
 fn finish_probe(mut probe: Process) -> Result<Vec<f64>> {
@@ -129,5 +156,8 @@ fn finish_probe(mut probe: Process) -> Result<Vec<f64>> {
     );
     probe.terminate()?;
     probe.wait()?;
-    Ok(fs::read_to_string(probe.log())?.lines().map(str::parse).collect::<Result<_, _>>()?)
+    Ok(fs::read_to_string(probe.log())?
+        .lines()
+        .map(str::parse)
+        .collect::<Result<_, _>>()?)
 }

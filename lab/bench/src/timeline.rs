@@ -30,9 +30,15 @@ impl Timeline {
         think_seconds: f64,
     ) -> Result<Self> {
         completions.sort_by(|a, b| a.at.total_cmp(&b.at));
-        let first = completions.first().context("a guest completed no request at all")?;
+        let first = completions
+            .first()
+            .context("a guest completed no request at all")?;
         let start = first.at - first.latency_seconds;
-        Ok(Self { completions, life: start..start + run_seconds, think_seconds })
+        Ok(Self {
+            completions,
+            life: start..start + run_seconds,
+            think_seconds,
+        })
     }
 
     fn during(&self, span: &Range<f64>) -> &[Completion] {
@@ -60,16 +66,25 @@ impl Timeline {
     /// miss a frozen flush, and make little of a freeze that caught only a few requests.
     pub(crate) fn longest_stall_seconds(&self, span: &Range<f64>) -> f64 {
         let times = || self.during(span).iter().map(|done| done.at);
-        let gaps = [span.start].into_iter().chain(times()).zip(times().chain([span.end]));
+        let gaps = [span.start]
+            .into_iter()
+            .chain(times())
+            .zip(times().chain([span.end]));
         let longest_gap = highest(gaps.map(|(before, after)| after - before)) - self.think_seconds;
         // A guest that pauses by design, between bursts, may hide a stall in the pause.
-        let longest_wait =
-            if self.think_seconds > 0.0 { self.latency_seconds(span, 1.0) } else { 0.0 };
+        let longest_wait = if self.think_seconds > 0.0 {
+            self.latency_seconds(span, 1.0)
+        } else {
+            0.0
+        };
         longest_gap.max(longest_wait)
     }
 
     pub(crate) fn latency_seconds(&self, span: &Range<f64>, fraction: f64) -> f64 {
-        percentile(self.during(span).iter().map(|done| done.latency_seconds), fraction)
+        percentile(
+            self.during(span).iter().map(|done| done.latency_seconds),
+            fraction,
+        )
     }
 }
 
@@ -78,7 +93,11 @@ mod tests {
     use super::*;
 
     fn completing_at(times: impl Iterator<Item = f64>) -> Timeline {
-        let completions = times.map(|at| Completion { at, latency_seconds: 0.0, bytes: 1 });
+        let completions = times.map(|at| Completion {
+            at,
+            latency_seconds: 0.0,
+            bytes: 1,
+        });
         Timeline::new(completions.collect(), 10.0, 0.0).unwrap()
     }
 

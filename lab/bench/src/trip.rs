@@ -42,7 +42,9 @@ fn round_trip(cluster: &Cluster, options: &Options, content: &Content) -> Result
     let mut figures = Figures::default();
     let mut go = |leg: &str, to: &str| -> Result<f64> {
         let start = now();
-        let job = cluster.cli().move_start(&disk.name, &["--to", to, "--wait"])?;
+        let job = cluster
+            .cli()
+            .move_start(&disk.name, &["--to", to, "--wait"])?;
         figures.cost(format!("{leg}_time_s"), now() - start);
         figures.cost(format!("{leg}_sent_mib"), mib(job.bytes_sent));
         Ok(now())
@@ -57,8 +59,14 @@ fn round_trip(cluster: &Cluster, options: &Options, content: &Content) -> Result
     let record = guest.finish()?;
     record.totals.ensure_no_error()?;
     record.ledger.check(content, &disk.owners_image()?)?;
-    for (leg, span) in [("back_to_import", out..home), ("back_to_own_copy", home..away)] {
-        figures.merit(format!("{leg}_written_mib"), mib(record.timeline.bytes(&span)));
+    for (leg, span) in [
+        ("back_to_import", out..home),
+        ("back_to_own_copy", home..away),
+    ] {
+        figures.merit(
+            format!("{leg}_written_mib"),
+            mib(record.timeline.bytes(&span)),
+        );
     }
     Ok(figures)
 }

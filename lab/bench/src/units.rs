@@ -8,7 +8,10 @@ pub(crate) const GIB: u64 = 1 << 30;
 
 /// Seconds of Unix time, in which fio stamps its logs.
 pub(crate) fn now() -> f64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_secs_f64()
 }
 
 pub(crate) fn sleep(seconds: f64) {
@@ -19,12 +22,19 @@ pub(crate) fn mib(bytes: u64) -> f64 {
     bytes as f64 / MIB as f64
 }
 
-#[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "it saturates")]
+#[expect(
+    clippy::cast_possible_truncation,
+    clippy::cast_sign_loss,
+    reason = "it saturates"
+)]
 pub(crate) fn whole(number: f64) -> u64 {
     number.round() as u64
 }
 
-#[expect(clippy::cast_possible_truncation, reason = "the lab runs on 64-bit machines")]
+#[expect(
+    clippy::cast_possible_truncation,
+    reason = "the lab runs on 64-bit machines"
+)]
 pub(crate) const fn index(number: u64) -> usize {
     number as usize
 }
@@ -34,7 +44,10 @@ pub(crate) fn percentile(values: impl IntoIterator<Item = f64>, fraction: f64) -
     let mut values: Vec<_> = values.into_iter().collect();
     values.sort_by(f64::total_cmp);
     let rank = index(whole((values.len() as f64 * fraction).ceil()));
-    values.get(rank.saturating_sub(1)).copied().unwrap_or(f64::NAN)
+    values
+        .get(rank.saturating_sub(1))
+        .copied()
+        .unwrap_or(f64::NAN)
 }
 
 /// NaN if there are none.

@@ -43,7 +43,11 @@ pub(crate) struct QemuTuning {
 
 impl Default for QemuTuning {
     fn default() -> Self {
-        Self { forceful_buffer_mib: 2, gentle_buffer_mib: 2, gentle_at_once: 1 }
+        Self {
+            forceful_buffer_mib: 2,
+            gentle_buffer_mib: 2,
+            gentle_at_once: 1,
+        }
     }
 }
 
@@ -60,13 +64,19 @@ impl Workload {
     pub(crate) fn read(path: &Path) -> Result<Self> {
         let parse = || anyhow::Ok(serde_json::from_str::<Self>(&fs::read_to_string(path)?)?);
         let workload = parse().with_context(|| format!("cannot read {}", path.display()))?;
-        ensure!(workload.sources * workload.destinations > 0, "both ends need a host");
+        ensure!(
+            workload.sources * workload.destinations > 0,
+            "both ends need a host"
+        );
         Ok(workload)
     }
 
     /// The disks, spread round-robin over the sources.
     pub(crate) fn plan(&self, setup: &Setup) -> Vec<DiskPlan> {
-        let groups = self.disks.iter().flat_map(|group| std::iter::repeat_n(group, group.count));
+        let groups = self
+            .disks
+            .iter()
+            .flat_map(|group| std::iter::repeat_n(group, group.count));
         let plan = |(number, group): (usize, &Group)| {
             let size_mib = setup.scaled_mib(group.size_gib * 1024.0);
             let allocated_mib = setup.scaled_mib(group.allocated_mib);
@@ -74,7 +84,10 @@ impl Workload {
             DiskPlan {
                 name: format!("disk-{number}"),
                 source: number % self.sources,
-                content: Content { compressible_percent: group.compressible_percent, ..content },
+                content: Content {
+                    compressible_percent: group.compressible_percent,
+                    ..content
+                },
                 standby: group.standby,
                 guest: group.guest.clone(),
             }

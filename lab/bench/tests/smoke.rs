@@ -17,22 +17,38 @@ fn bench(arguments: &str) -> Vec<Value> {
     command.arg("--binary").arg(built_binary().unwrap());
     println!(
         "{}",
-        command.args(arguments.split(' ')).arg("--json").arg(json.path()).run().unwrap()
+        command
+            .args(arguments.split(' '))
+            .arg("--json")
+            .arg(json.path())
+            .run()
+            .unwrap()
     );
     let report: Value = serde_json::from_slice(&fs::read(json.path()).unwrap()).unwrap();
     let columns = report.as_object().unwrap();
     assert!(!columns.is_empty());
-    columns.values().map(|column| column["median"].clone()).collect()
+    columns
+        .values()
+        .map(|column| column["median"].clone())
+        .collect()
 }
 
 /// The rival changes a running job's mode, which QEMU learnt in 8.2. Without it only Tidewater runs.
 fn contenders() -> &'static str {
-    let banner = Command::new("qemu-storage-daemon").arg("--version").run().unwrap_or_default();
-    let version = banner.split([' ', '.']).filter_map(|word| word.parse::<u32>().ok());
+    let banner = Command::new("qemu-storage-daemon")
+        .arg("--version")
+        .run()
+        .unwrap_or_default();
+    let version = banner
+        .split([' ', '.'])
+        .filter_map(|word| word.parse::<u32>().ok());
     if version.take(2).ge([8, 2]) {
         return "tidewater,gentle";
     }
-    assert!(env::var("CI").as_deref() != Ok("true"), "CI needs qemu-storage-daemon 8.2 or later");
+    assert!(
+        env::var("CI").as_deref() != Ok("true"),
+        "CI needs qemu-storage-daemon 8.2 or later"
+    );
     eprintln!("*** SKIPPED, NOT PASSED: the rival needs qemu-storage-daemon 8.2 or later ***");
     "tidewater"
 }

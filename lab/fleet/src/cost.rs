@@ -21,20 +21,33 @@ pub(crate) struct Cost {
 
 impl<'a> Baseline<'a> {
     pub(crate) fn take(cluster: &'a Cluster, roles: &[Role]) -> Result<Self> {
-        let nodes = cluster.nodes().iter().filter(|node| roles.contains(&node.role()));
-        nodes.map(|node| Ok((node, node.usage()?, Instant::now()))).collect::<Result<_>>().map(Self)
+        let nodes = cluster
+            .nodes()
+            .iter()
+            .filter(|node| roles.contains(&node.role()));
+        nodes
+            .map(|node| Ok((node, node.usage()?, Instant::now())))
+            .collect::<Result<_>>()
+            .map(Self)
     }
 
     fn costs(&self, role: Role) -> Result<Vec<Cost>> {
         let cost = |(node, before, since): &(&Node, Usage, Instant)| {
             let now = node.usage()?;
             Ok(Cost {
-                cores: now.cpu.saturating_sub(before.cpu).div_duration_f64(since.elapsed()),
+                cores: now
+                    .cpu
+                    .saturating_sub(before.cpu)
+                    .div_duration_f64(since.elapsed()),
                 mib: now.pss_bytes as f64 / MIB,
                 threads: now.threads as f64,
             })
         };
-        self.0.iter().filter(|(node, ..)| node.role() == role).map(cost).collect()
+        self.0
+            .iter()
+            .filter(|(node, ..)| node.role() == role)
+            .map(cost)
+            .collect()
     }
 
     /// Agents are judged on their mean, since the kernel counts a process's time in ticks of 10 ms.
@@ -54,9 +67,20 @@ impl<'a> Baseline<'a> {
 
     pub(crate) fn describe_controllers(&self, figures: &Figures) -> Result<()> {
         let (costs, etcd) = (self.costs(Role::Controller)?, self.costs(Role::Etcd)?);
-        figures.at_most("controller: most CPU, cores", worst(&costs, |it| it.cores), 2.0);
-        figures.note("controller: all together, cores", costs.iter().map(|it| it.cores).sum());
-        figures.at_most("controller: largest PSS, MiB", worst(&costs, |it| it.mib), 1024.0);
+        figures.at_most(
+            "controller: most CPU, cores",
+            worst(&costs, |it| it.cores),
+            2.0,
+        );
+        figures.note(
+            "controller: all together, cores",
+            costs.iter().map(|it| it.cores).sum(),
+        );
+        figures.at_most(
+            "controller: largest PSS, MiB",
+            worst(&costs, |it| it.mib),
+            1024.0,
+        );
         figures.note("etcd: most CPU, cores", worst(&etcd, |it| it.cores));
         figures.note("etcd: largest PSS, MiB", worst(&etcd, |it| it.mib));
         Ok(())
@@ -70,5 +94,9 @@ fn worst(costs: &[Cost], of: fn(&Cost) -> f64) -> f64 {
 /// The series that a controller or a member of etcd shows.
 pub(crate) fn metrics(node: &Node) -> Result<Vec<String>> {
     let page = http(node.listen_address(), "GET /metrics", "", PATIENCE)?;
-    Ok(page.lines().filter(|line| !line.starts_with('#')).map(str::to_owned).collect())
+    Ok(page
+        .lines()
+        .filter(|line| !line.starts_with('#'))
+        .map(str::to_owned)
+        .collect())
 }

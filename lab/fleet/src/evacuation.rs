@@ -38,7 +38,10 @@ impl Trial {
     pub(crate) fn of_hosts(sources: &[HostName], link: u64) -> Self {
         Self {
             sources: sources.to_vec(),
-            order: StartEvacuation { hosts: sources.to_vec(), ..StartEvacuation::default() },
+            order: StartEvacuation {
+                hosts: sources.to_vec(),
+                ..StartEvacuation::default()
+            },
             capacity: link * sources.len() as u64,
             has_faults: false,
         }
@@ -68,23 +71,43 @@ impl Trial {
         let outset = Outset::take(&client).await?;
         let ordered_at = Instant::now();
         let evacuation = client.evacuate(&self.order).await?;
-        figures.at_most("`evacuate` accepted, s", ordered_at.elapsed().as_secs_f64(), 1.0);
+        figures.at_most(
+            "`evacuate` accepted, s",
+            ordered_at.elapsed().as_secs_f64(),
+            1.0,
+        );
         let watcher = Watcher::start(&client, outset, evacuation, all_disks);
         let ended = until("the evacuation", async || {
             let seen = watcher.seen();
             let (disks, standbys) = (seen.latest.disks_left, seen.latest.standbys_left);
-            ensure!(seen.latest.state.is_final(), "{disks} disks, {standbys} standbys are left");
+            ensure!(
+                seen.latest.state.is_final(),
+                "{disks} disks, {standbys} standbys are left"
+            );
             Ok(())
         });
         let (downed, ()) = tokio::try_join!(meddle(&watcher), ended)?;
         let writes = client.status().await?.revision - revision;
 
         crowd.is_stopping.store(true, Relaxed);
-        let guests = timeout(PATIENCE, guests.join_all()).await.context("a guest hangs")?;
+        let guests = timeout(PATIENCE, guests.join_all())
+            .await
+            .context("a guest hangs")?;
         let (mut written_to, mut stalls) = (BTreeSet::new(), Vec::new());
-        for (name, tenant, Experience { longest_write, disturbances }) in guests {
+        for (
+            name,
+            tenant,
+            Experience {
+                longest_write,
+                disturbances,
+            },
+        ) in guests
+        {
             if !downed.contains(&tenant.home) {
-                ensure!(disturbances == 0, "the guest of {name} met {disturbances} errors");
+                ensure!(
+                    disturbances == 0,
+                    "the guest of {name} met {disturbances} errors"
+                );
                 stalls.push(longest_write.as_secs_f64() * 1e3);
             }
             written_to.insert(name.clone());
@@ -94,10 +117,21 @@ impl Trial {
         self.describe(&watcher.seen(), (load.data_mib << 20) as f64, figures)?;
         drop(watcher);
         figures.note("registry writes", writes as f64);
-        figures.note("a guest's longest write: median guest, ms", percentile(stalls.clone(), 50));
-        figures.note("a guest's longest write: worst guest, ms", percentile(stalls, 100));
-        population.verify(|name, _| written_to.contains(name)).await?;
-        figures.note("disks read back and right, with their standbys", written_to.len() as f64);
+        figures.note(
+            "a guest's longest write: median guest, ms",
+            percentile(stalls.clone(), 50),
+        );
+        figures.note(
+            "a guest's longest write: worst guest, ms",
+            percentile(stalls, 100),
+        );
+        population
+            .verify(|name, _| written_to.contains(name))
+            .await?;
+        figures.note(
+            "disks read back and right, with their standbys",
+            written_to.len() as f64,
+        );
         Ok(())
     }
 
@@ -113,7 +147,12 @@ impl Trial {
                 || tenant.is_protected && protected.is_multiple_of(PROTECTED_GUEST_STRIDE)
         });
         let located = for_each(busy, async |(name, tenant)| {
-            let uri = population.client.disk(&name).await?.attach_uri.replace("/follow/", "/");
+            let uri = population
+                .client
+                .disk(&name)
+                .await?
+                .attach_uri
+                .replace("/follow/", "/");
             Ok((name, tenant, uri))
         });
         let mut guests = JoinSet::new();
@@ -139,11 +178,25 @@ impl Trial {
         figures: &Figures,
     ) -> Result<()> {
         let evacuation = &seen.latest;
-        ensure!(evacuation.state == EvacuationState::Completed, "{:?}", evacuation.error);
-        let completed = evacuation.moves.iter().filter(|job| job.state == MoveState::Completed);
+        ensure!(
+            evacuation.state == EvacuationState::Completed,
+            "{:?}",
+            evacuation.error
+        );
+        let completed = evacuation
+            .moves
+            .iter()
+            .filter(|job| job.state == MoveState::Completed);
         let (completed, wanted) = (completed.count(), self.sources.len() * disks_per_host);
-        ensure!(completed == wanted, "{completed} moves completed, of {wanted}");
-        for job in seen.restarted.iter().filter(|job| !downed.contains(&job.to)) {
+        ensure!(
+            completed == wanted,
+            "{completed} moves completed, of {wanted}"
+        );
+        for job in seen
+            .restarted
+            .iter()
+            .filter(|job| !downed.contains(&job.to))
+        {
             figures.breach(&format!("a move started over for no reason: {job:?}"));
         }
         Ok(())
@@ -163,18 +216,34 @@ impl Trial {
         };
         figures.note("moves completed", evacuation.moves.len() as f64);
         figures.note("most under way at once", seen.most_under_way as f64);
-        figures.note("moves that said they slow their guests", seen.throttled.len() as f64);
+        figures.note(
+            "moves that said they slow their guests",
+            seen.throttled.len() as f64,
+        );
         figures.note("moves sent elsewhere", seen.restarted.len() as f64);
         figures.note("time, s", seconds);
         figures.note("wire limit, s", wire_limit);
         let is_admitted = is_fair && !self.order.all_at_once;
-        judge("time over the wire limit", seconds / wire_limit, 1.25, is_admitted);
+        judge(
+            "time over the wire limit",
+            seconds / wire_limit,
+            1.25,
+            is_admitted,
+        );
         figures.note("data moved, MB/s", data_bytes / seconds / 1e6);
-        figures.note("moves' bytes over the data", evacuation.bytes_sent as f64 / data_bytes);
+        figures.note(
+            "moves' bytes over the data",
+            evacuation.bytes_sent as f64 / data_bytes,
+        );
         let pauses = || evacuation.moves.iter().map(|job| job.pause_ms);
         figures.note("handoff pause: median, ms", percentile(pauses(), 50));
         figures.note("handoff pause: worst, ms", percentile(pauses(), 100));
-        judge("standbys with a lag alert", seen.lagging.len() as f64, 0.0, is_fair);
+        judge(
+            "standbys with a lag alert",
+            seen.lagging.len() as f64,
+            0.0,
+            is_fair,
+        );
         figures.note("`disk show`: median, ms", show_ms(50));
         judge("`disk show`: p99, ms", show_ms(99), 50.0, is_fair);
         Ok(())

@@ -29,11 +29,18 @@ pub(crate) async fn leader(cluster: &Cluster, role: Role) -> Result<&Node> {
             .any(|proof| series.starts_with(proof))
     };
     let leads = |node: &&Node| metrics(node).is_ok_and(|all| all.iter().any(is_proof));
-    until("a leader", async || cluster.with_role(role).find(leads).context("there is none")).await
+    until("a leader", async || {
+        cluster.with_role(role).find(leads).context("there is none")
+    })
+    .await
 }
 
 fn admitted(evacuation: &Evacuation) -> usize {
-    evacuation.moves.iter().filter(|job| job.state != MoveState::Queued).count()
+    evacuation
+        .moves
+        .iter()
+        .filter(|job| job.state != MoveState::Queued)
+        .count()
 }
 
 /// Waits until `percent` of the disks have left.
@@ -41,7 +48,10 @@ async fn progress(watcher: &Watcher, percent: usize) -> Result<()> {
     until("the evacuation to get on", async || {
         let moves = &watcher.seen().latest.moves;
         let left = moves.iter().filter(|job| job.state.is_final()).count();
-        ensure!(100 * left >= percent * moves.len(), "only {left} disks have left");
+        ensure!(
+            100 * left >= percent * moves.len(),
+            "only {left} disks have left"
+        );
         Ok(())
     })
     .await
@@ -50,19 +60,23 @@ async fn progress(watcher: &Watcher, percent: usize) -> Result<()> {
 impl Saboteur<'_> {
     /// Kills the leading controller, then etcd's leader, then the rack that receives the most.
     pub(crate) async fn strike(&self, watcher: &Watcher) -> Result<Vec<HostName>> {
-        for (percent, role, name) in [(5, Role::Controller, "controller"), (35, Role::Etcd, "etcd")]
-        {
+        for (percent, role, name) in [
+            (5, Role::Controller, "controller"),
+            (35, Role::Etcd, "etcd"),
+        ] {
             progress(watcher, percent).await?;
             let victim = leader(self.cluster, role).await?;
             victim.kill();
-            self.time_planning(watcher, &format!("leading {name} killed"), Instant::now()).await?;
+            self.time_planning(watcher, &format!("leading {name} killed"), Instant::now())
+                .await?;
             victim.start()?;
         }
         progress(watcher, 60).await?;
         let rack = self.busiest_rack(&watcher.seen().latest)?;
         let killed_at = Instant::now();
         self.agents(rack).for_each(Node::kill);
-        self.time_planning(watcher, "a destination rack killed", killed_at).await?;
+        self.time_planning(watcher, "a destination rack killed", killed_at)
+            .await?;
         // A standby whose owner is in that rack can't be moved until the rack is back.
         progress(watcher, 100).await?;
         self.agents(rack).try_for_each(Node::start)?;
@@ -78,18 +92,29 @@ impl Saboteur<'_> {
             controller.start()?;
             let address = controller.listen_address().to_string();
             let alone = Client::new(vec![address], &tidewater_transport::Security::insecure());
-            until("a controller to be back", async || Ok(alone.status().await?)).await?;
+            until("a controller to be back", async || {
+                Ok(alone.status().await?)
+            })
+            .await?;
         }
         let mut in_the_middle = 0;
         for rack in self.racks {
             in_the_middle += usize::from(!watcher.seen().latest.state.is_final());
             for agent in self.agents(rack) {
-                ensure!(agent.stop()?.success(), "{} did not stop cleanly", agent.name());
+                ensure!(
+                    agent.stop()?.success(),
+                    "{} did not stop cleanly",
+                    agent.name()
+                );
                 agent.start()?;
             }
         }
-        ensure!(in_the_middle > 0, "the evacuation ended before any agent was restarted");
-        self.figures.note("racks restarted before the end", in_the_middle as f64);
+        ensure!(
+            in_the_middle > 0,
+            "the evacuation ended before any agent was restarted"
+        );
+        self.figures
+            .note("racks restarted before the end", in_the_middle as f64);
         self.await_serving(&HashMap::new()).await?;
         Ok(self.racks.concat())
     }
@@ -97,13 +122,23 @@ impl Saboteur<'_> {
     /// Kills every agent, and starts them all again.
     pub(crate) async fn restart_all(&self) -> Result<()> {
         let disks = self.client.disks(&DiskFilter::default()).await?;
-        let epochs = disks.into_iter().map(|disk| (disk.name.to_string(), disk.epoch.0)).collect();
+        let epochs = disks
+            .into_iter()
+            .map(|disk| (disk.name.to_string(), disk.epoch.0))
+            .collect();
         self.cluster.with_role(Role::Agent).for_each(Node::kill);
         let started = Instant::now();
-        self.cluster.with_role(Role::Agent).try_for_each(Node::start)?;
-        self.figures.note("starting the processes, s", started.elapsed().as_secs_f64());
+        self.cluster
+            .with_role(Role::Agent)
+            .try_for_each(Node::start)?;
+        self.figures
+            .note("starting the processes, s", started.elapsed().as_secs_f64());
         self.await_serving(&epochs).await?;
-        self.figures.at_most("every disk serves again, s", started.elapsed().as_secs_f64(), 60.0);
+        self.figures.at_most(
+            "every disk serves again, s",
+            started.elapsed().as_secs_f64(),
+            60.0,
+        );
         Ok(())
     }
 
@@ -124,18 +159,27 @@ impl Saboteur<'_> {
     async fn time_planning(&self, watcher: &Watcher, fault: &str, since: Instant) -> Result<()> {
         let before = until("an answer", async || {
             let seen = watcher.seen();
-            (seen.asked_at > since).then(|| admitted(&seen.latest)).context("there is none")
+            (seen.asked_at > since)
+                .then(|| admitted(&seen.latest))
+                .context("there is none")
         });
         let before = before.await?;
         let has_resumed = until("planning to resume", async || {
             let evacuation = &watcher.seen().latest;
-            ensure!(admitted(evacuation) > before || evacuation.disks_left == 0, "it has not");
+            ensure!(
+                admitted(evacuation) > before || evacuation.disks_left == 0,
+                "it has not"
+            );
             Ok(admitted(evacuation) > before)
         });
         let name = format!("{fault}: planning resumes, s");
         match has_resumed.await? {
-            true => self.figures.at_most(&name, since.elapsed().as_secs_f64(), 10.0),
-            false => self.figures.note(&format!("{fault}: moves left to plan"), 0.0),
+            true => self
+                .figures
+                .at_most(&name, since.elapsed().as_secs_f64(), 10.0),
+            false => self
+                .figures
+                .note(&format!("{fault}: moves left to plan"), 0.0),
         }
         Ok(())
     }
@@ -143,12 +187,20 @@ impl Saboteur<'_> {
     /// Of the racks with no source in them.
     fn busiest_rack(&self, evacuation: &Evacuation) -> Result<&[HostName]> {
         let has_source = |rack: &&Vec<_>| rack.iter().any(|host| evacuation.hosts.contains(host));
-        let ranked = self.racks.iter().filter(|rack| !has_source(rack)).map(|rack| {
-            let incoming = evacuation.moves.iter().filter(|job| rack.contains(&job.to));
-            (incoming.filter(|job| is_under_way(job)).count(), rack)
-        });
-        let (moves, rack) = ranked.collect::<BTreeMap<_, _>>().pop_last().context("no rack")?;
-        self.figures.note("moves under way into the rack that is killed", moves as f64);
+        let ranked = self
+            .racks
+            .iter()
+            .filter(|rack| !has_source(rack))
+            .map(|rack| {
+                let incoming = evacuation.moves.iter().filter(|job| rack.contains(&job.to));
+                (incoming.filter(|job| is_under_way(job)).count(), rack)
+            });
+        let (moves, rack) = ranked
+            .collect::<BTreeMap<_, _>>()
+            .pop_last()
+            .context("no rack")?;
+        self.figures
+            .note("moves under way into the rack that is killed", moves as f64);
         Ok(rack)
     }
 

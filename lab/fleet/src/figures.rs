@@ -14,7 +14,11 @@ impl Figures {
         let load = fs::read_to_string("/proc/loadavg").unwrap_or_default();
         let fields: Vec<_> = load.split([' ', '/']).collect();
         let field = |index: usize| fields.get(index).copied().unwrap_or("?");
-        println!("\n{title} (machine: load average {}, {} threads)", field(0), field(4));
+        println!(
+            "\n{title} (machine: load average {}, {} threads)",
+            field(0),
+            field(4)
+        );
     }
 
     pub(crate) fn note(&self, name: &str, value: f64) {
@@ -44,7 +48,11 @@ impl Figures {
 }
 
 fn digits(value: f64) -> String {
-    let decimals = if value.fract() == 0.0 || value >= 100.0 { 0 } else { 3 };
+    let decimals = if value.fract() == 0.0 || value >= 100.0 {
+        0
+    } else {
+        3
+    };
     format!("{value:>10.decimals$}")
 }
 
@@ -53,5 +61,8 @@ pub(crate) fn percentile(values: impl IntoIterator<Item = f64>, percent: usize) 
     let mut values: Vec<_> = values.into_iter().collect();
     values.sort_by(f64::total_cmp);
     let rank = (values.len() * percent).div_ceil(100);
-    values.get(rank.saturating_sub(1)).copied().unwrap_or_default()
+    values
+        .get(rank.saturating_sub(1))
+        .copied()
+        .unwrap_or_default()
 }

@@ -46,7 +46,13 @@ async fn connect(uri: &str) -> Result<Client> {
 }
 
 async fn read(client: &Client, offset: u64, length: usize) -> Result<impl AsRef<[u8]>> {
-    match client.execute(Request::Read { offset, length: length.try_into()? }).await? {
+    match client
+        .execute(Request::Read {
+            offset,
+            length: length.try_into()?,
+        })
+        .await?
+    {
         Reply::Data(data) => Ok(data),
         other => bail!("a read was answered with {other:?}"),
     }
@@ -54,14 +60,24 @@ async fn read(client: &Client, offset: u64, length: usize) -> Result<impl AsRef<
 
 impl Guest {
     pub(crate) fn new(seed: u64, size_bytes: u64, data_bytes: usize) -> Self {
-        Self { seed, size_bytes, versions: vec![0; data_bytes.div_ceil(BLOCK_BYTES)] }
+        Self {
+            seed,
+            size_bytes,
+            versions: vec![0; data_bytes.div_ceil(BLOCK_BYTES)],
+        }
     }
 
     /// Writes all its data, and flushes it.
     pub(crate) async fn install(&self, uri: &str) -> Result<()> {
         let client = connect(uri).await?;
         for (offset, data) in self.islands() {
-            client.execute(Request::Write { offset, data: data.into(), fua: false }).await?;
+            client
+                .execute(Request::Write {
+                    offset,
+                    data: data.into(),
+                    fua: false,
+                })
+                .await?;
         }
         Ok(client.execute(Request::Flush).await.map(drop)?)
     }
@@ -76,7 +92,11 @@ impl Guest {
         while !crowd.is_stopping.load(Relaxed) {
             sleep_until(due).await;
             let block = random.usize(..self.versions.len());
-            let block = if random.u8(..4) > 0 { block - block % 5 } else { block };
+            let block = if random.u8(..4) > 0 {
+                block - block % 5
+            } else {
+                block
+            };
             let started = Instant::now();
             let has_landed = self.write(block, uri, &mut client, &mut experience).await;
             experience.longest_write = experience.longest_write.max(started.elapsed());
@@ -104,7 +124,14 @@ impl Guest {
             }
             if let Some(connected) = client {
                 let data = self.content(block, version).into();
-                match connected.execute(Request::Write { offset, data, fua: false }).await {
+                match connected
+                    .execute(Request::Write {
+                        offset,
+                        data,
+                        fua: false,
+                    })
+                    .await
+                {
                     Ok(_) => {
                         self.versions[block] = version;
                         return true;
@@ -130,7 +157,10 @@ impl Guest {
         let client = connect(uri).await?;
         for (offset, data) in self.islands() {
             let found = read(&client, offset, data.len()).await?;
-            ensure!(found.as_ref() == data, "{uri} is wrong in the island at byte {offset}");
+            ensure!(
+                found.as_ref() == data,
+                "{uri} is wrong in the island at byte {offset}"
+            );
         }
         Ok(())
     }
@@ -141,17 +171,32 @@ impl Guest {
         let blocks = self.versions.len();
         let starts: Vec<_> = (0..blocks).map(|block| self.offset(block)).collect();
         while offset < self.size_bytes {
-            let request = Request::Extents { offset, length: self.size_bytes - offset };
-            let Reply::Extents(extents) = client.execute(request).await? else { bail!("no map") };
+            let request = Request::Extents {
+                offset,
+                length: self.size_bytes - offset,
+            };
+            let Reply::Extents(extents) = client.execute(request).await? else {
+                bail!("no map")
+            };
             extents.first().context("an empty map")?;
             for extent in extents {
-                let data = offset..if extent.hole { offset } else { offset + extent.length };
+                let data = offset..if extent.hole {
+                    offset
+                } else {
+                    offset + extent.length
+                };
                 let pages = data.step_by(4096);
-                let is_foreign =
-                    |at: &u64| starts.binary_search(&(at - at % BLOCK_BYTES as u64)).is_err();
+                let is_foreign = |at: &u64| {
+                    starts
+                        .binary_search(&(at - at % BLOCK_BYTES as u64))
+                        .is_err()
+                };
                 for at in pages.filter(is_foreign) {
                     let found = read(&client, at, 4096).await?;
-                    ensure!(found.as_ref() == [0; 4096], "{uri} has stray data at byte {at}");
+                    ensure!(
+                        found.as_ref() == [0; 4096],
+                        "{uri} has stray data at byte {at}"
+                    );
                 }
                 offset += extent.length;
             }
@@ -160,10 +205,15 @@ impl Guest {
     }
 
     fn islands(&self) -> impl Iterator<Item = (u64, Vec<u8>)> {
-        (0..).step_by(ISLAND_BLOCKS).zip(self.versions.chunks(ISLAND_BLOCKS)).map(|(first, all)| {
-            let blocks = (first..).zip(all).map(|(block, version)| self.content(block, *version));
-            (self.offset(first), blocks.collect::<Vec<_>>().concat())
-        })
+        (0..)
+            .step_by(ISLAND_BLOCKS)
+            .zip(self.versions.chunks(ISLAND_BLOCKS))
+            .map(|(first, all)| {
+                let blocks = (first..)
+                    .zip(all)
+                    .map(|(block, version)| self.content(block, *version));
+                (self.offset(first), blocks.collect::<Vec<_>>().concat())
+            })
     }
 
     fn offset(&self, block: usize) -> u64 {

@@ -87,18 +87,32 @@ pub(crate) async fn run(options: &Options, load: Load, figures: &Figures) -> Res
         .args(Role::Agent, &["--uplink", &format!("{}bit", 8 * load.link)]);
     let mut racks = vec![Vec::new(); options.racks];
     for index in 0..options.hosts {
-        let (name, rack) = (format!("host-{index:04}"), index * options.racks / options.hosts);
+        let (name, rack) = (
+            format!("host-{index:04}"),
+            index * options.racks / options.hosts,
+        );
         racks[rack].push(name.parse()?);
         builder = builder.host(name, rack_name(rack));
     }
     let cluster = &builder.start()?;
-    figures.begin(&format!("{} hosts in {} racks", options.hosts, options.racks));
+    figures.begin(&format!(
+        "{} hosts in {} racks",
+        options.hosts, options.racks
+    ));
     figures.note("all hosts up, s", started.elapsed().as_secs_f64());
 
-    let controllers = cluster.with_role(Role::Controller).map(|it| it.listen_address().to_string());
+    let controllers = cluster
+        .with_role(Role::Controller)
+        .map(|it| it.listen_address().to_string());
     let client = Client::new(controllers.collect(), &Security::insecure());
     let population = Population::new(client, load);
-    let mut fleet = Fleet { options, cluster, racks, population, figures };
+    let mut fleet = Fleet {
+        options,
+        cluster,
+        racks,
+        population,
+        figures,
+    };
     cluster.sandbox().explain(fleet.perform().await)
 }
 
@@ -110,9 +124,17 @@ impl Fleet<'_> {
         self.rest(true).await?;
         let started = Instant::now();
         self.population.protect(&hosts, STANDBY_STRIDE).await?;
-        figures.note("standbys added and current, s", started.elapsed().as_secs_f64());
+        figures.note(
+            "standbys added and current, s",
+            started.elapsed().as_secs_f64(),
+        );
         self.rest(false).await?;
-        for &kind in self.options.trials.iter().filter(|kind| **kind != Kind::None) {
+        for &kind in self
+            .options
+            .trials
+            .iter()
+            .filter(|kind| **kind != Kind::None)
+        {
             figures.begin(&format!("Trial: {kind:?}"));
             self.try_out(kind).await?;
             self.cluster.ensure_no_crash()?;
@@ -120,13 +142,19 @@ impl Fleet<'_> {
         figures.begin("At the end");
         self.population.verify(|_, _| true).await?;
         let disks = self.population.tenants.len();
-        figures.note("disks read back and right, with their standbys", disks as f64);
+        figures.note(
+            "disks read back and right, with their standbys",
+            disks as f64,
+        );
         Ok(())
     }
 
     async fn rest(&self, are_agents_idle: bool) -> Result<()> {
-        let (client, figures, seconds) =
-            (&self.population.client, self.figures, self.options.idle_seconds);
+        let (client, figures, seconds) = (
+            &self.population.client,
+            self.figures,
+            self.options.idle_seconds,
+        );
         sleep(Duration::from_secs(seconds / 3)).await;
         let baseline = Baseline::take(self.cluster, &[Role::Agent, Role::Controller, Role::Etcd])?;
         let (since, before) = (Instant::now(), client.status().await?);
@@ -134,8 +162,15 @@ impl Fleet<'_> {
         let writes = client.status().await?.revision - before.revision;
         let allowed = before.hosts * (since.elapsed().as_secs() + 2) / WITNESS_SECONDS
             + before.hosts.div_ceil(WITNESS_SECONDS);
-        figures.begin(&format!("At rest: {} disks, {} standbys", before.disks, before.standbys));
-        figures.at_most(&format!("registry writes in {seconds} s"), writes as f64, allowed as f64);
+        figures.begin(&format!(
+            "At rest: {} disks, {} standbys",
+            before.disks, before.standbys
+        ));
+        figures.at_most(
+            &format!("registry writes in {seconds} s"),
+            writes as f64,
+            allowed as f64,
+        );
         baseline.describe_controllers(figures)?;
         baseline.describe_agents(figures, are_agents_idle)?;
         let series = metrics(leader(self.cluster, Role::Controller).await?)?.len();
@@ -145,14 +180,28 @@ impl Fleet<'_> {
     }
 
     async fn try_out(&mut self, kind: Kind) -> Result<()> {
-        let Self { cluster, racks, population, figures, .. } = self;
+        let Self {
+            cluster,
+            racks,
+            population,
+            figures,
+            ..
+        } = self;
         let (client, link) = (population.client.clone(), population.load.link);
-        let saboteur = Saboteur { cluster, client: client.clone(), racks, figures };
+        let saboteur = Saboteur {
+            cluster,
+            client: client.clone(),
+            racks,
+            figures,
+        };
         // Spread over the first half of the racks, so that some racks only receive.
         let half = racks[..racks.len().div_ceil(2)].concat();
         let stride = (half.len() / self.options.evacuate).max(1);
-        let sources: Vec<_> =
-            half.into_iter().step_by(stride).take(self.options.evacuate).collect();
+        let sources: Vec<_> = half
+            .into_iter()
+            .step_by(stride)
+            .take(self.options.evacuate)
+            .collect();
         let mut trial = Trial::of_hosts(&sources, link);
         match kind {
             Kind::None | Kind::Admitted => {}
@@ -161,8 +210,13 @@ impl Fleet<'_> {
             Kind::Rack => {
                 trial = Trial::of_hosts(&racks[0], link);
                 trial.capacity /= 2;
-                trial.order = StartEvacuation { racks: vec![rack_name(0)], ..Default::default() };
-                client.set_rack_uplink(&rack_name(0), Some(trial.capacity)).await?;
+                trial.order = StartEvacuation {
+                    racks: vec![rack_name(0)],
+                    ..Default::default()
+                };
+                client
+                    .set_rack_uplink(&rack_name(0), Some(trial.capacity))
+                    .await?;
             }
             Kind::Restart => {
                 saboteur.restart_all().await?;
@@ -182,7 +236,10 @@ impl Fleet<'_> {
 
         client.set_rack_uplink(&rack_name(0), None).await?;
         population.evict(&trial.sources).await?;
-        for_each(&trial.sources, async |host| Ok(client.uncordon_host(host).await?)).await?;
+        for_each(&trial.sources, async |host| {
+            Ok(client.uncordon_host(host).await?)
+        })
+        .await?;
         population.settle(&trial.sources).await?;
         population.protect(&trial.sources, STANDBY_STRIDE).await
     }

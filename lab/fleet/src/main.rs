@@ -41,16 +41,27 @@ enum Place {
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let Arguments { place, load, strict } = Arguments::parse();
+    let Arguments {
+        place,
+        load,
+        strict,
+    } = Arguments::parse();
     println!("seed {}", load.seed);
     let figures = Figures::default();
     match place {
         Place::Run(options) => local::run(&options, load, &figures).await?,
         Place::Outside(options) => outside::run(&options, load, &figures).await?,
     }
-    ensure!(figures.breaches() == 0, "{} promises were broken", figures.breaches());
+    ensure!(
+        figures.breaches() == 0,
+        "{} promises were broken",
+        figures.breaches()
+    );
     let misses = figures.misses();
     println!("\nEvery promise held, and {misses} figures missed their targets.");
-    ensure!(!strict || misses == 0, "{misses} figures missed their targets");
+    ensure!(
+        !strict || misses == 0,
+        "{misses} figures missed their targets"
+    );
     Ok(())
 }

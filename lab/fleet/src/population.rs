@@ -72,7 +72,12 @@ pub(crate) async fn until<T>(what: &str, probe: impl AsyncFn() -> Result<T>) -> 
 
 impl Population {
     pub(crate) fn new(client: Client, load: Load) -> Self {
-        Self { client, load, tenants: BTreeMap::new(), random: Rng::with_seed(load.seed) }
+        Self {
+            client,
+            load,
+            tenants: BTreeMap::new(),
+            random: Rng::with_seed(load.seed),
+        }
     }
 
     /// Gives each host its disks, of 200 GB to 2 TB, with one block of data each.
@@ -84,13 +89,29 @@ impl Population {
                 let size_bytes =
                     (self.random.u64(200..=2000) * 1_000_000_000).next_multiple_of(4096);
                 let guest = Guest::new(self.random.u64(..), size_bytes, BLOCK_BYTES);
-                requests
-                    .push((CreateDisk { name, size_bytes, host: host.clone(), vm: None }, guest));
+                requests.push((
+                    CreateDisk {
+                        name,
+                        size_bytes,
+                        host: host.clone(),
+                        vm: None,
+                    },
+                    guest,
+                ));
             }
         }
         let settled = for_each(requests, async |(request, guest)| {
-            guest.install(&self.client.create_disk(&request).await?.attach_uri).await?;
-            Ok((request.name, Tenant { home: request.host, is_protected: false, guest }))
+            guest
+                .install(&self.client.create_disk(&request).await?.attach_uri)
+                .await?;
+            Ok((
+                request.name,
+                Tenant {
+                    home: request.host,
+                    is_protected: false,
+                    guest,
+                },
+            ))
         });
         let settled = settled.await?;
         self.tenants.extend(settled);
@@ -99,19 +120,29 @@ impl Population {
 
     /// Gives every `stride`th disk on `hosts` a standby, and waits until all are current.
     pub(crate) async fn protect(&mut self, hosts: &[HostName], stride: usize) -> Result<()> {
-        let tenants = self.tenants.iter_mut().filter(|(_, it)| hosts.contains(&it.home));
+        let tenants = self
+            .tenants
+            .iter_mut()
+            .filter(|(_, it)| hosts.contains(&it.home));
         let mut chosen: Vec<_> = tenants.step_by(stride).collect();
         self.random.shuffle(&mut chosen);
         let protected = for_each(chosen, async |(name, tenant)| {
             tenant.is_protected = true;
-            Ok(self.client.add_standby(name, &AddStandby::default()).await.map(drop)?)
+            Ok(self
+                .client
+                .add_standby(name, &AddStandby::default())
+                .await
+                .map(drop)?)
         });
         protected.await?;
         self.await_standbys().await
     }
 
     pub(crate) async fn await_standbys(&self) -> Result<()> {
-        let filter = DiskFilter { standby: Some(true), ..DiskFilter::default() };
+        let filter = DiskFilter {
+            standby: Some(true),
+            ..DiskFilter::default()
+        };
         until("the standbys to be current", async || {
             for disk in self.client.disks(&filter).await? {
                 let state = disk.standby.as_ref().map(|standby| standby.state);
@@ -124,8 +155,13 @@ impl Population {
 
     /// Gives the disks of `hosts` the data that a trial moves.
     pub(crate) async fn fill(&mut self, hosts: &[HostName]) -> Result<()> {
-        let tenants = self.tenants.iter_mut().filter(|(_, it)| hosts.contains(&it.home));
-        let seeded: Vec<_> = tenants.map(|tenant| (tenant, self.random.u64(..))).collect();
+        let tenants = self
+            .tenants
+            .iter_mut()
+            .filter(|(_, it)| hosts.contains(&it.home));
+        let seeded: Vec<_> = tenants
+            .map(|tenant| (tenant, self.random.u64(..)))
+            .collect();
         let filled = for_each(seeded, async |((name, tenant), seed)| {
             let disk = self.client.disk(name).await?;
             tenant.guest = Guest::new(seed, disk.size_bytes, self.load.data_mib << 20);
@@ -133,33 +169,56 @@ impl Population {
         });
         filled.await?;
         // That was faster than a link, so the standbys lag until they too read back right.
-        self.verify(|_, tenant| tenant.is_protected && hosts.contains(&tenant.home)).await
+        self.verify(|_, tenant| tenant.is_protected && hosts.contains(&tenant.home))
+            .await
     }
 
     /// Reads back the disks that `wanted` picks, and their standbys.
     pub(crate) async fn verify(&self, wanted: impl Fn(&DiskName, &Tenant) -> bool) -> Result<()> {
-        let tenants = self.tenants.iter().filter(|(name, tenant)| wanted(name, tenant));
-        let verified = for_each(tenants, async |(name, Tenant { home, is_protected, guest })| {
-            let disk = self.client.disk(name).await?;
-            guest.verify(&disk.attach_uri).await?;
-            if disk.owner != *home {
-                guest.verify_holes(&disk.attach_uri).await?;
-            }
-            let standby = disk.copies.iter().find(|copy| copy.role == CopyRole::Standby);
-            ensure!(standby.is_some() == *is_protected, "{name} has lost or gained a standby");
-            match standby {
-                Some(copy) => until("a standby", async || guest.verify(&copy.uri).await).await,
-                None => Ok(()),
-            }
-        });
+        let tenants = self
+            .tenants
+            .iter()
+            .filter(|(name, tenant)| wanted(name, tenant));
+        let verified = for_each(
+            tenants,
+            async |(
+                name,
+                Tenant {
+                    home,
+                    is_protected,
+                    guest,
+                },
+            )| {
+                let disk = self.client.disk(name).await?;
+                guest.verify(&disk.attach_uri).await?;
+                if disk.owner != *home {
+                    guest.verify_holes(&disk.attach_uri).await?;
+                }
+                let standby = disk
+                    .copies
+                    .iter()
+                    .find(|copy| copy.role == CopyRole::Standby);
+                ensure!(
+                    standby.is_some() == *is_protected,
+                    "{name} has lost or gained a standby"
+                );
+                match standby {
+                    Some(copy) => until("a standby", async || guest.verify(&copy.uri).await).await,
+                    None => Ok(()),
+                }
+            },
+        );
         verified.await.map(drop)
     }
 
     /// Deletes the disks that started on `hosts`.
     pub(crate) async fn evict(&mut self, hosts: &[HostName]) -> Result<()> {
-        let leaving = self.tenants.extract_if(.., |_, tenant| hosts.contains(&tenant.home));
-        let deleted =
-            for_each(leaving, async |(name, _)| Ok(self.client.force_delete_disk(&name).await?));
+        let leaving = self
+            .tenants
+            .extract_if(.., |_, tenant| hosts.contains(&tenant.home));
+        let deleted = for_each(leaving, async |(name, _)| {
+            Ok(self.client.force_delete_disk(&name).await?)
+        });
         deleted.await.map(drop)
     }
 }

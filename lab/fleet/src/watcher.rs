@@ -48,7 +48,10 @@ impl Outset {
         let cursor = client.events(None).await?.cursor;
         let alerts = client.alerts().await?.into_iter();
         let lagging = alerts.filter(|alert| alert.kind == AlertKind::StandbyLag);
-        Ok(Self { cursor, lagging: lagging.filter_map(|alert| alert.disk).collect() })
+        Ok(Self {
+            cursor,
+            lagging: lagging.filter_map(|alert| alert.disk).collect(),
+        })
     }
 }
 
@@ -75,9 +78,16 @@ impl Watcher {
         }));
         let mut tasks = JoinSet::new();
         tasks.spawn(follow_evacuation(client.clone(), Arc::clone(&seen)));
-        tasks.spawn(follow_alerts(client.clone(), Arc::clone(&seen), outset.cursor));
+        tasks.spawn(follow_alerts(
+            client.clone(),
+            Arc::clone(&seen),
+            outset.cursor,
+        ));
         tasks.spawn(show_disks(client.clone(), Arc::clone(&seen), disks));
-        Self { seen, _tasks: tasks }
+        Self {
+            seen,
+            _tasks: tasks,
+        }
     }
 
     pub(crate) fn seen(&self) -> MutexGuard<'_, Seen> {
@@ -101,10 +111,15 @@ async fn follow_alerts(client: Client, seen: Arc<Mutex<Seen>>, mut cursor: Strin
     let lag = AlertKind::StandbyLag.to_string();
     loop {
         if let Ok(news) = client.events(Some(&cursor)).await {
-            let alerts = news.events.into_iter().filter(|event| event.kind == EventKind::Alert);
+            let alerts = news
+                .events
+                .into_iter()
+                .filter(|event| event.kind == EventKind::Alert);
             let alerts =
                 alerts.filter(|event| event.state == "firing" && event.message.starts_with(&lag));
-            seen.lock().lagging.extend(alerts.filter_map(|event| event.disk));
+            seen.lock()
+                .lagging
+                .extend(alerts.filter_map(|event| event.disk));
             cursor = news.cursor;
         }
         sleep(LOOK_INTERVAL).await;
@@ -115,14 +130,20 @@ async fn show_disks(client: Client, seen: Arc<Mutex<Seen>>, disks: Vec<DiskName>
     while let Some(disk) = fastrand::choice(&disks) {
         let started = Instant::now();
         let _ = client.disk(disk).await;
-        seen.lock().show_seconds.push(started.elapsed().as_secs_f64());
+        seen.lock()
+            .show_seconds
+            .push(started.elapsed().as_secs_f64());
         sleep(SHOW_INTERVAL).await;
     }
 }
 
 impl Seen {
     fn take_in(&mut self, evacuation: Evacuation, asked_at: Instant) {
-        let now: HashMap<_, _> = evacuation.moves.iter().map(|job| (&job.disk, job)).collect();
+        let now: HashMap<_, _> = evacuation
+            .moves
+            .iter()
+            .map(|job| (&job.disk, job))
+            .collect();
         let restarted = self.latest.moves.iter().filter(|before| {
             let after = now.get(&before.disk);
             after.is_none_or(|it| it.id != before.id || is_under_way(before) && it.to != before.to)
@@ -130,7 +151,11 @@ impl Seen {
         self.restarted.extend(restarted.cloned());
         let throttled = evacuation.moves.iter().filter(|job| job.throttled > 0.0);
         self.throttled.extend(throttled.map(|job| job.disk.clone()));
-        let under_way = evacuation.moves.iter().filter(|job| is_under_way(job)).count();
+        let under_way = evacuation
+            .moves
+            .iter()
+            .filter(|job| is_under_way(job))
+            .count();
         self.most_under_way = self.most_under_way.max(under_way);
         (self.latest, self.asked_at) = (evacuation, asked_at);
     }

@@ -3,10 +3,21 @@
 use std::process::Command;
 
 fn put_through(trials: &str, disks_per_host: &str, link: &str) {
-    let shape = ["--hosts=50", "--racks=5", "--evacuate=3", "--disks-per-host", disks_per_host];
+    let shape = [
+        "--hosts=50",
+        "--racks=5",
+        "--evacuate=3",
+        "--disks-per-host",
+        disks_per_host,
+    ];
     let load = ["--data-mib=1", "--link", link, "--idle-seconds=1"];
     let mut fleet = Command::new(env!("CARGO_BIN_EXE_tidewater-fleet"));
-    let status = fleet.arg("run").args(shape).args(load).args(["--trials", trials]).status();
+    let status = fleet
+        .arg("run")
+        .args(shape)
+        .args(load)
+        .args(["--trials", trials])
+        .status();
     assert!(status.unwrap().success());
 }
 

@@ -12,8 +12,12 @@ use tidewater_volume::{Checkpoint, Edit, Ledger, Point, Runs, Volume};
 /// Its last block is short.
 pub(crate) const SIZE_BYTES: u64 = (64 << 10) + 512;
 pub(crate) const PEER: CopyId = CopyId(2);
-pub(crate) const PACE: Pace =
-    Pace { frame_bytes: 16 << 10, may_copy: true, bytes_per_second: None, other_moves: 0 };
+pub(crate) const PACE: Pace = Pace {
+    frame_bytes: 16 << 10,
+    may_copy: true,
+    bytes_per_second: None,
+    other_moves: 0,
+};
 
 #[derive(Debug)]
 pub(crate) struct Copy {
@@ -22,15 +26,28 @@ pub(crate) struct Copy {
 }
 
 pub(crate) fn data(sector: u8) -> Edit {
-    Edit::Data { offset: u64::from(sector % 128) * 512, data: vec![sector; 1024].into() }
+    Edit::Data {
+        offset: u64::from(sector % 128) * 512,
+        data: vec![sector; 1024].into(),
+    }
 }
 
 pub(crate) fn point(sequence: u64) -> Point {
-    Point { position: Position { epoch: Epoch(1), sequence }, taken_at: 0 }
+    Point {
+        position: Position {
+            epoch: Epoch(1),
+            sequence,
+        },
+        taken_at: 0,
+    }
 }
 
 pub(crate) fn checkpoint(number: u64) -> Checkpoint {
-    Checkpoint { lineage: 1, number, position: point(number).position }
+    Checkpoint {
+        lineage: 1,
+        number,
+        position: point(number).position,
+    }
 }
 
 impl Copy {
@@ -39,18 +56,33 @@ impl Copy {
         fastrand::seed(0);
         let disk = Disk::default();
         let volume = Volume::create(Arc::new(disk.clone()), &new_identity(CopyId(1)), SIZE_BYTES)?;
-        [1, 60, 127].into_iter().try_for_each(|sector| volume.edit(&data(sector)))?;
-        Ok(Self { disk, volume: Arc::new(volume) })
+        [1, 60, 127]
+            .into_iter()
+            .try_for_each(|sector| volume.edit(&data(sector)))?;
+        Ok(Self {
+            disk,
+            volume: Arc::new(volume),
+        })
     }
 
     /// It has a peer that is part of the way, a batch that is applied, and one that is staged.
     pub(crate) fn owner() -> io::Result<Self> {
         let copy = Self::new()?;
         let volume = &copy.volume;
-        volume.remember(Memory { won: Epoch(1), asked: Epoch(1), ..Memory::default() })?;
-        let ledger = Ledger { settled: 1, horizon: 8, ..Ledger::new(PEER, 1, false) };
+        volume.remember(Memory {
+            won: Epoch(1),
+            asked: Epoch(1),
+            ..Memory::default()
+        })?;
+        let ledger = Ledger {
+            settled: 1,
+            horizon: 8,
+            ..Ledger::new(PEER, 1, false)
+        };
         volume.track(|tracker| {
-            tracker.sync_image().and_then(|()| tracker.reset_view(ledger, Runs::new()))
+            tracker
+                .sync_image()
+                .and_then(|()| tracker.reset_view(ledger, Runs::new()))
         })?;
         volume.edit(&data(3)).and_then(|()| volume.commit())?;
         volume.edit(&data(9))?;
@@ -65,7 +97,10 @@ impl Copy {
         disk.crash(Fault::Kill);
         disk.restart();
         let volume = Volume::open(Arc::new(disk.clone()))?.ok_or(io::ErrorKind::NotFound)?;
-        Ok(Self { disk, volume: Arc::new(volume) })
+        Ok(Self {
+            disk,
+            volume: Arc::new(volume),
+        })
     }
 
     /// Does what an agent would do with a standby, and then with an owner.
@@ -81,9 +116,20 @@ impl Copy {
             volume.edit(&data(5)).and_then(|()| volume.witness())?;
         }
         for view in volume.tracker().iter().flat_map(|tracker| tracker.views()) {
-            let Ledger { lineage, settled: number, .. } = view.backlog().ledger();
-            let checkpoint = Some(Checkpoint { lineage, number, position: Position::default() });
-            let welcome = Welcome { checkpoint, ..welcome.clone() };
+            let Ledger {
+                lineage,
+                settled: number,
+                ..
+            } = view.backlog().ledger();
+            let checkpoint = Some(Checkpoint {
+                lineage,
+                number,
+                position: Position::default(),
+            });
+            let welcome = Welcome {
+                checkpoint,
+                ..welcome.clone()
+            };
             let now = Instant::now();
             let mut outbound = Outbound::open(volume, view.peer(), true, &welcome, now)?;
             for seconds in 0..6 {

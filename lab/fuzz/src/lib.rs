@@ -22,8 +22,12 @@ pub use stream::{inbound, outbound};
 use tokio::runtime::{Builder, Runtime};
 
 fn block_on<T>(work: impl Future<Output = T>) -> T {
-    static RUNTIME: LazyLock<Runtime> =
-        LazyLock::new(|| Builder::new_current_thread().enable_all().build().expect("a runtime"));
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+        Builder::new_current_thread()
+            .enable_all()
+            .build()
+            .expect("a runtime")
+    });
     RUNTIME.block_on(work)
 }
 

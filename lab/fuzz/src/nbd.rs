@@ -26,7 +26,9 @@ impl BlockDevice for Strict {
     }
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
-        request.check(self).expect("only valid requests reach a disk");
+        request
+            .check(self)
+            .expect("only valid requests reach a disk");
         Ok(match request {
             Request::Read { length, .. } => Reply::Data(vec![0; length as usize].into()),
             Request::Extents { length, .. } => Reply::Extents(vec![Extent { length, hole: true }]),
@@ -46,14 +48,19 @@ impl Exports for TwoDisks {
     async fn open(&self, name: &str, peer: &Peer) -> Result<Strict, Refusal> {
         let is_listed = self.list(peer).iter().any(|listed| listed == name);
         is_listed
-            .then(|| Strict { is_read_only: name == "ro" })
+            .then(|| Strict {
+                is_read_only: name == "ro",
+            })
             .ok_or(Refusal::NotFound(name.into()))
     }
 }
 
 /// `input` is all that a guest sends.
 pub fn nbd_server(input: &[u8]) {
-    let _ = block_on(serve_stream(tokio::io::join(input, tokio::io::sink()), Arc::new(TwoDisks)));
+    let _ = block_on(serve_stream(
+        tokio::io::join(input, tokio::io::sink()),
+        Arc::new(TwoDisks),
+    ));
 }
 
 /// `input` is all that an owner answers to one request of each kind. Whatever the client takes from
@@ -61,9 +68,19 @@ pub fn nbd_server(input: &[u8]) {
 pub fn nbd_client(input: &[u8]) {
     const LENGTH: u32 = 512;
     let requests = [
-        Request::Read { offset: 512, length: LENGTH },
-        Request::Extents { offset: 0, length: LENGTH.into() },
-        Request::Write { offset: 0, data: Bytes::from_static(&[1; 512]), fua: false },
+        Request::Read {
+            offset: 512,
+            length: LENGTH,
+        },
+        Request::Extents {
+            offset: 0,
+            length: LENGTH.into(),
+        },
+        Request::Write {
+            offset: 0,
+            data: Bytes::from_static(&[1; 512]),
+            fua: false,
+        },
         Request::Flush,
     ];
     block_on(async {
@@ -83,6 +100,9 @@ pub fn nbd_client(input: &[u8]) {
             let _ = far.write_all(input).await;
             let _ = far.shutdown().await;
         };
-        tokio::join!(futures_util::future::join_all(requests.iter().map(ask)), answer);
+        tokio::join!(
+            futures_util::future::join_all(requests.iter().map(ask)),
+            answer
+        );
     });
 }

@@ -14,7 +14,10 @@ use crate::stored::Raw;
 /// `input` as it is, and as the value of a frame whose checksums are right.
 async fn bare_and_framed(input: &[u8]) -> [Vec<u8>; 2] {
     let mut framed = Vec::new();
-    FrameWriter::new(&mut framed).write(&Raw(input.into()), &[]).await.expect("it is in memory");
+    FrameWriter::new(&mut framed)
+        .write(&Raw(input.into()), &[])
+        .await
+        .expect("it is in memory");
     [input.into(), framed]
 }
 
@@ -46,10 +49,22 @@ pub fn greeting(input: &[u8]) {
     });
     block_on(async {
         let [bare, framed] = bare_and_framed(input).await;
-        for stream in [bare, [b"TIDE", &VERSION.to_le_bytes()[..], &framed].concat()] {
+        for stream in [
+            bare,
+            [b"TIDE", &VERSION.to_le_bytes()[..], &framed].concat(),
+        ] {
             let heard = hear(&mut tokio::io::join(&stream[..], tokio::io::sink())).await;
-            if let Ok(Greeting { wish: Wish::Forward { voucher: Some(voucher), .. }, .. }) = heard {
-                HOST.vouched_for(&voucher).expect_err("nobody has a key of this authority");
+            if let Ok(Greeting {
+                wish:
+                    Wish::Forward {
+                        voucher: Some(voucher),
+                        ..
+                    },
+                ..
+            }) = heard
+            {
+                HOST.vouched_for(&voucher)
+                    .expect_err("nobody has a key of this authority");
             }
         }
     });

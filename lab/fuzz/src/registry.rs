@@ -16,7 +16,9 @@ const FILE_NAME: &str = "registry.redb";
 pub fn registry_entries(input: &[u8]) {
     if let Ok((mut record, changes)) = serde_json::from_slice::<(Record, Vec<Change>)>(input) {
         for change in changes {
-            record = record.apply(&change, 0).map_or(record, |applied| applied.record);
+            record = record
+                .apply(&change, 0)
+                .map_or(record, |applied| applied.record);
         }
     }
     let _ = serde_json::from_slice::<Report>(input);
@@ -25,7 +27,11 @@ pub fn registry_entries(input: &[u8]) {
     if serde_json::from_slice::<serde_json::Value>(input).is_ok_and(|it| it["format"] == 1) {
         let directory = tempfile::tempdir().expect("a directory");
         let location = directory.path().to_string_lossy();
-        let _ = block_on(tidewater_controller::restore(&location, &Security::insecure(), input));
+        let _ = block_on(tidewater_controller::restore(
+            &location,
+            &Security::insecure(),
+            input,
+        ));
     }
 }
 
@@ -47,12 +53,19 @@ fn open_and_use(file: &[u8]) -> Option<Vec<u8>> {
     let path = directory.path().join(FILE_NAME);
     fs::write(&path, file).expect("room for a file");
     block_on(async {
-        let store = tidewater_registry::open(directory.path().to_str()?, None).await.ok()?;
+        let store = tidewater_registry::open(directory.path().to_str()?, None)
+            .await
+            .ok()?;
         store.list("").await.ok()?;
-        let _ = store.commit(Transaction::new().put("disk/db", "{}")).await.ok()?;
+        let _ = store
+            .commit(Transaction::new().put("disk/db", "{}"))
+            .await
+            .ok()?;
         Some(())
     })?;
     // The store's own thread closes it, and so gives up its lock.
-    fs::File::open(&path).and_then(|file| file.lock()).expect("the file is there");
+    fs::File::open(&path)
+        .and_then(|file| file.lock())
+        .expect("the file is there");
     fs::read(&path).ok()
 }

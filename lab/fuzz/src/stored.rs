@@ -47,11 +47,17 @@ enum Damage {
 
 /// `input` picks a copy, and damages its files. It may fail to open, but no more.
 pub fn volume_files(input: &[u8]) {
-    let Ok((beginning, damages)) = postcard::take_from_bytes(input) else { return };
+    let Ok((beginning, damages)) = postcard::take_from_bytes(input) else {
+        return;
+    };
     let copy = begin(beginning).expect("the disk is sound");
     let files = copy.disk.list();
     for (file, damage) in script::<(u8, Damage)>(damages) {
-        let _ = inflict(&copy.disk, &files[usize::from(file) % files.len()].0, damage);
+        let _ = inflict(
+            &copy.disk,
+            &files[usize::from(file) % files.len()].0,
+            damage,
+        );
     }
     if let Ok(copy) = copy.restart() {
         let _ = copy.put_to_use();
@@ -67,9 +73,13 @@ fn begin(beginning: Beginning) -> io::Result<Copy> {
     replica.commit(point(1), true)?;
     if matches!(beginning, Beginning::StandbyCatchingUp) {
         replica.begin_catch_up()?;
-        replica.apply(data(3)).and_then(|()| replica.save(checkpoint(1)))?;
+        replica
+            .apply(data(3))
+            .and_then(|()| replica.save(checkpoint(1)))?;
     } else {
-        replica.apply(data(3)).and_then(|()| replica.commit(point(2), false))?;
+        replica
+            .apply(data(3))
+            .and_then(|()| replica.commit(point(2), false))?;
     }
     replica.apply(data(9))?;
     Ok(copy)
@@ -86,7 +96,8 @@ fn inflict(disk: &Disk, name: &Path, damage: Damage) -> io::Result<()> {
         }
         Damage::Records { salt, records } => {
             let mut old_salt = [0; 8];
-            file.read_at(&mut old_salt, 0).and_then(|()| file.set_length(0))?;
+            file.read_at(&mut old_salt, 0)
+                .and_then(|()| file.set_length(0))?;
             let mut log = Writer::new(file, salt.map_or(u64::from_le_bytes(old_salt), u64::from));
             for (value, sectors) in records.into_iter().take(32) {
                 log.append(&Raw(value), &vec![7; usize::from(sectors % 16) * 512])?;
@@ -105,7 +116,9 @@ fn inflict(disk: &Disk, name: &Path, damage: Damage) -> io::Result<()> {
 impl Serialize for Raw {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut bytes = serializer.serialize_tuple(self.0.len())?;
-        self.0.iter().try_for_each(|byte| bytes.serialize_element(byte))?;
+        self.0
+            .iter()
+            .try_for_each(|byte| bytes.serialize_element(byte))?;
         bytes.end()
     }
 }
@@ -124,6 +137,8 @@ impl<'de> Visitor<'de> for Raw {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut bytes: A) -> Result<Self, A::Error> {
-        Ok(Self(std::iter::from_fn(|| bytes.next_element::<u8>().ok().flatten()).collect()))
+        Ok(Self(
+            std::iter::from_fn(|| bytes.next_element::<u8>().ok().flatten()).collect(),
+        ))
     }
 }

@@ -70,11 +70,19 @@ impl Custodian for Unreachable {
 }
 
 fn start(resumes: bool) -> Message {
-    Message::Start { lineage: 1, resumes, key: [0; 32], bytes_sent: 0, size_bytes: SIZE_BYTES }
+    Message::Start {
+        lineage: 1,
+        resumes,
+        key: [0; 32],
+        bytes_sent: 0,
+        size_bytes: SIZE_BYTES,
+    }
 }
 
 fn payload(message: &Message, shortfall: u8) -> Bytes {
-    let Message::Blocks(spans) = message else { return Bytes::new() };
+    let Message::Blocks(spans) = message else {
+        return Bytes::new();
+    };
     let bytes_of = |Span { bytes, content }: &Span| {
         let length = bytes.end.saturating_sub(bytes.start).min(128 << 10);
         match content {
@@ -84,7 +92,9 @@ fn payload(message: &Message, shortfall: u8) -> Bytes {
         }
     };
     let bytes: u64 = spans.iter().take(8).map(bytes_of).sum();
-    (0..bytes.saturating_sub(shortfall.into())).map(|_| 7).collect()
+    (0..bytes.saturating_sub(shortfall.into()))
+        .map(|_| 7)
+        .collect()
 }
 
 /// `input` is what an owner sends to a replica. Whatever that comes to, the replica opens again
@@ -109,10 +119,18 @@ pub fn inbound(input: &[u8]) {
                 writer.write(&message, &[payload]).await.expect("in memory");
             }
             let connection = tokio::io::join(&stream[..], tokio::io::sink());
-            let _ = receive(connection, &copy.volume, &Unreachable, std::future::pending()).await;
+            let _ = receive(
+                connection,
+                &copy.volume,
+                &Unreachable,
+                std::future::pending(),
+            )
+            .await;
         });
         if restarts {
-            copy = copy.restart().expect("no stream leaves a copy that cannot be opened");
+            copy = copy
+                .restart()
+                .expect("no stream leaves a copy that cannot be opened");
         }
     }
     let _ = copy.put_to_use();
@@ -120,10 +138,15 @@ pub fn inbound(input: &[u8]) {
 
 /// `input` is a replica's welcome and its replies. Whatever they are, the owner opens again.
 pub fn outbound(input: &[u8]) {
-    let Ok(((is_standby, welcome), steps)) = postcard::take_from_bytes(input) else { return };
+    let Ok(((is_standby, welcome), steps)) = postcard::take_from_bytes(input) else {
+        return;
+    };
     let copy = Copy::owner().expect("the disk is sound");
     let _ = hear_replies(&copy, is_standby, &welcome, steps);
-    let _ = copy.restart().expect("no reply leaves a copy that cannot be opened").put_to_use();
+    let _ = copy
+        .restart()
+        .expect("no reply leaves a copy that cannot be opened")
+        .put_to_use();
 }
 
 fn hear_replies(
@@ -165,8 +188,11 @@ fn hear_replies(
             }
         }
         send(&mut outbound, now)?;
-        let _ =
-            (outbound.ceiling(now, &PACE), outbound.trailing_bytes(), outbound.bytes_remaining());
+        let _ = (
+            outbound.ceiling(now, &PACE),
+            outbound.trailing_bytes(),
+            outbound.bytes_remaining(),
+        );
     }
     Ok(())
 }

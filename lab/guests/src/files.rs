@@ -21,12 +21,17 @@ impl<'a> FromIterator<&'a str> for Files {
 
 /// The checksum and the name in each line that the guest's `list_files` printed.
 fn parse(listing: &str) -> impl Iterator<Item = (&str, &str)> {
-    listing.lines().filter_map(|line| line.split_once("  /mnt/files/"))
+    listing
+        .lines()
+        .filter_map(|line| line.split_once("  /mnt/files/"))
 }
 
 fn place(name: &str) -> (&str, u32) {
     let mut parts = name.split('-');
-    (parts.next().unwrap_or_default(), parts.next().and_then(|it| it.parse().ok()).unwrap_or(0))
+    (
+        parts.next().unwrap_or_default(),
+        parts.next().and_then(|it| it.parse().ok()).unwrap_or(0),
+    )
 }
 
 fn newest<'a>(names: impl Iterator<Item = &'a str>) -> BTreeMap<&'a str, u32> {
@@ -42,9 +47,10 @@ impl Files {
 
     pub(crate) fn is_well_past(&self, earlier: &Self) -> bool {
         let (now, then) = (newest(self.names()), newest(earlier.names()));
-        WRITERS
-            .iter()
-            .all(|it| now.get(it).is_some_and(|now| *now > then.get(it).unwrap_or(&0) + 4))
+        WRITERS.iter().all(|it| {
+            now.get(it)
+                .is_some_and(|now| *now > then.get(it).unwrap_or(&0) + 4)
+        })
     }
 
     /// Those that had been synced when the newest in `listing` were begun.
@@ -60,7 +66,11 @@ impl Files {
         let intact: HashSet<_> = intact.map(|(_, name)| name).collect();
         let lost: Vec<_> = self.names().filter(|name| !intact.contains(name)).collect();
         ensure!(!self.0.is_empty(), "no file was written");
-        ensure!(lost.is_empty(), "of {} files, these are lost or damaged: {lost:?}", self.0.len());
+        ensure!(
+            lost.is_empty(),
+            "of {} files, these are lost or damaged: {lost:?}",
+            self.0.len()
+        );
         println!("all {} files are intact", self.0.len());
         Ok(())
     }
@@ -68,8 +78,17 @@ impl Files {
 
 /// A sparse image with an empty ext4. Its inode tables are left for the guest to zero.
 pub fn make_file_system(image: &Path) -> Result<()> {
-    let options = ["-q", "-E", "lazy_itable_init=1,lazy_journal_init=1,nodiscard"];
-    Command::new("mkfs.ext4").args(options).arg(image).arg("1G").run().map(drop)
+    let options = [
+        "-q",
+        "-E",
+        "lazy_itable_init=1,lazy_journal_init=1,nodiscard",
+    ];
+    Command::new("mkfs.ext4")
+        .args(options)
+        .arg(image)
+        .arg("1G")
+        .run()
+        .map(drop)
 }
 
 /// Fails unless e2fsck finds nothing at all to repair.

@@ -55,9 +55,20 @@ impl<'a> Machine<'a> {
         let root = sandbox.path(name).join("root");
         fs::create_dir_all(&root)?;
         fs::write(root.join("init"), include_str!("init.sh"))?;
-        Command::new("sh").args(["-c", MAKE_INITRD, "sh"]).args([&tools, &root]).run()?;
+        Command::new("sh")
+            .args(["-c", MAKE_INITRD, "sh"])
+            .args([&tools, &root])
+            .run()?;
         let (name, host) = (name.into(), host.into());
-        Ok(Self { sandbox, name, tools, host, qemu: None, orders: 0.into(), boots: 0 })
+        Ok(Self {
+            sandbox,
+            name,
+            tools,
+            host,
+            qemu: None,
+            orders: 0.into(),
+            boots: 0,
+        })
     }
 
     /// What starts it on `host`, less its disks.
@@ -83,7 +94,10 @@ impl<'a> Machine<'a> {
         self.qemu = None;
         let line = format!("exec {} {disks}", self.command_line(&self.host));
         let name = format!("{}-qemu", self.name);
-        self.qemu = Some(self.sandbox.spawn(&name, place.command("sh").args(["-c", &line]))?);
+        self.qemu = Some(
+            self.sandbox
+                .spawn(&name, place.command("sh").args(["-c", &line]))?,
+        );
         self.await_boot()
     }
 
@@ -96,7 +110,10 @@ impl<'a> Machine<'a> {
     pub fn await_boot(&mut self) -> Result<()> {
         self.boots += 1;
         wait_for("the guest to boot", PATIENCE, || {
-            ensure!(self.transcript()?.matches("booted\n").count() == self.boots, "it has not");
+            ensure!(
+                self.transcript()?.matches("booted\n").count() == self.boots,
+                "it has not"
+            );
             Ok(())
         })
     }
@@ -106,11 +123,18 @@ impl<'a> Machine<'a> {
     pub fn attempt(&self, command: &str) -> Result<(bool, String)> {
         let before = self.transcript()?.len();
         let _call = self.send(command)?;
-        wait_for(&format!("the guest to finish `{command}`"), PATIENCE, || {
-            let (transcript, end) = (self.transcript()?, format!("done {} ", self.orders.get()));
-            let (output, status) = transcript[before..].split_once(&end).context("it has not")?;
-            Ok((status.starts_with("0\n"), output.to_owned()))
-        })
+        wait_for(
+            &format!("the guest to finish `{command}`"),
+            PATIENCE,
+            || {
+                let (transcript, end) =
+                    (self.transcript()?, format!("done {} ", self.orders.get()));
+                let (output, status) = transcript[before..]
+                    .split_once(&end)
+                    .context("it has not")?;
+                Ok((status.starts_with("0\n"), output.to_owned()))
+            },
+        )
     }
 
     pub fn run(&self, command: &str) -> Result<String> {
@@ -122,8 +146,14 @@ impl<'a> Machine<'a> {
     /// The files that the guest has been told are durable. Fails if it has had any error.
     pub fn synced(&self) -> Result<Files> {
         let transcript = self.transcript()?;
-        ensure!(!transcript.contains("failed "), "the guest could not write or read back a file");
-        Ok(transcript.lines().filter_map(|line| line.strip_prefix("synced ")).collect())
+        ensure!(
+            !transcript.contains("failed "),
+            "the guest could not write or read back a file"
+        );
+        Ok(transcript
+            .lines()
+            .filter_map(|line| line.strip_prefix("synced "))
+            .collect())
     }
 
     /// Waits until every writer has synced a few more files.
@@ -155,7 +185,12 @@ impl<'a> Machine<'a> {
     /// Its whole lines.
     fn transcript(&self) -> Result<String> {
         let mut bytes = fs::read(self.transcript_path())?;
-        bytes.truncate(bytes.iter().rposition(|byte| *byte == b'\n').map_or(0, |end| end + 1));
+        bytes.truncate(
+            bytes
+                .iter()
+                .rposition(|byte| *byte == b'\n')
+                .map_or(0, |end| end + 1),
+        );
         Ok(String::from_utf8_lossy(&bytes).replace('\r', ""))
     }
 }

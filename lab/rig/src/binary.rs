@@ -30,7 +30,12 @@ fn build() -> Result<PathBuf> {
             cargo.env_remove(name);
         }
     }
-    cargo.args(["build", "--package=tidewater", "--bin=tidewater", "--message-format=json"]);
+    cargo.args([
+        "build",
+        "--package=tidewater",
+        "--bin=tidewater",
+        "--message-format=json",
+    ]);
     if !cfg!(debug_assertions) {
         cargo.arg("--release");
     }
@@ -39,5 +44,9 @@ fn build() -> Result<PathBuf> {
         let message: serde_json::Value = serde_json::from_str(line).ok()?;
         message["executable"].as_str().map(PathBuf::from)
     };
-    messages.lines().rev().find_map(executable).context("cargo built no executable")
+    messages
+        .lines()
+        .rev()
+        .find_map(executable)
+        .context("cargo built no executable")
 }

@@ -100,12 +100,17 @@ impl Builder {
 
     /// Hosts in the rack `rack-0`.
     pub fn hosts(self, names: impl IntoIterator<Item = impl Into<String>>) -> Self {
-        names.into_iter().fold(self, |builder, name| builder.host(name, "rack-0"))
+        names
+            .into_iter()
+            .fold(self, |builder, name| builder.host(name, "rack-0"))
     }
 
     /// More than one need etcd.
     pub fn controllers(self, controllers: usize) -> Self {
-        Self { controllers, ..self }
+        Self {
+            controllers,
+            ..self
+        }
     }
 
     pub fn store(self, store: Store) -> Self {
@@ -118,43 +123,65 @@ impl Builder {
 
     /// Keeps the cluster's files under `parent` rather than the temporary directory.
     pub fn under(self, parent: impl Into<PathBuf>) -> Self {
-        Self { parent: parent.into(), ..self }
+        Self {
+            parent: parent.into(),
+            ..self
+        }
     }
 
     /// Gives each node a network namespace, for partitions and counters. Ask `have_root` first.
     pub fn namespaces(self) -> Self {
-        Self { namespaces: true, ..self }
+        Self {
+            namespaces: true,
+            ..self
+        }
     }
 
     /// Namespaces, with each agent's egress capped (0: not). It doesn't tell the agents.
     pub fn egress_mbit(self, egress_mbit: u64) -> Self {
-        Self { egress_mbit, ..self.namespaces() }
+        Self {
+            egress_mbit,
+            ..self.namespaces()
+        }
     }
 
     /// Namespaces, and for each node a sparse loop-mounted file system: what power cuts need.
     pub fn file_systems(self, kind: FileSystem, size_bytes: u64) -> Self {
-        Self { file_systems: Some((kind, size_bytes)), ..self.namespaces() }
+        Self {
+            file_systems: Some((kind, size_bytes)),
+            ..self.namespaces()
+        }
     }
 
     /// With `file_systems`, serves each agent's device through FUSE, so that it can be slow, fail,
     /// or be snapshotted while in use.
     pub fn faulty_devices(self) -> Self {
-        Self { has_faulty_devices: true, ..self }
+        Self {
+            has_faulty_devices: true,
+            ..self
+        }
     }
 
     /// Gives each agent and controller a wall clock of its own, for `Node::set_clock_offset`.
     pub fn adjustable_clocks(self) -> Self {
-        Self { has_adjustable_clocks: true, ..self }
+        Self {
+            has_adjustable_clocks: true,
+            ..self
+        }
     }
 
     /// Lowers the agents' priority, so that thousands of them leave the other nodes their CPU.
     pub fn nice_agents(self) -> Self {
-        Self { are_agents_nice: true, ..self }
+        Self {
+            are_agents_nice: true,
+            ..self
+        }
     }
 
     pub fn args(mut self, which: impl Into<Which>, args: &[&str]) -> Self {
         let which = which.into();
-        self.args.extend(args.iter().map(|arg| (which.clone(), arg.into())));
+        self.args
+            .extend(args.iter().map(|arg| (which.clone(), arg.into())));
         self
     }
 
@@ -176,15 +203,26 @@ impl Builder {
             Store::Embedded => 0,
             Store::Etcd { members } => members,
         };
-        ensure!(self.controllers == 1 || members > 0, "several controllers need `Store::Etcd`");
+        ensure!(
+            self.controllers == 1 || members > 0,
+            "several controllers need `Store::Etcd`"
+        );
         let sandbox = Arc::new(Sandbox::new(&self.parent)?);
-        let network = if self.namespaces { Network::bridged() } else { Network::loopback() };
+        let network = if self.namespaces {
+            Network::bridged()
+        } else {
+            Network::loopback()
+        };
         let network = Arc::new(network?);
         let create = || Authority::create(&self.binary, sandbox.path("certificates"));
         let authority = self.tls.then(create).transpose()?;
 
         let add = |(name, role): (String, Role)| {
-            let place = network.add(if role == Role::Agent { self.egress_mbit } else { 0 })?;
+            let place = network.add(if role == Role::Agent {
+                self.egress_mbit
+            } else {
+                0
+            })?;
             let is_faulty = self.has_faulty_devices && role == Role::Agent;
             let file_system = self.file_systems.map(|(kind, size_bytes)| MountOptions {
                 kind,
@@ -205,7 +243,11 @@ impl Builder {
         let nodes: Vec<_> = (0..members)
             .map(|index| (format!("etcd-{index}"), Role::Etcd))
             .chain((0..self.controllers).map(|i| (format!("controller-{i}"), Role::Controller)))
-            .chain(self.hosts.iter().map(|(name, _)| (name.clone(), Role::Agent)))
+            .chain(
+                self.hosts
+                    .iter()
+                    .map(|(name, _)| (name.clone(), Role::Agent)),
+            )
             .map(add)
             .collect::<Result<_>>()?;
         for node in &nodes {
@@ -214,11 +256,19 @@ impl Builder {
         let cli = Cli {
             binary: self.binary,
             place: network.add(0)?,
-            controllers: list(&nodes, Role::Controller, |node| node.listen_address().to_string()),
+            controllers: list(&nodes, Role::Controller, |node| {
+                node.listen_address().to_string()
+            }),
             security: security_args(authority.as_ref(), "operator", "rig", None)?,
             timeout: 2 * PATIENCE,
         };
-        Ok(Cluster { nodes, cli, authority, network, sandbox })
+        Ok(Cluster {
+            nodes,
+            cli,
+            authority,
+            network,
+            sandbox,
+        })
     }
 
     fn launch(&self, node: &Node, nodes: &[Node], authority: Option<&Authority>) -> Result<Launch> {
@@ -249,14 +299,21 @@ impl Builder {
                     ("--nbd", node.nbd_address().to_string()),
                     ("--allow-import", node.import_dir().display().to_string()),
                 ]);
-                (self.binary.clone(), [vec!["agent".into()], options, security("host")?].concat())
+                (
+                    self.binary.clone(),
+                    [vec!["agent".into()], options, security("host")?].concat(),
+                )
             }
         };
         args.extend(chosen(&self.args, node));
         if self.are_agents_nice && node.role() == Role::Agent {
             args.insert(0, std::mem::replace(&mut program, "nice".into()).into());
         }
-        Ok(Launch { program, args, env: chosen(&self.env, node) })
+        Ok(Launch {
+            program,
+            args,
+            env: chosen(&self.env, node),
+        })
     }
 }
 
@@ -264,9 +321,17 @@ fn boot(cluster: &Cluster) -> Result<()> {
     for role in [Role::Etcd, Role::Controller, Role::Agent] {
         cluster.with_role(role).try_for_each(Node::start)?;
         for node in cluster.with_role(role) {
-            let knock = || cluster.client().connect(node.listen_address(), Duration::from_secs(1));
+            let knock = || {
+                cluster
+                    .client()
+                    .connect(node.listen_address(), Duration::from_secs(1))
+            };
             wait_for(&format!("{} to listen", node.name()), PATIENCE, || {
-                if node.is_running() { knock().map(drop) } else { Ok(()) }
+                if node.is_running() {
+                    knock().map(drop)
+                } else {
+                    Ok(())
+                }
             })?;
         }
         cluster.ensure_no_crash()?;
@@ -282,21 +347,37 @@ fn etcd_args(node: &Node, nodes: &[Node], authority: Option<&Authority>) -> Resu
         client: node.listen_address(),
         peer: (node.place().address(), 17403).into(),
     };
-    let all: Vec<_> = nodes.iter().filter(|node| node.role() == Role::Etcd).map(seat).collect();
+    let all: Vec<_> = nodes
+        .iter()
+        .filter(|node| node.role() == Role::Etcd)
+        .map(seat)
+        .collect();
     // A controller with `--tls` speaks it to etcd too.
     let issue = |it: &Authority| it.issue("controller", node.name(), Some(node.place().address()));
     let tls = authority.map(issue).transpose()?.map(|issued| {
         ["ca-cert.pem", "client-cert.pem", "client-key.pem"].map(|name| issued.join(name))
     });
-    Ok(seat(node).args(&all, tls.as_ref()).into_iter().map(Into::into).collect())
+    Ok(seat(node)
+        .args(&all, tls.as_ref())
+        .into_iter()
+        .map(Into::into)
+        .collect())
 }
 
 fn options<const N: usize>(pairs: [(&str, String); N]) -> Vec<OsString> {
-    pairs.into_iter().flat_map(|(flag, value)| [flag.into(), value.into()]).collect()
+    pairs
+        .into_iter()
+        .flat_map(|(flag, value)| [flag.into(), value.into()])
+        .collect()
 }
 
 fn list(nodes: &[Node], role: Role, describe: impl Fn(&Node) -> String) -> String {
-    nodes.iter().filter(|node| node.role() == role).map(describe).collect::<Vec<_>>().join(",")
+    nodes
+        .iter()
+        .filter(|node| node.role() == role)
+        .map(describe)
+        .collect::<Vec<_>>()
+        .join(",")
 }
 
 fn chosen<T: Clone>(options: &[(Which, T)], node: &Node) -> Vec<T> {

@@ -55,40 +55,68 @@ impl Cli {
     ) -> anyhow::Result<Self> {
         let place = Place::on_loopback(Ipv4Addr::LOCALHOST);
         let security = security_args(authority, "operator", "rig", None)?;
-        Ok(Self { binary, place, controllers: controllers.into(), security, timeout: PATIENCE })
+        Ok(Self {
+            binary,
+            place,
+            controllers: controllers.into(),
+            security,
+            timeout: PATIENCE,
+        })
     }
 
     /// The same operator, giving up on a command after `timeout`.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { timeout, ..self.clone() }
+        Self {
+            timeout,
+            ..self.clone()
+        }
     }
 
     /// The same operator, asking only these controllers (`IP:PORT[,IP:PORT...]`).
     pub fn through(&self, controllers: impl ToString) -> Self {
-        Self { controllers: controllers.to_string(), ..self.clone() }
+        Self {
+            controllers: controllers.to_string(),
+            ..self.clone()
+        }
     }
 
     /// The same operator, typing at another place.
     pub fn from(&self, place: &Place) -> Self {
-        Self { place: place.clone(), ..self.clone() }
+        Self {
+            place: place.clone(),
+            ..self.clone()
+        }
     }
 
     /// Someone else, whose certificates are in `directory`.
     pub fn with_identity(&self, directory: &Path) -> Self {
-        Self { security: vec!["--tls".into(), directory.into()], ..self.clone() }
+        Self {
+            security: vec!["--tls".into(), directory.into()],
+            ..self.clone()
+        }
     }
 
     /// `tidewater ARGS` aimed at the cluster, without `--json`, for the caller to run.
     pub fn command(&self, args: &[&str]) -> Command {
         let mut command = self.place.command("timeout");
-        command.arg("--foreground").arg(self.timeout.as_secs_f64().to_string()).arg(&self.binary);
-        command.args(args).args(["--controller", &self.controllers]).args(&self.security);
+        command
+            .arg("--foreground")
+            .arg(self.timeout.as_secs_f64().to_string())
+            .arg(&self.binary);
+        command
+            .args(args)
+            .args(["--controller", &self.controllers])
+            .args(&self.security);
         command
     }
 
     /// Any command. Ask for a `serde_json::Value` where there is no type for its answer.
     pub fn json<T: DeserializeOwned>(&self, args: &[&str]) -> Result<T> {
-        let fail = |code, message| CliError { command: args.join(" "), code, message };
+        let fail = |code, message| CliError {
+            command: args.join(" "),
+            code,
+            message,
+        };
         let output = self.command(args).arg("--json").output();
         let output = output.map_err(|error| fail(None, error.to_string()))?;
         let text = |bytes| String::from_utf8_lossy(bytes).trim().to_owned();
@@ -113,11 +141,27 @@ impl Cli {
     }
 
     pub fn disk_create(&self, disk: &str, size_bytes: u64, host: &str) -> Result<Disk> {
-        self.json(&["disk", "create", disk, "--size", &size_bytes.to_string(), "--host", host])
+        self.json(&[
+            "disk",
+            "create",
+            disk,
+            "--size",
+            &size_bytes.to_string(),
+            "--host",
+            host,
+        ])
     }
 
     pub fn disk_import(&self, disk: &str, path: &Path, host: &str) -> Result<Disk> {
-        self.json(&["disk", "import", disk, "--path", &path.to_string_lossy(), "--host", host])
+        self.json(&[
+            "disk",
+            "import",
+            disk,
+            "--path",
+            &path.to_string_lossy(),
+            "--host",
+            host,
+        ])
     }
 
     pub fn disk(&self, disk: &str) -> Result<Disk> {
@@ -179,16 +223,23 @@ impl Cli {
             ensure!(job.state == state || job.state.is_final(), "{job:?}");
             Ok(job)
         })?;
-        ensure!(job.state == state, "the move ended without being {state:?}: {job:?}");
+        ensure!(
+            job.state == state,
+            "the move ended without being {state:?}: {job:?}"
+        );
         Ok(job)
     }
 
     pub fn wait_for_standby(&self, disk: &str, state: StandbyState) -> anyhow::Result<Disk> {
-        wait_for(&format!("the standby of {disk} to be {state:?}"), PATIENCE, || {
-            let disk = self.disk(disk)?;
-            let standby = disk.standby.as_ref().context("it has none")?;
-            ensure!(standby.state == state, "{standby:?}");
-            Ok(disk)
-        })
+        wait_for(
+            &format!("the standby of {disk} to be {state:?}"),
+            PATIENCE,
+            || {
+                let disk = self.disk(disk)?;
+                let standby = disk.standby.as_ref().context("it has none")?;
+                ensure!(standby.state == state, "{standby:?}");
+                Ok(disk)
+            },
+        )
     }
 }

@@ -14,14 +14,20 @@ pub(crate) struct WallClock {
 impl WallClock {
     /// Makes a clock that shows the true time.
     pub(crate) fn create(offset_file: PathBuf) -> Result<Self> {
-        let directories =
-            [format!("/usr/lib/{ARCH}-linux-gnu"), "/usr/lib64".into(), "/usr/lib".into()];
+        let directories = [
+            format!("/usr/lib/{ARCH}-linux-gnu"),
+            "/usr/lib64".into(),
+            "/usr/lib".into(),
+        ];
         let library = directories
             .iter()
             .map(|directory| PathBuf::from(directory).join("faketime/libfaketimeMT.so.1"))
             .find(|library| library.exists())
             .context("adjustable clocks need the package libfaketime")?;
-        let clock = Self { offset_file, library };
+        let clock = Self {
+            offset_file,
+            library,
+        };
         clock.set_offset(0)?;
         Ok(clock)
     }
@@ -30,7 +36,10 @@ impl WallClock {
     pub(crate) fn environment(&self) -> [(&'static str, String); 5] {
         [
             ("LD_PRELOAD", self.library.display().to_string()),
-            ("FAKETIME_TIMESTAMP_FILE", self.offset_file.display().to_string()),
+            (
+                "FAKETIME_TIMESTAMP_FILE",
+                self.offset_file.display().to_string(),
+            ),
             // Without the cache, every reading of the clock would open the file.
             ("FAKETIME_CACHE_DURATION", "1".into()),
             // Setting a real clock moves neither the monotonic clock nor the times of old files.

@@ -63,7 +63,10 @@ impl Cluster {
 
     /// A directory of certificates; a guest's `name` is its disk.
     pub fn issue(&self, role: &str, name: &str) -> Result<PathBuf> {
-        self.authority.as_ref().context("the cluster is insecure")?.issue(role, name, None)
+        self.authority
+            .as_ref()
+            .context("the cluster is insecure")?
+            .issue(role, name, None)
     }
 
     /// An `nbd://` URI of `disk` as libnbd needs it in this cluster: with certificates, under TLS.
@@ -71,8 +74,13 @@ impl Cluster {
         if self.authority.is_none() {
             return Ok(uri.into());
         }
-        let (_, rest) = uri.split_once("://").with_context(|| format!("{uri} is no URI"))?;
-        Ok(format!("nbds://{rest}?tls-certificates={}", self.issue("guest", disk)?.display()))
+        let (_, rest) = uri
+            .split_once("://")
+            .with_context(|| format!("{uri} is no URI"))?;
+        Ok(format!(
+            "nbds://{rest}?tls-certificates={}",
+            self.issue("guest", disk)?.display()
+        ))
     }
 
     /// Drops what `senders` send to `receivers`, but not the reverse. Faults add up until `heal`.
@@ -94,7 +102,11 @@ impl Cluster {
 
     /// Fails if any process has ended without being told to.
     pub fn ensure_no_crash(&self) -> Result<()> {
-        match self.nodes.iter().find_map(|node| Some((node.name(), node.exit_status()?))) {
+        match self
+            .nodes
+            .iter()
+            .find_map(|node| Some((node.name(), node.exit_status()?)))
+        {
             Some((name, status)) => bail!("{name} ended by itself: {status}"),
             None => Ok(()),
         }

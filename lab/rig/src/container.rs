@@ -80,7 +80,11 @@ impl Containers {
         let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/fetch-root");
         let base = Command::new(script).run()?.trim_end().into();
         let sandbox = Sandbox::new(&std::env::temp_dir())?;
-        let containers = Self { network: Network::bridged()?, base, sandbox };
+        let containers = Self {
+            network: Network::bridged()?,
+            base,
+            sandbox,
+        };
         fs::create_dir(containers.shared_directory())?;
         Ok(containers)
     }
@@ -112,15 +116,36 @@ impl Containers {
         let place = self.network.add(0)?;
         let cgroup = Cgroup::create(&format!("tidewater-{name}-{:016x}", fastrand::u64(..)))?;
         let mut boot = place.command("unshare");
-        boot.args(["--mount", "--pid", "--mount-proc", "--kill-child", "sh", "-ec", BOOT, "boot"]);
-        boot.arg(name).args([&self.base, &directory, &self.shared_directory()]);
-        let mut nspawn = self.sandbox.spawn(&format!("{name}-boot"), boot.args(&cgroup.paths))?;
+        boot.args([
+            "--mount",
+            "--pid",
+            "--mount-proc",
+            "--kill-child",
+            "sh",
+            "-ec",
+            BOOT,
+            "boot",
+        ]);
+        boot.arg(name)
+            .args([&self.base, &directory, &self.shared_directory()]);
+        let mut nspawn = self
+            .sandbox
+            .spawn(&format!("{name}-boot"), boot.args(&cgroup.paths))?;
 
         let init = wait_for(&format!("systemd to run in {name}"), PATIENCE, || {
-            if nspawn.exit_status()?.is_some() { Ok(None) } else { cgroup.init_process().map(Some) }
+            if nspawn.exit_status()?.is_some() {
+                Ok(None)
+            } else {
+                cgroup.init_process().map(Some)
+            }
         })?;
         let init = init.with_context(|| format!("{name} did not boot"))?;
-        let container = Container { place, init, _nspawn: nspawn, _cgroup: cgroup };
+        let container = Container {
+            place,
+            init,
+            _nspawn: nspawn,
+            _cgroup: cgroup,
+        };
         wait_for(&format!("{name} to start up"), PATIENCE, || {
             container.shell("systemctl is-active multi-user.target")
         })?;
@@ -142,8 +167,15 @@ impl Container {
     pub fn command(&self, program: &str) -> Command {
         let mut command = Command::new("nsenter");
         command.arg(format!("--target={}", self.init));
-        command.args(["--mount", "--uts", "--ipc", "--net", "--pid", "--root", "--wd"]);
-        command.args(["env", "--ignore-environment", "PATH=/usr/sbin:/usr/bin", program]);
+        command.args([
+            "--mount", "--uts", "--ipc", "--net", "--pid", "--root", "--wd",
+        ]);
+        command.args([
+            "env",
+            "--ignore-environment",
+            "PATH=/usr/sbin:/usr/bin",
+            program,
+        ]);
         command
     }
 
@@ -154,7 +186,9 @@ impl Container {
 
     /// One property of a systemd unit, such as its `ActiveState`.
     pub fn unit_property(&self, unit: &str, property: &str) -> Result<String> {
-        let value = self.shell(&format!("systemctl show --value --property={property} {unit}"))?;
+        let value = self.shell(&format!(
+            "systemctl show --value --property={property} {unit}"
+        ))?;
         Ok(value.trim_end().into())
     }
 }
@@ -171,7 +205,10 @@ impl Cgroup {
         let memberships = fs::read_to_string("/proc/self/cgroup")?;
         let own = |controllers: &str| {
             let found = memberships.lines().find_map(|line| {
-                line.split_once(':')?.1.strip_prefix(controllers)?.strip_prefix(":/")
+                line.split_once(':')?
+                    .1
+                    .strip_prefix(controllers)?
+                    .strip_prefix(":/")
             });
             found.unwrap_or_default()
         };
@@ -187,12 +224,24 @@ impl Cgroup {
             .filter(|parent| parent.join("cgroup.procs").exists())
             .map(|parent| parent.join(name))
             .collect();
-        ensure!(!paths.is_empty(), "systemd needs a cgroup hierarchy under /sys/fs/cgroup");
+        ensure!(
+            !paths.is_empty(),
+            "systemd needs a cgroup hierarchy under /sys/fs/cgroup"
+        );
 
         let mut janitor = Command::new("sh");
-        janitor.args(["-c", CGROUP_JANITOR, "janitor"]).args(&paths).process_group(0);
-        janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
-        let cgroup = Self { paths, janitor: janitor.spawn()? };
+        janitor
+            .args(["-c", CGROUP_JANITOR, "janitor"])
+            .args(&paths)
+            .process_group(0);
+        janitor
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null());
+        let cgroup = Self {
+            paths,
+            janitor: janitor.spawn()?,
+        };
         for path in &cgroup.paths {
             fs::create_dir(path).with_context(|| format!("cannot create {}", path.display()))?;
         }
@@ -204,7 +253,9 @@ impl Cgroup {
         let members = fs::read_to_string(self.paths[0].join("payload/init.scope/cgroup.procs"))?;
         let is_first_in_its_namespace = |id: &&str| {
             let status = fs::read_to_string(format!("/proc/{id}/status")).unwrap_or_default();
-            status.lines().any(|line| line.starts_with("NSpid:") && line.ends_with("\t1"))
+            status
+                .lines()
+                .any(|line| line.starts_with("NSpid:") && line.ends_with("\t1"))
         };
         let init = members.lines().find(is_first_in_its_namespace);
         Ok(init.context("systemd has not started")?.parse()?)

@@ -96,11 +96,14 @@ impl Device {
         let mut state = self.state.lock();
         if let Some((_, delay)) = state.slow.filter(|(slow, _)| *slow == operation) {
             state.operations_hit += 1;
-            self.fault_changed.wait_until(&mut state, Instant::now() + delay);
+            self.fault_changed
+                .wait_until(&mut state, Instant::now() + delay);
         }
         if let Some((failing, ranges)) = &state.failing
             && *failing == operation
-            && ranges.iter().any(|range| range.start < bytes.end && bytes.start < range.end)
+            && ranges
+                .iter()
+                .any(|range| range.start < bytes.end && bytes.start < range.end)
         {
             state.operations_hit += 1;
             return Err(io::Error::from_raw_os_error(libc::EIO));
@@ -160,8 +163,12 @@ fn ranges_on_device(file: &File) -> Result<Vec<Range<u64>>> {
         unsafe { ioctl(file, Updater::<FIEMAP, ExtentMap>::new(&mut map)) }
             .context("cannot find a file's blocks")?;
         let found = &map.extents[..map.found as usize];
-        let Some(last) = found.last() else { return Ok(ranges) };
-        let placed = found.iter().filter(|extent| extent.flags & PLACE_UNKNOWN == 0);
+        let Some(last) = found.last() else {
+            return Ok(ranges);
+        };
+        let placed = found
+            .iter()
+            .filter(|extent| extent.flags & PLACE_UNKNOWN == 0);
         ranges.extend(placed.map(|extent| extent.on_device..extent.on_device + extent.length));
         map.start = last.in_file + last.length;
     }

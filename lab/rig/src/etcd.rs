@@ -33,9 +33,17 @@ pub(crate) struct Seat {
 impl Seat {
     /// `tls` is the files of the authority, of the member's certificate, and of its key.
     pub(crate) fn args(&self, all: &[Self], tls: Option<&[PathBuf; 3]>) -> Vec<String> {
-        let Self { name, data, client, peer } = self;
+        let Self {
+            name,
+            data,
+            client,
+            peer,
+        } = self;
         let scheme = if tls.is_some() { "https" } else { "http" };
-        let all: Vec<_> = all.iter().map(|it| format!("{}=http://{}", it.name, it.peer)).collect();
+        let all: Vec<_> = all
+            .iter()
+            .map(|it| format!("{}=http://{}", it.name, it.peer))
+            .collect();
         let mut args = vec![
             format!("--name={name}"),
             format!("--data-dir={}", data.display()),
@@ -45,7 +53,9 @@ impl Seat {
             format!("--initial-advertise-peer-urls=http://{peer}"),
             format!("--initial-cluster={}", all.join(",")),
         ];
-        let files = ["trusted-ca", "cert", "key"].iter().zip(tls.into_iter().flatten());
+        let files = ["trusted-ca", "cert", "key"]
+            .iter()
+            .zip(tls.into_iter().flatten());
         args.extend(files.map(|(flag, path)| format!("--{flag}-file={}", path.display())));
         args
     }
@@ -91,7 +101,11 @@ impl Etcd {
 
     /// `etcd://IP:PORT,...`, with the members in order.
     pub fn url(&self) -> String {
-        let addresses: Vec<_> = self.seats.iter().map(|seat| seat.client.to_string()).collect();
+        let addresses: Vec<_> = self
+            .seats
+            .iter()
+            .map(|seat| seat.client.to_string())
+            .collect();
         format!("etcd://{}", addresses.join(","))
     }
 
@@ -102,8 +116,10 @@ impl Etcd {
     /// Waits until a running member leads, and names it.
     pub fn leader(&self) -> usize {
         let leads = |member: &usize| self.reports(*member, "/metrics", "server_is_leader 1");
-        wait_for("etcd to elect a leader", PATIENCE, || self.running().find(leads).context("none"))
-            .expect("find etcd's leader")
+        wait_for("etcd to elect a leader", PATIENCE, || {
+            self.running().find(leads).context("none")
+        })
+        .expect("find etcd's leader")
     }
 
     /// Waits until every running member serves.
@@ -137,8 +153,13 @@ impl Etcd {
     /// Discards the history before `revision`. Not for a cluster with TLS.
     pub fn compact(&self, revision: u64) {
         let body = format!(r#"{{"revision": {revision}, "physical": true}}"#);
-        http(self.address(self.leader()), "POST /v3/kv/compaction", &body, PATIENCE)
-            .expect("compact etcd's history");
+        http(
+            self.address(self.leader()),
+            "POST /v3/kv/compaction",
+            &body,
+            PATIENCE,
+        )
+        .expect("compact etcd's history");
     }
 
     fn launch(members: u16, issue: impl FnOnce(IpAddr) -> Option<EtcdTls>) -> Result<Self> {
@@ -147,18 +168,34 @@ impl Etcd {
         let seat = |member| {
             let (name, port) = (format!("etcd-{member}"), FIRST_PORT + 3 * member);
             let (client, peer) = ((address, port).into(), (address, port + 1).into());
-            Seat { data: sandbox.path(&name), name, client, peer }
+            Seat {
+                data: sandbox.path(&name),
+                name,
+                client,
+                peer,
+            }
         };
         let seats: Vec<_> = (0..members).map(seat).collect();
         let mut tls = None;
-        if let Some(EtcdTls { authority, certificate, key }) = issue(address) {
+        if let Some(EtcdTls {
+            authority,
+            certificate,
+            key,
+        }) = issue(address)
+        {
             let paths = tls.insert(["ca", "cert", "key"].map(|name| sandbox.path(name)));
             for (path, pem) in paths.iter().zip([authority, certificate, key]) {
                 fs::write(path, pem)?;
             }
         }
         let states = seats.iter().map(|_| State::default()).collect();
-        let mut etcd = Self { seats, states, tls, sandbox, _network: network };
+        let mut etcd = Self {
+            seats,
+            states,
+            tls,
+            sandbox,
+            _network: network,
+        };
         (0..members.into()).try_for_each(|member| etcd.spawn(member))?;
         etcd.wait_until_healthy();
         Ok(etcd)
@@ -169,20 +206,33 @@ impl Etcd {
         command
             .args(self.seats[member].args(&self.seats, self.tls.as_ref()))
             .args(self.tls.is_some().then_some("--client-cert-auth"))
-            .arg(format!("--listen-metrics-urls=http://{}", self.metrics_address(member)))
-            .args(["--pre-vote", "--unsafe-no-fsync", "--logger=zap", "--log-level=warn"]);
+            .arg(format!(
+                "--listen-metrics-urls=http://{}",
+                self.metrics_address(member)
+            ))
+            .args([
+                "--pre-vote",
+                "--unsafe-no-fsync",
+                "--logger=zap",
+                "--log-level=warn",
+            ]);
         let process = self.sandbox.spawn(&self.seats[member].name, &mut command)?;
         self.states[member].process = Some(process);
         Ok(())
     }
 
     fn process(&mut self, member: usize) -> &mut Process {
-        self.states[member].process.as_mut().expect("the member was killed")
+        self.states[member]
+            .process
+            .as_mut()
+            .expect("the member was killed")
     }
 
     fn running(&self) -> impl Iterator<Item = usize> {
         let states = self.states.iter().enumerate();
-        states.filter(|(_, it)| it.process.is_some() && !it.is_paused).map(|(member, _)| member)
+        states
+            .filter(|(_, it)| it.process.is_some() && !it.is_paused)
+            .map(|(member, _)| member)
     }
 
     fn metrics_address(&self, member: usize) -> SocketAddr {
@@ -191,7 +241,12 @@ impl Etcd {
     }
 
     fn reports(&self, member: usize, path: &str, text: &str) -> bool {
-        http(self.metrics_address(member), &format!("GET {path}"), "", Duration::from_secs(5))
-            .is_ok_and(|page| page.contains(text))
+        http(
+            self.metrics_address(member),
+            &format!("GET {path}"),
+            "",
+            Duration::from_secs(5),
+        )
+        .is_ok_and(|page| page.contains(text))
     }
 }

@@ -66,11 +66,18 @@ pub(crate) struct LoopMount {
 
 impl LoopMount {
     pub(crate) fn create(options: MountOptions, mount_point: &Path) -> Result<Self> {
-        let MountOptions { kind, size_bytes, is_faulty } = options;
+        let MountOptions {
+            kind,
+            size_bytes,
+            is_faulty,
+        } = options;
         let backing = mount_point.with_added_extension("device");
         File::create(&backing)?.set_len(size_bytes)?;
         let (program, options): (_, &[&str]) = match kind {
-            FileSystem::Ext4 => ("mkfs.ext4", &["-q", "-b4096", "-m0", "-Elazy_journal_init=1"]),
+            FileSystem::Ext4 => (
+                "mkfs.ext4",
+                &["-q", "-b4096", "-m0", "-Elazy_journal_init=1"],
+            ),
             FileSystem::Xfs => ("mkfs.xfs", &["-q"]),
         };
         Command::new(program).args(options).arg(&backing).run()?;
@@ -93,10 +100,15 @@ impl LoopMount {
             FileSystem::Ext4 => ["-text4", "-onoinit_itable"],
             FileSystem::Xfs => ["-txfs", "-onouuid"],
         };
-        let mounted =
-            Command::new("mount").args(options).arg(device.trim()).arg(&self.mount_point).run();
+        let mounted = Command::new("mount")
+            .args(options)
+            .arg(device.trim())
+            .arg(&self.mount_point)
+            .run();
         // Detaching a device that is in use makes it go when it is unmounted.
-        Command::new("losetup").args(["--detach", device.trim()]).run()?;
+        Command::new("losetup")
+            .args(["--detach", device.trim()])
+            .run()?;
         mounted.map(drop)
     }
 
@@ -104,10 +116,15 @@ impl LoopMount {
     fn attach_loop_device(&self) -> Result<String> {
         let attach = |file: &Path| {
             wait_for("a free loop device", Duration::from_secs(10), || {
-                Command::new("losetup").args(["--find", "--show"]).arg(file).run()
+                Command::new("losetup")
+                    .args(["--find", "--show"])
+                    .arg(file)
+                    .run()
             })
         };
-        let Some(device) = &self.device else { return attach(&self.backing) };
+        let Some(device) = &self.device else {
+            return attach(&self.backing);
+        };
         device.set_fault(None)?;
         let served = self.backing.with_added_extension("fuse");
         File::create(&served)?;
@@ -120,18 +137,30 @@ impl LoopMount {
 
     /// The faults of the device.
     pub(crate) fn device(&self) -> Result<&Device> {
-        self.device.as_deref().context("this needs `Builder::faulty_devices`")
+        self.device
+            .as_deref()
+            .context("this needs `Builder::faulty_devices`")
     }
 
     /// Copies what the device holds at one instant. Its I/O waits meanwhile.
     pub(crate) fn copy_device_to(&self, snapshot: &Path) -> Result<()> {
         let _frozen = self.device()?.freeze();
-        Command::new("cp").arg("--sparse=always").arg(&self.backing).arg(snapshot).run().map(drop)
+        Command::new("cp")
+            .arg("--sparse=always")
+            .arg(&self.backing)
+            .arg(snapshot)
+            .run()
+            .map(drop)
     }
 
     /// Overwrites the device, which must have been shut down.
     pub(crate) fn replace_device_with(&self, snapshot: &Path) -> Result<()> {
-        Command::new("cp").arg("--sparse=always").arg(snapshot).arg(&self.backing).run().map(drop)
+        Command::new("cp")
+            .arg("--sparse=always")
+            .arg(snapshot)
+            .arg(&self.backing)
+            .run()
+            .map(drop)
     }
 
     /// From here on nothing more reaches the device.
@@ -178,7 +207,11 @@ impl LoopMount {
 
     /// Lazily, since a checker may have an image open, and a severed device writes nothing.
     pub(crate) fn unmount(&self) -> Result<()> {
-        Command::new("umount").arg("--lazy").arg(&self.mount_point).run().map(drop)
+        Command::new("umount")
+            .arg("--lazy")
+            .arg(&self.mount_point)
+            .run()
+            .map(drop)
     }
 }
 

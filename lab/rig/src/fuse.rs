@@ -50,17 +50,19 @@ pub(crate) fn serve(backing: &Path, mount_point: &Path, device: Arc<Device>) -> 
     let backing = backing.to_owned();
     let mount_point = mount_point.to_owned();
     let (report, reported) = mpsc::channel();
-    thread::Builder::new().name("device".into()).spawn(move || {
-        match Server::mount(&backing, &mount_point, device) {
-            Ok(server) => {
-                report.send(Ok(())).expect("the caller waits for this");
-                if let Err(error) = server.run() {
-                    eprintln!("the device behind {} failed: {error}", backing.display());
+    thread::Builder::new()
+        .name("device".into())
+        .spawn(
+            move || match Server::mount(&backing, &mount_point, device) {
+                Ok(server) => {
+                    report.send(Ok(())).expect("the caller waits for this");
+                    if let Err(error) = server.run() {
+                        eprintln!("the device behind {} failed: {error}", backing.display());
+                    }
                 }
-            }
-            Err(error) => report.send(Err(error)).expect("the caller waits for this"),
-        }
-    })?;
+                Err(error) => report.send(Err(error)).expect("the caller waits for this"),
+            },
+        )?;
     reported.recv()?
 }
 
@@ -76,19 +78,38 @@ impl Server {
         // as the thread dies. Otherwise a rig that was killed while another of its threads waited
         // for the device would never end, and neither would the wait.
         // SAFETY: from here on, this thread uses only stderr and descriptors that it opens itself.
-        let status =
-            unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
+        let status = unsafe {
+            libc::syscall(
+                libc::SYS_close_range,
+                3,
+                u32::MAX,
+                libc::CLOSE_RANGE_UNSHARE,
+            )
+        };
         if status < 0 {
             return Err(io::Error::last_os_error()).context("cannot unshare the descriptors");
         }
         let open = |path: &Path| File::options().read(true).write(true).open(path);
         let kernel = open(Path::new("/dev/fuse")).context("faulty devices need /dev/fuse")?;
         let backing = open(backing)?;
-        let options = format!("fd={},rootmode=100600,user_id=0,group_id=0", kernel.as_raw_fd());
+        let options = format!(
+            "fd={},rootmode=100600,user_id=0,group_id=0",
+            kernel.as_raw_fd()
+        );
         let options = CString::new(options)?;
-        mount("device", mount_point, "fuse", MountFlags::empty(), options.as_c_str())
-            .context("cannot mount a FUSE file")?;
-        Ok(Self { kernel, backing, device })
+        mount(
+            "device",
+            mount_point,
+            "fuse",
+            MountFlags::empty(),
+            options.as_c_str(),
+        )
+        .context("cannot mount a FUSE file")?;
+        Ok(Self {
+            kernel,
+            backing,
+            device,
+        })
     }
 
     fn run(mut self) -> io::Result<()> {
@@ -97,7 +118,10 @@ impl Server {
             let request = match self.kernel.read(&mut buffer) {
                 Ok(length) => &buffer[..length],
                 Err(error)
-                    if matches!(error.raw_os_error(), Some(libc::ENODEV | libc::ECONNABORTED)) =>
+                    if matches!(
+                        error.raw_os_error(),
+                        Some(libc::ENODEV | libc::ECONNABORTED)
+                    ) =>
                 {
                     return Ok(());
                 }
@@ -115,7 +139,13 @@ impl Server {
             let length =
                 u32::try_from(REPLY_HEADER_BYTES + body.len()).map_err(io::Error::other)?;
             let request_id = &request[8..16];
-            let reply = [&length.to_ne_bytes(), &error.to_ne_bytes(), request_id, &body].concat();
+            let reply = [
+                &length.to_ne_bytes(),
+                &error.to_ne_bytes(),
+                request_id,
+                &body,
+            ]
+            .concat();
             match self.kernel.write_all(&reply) {
                 // The kernel has stopped waiting for this reply.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -127,7 +157,10 @@ impl Server {
     fn answer(&self, opcode: u32, body: &[u8]) -> io::Result<Vec<u8>> {
         match opcode {
             // Version 7.31 of the protocol, with `FUSE_BIG_WRITES`.
-            INIT => Ok(message(64, &[(0, 7), (4, 31), (12, 1 << 5), (20, WRITE_BYTES_MAX)])),
+            INIT => Ok(message(
+                64,
+                &[(0, 7), (4, 31), (12, 1 << 5), (20, WRITE_BYTES_MAX)],
+            )),
             GETATTR => {
                 // The mode and the number of links, and then the size.
                 let mut reply = message(104, &[(76, libc::S_IFREG | 0o600), (80, 1)]);
@@ -141,8 +174,9 @@ impl Server {
             READ => {
                 let offset = u64_at(body, 8);
                 let length = u32_at(body, 16);
-                let _turn =
-                    self.device.admit(Operation::Read, offset..offset + u64::from(length))?;
+                let _turn = self
+                    .device
+                    .admit(Operation::Read, offset..offset + u64::from(length))?;
                 let mut data = vec![0; length as usize];
                 self.backing.read_exact_at(&mut data, offset)?;
                 Ok(data)
@@ -150,18 +184,25 @@ impl Server {
             WRITE => {
                 let offset = u64_at(body, 8);
                 let length = u32_at(body, 16);
-                let _turn =
-                    self.device.admit(Operation::Write, offset..offset + u64::from(length))?;
-                self.backing.write_all_at(&body[WRITE_HEADER_BYTES..], offset)?;
+                let _turn = self
+                    .device
+                    .admit(Operation::Write, offset..offset + u64::from(length))?;
+                self.backing
+                    .write_all_at(&body[WRITE_HEADER_BYTES..], offset)?;
                 Ok(message(8, &[(0, length)]))
             }
             // The backing file is not synced, since it only has to outlive simulated power cuts.
-            FSYNC => self.device.admit(Operation::Flush, 0..u64::MAX).map(|_turn| Vec::new()),
+            FSYNC => self
+                .device
+                .admit(Operation::Flush, 0..u64::MAX)
+                .map(|_turn| Vec::new()),
             // Discarding and zeroing both leave a hole.
             FALLOCATE => {
                 let offset = u64_at(body, 8);
                 let length = u64_at(body, 16);
-                let _turn = self.device.admit(Operation::Write, offset..offset + length)?;
+                let _turn = self
+                    .device
+                    .admit(Operation::Write, offset..offset + length)?;
                 let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
                 fallocate(&self.backing, punch, offset, length)?;
                 Ok(Vec::new())
@@ -181,9 +222,17 @@ fn message(length: usize, fields: &[(usize, u32)]) -> Vec<u8> {
 }
 
 fn u32_at(message: &[u8], offset: usize) -> u32 {
-    u32::from_ne_bytes(*message[offset..].first_chunk().expect("the kernel sends whole messages"))
+    u32::from_ne_bytes(
+        *message[offset..]
+            .first_chunk()
+            .expect("the kernel sends whole messages"),
+    )
 }
 
 fn u64_at(message: &[u8], offset: usize) -> u64 {
-    u64::from_ne_bytes(*message[offset..].first_chunk().expect("the kernel sends whole messages"))
+    u64::from_ne_bytes(
+        *message[offset..]
+            .first_chunk()
+            .expect("the kernel sends whole messages"),
+    )
 }

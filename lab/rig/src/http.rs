@@ -10,7 +10,10 @@ use anyhow::{Result, ensure};
 pub fn http(address: SocketAddr, request: &str, body: &str, timeout: Duration) -> Result<String> {
     let mut stream = TcpStream::connect(address)?;
     stream.set_read_timeout(Some(timeout))?;
-    let head = format!("{request} HTTP/1.0\r\nHost: {address}\r\nContent-Length: {}", body.len());
+    let head = format!(
+        "{request} HTTP/1.0\r\nHost: {address}\r\nContent-Length: {}",
+        body.len()
+    );
     stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes())?;
     let mut reply = String::new();
     stream.read_to_string(&mut reply)?;

@@ -38,7 +38,11 @@ pub fn ensure_identical(left: &Path, right: &Path) -> Result<()> {
     let names = || format!("{} and {}", left.display(), right.display());
     let files = [open(left)?, open(right)?];
     let sizes = [files[0].metadata()?.len(), files[1].metadata()?.len()];
-    ensure!(sizes[0] == sizes[1], "{} differ in size: {sizes:?}", names());
+    ensure!(
+        sizes[0] == sizes[1],
+        "{} differ in size: {sizes:?}",
+        names()
+    );
 
     let mut either = [extents(&files[0])?, extents(&files[1])?].concat();
     either.sort_by_key(|extent| extent.start);
@@ -53,7 +57,11 @@ pub fn ensure_identical(left: &Path, right: &Path) -> Result<()> {
                 file.read_exact_at(piece, offset)?;
             }
             if pieces[0] != pieces[1] {
-                let same = pieces[0].iter().zip(&pieces[1]).take_while(|(a, b)| a == b).count();
+                let same = pieces[0]
+                    .iter()
+                    .zip(&pieces[1])
+                    .take_while(|(a, b)| a == b)
+                    .count();
                 bail!("{} differ at byte {}", names(), offset + same as u64);
             }
             offset += length;

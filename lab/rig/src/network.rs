@@ -23,10 +23,15 @@ const CLAIM_PORT: u16 = 17400;
 /// Under `CI=true`, where a skipped test would pass for one that ran.
 #[must_use]
 pub fn have_root() -> bool {
-    let Err(error) = Place::in_new_namespace(Ipv4Addr::UNSPECIFIED) else { return true };
+    let Err(error) = Place::in_new_namespace(Ipv4Addr::UNSPECIFIED) else {
+        return true;
+    };
     let thread = std::thread::current();
     let name = thread.name().unwrap_or("this");
-    assert!(env::var("CI").as_deref() != Ok("true"), "{name} must run in CI, but {error:#}");
+    assert!(
+        env::var("CI").as_deref() != Ok("true"),
+        "{name} must run in CI, but {error:#}"
+    );
     // Written directly, because the test harness hides what a passing test prints.
     let _ = writeln!(stderr(), "\n*** SKIPPED, NOT PASSED: {name}: {error:#} ***");
     false
@@ -72,8 +77,14 @@ impl Network {
             let base = Ipv4Addr::from((127 << 24) + random.u32(16..4095) * ADDRESSES);
             Some((base, TcpListener::bind((base, CLAIM_PORT)).ok()?))
         };
-        let (base, _claim) = (0..4096).find_map(claim).context("no loopback block is free")?;
-        Ok(Self { base, fabric: Fabric::Loopback { _claim }, wiring: Mutex::default() })
+        let (base, _claim) = (0..4096)
+            .find_map(claim)
+            .context("no loopback block is free")?;
+        Ok(Self {
+            base,
+            fabric: Fabric::Loopback { _claim },
+            wiring: Mutex::default(),
+        })
     }
 
     /// A bridge in a namespace of its own. It needs root.
@@ -81,19 +92,33 @@ impl Network {
         let base = Ipv4Addr::new(10, 213, 0, 0);
         let switch = Place::in_new_namespace(base)?;
         shell(&switch, "ip link add switch up type bridge")?;
-        Ok(Self { base, fabric: Fabric::Bridge { switch }, wiring: Mutex::default() })
+        Ok(Self {
+            base,
+            fabric: Fabric::Bridge { switch },
+            wiring: Mutex::default(),
+        })
     }
 
     /// A new place, whose egress is capped at `egress_mbit` unless that is 0.
     pub fn add(&self, egress_mbit: u64) -> Result<Place> {
         let mut wiring = self.wiring.lock();
         let number = u32::try_from(wiring.ports.len())? + 1;
-        ensure!(number < ADDRESSES - 1, "a network has room for {} places", ADDRESSES - 2);
+        ensure!(
+            number < ADDRESSES - 1,
+            "a network has room for {} places",
+            ADDRESSES - 2
+        );
         let address = Ipv4Addr::from(self.base.to_bits() + number);
         let port = if matches!(self.fabric, Fabric::Loopback { .. }) && egress_mbit == 0 {
-            Port { place: Place::on_loopback(address), egress_mbit }
+            Port {
+                place: Place::on_loopback(address),
+                egress_mbit,
+            }
         } else {
-            let port = Port { place: Place::in_new_namespace(address)?, egress_mbit };
+            let port = Port {
+                place: Place::in_new_namespace(address)?,
+                egress_mbit,
+            };
             self.plug(&port)?;
             port
         };
@@ -107,8 +132,12 @@ impl Network {
         self.switch()?;
         let mut wiring = self.wiring.lock();
         for receiver in receivers {
-            let others = senders.iter().filter(|sender| sender.address() != receiver.address());
-            wiring.blocked.extend(others.map(|sender| (sender.address(), receiver.address())));
+            let others = senders
+                .iter()
+                .filter(|sender| sender.address() != receiver.address());
+            wiring
+                .blocked
+                .extend(others.map(|sender| (sender.address(), receiver.address())));
             wiring.filter(receiver)?;
         }
         Ok(())
@@ -118,17 +147,20 @@ impl Network {
     pub fn heal(&self) -> Result<()> {
         let mut wiring = self.wiring.lock();
         let blocked = std::mem::take(&mut wiring.blocked);
-        let mut deaf = wiring
-            .ports
-            .iter()
-            .map(|port| &port.place)
-            .filter(|place| blocked.iter().any(|(_, receiver)| *receiver == place.address()));
+        let mut deaf = wiring.ports.iter().map(|port| &port.place).filter(|place| {
+            blocked
+                .iter()
+                .any(|(_, receiver)| *receiver == place.address())
+        });
         deaf.try_for_each(|place| wiring.filter(place))
     }
 
     /// Pulls the cable, so that peers get no reset when the place's programs die.
     pub(crate) fn unplug(&self, place: &Place) -> Result<()> {
-        shell(self.switch()?, &format!("ip link delete {}", port_name(place)))
+        shell(
+            self.switch()?,
+            &format!("ip link delete {}", port_name(place)),
+        )
     }
 
     /// Plugs in a fresh namespace: what the old sockets still held is never delivered.
@@ -151,28 +183,48 @@ impl Network {
     fn plug(&self, port: &Port) -> Result<()> {
         let (switch, place) = (self.switch()?, &port.place);
         let (name, address) = (port_name(place), place.address());
-        let namespace = place.namespace_path().context("the place has no namespace")?;
+        let namespace = place
+            .namespace_path()
+            .context("the place has no namespace")?;
         // A fixed hardware address keeps the peers' neighbour tables right across a reboot.
         let [.., high, low] = address.octets();
         let peer =
             format!("name uplink address 02:00:00:00:{high:02x}:{low:02x} netns {namespace}");
-        shell(switch, &format!("ip link add {name} up master switch type veth peer {peer}"))?;
+        shell(
+            switch,
+            &format!("ip link add {name} up master switch type veth peer {peer}"),
+        )?;
         let up = "ip link set lo up; ip link set uplink up";
-        shell(place, &format!("ip address add {address}/20 dev uplink; {up}"))?;
-        if port.egress_mbit > 0 { port.shape() } else { Ok(()) }
+        shell(
+            place,
+            &format!("ip address add {address}/20 dev uplink; {up}"),
+        )?;
+        if port.egress_mbit > 0 {
+            port.shape()
+        } else {
+            Ok(())
+        }
     }
 }
 
 impl Wiring {
     fn port(&mut self, place: &Place) -> Result<&mut Port> {
-        let found = self.ports.iter_mut().find(|port| port.place.address() == place.address());
+        let found = self
+            .ports
+            .iter_mut()
+            .find(|port| port.place.address() == place.address());
         found.context("the place is on another network")
     }
 
     /// Packets are dropped on arrival: dropping them on the way out would tell the sender.
     fn filter(&self, receiver: &Place) -> Result<()> {
-        let senders = self.blocked.iter().filter(|(_, to)| *to == receiver.address());
-        let rules: String = senders.map(|(from, _)| format!("ip saddr {from} drop; ")).collect();
+        let senders = self
+            .blocked
+            .iter()
+            .filter(|(_, to)| *to == receiver.address());
+        let rules: String = senders
+            .map(|(from, _)| format!("ip saddr {from} drop; "))
+            .collect();
         let chain = format!("chain input {{ type filter hook input priority 0; {rules}}}");
         let ruleset = format!("flush ruleset; table ip faults {{ {chain}; }}");
         receiver.command("nft").arg(ruleset).run().map(drop)
@@ -185,7 +237,10 @@ impl Port {
         // 2 ms of traffic, so a late timer costs no rate, and never under two GSO packets.
         let burst_bytes = (mbit * 250).max(128 << 10);
         let discipline = format!("tbf rate {mbit}mbit burst {burst_bytes} latency 20ms");
-        shell(&self.place, &format!("tc qdisc replace dev uplink root {discipline}"))
+        shell(
+            &self.place,
+            &format!("tc qdisc replace dev uplink root {discipline}"),
+        )
     }
 }
 

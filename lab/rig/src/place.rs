@@ -36,17 +36,30 @@ pub struct Traffic {
 
 impl Place {
     pub(crate) fn on_loopback(address: Ipv4Addr) -> Self {
-        Self { address, namespace: None }
+        Self {
+            address,
+            namespace: None,
+        }
     }
 
     pub(crate) fn in_new_namespace(address: Ipv4Addr) -> Result<Self> {
-        Ok(Self { address, namespace: Some(Arc::new(RwLock::new(new_namespace()?))) })
+        Ok(Self {
+            address,
+            namespace: Some(Arc::new(RwLock::new(new_namespace()?))),
+        })
     }
 
     /// Leaves every socket behind in the old namespace. The path stays the same.
     pub(crate) fn renew_namespace(&self) -> Result<()> {
-        let namespace = self.namespace.as_ref().context("loopback has no namespaces")?;
-        Ok(dup3(new_namespace()?, &mut namespace.write(), DupFlags::CLOEXEC)?)
+        let namespace = self
+            .namespace
+            .as_ref()
+            .context("loopback has no namespaces")?;
+        Ok(dup3(
+            new_namespace()?,
+            &mut namespace.write(),
+            DupFlags::CLOEXEC,
+        )?)
     }
 
     pub(crate) fn namespace_path(&self) -> Option<String> {
@@ -60,7 +73,9 @@ impl Place {
 
     /// A command that runs here. The child's id is the program's own.
     pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
-        let Some(path) = self.namespace_path() else { return Command::new(program) };
+        let Some(path) = self.namespace_path() else {
+            return Command::new(program);
+        };
         let mut command = Command::new("nsenter");
         command.arg(format!("--net={path}")).arg(program);
         command
@@ -90,11 +105,18 @@ impl Place {
 
     pub fn traffic(&self) -> Result<Traffic> {
         let table = self.within(|| Ok(fs::read_to_string("/proc/thread-self/net/dev")?))?;
-        let row = table.lines().find_map(|line| line.trim_start().strip_prefix("uplink:"));
+        let row = table
+            .lines()
+            .find_map(|line| line.trim_start().strip_prefix("uplink:"));
         let row = row.context("only a namespace that is plugged in has counters")?;
-        let counters: Vec<u64> =
-            row.split_whitespace().map(str::parse).collect::<Result<_, _>>()?;
-        Ok(Traffic { received_bytes: counters[0], sent_bytes: counters[8] })
+        let counters: Vec<u64> = row
+            .split_whitespace()
+            .map(str::parse)
+            .collect::<Result<_, _>>()?;
+        Ok(Traffic {
+            received_bytes: counters[0],
+            sent_bytes: counters[8],
+        })
     }
 }
 

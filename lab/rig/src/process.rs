@@ -18,9 +18,16 @@ pub trait Run {
 
 impl Run for Command {
     fn run(&mut self) -> Result<String> {
-        let output = self.output().with_context(|| format!("cannot start {self:?}"))?;
+        let output = self
+            .output()
+            .with_context(|| format!("cannot start {self:?}"))?;
         let complaint = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success(), "{self:?}: {}: {}", output.status, complaint.trim());
+        ensure!(
+            output.status.success(),
+            "{self:?}: {}: {}",
+            output.status,
+            complaint.trim()
+        );
         Ok(String::from_utf8_lossy(&output.stdout).into_owned())
     }
 }
@@ -38,9 +45,18 @@ impl Process {
     /// Appends the program's stdout and stderr to `log`.
     pub fn spawn(command: &mut Command, log: &Path) -> Result<Self> {
         let file = File::options().create(true).append(true).open(log)?;
-        command.stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file);
-        let child = command.spawn().with_context(|| format!("cannot start {command:?}"))?;
-        Ok(Self { child, log: log.into(), leftovers: Vec::new() })
+        command
+            .stdin(Stdio::null())
+            .stdout(file.try_clone()?)
+            .stderr(file);
+        let child = command
+            .spawn()
+            .with_context(|| format!("cannot start {command:?}"))?;
+        Ok(Self {
+            child,
+            log: log.into(),
+            leftovers: Vec::new(),
+        })
     }
 
     pub fn id(&self) -> u32 {

@@ -28,20 +28,30 @@ impl Cluster {
         self.with_role(Role::Etcd).try_for_each(Node::start)?;
         if let Some(backup) = backup {
             let store = self.store();
-            let arguments = ["registry", "restore", &backup.to_string_lossy(), "--store", &store];
+            let arguments = [
+                "registry",
+                "restore",
+                &backup.to_string_lossy(),
+                "--store",
+                &store,
+            ];
             wait_for("the restore", PATIENCE, || Ok(self.cli.run(&arguments)?))?;
         }
         self.with_role(Role::Controller).try_for_each(Node::start)?;
         if backup.is_none() {
             let arguments = ["registry", "new-generation"];
-            wait_for("a new generation", PATIENCE, || Ok(self.cli.run(&arguments)?))?;
+            wait_for("a new generation", PATIENCE, || {
+                Ok(self.cli.run(&arguments)?)
+            })?;
         }
         Ok(())
     }
 
     /// The controllers' `--store`.
     fn store(&self) -> String {
-        let members = self.with_role(Role::Etcd).map(|member| member.listen_address().to_string());
+        let members = self
+            .with_role(Role::Etcd)
+            .map(|member| member.listen_address().to_string());
         let members: Vec<_> = members.collect();
         if members.is_empty() {
             self.node("controller-0").data_dir().display().to_string()

@@ -40,20 +40,34 @@ pub struct Sandbox {
 impl Sandbox {
     /// Makes a directory of its own under `parent`.
     pub fn new(parent: &Path) -> Result<Self> {
-        let root = tempfile::Builder::new().prefix("tidewater-").tempdir_in(parent);
+        let root = tempfile::Builder::new()
+            .prefix("tidewater-")
+            .tempdir_in(parent);
         let root = root.with_context(|| format!("cannot work in {}", parent.display()))?;
         let root = root.keep().canonicalize()?;
         fs::create_dir(root.join("work"))?;
         fs::create_dir(root.join("logs"))?;
         let detached = |command: &mut Command| {
-            command.process_group(0).stdout(Stdio::null()).stderr(Stdio::null()).spawn()
+            command
+                .process_group(0)
+                .stdout(Stdio::null())
+                .stderr(Stdio::null())
+                .spawn()
         };
         let anchor = detached(Command::new("sleep").arg("infinity").stdin(Stdio::null()))?;
         let mut janitor = Command::new("sh");
-        janitor.args(["-c", JANITOR, "janitor"]).arg(&root).arg(anchor.id().to_string());
+        janitor
+            .args(["-c", JANITOR, "janitor"])
+            .arg(&root)
+            .arg(anchor.id().to_string());
         let janitor = detached(janitor.stdin(Stdio::piped()))?;
         let keep_logs = env::var_os("TIDEWATER_KEEP_LOGS").is_some().into();
-        Ok(Self { root, anchor, janitor, keep_logs })
+        Ok(Self {
+            root,
+            anchor,
+            janitor,
+            keep_logs,
+        })
     }
 
     /// A path that is removed at the end, and unmounted first if need be.
@@ -68,7 +82,10 @@ impl Sandbox {
 
     /// Starts a program that logs under `name`, and that ends with the sandbox at the latest.
     pub fn spawn(&self, name: &str, command: &mut Command) -> Result<Process> {
-        Process::spawn(command.process_group(self.anchor.id().cast_signed()), &self.log_path(name))
+        Process::spawn(
+            command.process_group(self.anchor.id().cast_signed()),
+            &self.log_path(name),
+        )
     }
 
     /// Keeps the logs, and prints only where they are.
@@ -81,7 +98,10 @@ impl Sandbox {
         if self.keep_logs.swap(true, Ordering::Relaxed) {
             return;
         }
-        let logs = fs::read_dir(self.root.join("logs")).into_iter().flatten().flatten();
+        let logs = fs::read_dir(self.root.join("logs"))
+            .into_iter()
+            .flatten()
+            .flatten();
         let mut logs: Vec<_> = logs.map(|entry| entry.path()).collect();
         logs.sort();
         for log in logs.iter().take(LOGS_SHOWN_MAX) {
@@ -118,7 +138,9 @@ const LOGS_SHOWN_MAX: usize = 16;
 
 fn tail(log: &Path) -> Result<String> {
     let mut file = File::open(log)?;
-    file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(16 << 10)))?;
+    file.seek(SeekFrom::Start(
+        file.metadata()?.len().saturating_sub(16 << 10),
+    ))?;
     let mut bytes = Vec::new();
     file.read_to_end(&mut bytes)?;
     let text = String::from_utf8_lossy(&bytes);

@@ -24,14 +24,21 @@ pub struct Authority {
 impl Authority {
     pub(crate) fn create(binary: &Path, directory: PathBuf) -> Result<Self> {
         let this = Self::adopt(binary, &directory.join("ca"), directory)?;
-        Command::new(binary).args(["tls", "init"]).arg(&this.root).run()?;
+        Command::new(binary)
+            .args(["tls", "init"])
+            .arg(&this.root)
+            .run()?;
         Ok(this)
     }
 
     /// The one that `tls init` made in `root`. What it issues is kept under `directory`.
     pub fn adopt(binary: &Path, root: &Path, directory: PathBuf) -> Result<Self> {
         std::fs::create_dir_all(&directory)?;
-        Ok(Self { binary: binary.into(), root: root.into(), directory: Mutex::new(directory) })
+        Ok(Self {
+            binary: binary.into(),
+            root: root.into(),
+            directory: Mutex::new(directory),
+        })
     }
 
     /// The directory for `--tls`. Asking again gives the same one.
@@ -41,8 +48,15 @@ impl Authority {
         if !out.exists() {
             let mut issue = Command::new(&self.binary);
             issue.args(["tls", "issue"]).arg(&self.root);
-            issue.args(["--role", role, "--name", name, "--out"]).arg(&out);
-            issue.args(at.iter().flat_map(|at| ["--address".into(), at.to_string()])).run()?;
+            issue
+                .args(["--role", role, "--name", name, "--out"])
+                .arg(&out);
+            issue
+                .args(
+                    at.iter()
+                        .flat_map(|at| ["--address".into(), at.to_string()]),
+                )
+                .run()?;
         }
         Ok(out)
     }

@@ -44,7 +44,10 @@ impl Thread {
             let id = entry.file_name().to_string_lossy().parse()?;
             // A thread that has ended since the directory was read has no name any more.
             if let Ok(name) = fs::read_to_string(entry.path().join("comm")) {
-                threads.push(Self { id, name: name.trim_end().into() });
+                threads.push(Self {
+                    id,
+                    name: name.trim_end().into(),
+                });
             }
         }
         Ok(threads)
@@ -65,8 +68,13 @@ impl Thread {
                 hold(id, &released);
             }
         });
-        reported.recv()?.with_context(|| format!("cannot stop {self:?}"))?;
-        Ok(StoppedThread { release: Some(release), tracer: Some(tracer) })
+        reported
+            .recv()?
+            .with_context(|| format!("cannot stop {self:?}"))?;
+        Ok(StoppedThread {
+            release: Some(release),
+            tracer: Some(tracer),
+        })
     }
 }
 
@@ -108,10 +116,21 @@ pub(crate) fn has_ended(id: libc::pid_t) -> io::Result<bool> {
     let mut status = MaybeUninit::<libc::siginfo_t>::zeroed();
     let options = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT | libc::__WALL;
     // SAFETY: the call writes one `siginfo_t`, and `status` has room for it.
-    if unsafe { libc::waitid(libc::P_PID, id.cast_unsigned(), status.as_mut_ptr(), options) } < 0 {
+    if unsafe {
+        libc::waitid(
+            libc::P_PID,
+            id.cast_unsigned(),
+            status.as_mut_ptr(),
+            options,
+        )
+    } < 0
+    {
         return Err(io::Error::last_os_error());
     }
     // SAFETY: all zeroes is a valid `siginfo_t`, and so is what the kernel wrote.
     let code = unsafe { status.assume_init() }.si_code;
-    Ok(matches!(code, libc::CLD_EXITED | libc::CLD_KILLED | libc::CLD_DUMPED))
+    Ok(matches!(
+        code,
+        libc::CLD_EXITED | libc::CLD_KILLED | libc::CLD_DUMPED
+    ))
 }

@@ -45,6 +45,10 @@ impl Usage {
 }
 
 fn field(text: &str, label: &str) -> Result<u64> {
-    let value = text.lines().find_map(|line| line.strip_prefix(label)?.split_whitespace().next());
-    Ok(value.with_context(|| format!("no {label} in /proc"))?.parse()?)
+    let value = text
+        .lines()
+        .find_map(|line| line.strip_prefix(label)?.split_whitespace().next());
+    Ok(value
+        .with_context(|| format!("no {label} in /proc"))?
+        .parse()?)
 }

@@ -36,5 +36,11 @@ pub fn wait_until(
     timeout: Duration,
     mut condition: impl FnMut() -> Result<bool>,
 ) -> Result<()> {
-    wait_for(what, timeout, || if condition()? { Ok(()) } else { bail!("it did not happen") })
+    wait_for(what, timeout, || {
+        if condition()? {
+            Ok(())
+        } else {
+            bail!("it did not happen")
+        }
+    })
 }

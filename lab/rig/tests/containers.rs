@@ -22,16 +22,25 @@ fn nothing_is_left_of_a_container_whose_test_is_killed() -> Result<()> {
     }
     let name = format!("victim{}", fastrand::u64(..));
     let mut victim = Command::new(env::current_exe()?);
-    victim.arg("--nocapture").env(VICTIM, &name).stdin(Stdio::piped()).stdout(Stdio::piped());
+    victim
+        .arg("--nocapture")
+        .env(VICTIM, &name)
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped());
     let mut victim = victim.spawn()?;
     let output = BufReader::new(victim.stdout.take().context("no output")?);
     let mut lines = output.lines().map_while(Result::ok);
     let shared = lines.find_map(|line| Some(line.split_once(BOOTED)?.1.to_owned()));
     let shared = shared.context("the container did not boot")?;
     let work = Path::new(&shared).parent().context("no sandbox")?;
-    let cgroups =
-        || Command::new("find").args(["/sys/fs/cgroup", "-name", &format!("*{name}*")]).run();
-    wait_until("its cgroup to be listed", PATIENCE, || Ok(!cgroups()?.is_empty()))?;
+    let cgroups = || {
+        Command::new("find")
+            .args(["/sys/fs/cgroup", "-name", &format!("*{name}*")])
+            .run()
+    };
+    wait_until("its cgroup to be listed", PATIENCE, || {
+        Ok(!cgroups()?.is_empty())
+    })?;
 
     victim.kill()?;
     victim.wait()?;
@@ -39,7 +48,10 @@ fn nothing_is_left_of_a_container_whose_test_is_killed() -> Result<()> {
     wait_until("its cgroup and files to go", PATIENCE, || {
         Ok(cgroups()?.is_empty() && !work.exists())
     })?;
-    ensure!(!fs::read_to_string("/proc/self/mountinfo")?.contains(&name), "a mount is left");
+    ensure!(
+        !fs::read_to_string("/proc/self/mountinfo")?.contains(&name),
+        "a mount is left"
+    );
     // The sandbox keeps the logs of a run that was killed.
     Ok(fs::remove_dir_all(work.parent().context("no sandbox")?)?)
 }

@@ -38,8 +38,14 @@ fn a_power_cut_loses_what_was_not_synced_and_nothing_else() {
             ash.restore_power().unwrap();
             assert_eq!(fs::read(&path).unwrap(), b"synced", "{kind:?} {loss:?}");
         }
-        let _listener = ash.place().within(|| Ok(TcpListener::bind(ash.nbd_address())?)).unwrap();
-        cluster.client().connect(ash.nbd_address(), PATIENCE).unwrap();
+        let _listener = ash
+            .place()
+            .within(|| Ok(TcpListener::bind(ash.nbd_address())?))
+            .unwrap();
+        cluster
+            .client()
+            .connect(ash.nbd_address(), PATIENCE)
+            .unwrap();
     }
 }
 
@@ -48,7 +54,10 @@ fn a_dead_file_system_that_lingers_never_writes_over_its_successor() {
     if !have_root() {
         return;
     }
-    let cluster = two_hosts().file_systems(FileSystem::Ext4, 64 << 20).build().unwrap();
+    let cluster = two_hosts()
+        .file_systems(FileSystem::Ext4, 64 << 20)
+        .build()
+        .unwrap();
     let ash = cluster.node("ash");
     let create = |name: &str| {
         let file = File::create(ash.data_dir().join(name)).unwrap();
@@ -75,8 +84,13 @@ fn a_block_drops_one_direction_until_it_is_healed() {
     let cluster = two_hosts().egress_mbit(100).build().unwrap();
     let [ash, birch] = ["ash", "birch"].map(|name| {
         let node = cluster.node(name);
-        let socket = node.place().within(|| Ok(UdpSocket::bind(node.nbd_address())?)).unwrap();
-        socket.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+        let socket = node
+            .place()
+            .within(|| Ok(UdpSocket::bind(node.nbd_address())?))
+            .unwrap();
+        socket
+            .set_read_timeout(Some(Duration::from_millis(100)))
+            .unwrap();
         socket
     });
     let delivers = |from: &UdpSocket, to: &UdpSocket| {
@@ -98,7 +112,12 @@ fn a_rollback_restores_a_sparse_image_with_its_holes() {
     let cluster = two_hosts().build().unwrap();
     let [ash, birch] = ["ash", "birch"].map(|name| cluster.node(name).data_dir().join("image"));
     let write = |path, offset| {
-        let file = File::options().create(true).truncate(false).write(true).open(path).unwrap();
+        let file = File::options()
+            .create(true)
+            .truncate(false)
+            .write(true)
+            .open(path)
+            .unwrap();
         file.set_len(1 << 40).unwrap();
         file.write_all_at(b"data", offset).unwrap();
     };
@@ -108,7 +127,10 @@ fn a_rollback_restores_a_sparse_image_with_its_holes() {
 
     write(&ash, 12345);
     let difference = image::ensure_identical(&birch, &ash).unwrap_err();
-    assert!(difference.to_string().ends_with("at byte 12345"), "{difference}");
+    assert!(
+        difference.to_string().ends_with("at byte 12345"),
+        "{difference}"
+    );
 
     cluster.node("ash").roll_back(&snapshot).unwrap();
     image::ensure_identical(&birch, &ash).unwrap();
@@ -117,12 +139,21 @@ fn a_rollback_restores_a_sparse_image_with_its_holes() {
 
 #[test]
 fn etcd_keeps_its_quorum_without_one_member_and_nothing_outlives_the_cluster() {
-    let cluster = two_hosts().store(Store::Etcd { members: 3 }).build().unwrap();
-    cluster.with_role(Role::Etcd).for_each(|member| member.start().unwrap());
+    let cluster = two_hosts()
+        .store(Store::Etcd { members: 3 })
+        .build()
+        .unwrap();
+    cluster
+        .with_role(Role::Etcd)
+        .for_each(|member| member.start().unwrap());
     let (paused, asked) = (cluster.node("etcd-0"), cluster.node("etcd-1"));
     paused.pause().unwrap();
     let endpoint = format!("--endpoints={}", asked.listen_address());
-    let put = || Command::new("etcdctl").args([&endpoint, "put", "key", "value"]).run();
+    let put = || {
+        Command::new("etcdctl")
+            .args([&endpoint, "put", "key", "value"])
+            .run()
+    };
     wait_for("a quorum", PATIENCE, put).unwrap();
     assert!(asked.usage().unwrap().pss_bytes > 0);
 
@@ -139,7 +170,11 @@ fn on_faulty_devices(story: impl Fn(&tidewater_rig::Node, &std::path::Path, File
     }
     for kind in [FileSystem::Ext4, FileSystem::Xfs] {
         println!("on {kind:?}");
-        let cluster = two_hosts().file_systems(kind, 512 << 20).faulty_devices().build().unwrap();
+        let cluster = two_hosts()
+            .file_systems(kind, 512 << 20)
+            .faulty_devices()
+            .build()
+            .unwrap();
         let ash = cluster.node("ash");
         let path = ash.data_dir().join("file");
         let file = File::create(&path).unwrap();
@@ -153,12 +188,14 @@ fn on_faulty_devices(story: impl Fn(&tidewater_rig::Node, &std::path::Path, File
 #[test]
 fn reads_and_syncs_of_a_file_fail_until_its_device_is_repaired() {
     on_faulty_devices(|ash, path, file| {
-        ash.break_device(DeviceFault::FailingIn(Operation::Write, vec![path.into()])).unwrap();
+        ash.break_device(DeviceFault::FailingIn(Operation::Write, vec![path.into()]))
+            .unwrap();
         file.write_all_at(b"failed", 0).unwrap();
         file.sync_data().unwrap_err();
         assert!(ash.repair_device().unwrap() > 0);
 
-        ash.break_device(DeviceFault::FailingIn(Operation::Read, vec![path.into()])).unwrap();
+        ash.break_device(DeviceFault::FailingIn(Operation::Read, vec![path.into()]))
+            .unwrap();
         wait_until("a read to fail", PATIENCE, || {
             ash.drop_caches()?;
             Ok(fs::read(path).is_err())
@@ -175,13 +212,15 @@ fn reads_and_syncs_of_a_file_fail_until_its_device_is_repaired() {
 fn a_power_cut_brings_back_a_file_system_whose_flushes_failed() {
     on_faulty_devices(|ash, path, file| {
         let delay = Duration::from_millis(200);
-        ash.break_device(DeviceFault::Slow(Operation::Flush, delay)).unwrap();
+        ash.break_device(DeviceFault::Slow(Operation::Flush, delay))
+            .unwrap();
         let start = Instant::now();
         file.write_all_at(b"slowly", 0).unwrap();
         file.sync_data().unwrap();
         assert!(start.elapsed() >= delay);
 
-        ash.break_device(DeviceFault::Failing(Operation::Flush)).unwrap();
+        ash.break_device(DeviceFault::Failing(Operation::Flush))
+            .unwrap();
         file.write_all_at(b"failed", 8192).unwrap();
         file.sync_all().unwrap_err();
         ash.cut_power(PowerLoss::Partial { seed: 1 }).unwrap();
@@ -219,10 +258,18 @@ fn a_stopped_thread_runs_again_when_let_go_and_does_not_hold_up_a_kill() {
     if !have_root() {
         return;
     }
-    let cluster = two_hosts().store(Store::Etcd { members: 1 }).build().unwrap();
+    let cluster = two_hosts()
+        .store(Store::Etcd { members: 1 })
+        .build()
+        .unwrap();
     let etcd = cluster.node("etcd-0");
     etcd.start().unwrap();
-    wait_until("a second thread", PATIENCE, || Ok(etcd.threads()?.len() > 1)).unwrap();
+    wait_until(
+        "a second thread",
+        PATIENCE,
+        || Ok(etcd.threads()?.len() > 1),
+    )
+    .unwrap();
     let threads = etcd.threads().unwrap();
     let is_stopped = |index: usize| -> anyhow::Result<bool> {
         let status = fs::read_to_string(format!("/proc/{}/status", threads[index].id))?;
@@ -246,8 +293,16 @@ fn a_node_sees_the_wall_clock_that_it_is_given() {
     let print_the_time = "$| = 1; print time, qq(\\n) until select undef, undef, undef, 0.1";
     fs::write(&script, format!("#!/usr/bin/perl\n{print_the_time}")).unwrap();
     // A file that this process wrote might still be open in a child of another test, and so busy.
-    Command::new("install").arg(&script).arg(&program).run().unwrap();
-    let cluster = Cluster::builder(program).hosts(["ash"]).adjustable_clocks().build().unwrap();
+    Command::new("install")
+        .arg(&script)
+        .arg(&program)
+        .run()
+        .unwrap();
+    let cluster = Cluster::builder(program)
+        .hosts(["ash"])
+        .adjustable_clocks()
+        .build()
+        .unwrap();
     let ash = cluster.node("ash");
     ash.start().unwrap();
     for offset in [0, 86_400, -86_400] {

@@ -48,8 +48,12 @@ impl Agent {
     /// Makes the state of a copy that has just been opened.
     pub(crate) fn new(volume: &Volume) -> Self {
         let copy = volume.identity().copy;
-        let custody =
-            Custody::new(copy, volume.size_bytes(), volume.memory(), volume.lost_writes());
+        let custody = Custody::new(
+            copy,
+            volume.size_bytes(),
+            volume.memory(),
+            volume.lost_writes(),
+        );
         Self {
             id: fastrand::u64(..),
             machine: CopyMachine::new(custody, &Timing::DEFAULT),
@@ -72,14 +76,21 @@ impl Agent {
                     Effect::Ownership(Action::Swap(change)) => {
                         let won = registry.compare_and_swap(&change);
                         let record = registry.record().clone();
-                        next_event = Some(Event::Answered { change, won, record });
+                        next_event = Some(Event::Answered {
+                            change,
+                            won,
+                            record,
+                        });
                     }
                     Effect::Ownership(Action::Open(_)) => open(volume)?,
                     other => panic!("a sound owner claims the disk, with no {other:?}"),
                 }
             }
         }
-        assert!(agent.machine.ownership().serving().is_some(), "a sound owner serves");
+        assert!(
+            agent.machine.ownership().serving().is_some(),
+            "a sound owner serves"
+        );
         Ok(agent)
     }
 }

@@ -16,7 +16,10 @@ pub(crate) type Stamps = Vec<u64>;
 
 pub(crate) fn stamps_of(bytes: &[u8]) -> Stamps {
     let stamp = |sector: &[u8]| {
-        assert!(sector[8..] == sector[..sector.len() - 8], "a sector holds bytes nobody wrote");
+        assert!(
+            sector[8..] == sector[..sector.len() - 8],
+            "a sector holds bytes nobody wrote"
+        );
         u64::from_le_bytes(*sector.first_chunk().expect("a sector is whole"))
     };
     bytes.chunks(index(SECTOR_BYTES)).map(stamp).collect()
@@ -25,21 +28,36 @@ pub(crate) fn stamps_of(bytes: &[u8]) -> Stamps {
 /// Writes new stamps to `sectors`, and zeroes to those of them that are `blank`.
 pub(crate) fn stamped(sectors: Range<u64>, blank: &Range<u64>) -> Edit {
     let offset = sectors.start * SECTOR_BYTES;
-    let stamp = |sector| if blank.contains(&sector) { 0 } else { fastrand::u64(1..) };
-    let data: Vec<_> = sectors.map(|sector| stamp(sector).to_le_bytes().repeat(64)).collect();
-    Edit::Data { offset, data: data.concat().into() }
+    let stamp = |sector| {
+        if blank.contains(&sector) {
+            0
+        } else {
+            fastrand::u64(1..)
+        }
+    };
+    let data: Vec<_> = sectors
+        .map(|sector| stamp(sector).to_le_bytes().repeat(64))
+        .collect();
+    Edit::Data {
+        offset,
+        data: data.concat().into(),
+    }
 }
 
 /// The sectors that `edit` changes, and what to.
 fn changes(edit: &Edit) -> impl Iterator<Item = (usize, u64)> {
     let Range { start, end } = edit.bytes();
-    let stamps = stamps_of(edit.payload()).into_iter().chain(std::iter::repeat(0));
+    let stamps = stamps_of(edit.payload())
+        .into_iter()
+        .chain(std::iter::repeat(0));
     (index(start / SECTOR_BYTES)..index(end / SECTOR_BYTES)).zip(stamps)
 }
 
 #[track_caller]
 pub(crate) fn expect_equal(found: &[u64], expected: &[u64], promise: &str) {
-    let wrong: Vec<_> = (0..expected.len()).filter(|it| found[*it] != expected[*it]).collect();
+    let wrong: Vec<_> = (0..expected.len())
+        .filter(|it| found[*it] != expected[*it])
+        .collect();
     assert!(wrong.is_empty(), "{promise}: sectors {wrong:?} differ");
 }
 
@@ -58,20 +76,35 @@ pub(crate) struct Guest {
 impl Guest {
     pub(crate) fn new(sectors: usize) -> Self {
         let (current, unflushed) = (vec![0; sectors], vec![vec![0]; sectors]);
-        Self { current, unflushed, doubtful: Vec::new(), history: BTreeMap::new() }
+        Self {
+            current,
+            unflushed,
+            doubtful: Vec::new(),
+            history: BTreeMap::new(),
+        }
     }
 
     /// The past grows too: a standby's point has zeroes where the disk had not yet reached.
     pub(crate) fn grow(&mut self, sectors: usize) {
         self.unflushed.resize(sectors, vec![0]);
-        let disks = self.history.values_mut().flatten().chain([&mut self.current]);
+        let disks = self
+            .history
+            .values_mut()
+            .flatten()
+            .chain([&mut self.current]);
         disks.for_each(|stamps| stamps.resize(sectors, 0));
     }
 
     /// Aligned or not, short or long, often on the same few sectors, and sometimes a trim.
     pub(crate) fn random_edit(&self) -> Edit {
         let total = self.current.len() as u64;
-        let start = fastrand::u64(..if fastrand::u8(..4) == 0 { total.min(16) } else { total });
+        let start = fastrand::u64(
+            ..if fastrand::u8(..4) == 0 {
+                total.min(16)
+            } else {
+                total
+            },
+        );
         let (start, length) = match fastrand::u8(..16) {
             0 => (start, fastrand::u64(1..=total)),
             1..8 => (start, fastrand::u64(1..20)),
@@ -115,12 +148,19 @@ impl Guest {
 
     /// The disk is now at `position`, though no write has put it there.
     pub(crate) fn reached(&mut self, position: Position) {
-        self.history.entry(position).or_default().push(self.current.clone());
+        self.history
+            .entry(position)
+            .or_default()
+            .push(self.current.clone());
     }
 
     /// Holds the owner's disk against every acknowledged write.
     pub(crate) fn expect_acknowledged(&mut self, found: Stamps, promise: &str) {
-        for (sector, stamp) in self.doubtful.iter().filter(|(it, stamp)| found[*it] == *stamp) {
+        for (sector, stamp) in self
+            .doubtful
+            .iter()
+            .filter(|(it, stamp)| found[*it] == *stamp)
+        {
             self.current[*sector] = *stamp;
             self.unflushed[*sector].push(*stamp);
         }
@@ -137,7 +177,10 @@ impl Guest {
             for (sector, stamp) in found.iter().enumerate() {
                 let is_doubtful = self.doubtful.contains(&(sector, *stamp));
                 let is_allowed = is_doubtful || self.unflushed[sector].contains(stamp);
-                assert!(is_allowed, "flushed writes survive: sector {sector} is older");
+                assert!(
+                    is_allowed,
+                    "flushed writes survive: sector {sector} is older"
+                );
                 self.unflushed[sector].push(*stamp);
             }
             self.current = found;
@@ -148,7 +191,10 @@ impl Guest {
     /// Holds a standby's image against the disk as it was at the standby's point.
     pub(crate) fn expect_point(&self, found: &Stamps, position: Position) {
         let promise = format!("a standby equals the disk at its point ({position})");
-        let known = self.history.get(&position).unwrap_or_else(|| panic!("{promise}: no such"));
+        let known = self
+            .history
+            .get(&position)
+            .unwrap_or_else(|| panic!("{promise}: no such"));
         if !known.contains(found) {
             expect_equal(found, &known[0], &promise);
         }

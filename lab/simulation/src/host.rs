@@ -43,7 +43,12 @@ pub(crate) fn random_fault() -> Fault {
 
 pub fn new_identity(copy: CopyId) -> Identity {
     let name = "disk".parse().expect("the name is valid");
-    Identity { disk: DiskId::nil(), name, copy, image: IMAGE.into() }
+    Identity {
+        disk: DiskId::nil(),
+        name,
+        copy,
+        image: IMAGE.into(),
+    }
 }
 
 /// Tops the reserve up, as an agent does every second.
@@ -69,8 +74,10 @@ fn boot(
         if is_armed {
             disk.arm(random_fault(), fastrand::u32(..90));
         }
-        let directory =
-            Arc::new(WithReserve { directory: disk.clone(), reserve: Arc::clone(&reserve) });
+        let directory = Arc::new(WithReserve {
+            directory: disk.clone(),
+            reserve: Arc::clone(&reserve),
+        });
         let result = Volume::open(directory.clone()).and_then(|volume| {
             let volume =
                 volume.map_or_else(|| Volume::create(directory, identity, size_bytes), Ok)?;
@@ -93,9 +100,14 @@ impl Host {
     /// A new copy, over whatever bytes the image has.
     pub(crate) fn install(disk: Disk, copy: CopyId, size_bytes: u64, is_stormy: bool) -> Self {
         disk.restart();
-        (disk.remove(Path::new("identity")).and_then(|()| disk.sync())).expect("the disk is sound");
+        (disk
+            .remove(Path::new("identity"))
+            .and_then(|()| disk.sync()))
+        .expect("the disk is sound");
         let (volume, reserve, _) =
-            boot(&disk, (&new_identity(copy), size_bytes), is_stormy, |_| Ok(()));
+            boot(&disk, (&new_identity(copy), size_bytes), is_stormy, |_| {
+                Ok(())
+            });
         Self {
             disk,
             reserve,
@@ -138,11 +150,19 @@ impl Host {
 
     /// Opens a reader of the standby's point, and holds what it sees against the disk's history.
     pub(crate) fn freeze(&mut self, guest: &Guest, pinned_bytes_max: u64) {
-        let Ok(Some(reader)) = self.volume.replica().freeze(pinned_bytes_max) else { return };
-        let Some(found) = self.read(&reader) else { return };
+        let Ok(Some(reader)) = self.volume.replica().freeze(pinned_bytes_max) else {
+            return;
+        };
+        let Some(found) = self.read(&reader) else {
+            return;
+        };
         let position = reader.point().position;
         guest.expect_point(&found, position);
-        assert!(position >= self.promised, "a durable point is kept: {}", self.promised);
+        assert!(
+            position >= self.promised,
+            "a durable point is kept: {}",
+            self.promised
+        );
         self.readers.push((reader, found));
     }
 
@@ -156,6 +176,9 @@ impl Host {
 
     /// `None` if the reader has been cut off.
     fn read(&self, reader: &Frozen) -> Option<Stamps> {
-        self.disk.unharmed(|| reader.read(0..reader.size_bytes())).ok().map(|it| stamps_of(&it))
+        self.disk
+            .unharmed(|| reader.read(0..reader.size_bytes()))
+            .ok()
+            .map(|it| stamps_of(&it))
     }
 }

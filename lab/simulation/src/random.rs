@@ -93,7 +93,10 @@ const WEIGHTS: [(Action, usize); 32] = [
 
 /// Runs `story` for each seed in `TIDEWATER_SEEDS` (`7`, or `0..100000`), or else in `default`.
 pub fn seeds(default: Range<u64>, story: impl Fn() + Sync) {
-    let parse = |text: &str| text.parse::<u64>().expect("TIDEWATER_SEEDS is N or FIRST..END");
+    let parse = |text: &str| {
+        text.parse::<u64>()
+            .expect("TIDEWATER_SEEDS is N or FIRST..END")
+    };
     let seeds = std::env::var("TIDEWATER_SEEDS").map_or(default, |it| match it.split_once("..") {
         Some((first, end)) => parse(first)..parse(end),
         None => parse(&it)..parse(&it) + 1,
@@ -161,13 +164,23 @@ fn random_world(more: &[Action]) -> (Rc<RefCell<World>>, Vec<Action>) {
     world.pace.frame_bytes = any(&[1, 4, 32]) * BLOCK_BYTES;
     world.is_stormy = true;
     if fastrand::u8(..4) == 0 {
-        HOSTS.into_iter().for_each(|host| world.disk(host).hide_cache_identity());
+        HOSTS
+            .into_iter()
+            .for_each(|host| world.disk(host).hide_cache_identity());
     }
 
     // Each history leaves some actions out and favours others, so that rare mixes come up.
     let weighted = |(action, weight): (Action, usize)| vec![action; weight * any(&[0, 1, 1, 1, 3])];
     let mut actions = WEIGHTS.map(weighted).concat();
-    actions.extend([Action::Write, Action::Connect, Action::Step, Action::Exchange].repeat(8));
+    actions.extend(
+        [
+            Action::Write,
+            Action::Connect,
+            Action::Step,
+            Action::Exchange,
+        ]
+        .repeat(8),
+    );
     // A paused guest waits for the agents, so no history leaves them out.
     actions.extend([Action::StepAgents].repeat(16));
     actions.extend(more);
@@ -218,7 +231,9 @@ fn read_amid_commits(shared: &Rc<RefCell<World>>, peer: Peer) {
         let reader = Arc::clone(stream.outbound.reader());
         Ok(stream.take_claim().map(|claim| (claim, reader)))
     });
-    let Some(((number, claim), reader)) = taken.flatten() else { return };
+    let Some(((number, claim), reader)) = taken.flatten() else {
+        return;
+    };
     let world = Rc::clone(shared);
     let guest = move || {
         let world = &mut *world.borrow_mut();
@@ -228,7 +243,9 @@ fn read_amid_commits(shared: &Rc<RefCell<World>>, peer: Peer) {
         }
     };
     let frame = interleaved(guest, || reader.read(&claim));
-    shared.borrow_mut().on_stream(peer, |stream| Ok(frame.map(|it| stream.put_read(number, it))?));
+    shared.borrow_mut().on_stream(peer, |stream| {
+        Ok(frame.map(|it| stream.put_read(number, it))?)
+    });
 }
 
 impl World {
@@ -241,11 +258,16 @@ impl World {
             Action::Read => self.read(),
             Action::Grow => self.grow(any(&[1, 3, 8, 45])),
             Action::SyncImage => {
-                let _ = owner.tracker().map(|it| it.sync_image().and_then(|()| it.record_sync()));
+                let _ = owner
+                    .tracker()
+                    .map(|it| it.sync_image().and_then(|()| it.record_sync()));
             }
             Action::Witness => self.witness(),
             Action::Forget => {
-                PEERS.into_iter().filter(|it| Some(*it) != host).for_each(|it| self.disconnect(it));
+                PEERS
+                    .into_iter()
+                    .filter(|it| Some(*it) != host)
+                    .for_each(|it| self.disconnect(it));
                 let kept = host.map(|_| self.host(host).copy());
                 let _ = owner.track_only(kept.as_slice());
             }
@@ -278,7 +300,9 @@ impl World {
             Action::OrderGo => self.order_go_amid_writes(peer),
             Action::Obey => self.obey(peer),
             Action::GiveUp => self.give_up(),
-            Action::Arm => self.disk(host).arm(random_fault(), fastrand::u32(..any(&[8, 80]))),
+            Action::Arm => self
+                .disk(host)
+                .arm(random_fault(), fastrand::u32(..any(&[8, 80]))),
             Action::Crash if fastrand::u8(..4) == 0 => self.stop_and_start(host),
             Action::Crash => self.crash(host, any(&[Fault::Kill, Fault::PowerCut])),
             Action::Mend => self.mend(host),
@@ -291,7 +315,9 @@ impl World {
             Action::RollBack => {
                 // With no snapshot, the directory comes back empty.
                 let replica = &mut self.peers[peer as usize];
-                replica.disk.restore(replica.snapshot.take().unwrap_or_default());
+                replica
+                    .disk
+                    .restore(replica.snapshot.take().unwrap_or_default());
                 replica.promised = Position::default();
             }
             Action::Damage => self.damage(host),
@@ -347,7 +373,11 @@ impl World {
         self.disk(host).heal();
         refill(&self.host(host).reserve);
         if self.host(host).has_failed() {
-            if fastrand::bool() { self.stop_and_start(host) } else { self.crash(host, Fault::Kill) }
+            if fastrand::bool() {
+                self.stop_and_start(host)
+            } else {
+                self.crash(host, Fault::Kill)
+            }
         }
     }
 
@@ -389,7 +419,10 @@ impl World {
     fn finish(&mut self) {
         self.end_faults();
         assert!(self.flush(), "a sound disk flushes");
-        assert!(self.edit(&self.guest.random_edit()), "a sound disk takes writes");
+        assert!(
+            self.edit(&self.guest.random_edit()),
+            "a sound disk takes writes"
+        );
         PEERS.into_iter().for_each(|peer| self.converge(peer));
         self.expect_small_resend();
         self.hand_over(any(&PEERS));
@@ -399,20 +432,28 @@ impl World {
 
     fn expect_small_resend(&mut self) {
         let tracker = self.owner.volume.tracker().expect("streams are tracked");
-        tracker.sync_image().and_then(|()| tracker.record_sync()).expect("the disk is sound");
+        tracker
+            .sync_image()
+            .and_then(|()| tracker.record_sync())
+            .expect("the disk is sound");
         let edits = [self.guest.random_edit(), self.guest.random_edit()];
         for edit in &edits {
             self.edit(edit);
             self.owner.volume.commit().expect("the disk is sound");
             (0..fastrand::u8(..20)).for_each(|_| self.step(any(&PEERS)));
         }
-        PEERS.into_iter().for_each(|peer| drop(self.take_copied(peer)));
+        PEERS
+            .into_iter()
+            .for_each(|peer| drop(self.take_copied(peer)));
         self.crash(any(&HOSTS), any(&[Fault::Kill, Fault::PowerCut]));
         for peer in PEERS {
             self.converge(peer);
             for block in self.take_copied(peer).into_iter().flat_map(blocks_of) {
                 let was_written = edits.iter().any(|edit| edit.blocks().contains(&block));
-                assert!(was_written, "a crash resends only recent writes: block {block} is not");
+                assert!(
+                    was_written,
+                    "a crash resends only recent writes: block {block} is not"
+                );
             }
         }
     }

@@ -23,15 +23,29 @@ pub(crate) struct Registry {
 /// Returns the record's name for a new copy. Its host is named after it, since nothing in the
 /// simulation looks a host up.
 pub(crate) fn holder(copy: CopyId) -> Holder {
-    Holder { host: format!("host-{}", copy.0).parse().expect("the name is valid"), copy }
+    Holder {
+        host: format!("host-{}", copy.0)
+            .parse()
+            .expect("the name is valid"),
+        copy,
+    }
 }
 
 impl Registry {
     /// Makes the record of a new disk, whose first owner has yet to claim it.
     pub(crate) fn new(owner: CopyId, size_bytes: u64) -> Self {
         let name = new_identity(owner).name;
-        let record = Record::new(DiskId::nil(), name, size_bytes, Origin::Zeroes, holder(owner));
-        Self { record, requests: Vec::new() }
+        let record = Record::new(
+            DiskId::nil(),
+            name,
+            size_bytes,
+            Origin::Zeroes,
+            holder(owner),
+        );
+        Self {
+            record,
+            requests: Vec::new(),
+        }
     }
 
     pub(crate) fn record(&self) -> &Record {
@@ -54,12 +68,18 @@ impl Registry {
 
     /// Applies a controller's change, which must be accepted.
     pub(crate) fn order(&mut self, change: &Change) {
-        assert!(self.compare_and_swap(change), "the registry accepts {change:?}");
+        assert!(
+            self.compare_and_swap(change),
+            "the registry accepts {change:?}"
+        );
     }
 
     /// Starts a move to `copy`, which is a promotion if that copy is the standby.
     pub(crate) fn start_move(&mut self, copy: CopyId, successor: CopyId) {
-        let standby = self.record.standby_holders().find(|standby| standby.copy == copy);
+        let standby = self
+            .record
+            .standby_holders()
+            .find(|standby| standby.copy == copy);
         self.order(&Change::StartMove(Move {
             id: MoveId(self.record.version),
             to: standby.cloned().unwrap_or_else(|| holder(copy)),
@@ -96,6 +116,9 @@ impl Registry {
     /// Returns whether `copy` owns the disk, or has a request on its way that may win it the disk.
     pub(crate) fn may_name_owner(&self, copy: CopyId) -> bool {
         self.record.owner.copy == copy
-            || self.requests.iter().any(|request| request.change.asker() == Some(copy))
+            || self
+                .requests
+                .iter()
+                .any(|request| request.change.asker() == Some(copy))
     }
 }

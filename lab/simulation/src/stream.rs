@@ -26,7 +26,11 @@ pub(crate) enum ReceiverCall {
     /// The source is about to hand over from this epoch.
     Prepare(Epoch),
     /// The source has said "go", and all that came before is durable.
-    Commit { from: Epoch, id: MoveId, tally: Tally },
+    Commit {
+        from: Epoch,
+        id: MoveId,
+        tally: Tally,
+    },
 }
 
 #[derive(Debug)]
@@ -91,7 +95,9 @@ impl Stream {
         self.gather();
         let is_unread = |place: &usize| matches!(self.queue[*place], Some(Item::Unread(_)));
         let place = fastrand::choice((0..self.queue.len()).filter(is_unread).collect::<Vec<_>>())?;
-        let Some(Item::Unread(claim)) = self.queue[place].take() else { unreachable!() };
+        let Some(Item::Unread(claim)) = self.queue[place].take() else {
+            unreachable!()
+        };
         Some((self.sent + place, claim))
     }
 
@@ -100,7 +106,9 @@ impl Stream {
     }
 
     pub(crate) fn read_claim(&mut self) -> Result<bool, Error> {
-        let Some((number, claim)) = self.take_claim() else { return Ok(false) };
+        let Some((number, claim)) = self.take_claim() else {
+            return Ok(false);
+        };
         let frame = self.outbound.reader().read(&claim)?;
         self.put_read(number, frame);
         Ok(true)
@@ -108,8 +116,9 @@ impl Stream {
 
     pub(crate) fn send(&mut self, now: Instant) {
         self.gather();
-        while let Some(Some(Item::Ready(frame))) =
-            self.queue.pop_front_if(|item| matches!(item, Some(Item::Ready(_))))
+        while let Some(Some(Item::Ready(frame))) = self
+            .queue
+            .pop_front_if(|item| matches!(item, Some(Item::Ready(_))))
         {
             if let Message::Blocks(spans) = &frame.message {
                 let copies = |content| matches!(content, Content::Data | Content::Hashes);
@@ -164,8 +173,12 @@ impl Stream {
         let batch_frames_max = fastrand::usize(1..=9);
         let mut batch = Vec::new();
         while batch.len() < batch_frames_max
-            && let Some(Frame { message: Message::Blocks(spans), payload }) =
-                self.frames.pop_front_if(|frame| matches!(frame.message, Message::Blocks(_)))
+            && let Some(Frame {
+                message: Message::Blocks(spans),
+                payload,
+            }) = self
+                .frames
+                .pop_front_if(|frame| matches!(frame.message, Message::Blocks(_)))
         {
             batch.push((spans, payload.concat().into()));
         }
@@ -174,7 +187,8 @@ impl Stream {
         }
         for differing in self.inbound.apply_blocks(batch)? {
             let durable = self.replica.durable_position();
-            self.replies.push_back(Reply::Applied { differing, durable });
+            self.replies
+                .push_back(Reply::Applied { differing, durable });
         }
         Ok(true)
     }
@@ -184,7 +198,9 @@ impl Stream {
         if self.receive_blocks()? {
             return Ok(None);
         }
-        let Some(Frame { message, payload }) = self.frames.pop_front() else { return Ok(None) };
+        let Some(Frame { message, payload }) = self.frames.pop_front() else {
+            return Ok(None);
+        };
         if matches!(message, Message::Go(_)) {
             self.unsaved = None;
         } else if self.inbound.is_barrier(&message) {
@@ -203,17 +219,23 @@ impl Stream {
             Step::Prepare(from) => call = Some(ReceiverCall::Prepare(from)),
             Step::Go(go) => {
                 let from = go.checkpoint.position.epoch;
-                return Ok(Some(ReceiverCall::Commit { from, id: go.id, tally: go.tally }));
+                return Ok(Some(ReceiverCall::Commit {
+                    from,
+                    id: go.id,
+                    tally: go.tally,
+                }));
             }
         }
         let durable = self.replica.durable_position();
-        self.replies.push_back(Reply::Applied { differing, durable });
+        self.replies
+            .push_back(Reply::Applied { differing, durable });
         Ok(call)
     }
 
     pub(crate) fn save(&mut self) -> Result<(), Error> {
         if let Some(checkpoint) = self.unsaved.take() {
-            self.replies.push_back(Inbound::save(&self.replica, checkpoint)?);
+            self.replies
+                .push_back(Inbound::save(&self.replica, checkpoint)?);
         }
         Ok(())
     }
@@ -223,7 +245,9 @@ impl Stream {
         for reply in self.replies.drain(..count.min(self.replies.len())) {
             match reply {
                 Reply::Applied { differing, .. } => {
-                    self.outbound.applied(&differing, now).expect("an honest reply is taken");
+                    self.outbound
+                        .applied(&differing, now)
+                        .expect("an honest reply is taken");
                 }
                 Reply::Saved { checkpoint, .. } => {
                     self.outbound.saved(checkpoint);
@@ -235,11 +259,17 @@ impl Stream {
     }
 
     pub(crate) fn settle(&mut self) -> Result<(), Error> {
-        let Some(number) = self.unsettled.take() else { return Ok(()) };
-        Ok(self.outbound.tracker().settle(self.outbound.view(), number)?)
+        let Some(number) = self.unsettled.take() else {
+            return Ok(());
+        };
+        Ok(self
+            .outbound
+            .tracker()
+            .settle(self.outbound.view(), number)?)
     }
 
     fn gather(&mut self) {
-        self.queue.extend(std::iter::from_fn(|| self.outbound.next_item()).map(Some));
+        self.queue
+            .extend(std::iter::from_fn(|| self.outbound.next_item()).map(Some));
     }
 }

@@ -25,7 +25,12 @@ struct Move {
 fn write(volume: &Volume, bytes: Range<u64>) {
     for piece in pieces(bytes, MIB) {
         let data = vec![1; usize::try_from(piece.end - piece.start).unwrap()];
-        volume.edit(&Edit::Data { offset: piece.start, data: data.into() }).unwrap();
+        volume
+            .edit(&Edit::Data {
+                offset: piece.start,
+                data: data.into(),
+            })
+            .unwrap();
     }
     volume.commit().unwrap();
 }
@@ -47,7 +52,14 @@ impl Move {
             bytes_per_second: Some(1_000_000),
             other_moves: 0,
         };
-        Self { source, outbound, pace, now, largest_payload: 0, checkpoints: 0 }
+        Self {
+            source,
+            outbound,
+            pace,
+            now,
+            largest_payload: 0,
+            checkpoints: 0,
+        }
     }
 
     /// An empty disk, whose move has nothing left to copy and so holds its guest back.
@@ -90,7 +102,10 @@ fn a_thin_disk_that_fills_ahead_of_the_first_pass_is_not_taken_for_nearly_copied
     write(&job.source, MIB..8 * MIB);
     for frames_sent in 1..=7 * MIB / FRAME_BYTES {
         job.exchange();
-        assert!(!job.holds_guest_back(), "held back after {frames_sent} frames");
+        assert!(
+            !job.holds_guest_back(),
+            "held back after {frames_sent} frames"
+        );
     }
     assert!((MIB / 2..2 * MIB).contains(&job.outbound.bytes_remaining()));
 }
@@ -111,7 +126,10 @@ fn copying_keeps_its_share_though_the_link_is_never_free_when_a_write_is_planned
     let mut job = Move::converging();
     write(&job.source, 8 * MIB..9 * MIB);
     job.exchange();
-    job.outbound.view().backlog().mark(8 * MIB / BLOCK_BYTES..9 * MIB / BLOCK_BYTES);
+    job.outbound
+        .view()
+        .backlog()
+        .mark(8 * MIB / BLOCK_BYTES..9 * MIB / BLOCK_BYTES);
     job.pace.may_copy = false;
     for _ in 0..8 {
         write(&job.source, 0..MIB);

@@ -33,7 +33,9 @@ fn log() -> (Disk, Writer) {
 
 fn records(disk: &Disk, salt: u64) -> io::Result<Vec<u64>> {
     let mut reader = Reader::new(disk.open(name())?.unwrap(), salt);
-    let numbers = std::iter::from_fn(|| reader.read().unwrap()).map(|(number, _)| number).collect();
+    let numbers = std::iter::from_fn(|| reader.read().unwrap())
+        .map(|(number, _)| number)
+        .collect();
     reader.finish().map(|_| numbers)
 }
 
@@ -56,14 +58,20 @@ fn a_slot_appears_whole_or_not_at_all_and_is_then_old_or_new() {
 #[test]
 fn a_slot_mends_any_one_damaged_byte_and_refuses_when_both_halves_are_damaged() {
     let disk = Disk::default();
-    Slot::create(&disk, name(), &1_u64).unwrap().store(&2).unwrap();
+    Slot::create(&disk, name(), &1_u64)
+        .unwrap()
+        .store(&2)
+        .unwrap();
     for offset in disk.used_bytes(name()) {
         disk.damage(name(), offset);
         assert_eq!(slot_value(&disk).unwrap(), Some(2), "byte {offset}");
     }
     disk.damage(name(), 0);
     disk.damage(name(), 8192);
-    assert_eq!(slot_value(&disk).unwrap_err().kind(), ErrorKind::InvalidData);
+    assert_eq!(
+        slot_value(&disk).unwrap_err().kind(),
+        ErrorKind::InvalidData
+    );
 }
 
 #[test]
@@ -74,7 +82,9 @@ fn a_slot_has_its_documented_layout_and_another_version_is_refused() {
         let (version, revision, length) = (version.to_le_bytes(), [1; 8], 1_u32.to_le_bytes());
         let checked = [&b"TIDE"[..], &version, &revision, &length, &[42]].concat();
         let crc = crc_fast::crc32_iscsi(&checked).to_le_bytes();
-        [0, 8192].into_iter().for_each(|at| file.write_at(&[&crc, &checked], at).unwrap());
+        [0, 8192]
+            .into_iter()
+            .for_each(|at| file.write_at(&[&crc, &checked], at).unwrap());
         assert_eq!(slot_value(&disk).map_err(|error| error.kind()), expected);
     }
 }
@@ -83,10 +93,17 @@ fn a_slot_has_its_documented_layout_and_another_version_is_refused() {
 fn a_torn_log_keeps_what_was_synced_and_an_unbroken_run_of_the_rest() {
     seeds(0..500, || {
         let (disk, mut writer) = log();
-        (3..9_u64).for_each(|it| writer.append(&it, &vec![1; fastrand::usize(..900)]).unwrap());
+        (3..9_u64).for_each(|it| {
+            writer
+                .append(&it, &vec![1; fastrand::usize(..900)])
+                .unwrap()
+        });
         cut_power(&disk);
         let found = records(&disk, SALT).unwrap();
-        assert!(found.len() >= 3 && found.iter().copied().eq(0..found.len() as u64), "{found:?}");
+        assert!(
+            found.len() >= 3 && found.iter().copied().eq(0..found.len() as u64),
+            "{found:?}"
+        );
     });
 }
 
@@ -96,7 +113,11 @@ fn damage_to_any_byte_of_a_synced_record_is_an_error() {
     for offset in 0..log().1.length() - MARK_BYTES {
         let (disk, _) = log();
         disk.damage(name(), offset);
-        assert_eq!(records(&disk, SALT).unwrap_err().kind(), ErrorKind::InvalidData, "{offset}");
+        assert_eq!(
+            records(&disk, SALT).unwrap_err().kind(),
+            ErrorKind::InvalidData,
+            "{offset}"
+        );
     }
 }
 

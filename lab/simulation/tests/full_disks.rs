@@ -19,7 +19,10 @@ fn tell(story: impl Fn(&mut World) + Sync) {
 }
 
 fn write_to_a_hole() -> Edit {
-    Edit::Data { offset: UNUSED * 512, data: vec![7; 8192].into() }
+    Edit::Data {
+        offset: UNUSED * 512,
+        data: vec![7; 8192].into(),
+    }
 }
 
 #[test]
@@ -63,7 +66,10 @@ fn once_the_reserve_is_in_use_only_writes_that_need_new_blocks_are_refused() {
 
         world.disk(None).make_room();
         assert!(world.edit(&write_to_a_hole()));
-        assert!(world.reserve().is_whole(), "space goes to the reserve first");
+        assert!(
+            world.reserve().is_whole(),
+            "space goes to the reserve first"
+        );
         world.converge(Standby);
     });
 }
@@ -71,7 +77,10 @@ fn once_the_reserve_is_in_use_only_writes_that_need_new_blocks_are_refused() {
 #[test]
 fn overwrites_and_restarts_do_not_use_the_reserve_up_however_long_they_go_on() {
     seeds(0..2, || {
-        let limits = Limits { log_step_bytes: 4096, ..Limits::default() };
+        let limits = Limits {
+            log_step_bytes: 4096,
+            ..Limits::default()
+        };
         let mut world = World::new(64, 0..0, limits);
         world.write(0..64);
         world.connect(Destination);
@@ -82,7 +91,10 @@ fn overwrites_and_restarts_do_not_use_the_reserve_up_however_long_they_go_on() {
                 world.volume(None).commit().unwrap();
             }
             world.crash(None, Fault::Kill);
-            assert!(world.reserve().held_bytes() > 3 << 20, "the logs reuse their blocks");
+            assert!(
+                world.reserve().held_bytes() > 3 << 20,
+                "the logs reuse their blocks"
+            );
         }
         world.hand_over(Destination);
     });

@@ -14,12 +14,28 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Asks `volume` for everything that the agent's deciding thread does.
 fn inspect(volume: &Volume) {
-    let _ = (volume.memory(), volume.activity(), volume.durable_position());
+    let _ = (
+        volume.memory(),
+        volume.activity(),
+        volume.durable_position(),
+    );
     let _ = (volume.file_evidence(), volume.notes().get());
-    let _ = (volume.furthest_heard(), volume.is_sync_overdue(), volume.replica().point());
-    let _ = (volume.gate().is_open(), volume.lockstep().standby(), volume.image().failure());
+    let _ = (
+        volume.furthest_heard(),
+        volume.is_sync_overdue(),
+        volume.replica().point(),
+    );
+    let _ = (
+        volume.gate().is_open(),
+        volume.lockstep().standby(),
+        volume.image().failure(),
+    );
     if let Some(tracker) = volume.tracker() {
-        let _ = (tracker.fault(), tracker.newest_sequence(), tracker.applied_until());
+        let _ = (
+            tracker.fault(),
+            tracker.newest_sequence(),
+            tracker.applied_until(),
+        );
         for view in tracker.views() {
             view.map(8);
         }
@@ -36,7 +52,9 @@ fn inspect_during(world: &mut World, work: impl FnOnce(&mut World)) {
             volumes.iter().for_each(|volume| inspect(volume));
             done.send(())
         });
-        finished.recv_timeout(TIMEOUT).expect("the deciding thread never waits for I/O");
+        finished
+            .recv_timeout(TIMEOUT)
+            .expect("the deciding thread never waits for I/O");
     };
     interleaved(inspect_all, || work(world));
 }

@@ -25,7 +25,11 @@ impl Pair {
         let (owner, now) = (copy(CopyId(1)), Instant::now());
         let (_, welcome) = Inbound::open(&copy(STANDBY), 0).unwrap();
         let outbound = Outbound::open(&owner, STANDBY, true, &welcome, now).unwrap();
-        let mut pair = Self { owner, outbound, now };
+        let mut pair = Self {
+            owner,
+            outbound,
+            now,
+        };
         pair.points_in(100);
         while pair.points_in(1) == 0 {}
         pair
@@ -33,8 +37,12 @@ impl Pair {
 
     /// Lets `ticks` tenths of a second pass, with a standby that answers at once.
     fn points_in(&mut self, ticks: usize) -> usize {
-        let pace =
-            Pace { frame_bytes: 1 << 20, may_copy: true, bytes_per_second: None, other_moves: 0 };
+        let pace = Pace {
+            frame_bytes: 1 << 20,
+            may_copy: true,
+            bytes_per_second: None,
+            other_moves: 0,
+        };
         let mut points = 0;
         for _ in 0..ticks {
             self.now += Duration::from_millis(100);
@@ -54,7 +62,12 @@ impl Pair {
     }
 
     fn write(&self) {
-        self.owner.edit(&Edit::Data { offset: 0, data: vec![1; 4096].into() }).unwrap();
+        self.owner
+            .edit(&Edit::Data {
+                offset: 0,
+                data: vec![1; 4096].into(),
+            })
+            .unwrap();
     }
 }
 

@@ -13,20 +13,34 @@ use tidewater_volume::{Edit, Runs, Volume};
 fn a_busy_disk_gets_to_its_handoff_though_each_sync_takes_seconds() {
     let copy = |id| {
         Arc::new(
-            Volume::create(Arc::new(Disk::default()), &new_identity(CopyId(id)), 1 << 20).unwrap(),
+            Volume::create(
+                Arc::new(Disk::default()),
+                &new_identity(CopyId(id)),
+                1 << 20,
+            )
+            .unwrap(),
         )
     };
     let (source, destination) = (copy(1), copy(2));
     let mut now = Instant::now();
     let (_, welcome) = Inbound::open(&destination, 0).unwrap();
     let mut outbound = Outbound::open(&source, CopyId(2), false, &welcome, now).unwrap();
-    let pace =
-        Pace { frame_bytes: 1 << 20, may_copy: true, bytes_per_second: None, other_moves: 0 };
+    let pace = Pace {
+        frame_bytes: 1 << 20,
+        may_copy: true,
+        bytes_per_second: None,
+        other_moves: 0,
+    };
     let mut syncing = VecDeque::new();
 
     for tick in 0..600 {
         now += Duration::from_millis(100);
-        source.edit(&Edit::Data { offset: 0, data: vec![1; 4096].into() }).unwrap();
+        source
+            .edit(&Edit::Data {
+                offset: 0,
+                data: vec![1; 4096].into(),
+            })
+            .unwrap();
         source.commit().unwrap();
         if tick == 50 {
             outbound.prepare(Epoch(1));

@@ -17,7 +17,9 @@ const SECTORS: u64 = 515;
 
 /// Tells `story` of an empty disk, several times, since each power cut keeps something else.
 fn tell(story: impl Fn(&mut World) + Sync) {
-    seeds(0..20, || story(&mut World::new(SECTORS, 0..0, Limits::default())));
+    seeds(0..20, || {
+        story(&mut World::new(SECTORS, 0..0, Limits::default()))
+    });
 }
 
 fn fill(world: &mut World) {
@@ -26,7 +28,11 @@ fn fill(world: &mut World) {
 }
 
 fn copied_bytes(world: &mut World, peer: Peer) -> u64 {
-    world.take_copied(peer).iter().map(|run| run.end - run.start).sum()
+    world
+        .take_copied(peer)
+        .iter()
+        .map(|run| run.end - run.start)
+        .sum()
 }
 
 #[test]
@@ -80,7 +86,9 @@ fn writes_and_trims_of_less_than_a_block_land_on_clean_and_dirty_blocks() {
         world.turn(Standby);
         for block in [0, 2, 3, 64] {
             world.write(block * 8 + 1..block * 8 + 3);
-            world.edit(&Edit::zero(block * BLOCK_BYTES + 1024..block * BLOCK_BYTES + 1536));
+            world.edit(&Edit::zero(
+                block * BLOCK_BYTES + 1024..block * BLOCK_BYTES + 1536,
+            ));
         }
         world.converge(Standby);
     });
@@ -261,7 +269,11 @@ fn a_long_catch_up_stages_each_block_once() {
             world.flush();
             world.exchange(Standby);
         }
-        let spill = world.disk(Some(Standby)).open("spill".as_ref()).unwrap().unwrap();
+        let spill = world
+            .disk(Some(Standby))
+            .open("spill".as_ref())
+            .unwrap()
+            .unwrap();
         assert!(copied_bytes(world, Standby) > 100 * BLOCK_BYTES);
         assert!(spill.allocated_bytes().unwrap() <= (8 + 10 * 4) * BLOCK_BYTES);
     });
@@ -284,7 +296,12 @@ fn damage_to_any_byte_of_a_copys_records_is_detected_or_harmless() {
         let seed = fastrand::get_seed();
         let world = prepare();
         for host in [None, Some(Standby)] {
-            for (name, _) in world.disk(host).list().iter().filter(|(name, _)| is_records(name)) {
+            for (name, _) in world
+                .disk(host)
+                .list()
+                .iter()
+                .filter(|(name, _)| is_records(name))
+            {
                 for offset in world.disk(host).used_bytes(name) {
                     fastrand::seed(seed);
                     let mut world = prepare();
@@ -305,17 +322,28 @@ fn a_vast_disk_with_an_odd_tail_arrives_whole_at_its_power_of_two_edges() {
         Arc::new(Volume::create(disk, &identity, size_bytes).unwrap())
     };
     let (source, destination) = (copy(1), copy(2));
-    let edges: Runs = (12..=41).map(|bits| (1 << bits) - 512..(1 << bits) + 1536).collect();
+    let edges: Runs = (12..=41)
+        .map(|bits| (1 << bits) - 512..(1 << bits) + 1536)
+        .collect();
     let mut now = Instant::now();
     let (mut inbound, welcome) = Inbound::open(&destination, 0).unwrap();
     let mut outbound = Outbound::open(&source, CopyId(2), false, &welcome, now).unwrap();
-    let pace =
-        Pace { frame_bytes: 1 << 20, may_copy: true, bytes_per_second: None, other_moves: 0 };
+    let pace = Pace {
+        frame_bytes: 1 << 20,
+        may_copy: true,
+        bytes_per_second: None,
+        other_moves: 0,
+    };
 
     for pass in 1..=2 {
         for edge in &edges {
             let data = vec![pass; 2048].into();
-            source.edit(&Edit::Data { offset: edge.start, data }).unwrap();
+            source
+                .edit(&Edit::Data {
+                    offset: edge.start,
+                    data,
+                })
+                .unwrap();
         }
         source.commit().unwrap();
         now += Duration::from_secs(1);
@@ -326,12 +354,18 @@ fn a_vast_disk_with_an_odd_tail_arrives_whole_at_its_power_of_two_edges() {
                 Item::Unread(it) => outbound.reader().read(&it).unwrap(),
             };
             outbound.sending(now);
-            let step = inbound.apply(frame.message, frame.payload.concat().into()).unwrap();
+            let step = inbound
+                .apply(frame.message, frame.payload.concat().into())
+                .unwrap();
             assert!(matches!(step, Step::Done { .. } | Step::Save(_)));
             outbound.applied(&Runs::new(), now).unwrap();
         }
         for edge in &edges {
-            assert_eq!(destination.image().read(edge.clone()).unwrap(), [pass; 2048], "{edge:?}");
+            assert_eq!(
+                destination.image().read(edge.clone()).unwrap(),
+                [pass; 2048],
+                "{edge:?}"
+            );
         }
     }
 }
@@ -359,7 +393,12 @@ fn a_standby_whose_journal_fails_to_sync_admits_it_if_an_acknowledged_point_is_g
         let replica = standby.replica();
         let mut point = replica.point().expect("the standby has been seeded");
         point.position.sequence += 1;
-        replica.apply(Edit::Data { offset: 0, data: vec![7; 4096].into() }).expect("it is sound");
+        replica
+            .apply(Edit::Data {
+                offset: 0,
+                data: vec![7; 4096].into(),
+            })
+            .expect("it is sound");
         replica.commit(point, false).expect("the disk is sound");
         assert!(!standby.lost_writes());
 

@@ -36,18 +36,39 @@ impl Pair {
         let owner = copy(CopyId(1));
         let standby = copy(STANDBY);
         for offset in (0..DISK_BYTES).step_by(1 << 20) {
-            owner.edit(&Edit::Data { offset, data: vec![1; 1 << 20].into() }).unwrap();
+            owner
+                .edit(&Edit::Data {
+                    offset,
+                    data: vec![1; 1 << 20].into(),
+                })
+                .unwrap();
         }
         let now = Instant::now();
         let (inbound, welcome) = Inbound::open(&standby, 0).unwrap();
         let outbound = Outbound::open(&owner, STANDBY, true, &welcome, now).unwrap();
-        let pace =
-            Pace { frame_bytes: MIB, may_copy: true, bytes_per_second: None, other_moves: 0 };
-        let mut pair = Self { owner, standby, outbound, inbound, pace, now };
+        let pace = Pace {
+            frame_bytes: MIB,
+            may_copy: true,
+            bytes_per_second: None,
+            other_moves: 0,
+        };
+        let mut pair = Self {
+            owner,
+            standby,
+            outbound,
+            inbound,
+            pace,
+            now,
+        };
         while !pair.outbound.is_level() {
             pair.exchange();
         }
-        pair.standby.edit(&Edit::Data { offset: 0, data: vec![2; 512].into() }).unwrap();
+        pair.standby
+            .edit(&Edit::Data {
+                offset: 0,
+                data: vec![2; 512].into(),
+            })
+            .unwrap();
         pair.owner.lockstep().engage(STANDBY);
         pair
     }
@@ -63,7 +84,11 @@ impl Pair {
             };
             self.outbound.sending(self.now);
             let mut differing = Runs::new();
-            match self.inbound.apply(frame.message, frame.payload.concat().into()).unwrap() {
+            match self
+                .inbound
+                .apply(frame.message, frame.payload.concat().into())
+                .unwrap()
+            {
                 Step::Done { differing: found } => differing = found,
                 Step::Save(checkpoint) => self.outbound.saved(checkpoint.number),
                 other => unreachable!("{other:?} belongs to a handoff"),
@@ -114,7 +139,10 @@ fn a_wait_for_a_standby_that_cannot_catch_up_becomes_overdue_but_is_not_answered
     pair.pace.may_copy = false;
     pair.find_damage();
     (0..50).for_each(|_| pair.exchange());
-    assert!(!pair.outbound.is_sync_wait_overdue(), "no guest is waiting yet");
+    assert!(
+        !pair.outbound.is_sync_wait_overdue(),
+        "no guest is waiting yet"
+    );
 
     let owner = Arc::clone(&pair.owner);
     let mut request = pin!(owner.wait_for_standby(true));
@@ -122,7 +150,10 @@ fn a_wait_for_a_standby_that_cannot_catch_up_becomes_overdue_but_is_not_answered
     (0..25).for_each(|_| pair.exchange());
     assert_eq!(pair.outbound.silence(pair.now), Duration::ZERO);
     assert!(pair.outbound.is_sync_wait_overdue());
-    assert!(request.as_mut().now_or_never().is_none(), "only a won epoch may release the guest");
+    assert!(
+        request.as_mut().now_or_never().is_none(),
+        "only a won epoch may release the guest"
+    );
 
     pair.owner.lockstep().release();
     pair.pace.may_copy = true;
@@ -139,7 +170,12 @@ fn a_verification_leaves_out_only_the_blocks_that_were_written_during_their_step
             VerifyAction::Wait => {}
             VerifyAction::Read(reader) => {
                 pair.outbound.hashed(reader.run().unwrap());
-                pair.owner.edit(&Edit::Data { offset, data: vec![3; 512].into() }).unwrap();
+                pair.owner
+                    .edit(&Edit::Data {
+                        offset,
+                        data: vec![3; 512].into(),
+                    })
+                    .unwrap();
                 pair.owner.commit().unwrap();
                 offset += MIB;
             }
@@ -148,7 +184,10 @@ fn a_verification_leaves_out_only_the_blocks_that_were_written_during_their_step
         pair.exchange();
     };
     assert_eq!(comparison.bytes_different, BLOCK_BYTES);
-    assert_eq!(comparison.bytes_compared, DISK_BYTES - DISK_BYTES / MIB * BLOCK_BYTES);
+    assert_eq!(
+        comparison.bytes_compared,
+        DISK_BYTES - DISK_BYTES / MIB * BLOCK_BYTES
+    );
 }
 
 #[test]
@@ -156,11 +195,18 @@ fn a_block_that_was_copied_in_the_middle_of_a_batch_is_not_reported_as_different
     let mut pair = Pair::with_damaged_standby();
     pair.outbound.view().backlog().mark(0..1);
     pair.outbound.turn(pair.now, 0, &pair.pace).unwrap();
-    let VerifyAction::Read(reader) = pair.verify() else { panic!("no step was opened") };
+    let VerifyAction::Read(reader) = pair.verify() else {
+        panic!("no step was opened")
+    };
     pair.outbound.hashed(reader.run().unwrap());
     let owner = Arc::clone(&pair.owner);
     for offset in [0, MIB] {
-        owner.edit(&Edit::Data { offset, data: vec![3; 512].into() }).unwrap();
+        owner
+            .edit(&Edit::Data {
+                offset,
+                data: vec![3; 512].into(),
+            })
+            .unwrap();
     }
 
     // The claim is read and applied after the batch's first write has reached the image.

@@ -29,11 +29,19 @@ pub(crate) fn start_all<'scope>(
         roles.push(Guest::keep_a_deep_queue);
     }
     for role in roles {
-        let guest = Guest { stage, subject, random: random.fork() };
+        let guest = Guest {
+            stage,
+            subject,
+            random: random.fork(),
+        };
         scope.spawn(move || role(guest));
     }
     for host in stage.hosts.keys() {
-        let guest = Guest { stage, subject, random: random.fork() };
+        let guest = Guest {
+            stage,
+            subject,
+            random: random.fork(),
+        };
         scope.spawn(|| guest.go_rogue(host));
     }
     let watcher_random = random.fork();
@@ -48,7 +56,14 @@ pub(crate) fn start_on_attachment<'scope>(
     command: usize,
     random: Rng,
 ) {
-    scope.spawn(move || Guest { stage, subject, random }.use_attachment(command));
+    scope.spawn(move || {
+        Guest {
+            stage,
+            subject,
+            random,
+        }
+        .use_attachment(command)
+    });
 }
 
 /// Starts a guest that keeps trying every export that `disk attach` has ever printed for the disk.
@@ -58,7 +73,14 @@ pub(crate) fn start_on_old_attachments<'scope>(
     subject: &'scope Subject,
     random: Rng,
 ) {
-    scope.spawn(move || Guest { stage, subject, random }.try_old_attachments());
+    scope.spawn(move || {
+        Guest {
+            stage,
+            subject,
+            random,
+        }
+        .try_old_attachments()
+    });
 }
 
 struct Guest<'a> {
@@ -79,7 +101,10 @@ impl<'a> Guest<'a> {
     /// Uses the own copy of whichever host was last seen as the owner, until that refuses.
     fn chase_the_owner(mut self) {
         while self.subject.is_in_use() {
-            let owner = self.stage.last_view(&self.subject.name).map(|view| view.owner);
+            let owner = self
+                .stage
+                .last_view(&self.subject.name)
+                .map(|view| view.owner);
             self.attach((&owner.unwrap_or_default(), Export::Copy), 500);
         }
     }
@@ -130,11 +155,18 @@ impl<'a> Guest<'a> {
     fn use_attachment(mut self, command: usize) {
         let successes_to_outlive = self.random.usize(2..8);
         let is_running = |guest: &Self| {
-            let later = guest.successful_attaches().into_iter().filter(|other| *other > command);
+            let later = guest
+                .successful_attaches()
+                .into_iter()
+                .filter(|other| *other > command);
             guest.subject.is_in_use() && later.count() < successes_to_outlive
         };
         // Half of the guests only read at first, so that a migration is under way for a while.
-        let delay = if self.random.bool() { self.random.u64(..2 * SECOND) } else { 0 };
+        let delay = if self.random.bool() {
+            self.random.u64(..2 * SECOND)
+        } else {
+            0
+        };
         let writes_from = self.stage.now() + delay;
         while is_running(&self) {
             if let Some((host, mut session)) = self.open_attachment(command) {
@@ -167,9 +199,15 @@ impl<'a> Guest<'a> {
         while self.subject.is_in_use() {
             sleep_ms(self.random.u64(20..150));
             let commands = self.successful_attaches();
-            let recent = if self.random.bool() { 12 } else { commands.len() };
+            let recent = if self.random.bool() {
+                12
+            } else {
+                commands.len()
+            };
             // The newest is left to its own guest, which may not want to write yet.
-            let command = self.random.choice(commands.into_iter().rev().skip(1).take(recent));
+            let command = self
+                .random
+                .choice(commands.into_iter().rev().skip(1).take(recent));
             if let Some((_, mut session)) = command.and_then(|old| self.open_attachment(old)) {
                 let actions = self.write_and_read();
                 self.submit(&mut session, actions);
@@ -181,14 +219,18 @@ impl<'a> Guest<'a> {
     fn successful_attaches(&self) -> Vec<usize> {
         self.stage.record(&self.subject.name, |history| {
             let commands = history.attachment_commands.iter().enumerate();
-            commands.filter_map(|(index, command)| command.export.as_ref().map(|_| index)).collect()
+            commands
+                .filter_map(|(index, command)| command.export.as_ref().map(|_| index))
+                .collect()
         })
     }
 
     /// Returns the attachment's host and a connection, unless that fails or must not be tried now.
     fn open_attachment(&self, command: usize) -> Option<(String, Session<'a>)> {
         let host = self.stage.record(&self.subject.name, |history| {
-            history.attachment_commands[command].attach().map(|(host, _)| host.to_owned())
+            history.attachment_commands[command]
+                .attach()
+                .map(|(host, _)| host.to_owned())
         });
         let host = host.filter(|host| !self.is_being_detached(host))?;
         let to = (host.as_str(), Export::Attached(command));
@@ -221,7 +263,9 @@ impl<'a> Guest<'a> {
         if self.is_being_detached(to.0) {
             return;
         }
-        let Ok(mut session) = Session::open(self.stage, self.subject, to, PATIENCE) else { return };
+        let Ok(mut session) = Session::open(self.stage, self.subject, to, PATIENCE) else {
+            return;
+        };
         // What a fault lost must be seen before it is overwritten.
         if to.1 == Export::Follow && session.read_all().is_err() {
             return;
@@ -248,13 +292,21 @@ impl<'a> Guest<'a> {
     fn batch(&mut self) -> Vec<Action> {
         // In one second of three nobody flushes, so that unflushed writes pile up.
         let may_flush = self.shared_random(SECOND).u8(..3) > 0;
-        let depth = if self.random.bool() { 1 } else { self.random.u8(2..=6) };
+        let depth = if self.random.bool() {
+            1
+        } else {
+            self.random.u8(2..=6)
+        };
         let action = |_| {
             let fua = self.random.u8(..10) == 0;
             match self.random.u8(..100) {
                 0..12 if may_flush => Action::Flush,
                 0..35 => session::read(self.sectors()),
-                35..39 => Action::Write { sectors: self.sectors(), content: Content::Zero, fua },
+                35..39 => Action::Write {
+                    sectors: self.sectors(),
+                    content: Content::Zero,
+                    fua,
+                },
                 _ => session::write(self.subject, self.sectors(), fua),
             }
         };
@@ -268,7 +320,10 @@ impl<'a> Guest<'a> {
         let (start, count) = match self.random.u8(..100) {
             0 => (spot, self.random.u32(64..=256)),
             1..15 => (self.random.u32(..SECTORS), self.random.u32(1..=8)),
-            15..50 => ((spot + self.random.u32(..40)) / 8 * 8, 8 * self.random.u32(1..=2)),
+            15..50 => (
+                (spot + self.random.u32(..40)) / 8 * 8,
+                8 * self.random.u32(1..=2),
+            ),
             _ => (spot + self.random.u32(..40), self.random.u32(1..=20)),
         };
         let start = start % SECTORS;

@@ -40,7 +40,10 @@ impl Span {
     }
 
     pub fn extended(self, by: Time) -> Self {
-        Self { end: self.end.saturating_add(by), ..self }
+        Self {
+            end: self.end.saturating_add(by),
+            ..self
+        }
     }
 }
 
@@ -60,7 +63,10 @@ pub struct History {
 impl History {
     /// Each time from the loss of the registry until the hosts had corrected its replacement.
     pub fn restores(&self) -> impl Iterator<Item = Span> {
-        self.faults.iter().filter(|fault| fault.kind.replaces_registry()).map(|fault| fault.span)
+        self.faults
+            .iter()
+            .filter(|fault| fault.kind.replaces_registry())
+            .map(|fault| fault.span)
     }
 }
 
@@ -125,7 +131,10 @@ impl FaultKind {
 
     /// Whether the disks that its node owns may be unavailable afterwards.
     pub fn destroys_storage(self) -> bool {
-        matches!(self, Self::Emptied | Self::RolledBack | Self::DeviceRolledBack)
+        matches!(
+            self,
+            Self::Emptied | Self::RolledBack | Self::DeviceRolledBack
+        )
     }
 
     /// Whether writes that are unflushed while it lasts may be lost. No fault may lose others.
@@ -297,7 +306,10 @@ impl Request {
             Action::Read { sectors, found } => (sectors.clone(), found.as_slice()),
             _ => (0..0, [].as_slice()),
         };
-        sectors.zip(runs.iter().flat_map(|&(count, content)| (0..count).map(move |_| content)))
+        sectors.zip(
+            runs.iter()
+                .flat_map(|&(count, content)| (0..count).map(move |_| content)),
+        )
     }
 
     pub fn is_good_read(&self) -> bool {
@@ -308,7 +320,10 @@ impl Request {
 impl Connection {
     /// From when the server is known to have been serving it.
     pub fn first_success(&self) -> Time {
-        let done = self.requests.iter().find(|request| request.answer == Answer::Done);
+        let done = self
+            .requests
+            .iter()
+            .find(|request| request.answer == Answer::Done);
         done.map_or(NEVER, |request| request.span.end)
     }
 }
@@ -316,7 +331,10 @@ impl Connection {
 impl DiskHistory {
     /// When a promotion may have taken effect. One whose outcome is unknown may land late.
     pub fn promotions(&self) -> impl Iterator<Item = Span> {
-        let promotions = self.commands.iter().filter(|command| command.order == Order::Promote);
+        let promotions = self
+            .commands
+            .iter()
+            .filter(|command| command.order == Order::Promote);
         promotions.filter_map(|command| match command.outcome {
             Outcome::Done => Some(command.span),
             Outcome::Unknown(_) => Some(command.span.extended(60 * SECOND)),

@@ -78,32 +78,42 @@ struct Load {
 impl Load {
     fn binary(&self) -> Result<PathBuf> {
         eprintln!("seed {}", self.seed);
-        self.binary.as_ref().map_or_else(built_binary, |path| Ok(path.canonicalize()?))
+        self.binary
+            .as_ref()
+            .map_or_else(built_binary, |path| Ok(path.canonicalize()?))
     }
 }
 
 fn main() -> Result<ExitCode> {
     let report = match Command::parse() {
-        Command::Run { load, clusters, registry, tls, under, faults, except, crash_at, until } => {
-            run(&Plan {
-                binary: load.binary()?,
-                seed: load.seed,
-                clusters,
-                registries: registry,
-                tls,
-                under,
-                disks: load.disks,
-                faults: FaultKind::all()
-                    .into_iter()
-                    .filter(|kind| {
-                        (faults.is_empty() || faults.contains(kind)) && !except.contains(kind)
-                    })
-                    .collect(),
-                crash_points: crash_at,
-                duration: Duration::from_secs(load.duration),
-                targets: until,
-            })?
-        }
+        Command::Run {
+            load,
+            clusters,
+            registry,
+            tls,
+            under,
+            faults,
+            except,
+            crash_at,
+            until,
+        } => run(&Plan {
+            binary: load.binary()?,
+            seed: load.seed,
+            clusters,
+            registries: registry,
+            tls,
+            under,
+            disks: load.disks,
+            faults: FaultKind::all()
+                .into_iter()
+                .filter(|kind| {
+                    (faults.is_empty() || faults.contains(kind)) && !except.contains(kind)
+                })
+                .collect(),
+            crash_points: crash_at,
+            duration: Duration::from_secs(load.duration),
+            targets: until,
+        })?,
         Command::Outside { load, outside } => outside.run(
             load.binary()?,
             load.seed,
@@ -112,11 +122,21 @@ fn main() -> Result<ExitCode> {
         )?,
         Command::Check { history: path } => {
             let Saved { history, .. } = serde_json::from_slice(&fs::read(&path)?)?;
-            let violations =
-                check(&history).into_iter().map(|found| (found, path.clone())).collect();
-            Report { counts: Counts::of(&history), violations, ..Report::default() }
+            let violations = check(&history)
+                .into_iter()
+                .map(|found| (found, path.clone()))
+                .collect();
+            Report {
+                counts: Counts::of(&history),
+                violations,
+                ..Report::default()
+            }
         }
     };
     println!("{report}");
-    Ok(if report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if report.passed() {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }

@@ -60,7 +60,11 @@ struct TimedSocket {
 impl TimedSocket {
     fn new(socket: TcpStream, write_timeout: Duration) -> io::Result<Self> {
         socket.set_write_timeout(Some(write_timeout))?;
-        Ok(Self { socket, write_timeout, has_timed_out: false })
+        Ok(Self {
+            socket,
+            write_timeout,
+            has_timed_out: false,
+        })
     }
 }
 
@@ -103,7 +107,10 @@ pub(crate) fn tls_config(directory: &Path) -> Result<Arc<ClientConfig>> {
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(certificates("ca-cert.pem")?);
     let key = PrivateKeyDer::from_pem_file(directory.join("client-key.pem"))?;
-    #[expect(deprecated, reason = "the alternative needs a C build, and a test needs no secrecy")]
+    #[expect(
+        deprecated,
+        reason = "the alternative needs a C build, and a test needs no secrecy"
+    )]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let config = ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
@@ -132,7 +139,10 @@ impl Client {
         sockopt::set_tcp_keepintvl(&control, second)?;
 
         let greeting: [u8; 18] = take(&mut socket)?;
-        ensure!(greeting.starts_with(b"NBDMAGICIHAVEOPT"), "{address} doesn't speak NBD");
+        ensure!(
+            greeting.starts_with(b"NBDMAGICIHAVEOPT"),
+            "{address} doesn't speak NBD"
+        );
         socket.write_all(&FIXED_NEWSTYLE_NO_ZEROES.to_be_bytes())?;
         let mut stream: Box<dyn Stream> = match tls {
             None => Box::new(socket),
@@ -174,7 +184,10 @@ impl Client {
     /// The next reply's cookie and error number. A good read's data must be taken next.
     pub(crate) fn receive(&mut self) -> io::Result<(u64, u32)> {
         if u32::from_be_bytes(take(&mut self.stream)?) != REPLY_MAGIC {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "a reply has a bad magic"));
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                "a reply has a bad magic",
+            ));
         }
         let error = u32::from_be_bytes(take(&mut self.stream)?);
         Ok((u64::from_be_bytes(take(&mut self.stream)?), error))
@@ -195,7 +208,10 @@ fn negotiate(stream: &mut impl Stream, option: u32, data: &[u8]) -> Result<u16> 
         let _magic_and_option: [u8; 12] = take(stream)?;
         let kind = u32::from_be_bytes(take(stream)?);
         let length = u32::from_be_bytes(take(stream)?);
-        ensure!(length <= 1 << 16, "an option's reply is {length} bytes long");
+        ensure!(
+            length <= 1 << 16,
+            "an option's reply is {length} bytes long"
+        );
         let mut body = vec![0; length as usize];
         stream.read_exact(&mut body)?;
         match (kind, body.as_slice()) {
@@ -228,7 +244,10 @@ mod tests {
         // This is more than the kernel's buffers hold.
         let bytes = vec![0; 256 << 20];
         assert!(socket.write(&bytes)? < bytes.len());
-        assert_eq!(socket.write(&bytes).unwrap_err().kind(), io::ErrorKind::TimedOut);
+        assert_eq!(
+            socket.write(&bytes).unwrap_err().kind(),
+            io::ErrorKind::TimedOut
+        );
         Ok(())
     }
 }

@@ -42,18 +42,29 @@ pub(crate) fn operate(
             break;
         }
         let size_bytes = SIZES[random.usize(..SIZES.len())];
-        let layout = Layout { size_bytes, salt: random.u64(..) };
+        let layout = Layout {
+            size_bytes,
+            salt: random.u64(..),
+        };
         let subject = Arc::new(subject(stage, format!("{prefix}-{number}"), layout)?);
         let host = stage.any_host(&mut random);
         uncordon(stage, host);
-        if stage.ask(|cli| cli.disk_create(&subject.name, size_bytes, host)).value.is_err() {
+        if stage
+            .ask(|cli| cli.disk_create(&subject.name, size_bytes, host))
+            .value
+            .is_err()
+        {
             sleep_ms(300);
             continue;
         }
         stage.record(&subject.name, |history| history.size_bytes = size_bytes);
         stage.subjects.lock().push(Arc::clone(&subject));
         drop(turn);
-        let mut operator = Operator { stage, subject: &subject, random: random.fork() };
+        let mut operator = Operator {
+            stage,
+            subject: &subject,
+            random: random.fork(),
+        };
         thread::scope(|scope| {
             guest::start_all(scope, stage, &subject, &mut random);
             if has_rivals {
@@ -65,7 +76,10 @@ pub(crate) fn operate(
         });
         let _turn = stage.await_turn();
         operator.wind_up();
-        stage.subjects.lock().retain(|other| other.name != subject.name);
+        stage
+            .subjects
+            .lock()
+            .retain(|other| other.name != subject.name);
     }
     Ok(())
 }
@@ -76,7 +90,10 @@ fn uncordon(stage: &Stage, host: &str) {
 }
 
 fn subject(stage: &Stage, name: String, layout: Layout) -> Result<Subject> {
-    let tls = (stage.issuer)(&name)?.as_deref().map(nbd::tls_config).transpose()?;
+    let tls = (stage.issuer)(&name)?
+        .as_deref()
+        .map(nbd::tls_config)
+        .transpose()?;
     let (next_stamp, quiet, is_doomed, retired) = Default::default();
     let (attaching, host_being_detached) = Default::default();
     Ok(Subject {
@@ -145,7 +162,11 @@ impl Operator<'_> {
                     standby.mode == StandbyMode::Sync && standby.state == StandbyState::Current;
                 let is_safe = standby.mode == StandbyMode::Sync || self.random.u8(..4) == 0;
                 if is_safe
-                    && self.stage.offer(Aim::Promotion { disk: name.clone(), owner, is_in_sync })
+                    && self.stage.offer(Aim::Promotion {
+                        disk: name.clone(),
+                        owner,
+                        is_in_sync,
+                    })
                 {
                     sleep_ms(self.random.u64(..600));
                     self.stage.view(name)?;
@@ -173,12 +194,18 @@ impl Operator<'_> {
         if self.random.u8(..10) == 0 {
             flags.extend(["--limit", "4MB"]);
         }
-        let Seen { span, value } = self.stage.ask(|cli| cli.move_start(&self.subject.name, &flags));
+        let Seen { span, value } = self
+            .stage
+            .ask(|cli| cli.move_start(&self.subject.name, &flags));
         let order = match &value {
             Ok(job) if is_held => Order::Hold(job.id.clone()),
             _ => Order::Other(format!("move start {}", flags.join(" "))),
         };
-        self.file(Command { span, order, outcome: outcome(&value) });
+        self.file(Command {
+            span,
+            order,
+            outcome: outcome(&value),
+        });
         match value {
             Ok(job) => self.stage.saw_move(span, &job),
             // It may have started all the same, or another may be in the way.
@@ -193,7 +220,10 @@ impl Operator<'_> {
     fn tend(&mut self, id: &str) -> Result<()> {
         let job = self.show_move(id)?;
         let dice = self.random.u8(..100);
-        let abort = || self.order(Order::Abort(id.into()), |cli| cli.move_abort(id)).map(drop);
+        let abort = || {
+            self.order(Order::Abort(id.into()), |cli| cli.move_abort(id))
+                .map(drop)
+        };
         match (job.state, dice) {
             (MoveState::Completed, _) => self.audit(),
             (MoveState::Ready, 0..5) | (_, 0..2) => abort(),
@@ -203,10 +233,17 @@ impl Operator<'_> {
                 let to = job.to.context("a ready move has a destination")?;
                 // A stall is aimed with the paths of the copies, so those must be current.
                 self.stage.view(&job.disk)?;
-                let is_struck =
-                    self.stage.offer(Aim::Handoff { disk: job.disk, from: job.from, to });
+                let is_struck = self.stage.offer(Aim::Handoff {
+                    disk: job.disk,
+                    from: job.from,
+                    to,
+                });
                 self.complete(id)?;
-                if is_struck && self.random.u8(..4) > 0 { self.watch_move(id) } else { Ok(()) }
+                if is_struck && self.random.u8(..4) > 0 {
+                    self.watch_move(id)
+                } else {
+                    Ok(())
+                }
             }
             _ => Ok(()),
         }
@@ -215,30 +252,46 @@ impl Operator<'_> {
     /// Leaves a move alone for a few seconds. Tending it would probably abort it before a fault
     /// that was aimed at its handoff had outlasted any timeout.
     fn watch_move(&self, id: &str) -> Result<()> {
-        wait_until("the move to end", PATIENCE, || Ok(self.show_move(id)?.state.is_final()))?;
+        wait_until("the move to end", PATIENCE, || {
+            Ok(self.show_move(id)?.state.is_final())
+        })?;
         self.audit()
     }
 
     /// Reads all of the disk on both sides of a handoff, with no write between the two.
     fn complete_at_rest(&self, id: &str) -> Result<()> {
-        let _quiet = self.subject.quiet.try_write_for(Duration::from_secs(1)).context("busy")?;
+        let _quiet = self
+            .subject
+            .quiet
+            .try_write_for(Duration::from_secs(1))
+            .context("busy")?;
         self.audit()?;
-        self.order(Order::Complete(id.into()), |cli| cli.move_complete(id, &["--wait"]))?;
+        self.order(Order::Complete(id.into()), |cli| {
+            cli.move_complete(id, &["--wait"])
+        })?;
         let job = self.show_move(id)?;
         if job.state != MoveState::Completed {
-            self.stage.surprise(format!("`move complete --wait` exited 0, yet: {job:?}"));
+            self.stage
+                .surprise(format!("`move complete --wait` exited 0, yet: {job:?}"));
         }
         self.audit()
     }
 
     fn complete(&self, id: &str) -> Result<()> {
-        self.order(Order::Complete(id.into()), |cli| cli.move_complete(id, &[])).map(drop)
+        self.order(Order::Complete(id.into()), |cli| cli.move_complete(id, &[]))
+            .map(drop)
     }
 
     /// Makes a new disk from the standby or a stale copy, and files its image with this disk.
     fn recover(&mut self, view: &Disk) -> Result<()> {
-        let stale = view.copies.iter().filter(|copy| copy.role == CopyRole::Stale);
-        let stale = self.random.choice(stale.collect::<Vec<_>>()).filter(|_| self.random.bool());
+        let stale = view
+            .copies
+            .iter()
+            .filter(|copy| copy.role == CopyRole::Stale);
+        let stale = self
+            .random
+            .choice(stale.collect::<Vec<_>>())
+            .filter(|_| self.random.bool());
         let flags = stale.map_or(Vec::new(), |copy| vec!["--from", &copy.host]);
         let name = format!("{}-as-{:x}", view.name, self.random.u32(..));
         let order = Order::Other(format!("recover --as {name} {}", flags.join(" ")));
@@ -248,7 +301,8 @@ impl Operator<'_> {
         if let Ok(mut session) = Session::open(self.stage, &new, to, PATIENCE) {
             let _ = session.read_all();
             let record = session.take_record();
-            self.stage.record(&view.name, |history| history.connections.push(record));
+            self.stage
+                .record(&view.name, |history| history.connections.push(record));
         }
         self.delete(&new.name)
     }
@@ -272,11 +326,17 @@ impl Operator<'_> {
         });
         let still_wrong = result.as_ref().err().map(|error| format!("{error:#}"));
         let (span, disk) = (self.stage.since(since), Some(self.subject.name.clone()));
-        self.stage.history.lock().recoveries.push(Recovery { span, disk, still_wrong });
+        self.stage.history.lock().recoveries.push(Recovery {
+            span,
+            disk,
+            still_wrong,
+        });
         if let Ok(false) = result {
             // It may be unavailable for good. If it is not, it must not be older.
             sleep_ms(2000);
-            let _ = self.order(Order::Promote, |cli| cli.standby_promote(&self.subject.name));
+            let _ = self.order(Order::Promote, |cli| {
+                cli.standby_promote(&self.subject.name)
+            });
         }
         result.unwrap_or(false)
     }
@@ -290,13 +350,20 @@ impl Operator<'_> {
             }
             ensure!(job.state.is_final(), "a move is stuck: {job:?} of {view:?}");
         }
-        if view.standby.as_ref().is_some_and(|standby| standby.state != StandbyState::Current) {
+        if view
+            .standby
+            .as_ref()
+            .is_some_and(|standby| standby.state != StandbyState::Current)
+        {
             bail!("the standby is stuck: {view:?}");
         }
         for host in self.stage.hosts.keys() {
             let mut guest =
                 rivals::open_for_writing(self.stage, self.subject, view, host, PATIENCE)?;
-            guest.submit(vec![session::write(self.subject, 0..1, false), Action::Flush])?;
+            guest.submit(vec![
+                session::write(self.subject, 0..1, false),
+                Action::Flush,
+            ])?;
             // Only one host can write to a disk that is attached, but all can read it.
             Session::open(self.stage, self.subject, (host, Export::Follow), PATIENCE)?
                 .submit(vec![session::read(0..1)])?;
@@ -317,20 +384,33 @@ impl Operator<'_> {
 
     /// Its guests have all hung up, but its owner may not have noticed yet.
     fn delete(&self, disk: &str) -> Result<()> {
-        self.order(Order::Other(format!("disk delete {disk}")), |cli| match cli.disk_delete(disk) {
-            Err(error) if error.is_refusal() && error.message.contains("--force") => {
-                cli.run(&["disk", "delete", disk, "--force"])
-            }
-            result => result,
-        })
+        self.order(
+            Order::Other(format!("disk delete {disk}")),
+            |cli| match cli.disk_delete(disk) {
+                Err(error) if error.is_refusal() && error.message.contains("--force") => {
+                    cli.run(&["disk", "delete", disk, "--force"])
+                }
+                result => result,
+            },
+        )
     }
 
     /// The moves that were unfinished when last seen. A restore may have erased earlier ones.
     fn open_moves(&self) -> Vec<String> {
-        let restored = self.stage.history.lock().restores().last().map_or(0, |span| span.end);
+        let restored = self
+            .stage
+            .history
+            .lock()
+            .restores()
+            .last()
+            .map_or(0, |span| span.end);
         self.stage.record(&self.subject.name, |history| {
             let mut met = HashSet::new();
-            let jobs = history.moves.iter().rev().filter(|seen| seen.span.start > restored);
+            let jobs = history
+                .moves
+                .iter()
+                .rev()
+                .filter(|seen| seen.span.start > restored);
             let jobs = jobs.map(|seen| &seen.value);
             let open = jobs.filter(|job| met.insert(&job.id) && !job.state.is_final());
             open.map(|job| job.id.clone()).collect()
@@ -354,12 +434,17 @@ impl Operator<'_> {
 
     fn order<T>(&self, order: Order, give: impl FnOnce(&Cli) -> Result<T, CliError>) -> Result<T> {
         let Seen { span, value } = self.stage.ask(give);
-        self.file(Command { span, order, outcome: outcome(&value) });
+        self.file(Command {
+            span,
+            order,
+            outcome: outcome(&value),
+        });
         Ok(value?)
     }
 
     fn file(&self, command: Command) {
-        self.stage.record(&self.subject.name, |history| history.commands.push(command));
+        self.stage
+            .record(&self.subject.name, |history| history.commands.push(command));
     }
 }
 

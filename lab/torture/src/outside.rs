@@ -53,30 +53,58 @@ impl Outside {
         let prefix = format!("torture-{seed:x}-");
         let adopt = |ca| Authority::adopt(&binary, ca, self.out.join(format!("{prefix}tls")));
         let authority = self.authority.as_deref().map(adopt).transpose()?;
-        let issuer =
-            |disk: &str| authority.as_ref().map(|ca| ca.issue("guest", disk, None)).transpose();
+        let issuer = |disk: &str| {
+            authority
+                .as_ref()
+                .map(|ca| ca.issue("guest", disk, None))
+                .transpose()
+        };
         let cli = Cli::outside(binary, &self.controller, authority.as_ref())?;
         let stage = Stage::new(&cli, self.hosts.iter().cloned().collect(), &issuer);
 
         // Nobody says when faults happen, so each that is allowed is taken to last throughout.
         let assume = |kind, node| {
-            let span = Span { start: 0, end: NEVER };
-            Fault { span, kind, off_since: NEVER, node, detail: "assumed".into() }
+            let span = Span {
+                start: 0,
+                end: NEVER,
+            };
+            Fault {
+                span,
+                kind,
+                off_since: NEVER,
+                node,
+                detail: "assumed".into(),
+            }
         };
-        let destroyed = self.destroyed.iter().map(|host| (FaultKind::Emptied, Some(host.clone())));
+        let destroyed = self
+            .destroyed
+            .iter()
+            .map(|host| (FaultKind::Emptied, Some(host.clone())));
         let assumed = [(FaultKind::Partition, None)].into_iter().chain(destroyed);
         let assumed = assumed.chain(self.power_cuts.then_some((FaultKind::PowerCut, None)));
-        stage.history.lock().faults.extend(assumed.map(|(kind, node)| assume(kind, node)));
+        stage
+            .history
+            .lock()
+            .faults
+            .extend(assumed.map(|(kind, node)| assume(kind, node)));
 
         with_operators(&stage, &prefix, disks, Rng::with_seed(seed), || {
             thread::sleep(duration);
-            let aftermath = Aftermath { ended: stage.now(), destroyed: self.destroyed.clone() };
+            let aftermath = Aftermath {
+                ended: stage.now(),
+                destroyed: self.destroyed.clone(),
+            };
             await_recovery(&stage, disks, aftermath, || Ok(()));
             Ok(())
         })?;
         let report = Report::of(&stage, &self.out.join(format!("{prefix}history.json")))?;
-        let shortfalls =
-            report.counts.shortfalls(&Counts::least().without("faults").without("power-cuts"));
-        Ok(Report { seed, shortfalls, ..report })
+        let shortfalls = report
+            .counts
+            .shortfalls(&Counts::least().without("faults").without("power-cuts"));
+        Ok(Report {
+            seed,
+            shortfalls,
+            ..report
+        })
     }
 }

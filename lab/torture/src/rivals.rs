@@ -50,13 +50,22 @@ pub(crate) fn open_for_writing<'a>(
     };
     let command = RivalOperator { stage, subject }.attach(attached, AttachMode::Exclusive);
     let command = command.with_context(|| format!("cannot attach to {attached} again"))?;
-    Session::open(stage, subject, (attached, Export::Attached(command)), timeout)
+    Session::open(
+        stage,
+        subject,
+        (attached, Export::Attached(command)),
+        timeout,
+    )
 }
 
 /// The hosts in the field `attached` or `fenced` of what `disk show` printed.
 fn listed_hosts<'a>(view: &'a Disk, field: &str) -> Vec<&'a str> {
     let hosts = view.other.get(field).and_then(|hosts| hosts.as_array());
-    hosts.into_iter().flatten().filter_map(|host| host.as_str()).collect()
+    hosts
+        .into_iter()
+        .flatten()
+        .filter_map(|host| host.as_str())
+        .collect()
 }
 
 /// What `disk attach` prints.
@@ -84,7 +93,11 @@ impl RivalOperator<'_> {
             50..62 => (any_host, AttachMode::Exclusive),
             62..80 => (attached_host, AttachMode::Exclusive),
             80..88 => {
-                self.detach(random.choice(listed_hosts(&view, "fenced")).unwrap_or(any_host));
+                self.detach(
+                    random
+                        .choice(listed_hosts(&view, "fenced"))
+                        .unwrap_or(any_host),
+                );
                 return None;
             }
             _ => {
@@ -114,7 +127,8 @@ impl RivalOperator<'_> {
             let Printed { nbd_uri } = cli.json(&arguments)?;
             let export = nbd_uri.splitn(4, '/').nth(3).map(str::to_owned);
             if export.is_none() {
-                self.stage.surprise(format!("`disk attach` printed no export in {nbd_uri}"));
+                self.stage
+                    .surprise(format!("`disk attach` printed no export in {nbd_uri}"));
             }
             Ok(export)
         })
@@ -129,7 +143,9 @@ impl RivalOperator<'_> {
         *self.subject.host_being_detached.lock() = Some(host.into());
         sleep_ms(200);
         let arguments = ["disk", "detach", &self.subject.name, "--host", host];
-        self.give(AttachmentOrder::Detach(host.into()), |cli| cli.run(&arguments).map(|()| None));
+        self.give(AttachmentOrder::Detach(host.into()), |cli| {
+            cli.run(&arguments).map(|()| None)
+        });
         *self.subject.host_being_detached.lock() = None;
     }
 
@@ -154,7 +170,12 @@ impl RivalOperator<'_> {
         let Seen { span, value } = self.stage.ask(run);
         let outcome = outcome(&value);
         let is_done = outcome == Outcome::Done;
-        let command = AttachmentCommand { span, order, outcome, export: value.unwrap_or_default() };
+        let command = AttachmentCommand {
+            span,
+            order,
+            outcome,
+            export: value.unwrap_or_default(),
+        };
         self.stage.record(&self.subject.name, |history| {
             history.attachment_commands.push(command);
             is_done.then_some(history.attachment_commands.len() - 1)

@@ -73,11 +73,24 @@ impl Report {
         if !violations.is_empty() {
             let began_unix_seconds = stage.began_at.duration_since(UNIX_EPOCH)?.as_secs_f64();
             let mut file = BufWriter::new(File::create(path)?);
-            serde_json::to_writer(&mut file, &Saved { began_unix_seconds, history: &*history })?;
+            serde_json::to_writer(
+                &mut file,
+                &Saved {
+                    began_unix_seconds,
+                    history: &*history,
+                },
+            )?;
             file.flush()?;
         }
-        let violations = violations.into_iter().map(|found| (found, path.into())).collect();
-        Ok(Self { counts: Counts::of(&history), violations, ..Self::default() })
+        let violations = violations
+            .into_iter()
+            .map(|found| (found, path.into()))
+            .collect();
+        Ok(Self {
+            counts: Counts::of(&history),
+            violations,
+            ..Self::default()
+        })
     }
 }
 
@@ -94,7 +107,9 @@ impl fmt::Display for Report {
         for (violation, history) in &self.violations {
             writeln!(out, "{violation}\n    in {}", history.display())?;
         }
-        self.shortfalls.iter().try_for_each(|what| writeln!(out, "too little happened: {what}"))?;
+        self.shortfalls
+            .iter()
+            .try_for_each(|what| writeln!(out, "too little happened: {what}"))?;
         let verdict = if self.passed() { "PASSED" } else { "FAILED" };
         write!(out, "{}{verdict} with seed {}", self.counts, self.seed)
     }
@@ -118,7 +133,10 @@ pub fn run(plan: &Plan) -> Result<Report> {
         };
         let clusters: Vec<_> = (0..plan.clusters).map(start).collect();
         let join = |cluster: thread::ScopedJoinHandle<_>| cluster.join().expect("the rig panicked");
-        clusters.into_iter().map(join).collect::<Result<Vec<Report>>>()
+        clusters
+            .into_iter()
+            .map(join)
+            .collect::<Result<Vec<Report>>>()
     })?;
     let counts: Counts = reports.iter().map(|report| &report.counts).sum();
     let mut least = Counts::least();
@@ -126,8 +144,16 @@ pub fn run(plan: &Plan) -> Result<Report> {
         least = least.without("power-cuts");
     }
     let shortfalls = counts.shortfalls(plan.targets.as_ref().unwrap_or(&least));
-    let violations = reports.into_iter().flat_map(|report| report.violations).collect();
-    Ok(Report { seed: plan.seed, counts, violations, shortfalls })
+    let violations = reports
+        .into_iter()
+        .flat_map(|report| report.violations)
+        .collect();
+    Ok(Report {
+        seed: plan.seed,
+        counts,
+        violations,
+        shortfalls,
+    })
 }
 
 fn torture(
@@ -139,7 +165,9 @@ fn torture(
     let cluster = start_cluster(plan, index, &mut random)?;
     cluster.client().enter()?;
     let agents = cluster.with_role(Role::Agent);
-    let hosts = agents.map(|agent| (agent.name().into(), agent.nbd_address())).collect();
+    let hosts = agents
+        .map(|agent| (agent.name().into(), agent.nbd_address()))
+        .collect();
     let issuer = |disk: &str| plan.tls.then(|| cluster.issue("guest", disk)).transpose();
     let stage = Stage::new(cluster.cli(), hosts, &issuer);
     let nemesis = Nemesis::new(&cluster, &stage, &plan.faults, &plan.crash_points);
@@ -150,7 +178,12 @@ fn torture(
             sleep_ms(random.u64(1000..3000));
             stage.history.lock().calms.push(stage.since(start));
             let aftermath = nemesis.round(&mut random)?;
-            let revive = || cluster.nodes().iter().try_for_each(|node| nemesis.revive(node));
+            let revive = || {
+                cluster
+                    .nodes()
+                    .iter()
+                    .try_for_each(|node| nemesis.revive(node))
+            };
             let has_recovered = await_recovery(&stage, plan.disks, aftermath, revive);
             let counts = Counts::of(&stage.history.lock());
             if is_enough(counts) || !has_recovered {
@@ -162,7 +195,10 @@ fn torture(
     if let Err(error) = performed {
         stage.surprise(format!("the rig could not go on: {error:#}"));
     }
-    let report = Report::of(&stage, &cluster.sandbox().log_path("history").with_extension("json"))?;
+    let report = Report::of(
+        &stage,
+        &cluster.sandbox().log_path("history").with_extension("json"),
+    )?;
     if !report.passed() {
         cluster.sandbox().keep_logs();
     }
@@ -174,7 +210,11 @@ fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster>
         Registry::Embedded => (Store::Embedded, 1),
         Registry::Etcd => (Store::Etcd { members: 3 }, 2),
     };
-    let file_system = if random.bool() { FileSystem::Ext4 } else { FileSystem::Xfs };
+    let file_system = if random.bool() {
+        FileSystem::Ext4
+    } else {
+        FileSystem::Xfs
+    };
     let mut builder = Cluster::builder(&plan.binary)
         .under(&plan.under)
         .host("ash", "north")
@@ -186,7 +226,10 @@ fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster>
         .tls(plan.tls)
         .file_systems(file_system, 1 << 30);
     // Stalls are aimed at handoffs with the help of slow flushes.
-    if plan.faults.iter().any(|&kind| kind.needs_faulty_device() || kind == FaultKind::ThreadStall)
+    if plan
+        .faults
+        .iter()
+        .any(|&kind| kind.needs_faulty_device() || kind == FaultKind::ThreadStall)
     {
         builder = builder.faulty_devices();
     }
@@ -216,7 +259,9 @@ pub(crate) fn with_operators(
             .collect();
         let conducted = conduct();
         *stage.phase.lock() = Phase::Over;
-        operators.into_iter().try_for_each(|one| one.join().expect("an operator panicked"))?;
+        operators
+            .into_iter()
+            .try_for_each(|one| one.join().expect("an operator panicked"))?;
         conducted
     })
 }
@@ -228,7 +273,10 @@ pub(crate) fn await_recovery(
     aftermath: Aftermath,
     revive: impl Fn() -> Result<()>,
 ) -> bool {
-    let Aftermath { ended: since, destroyed } = aftermath;
+    let Aftermath {
+        ended: since,
+        destroyed,
+    } = aftermath;
     *stage.phase.lock() = Phase::Recovering { since, destroyed };
     let hosts = wait_for("the hosts", RECOVERY, || {
         revive()?;
@@ -237,15 +285,26 @@ pub(crate) fn await_recovery(
     let span = stage.since(since);
     let of_this_round = || -> Vec<Recovery> {
         let history = stage.history.lock();
-        let recoveries = history.recoveries.iter().filter(|one| one.span.start == since);
+        let recoveries = history
+            .recoveries
+            .iter()
+            .filter(|one| one.span.start == since);
         recoveries.cloned().collect()
     };
     let operators = wait_until("every operator to have a disk", 3 * RECOVERY, || {
         revive()?;
-        Ok(of_this_round().iter().filter(|one| one.disk.is_some()).count() == disks)
+        Ok(of_this_round()
+            .iter()
+            .filter(|one| one.disk.is_some())
+            .count()
+            == disks)
     });
     let still_wrong = hosts.and(operators).err().map(|error| format!("{error:#}"));
-    stage.history.lock().recoveries.push(Recovery { span, disk: None, still_wrong });
+    stage.history.lock().recoveries.push(Recovery {
+        span,
+        disk: None,
+        still_wrong,
+    });
     *stage.phase.lock() = Phase::Working;
     of_this_round().iter().all(|one| one.still_wrong.is_none())
 }

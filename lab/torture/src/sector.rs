@@ -32,7 +32,9 @@ impl Layout {
     }
 
     pub(crate) fn encode(self, stamp: u32, sectors: Range<u32>) -> Vec<u8> {
-        sectors.flat_map(|sector| self.sector(stamp, sector)).collect()
+        sectors
+            .flat_map(|sector| self.sector(stamp, sector))
+            .collect()
     }
 
     pub(crate) fn decode(self, sectors: Range<u32>, data: &[u8]) -> Vec<(u32, Content)> {
@@ -59,7 +61,11 @@ impl Layout {
     fn sector(self, stamp: u32, sector: u32) -> [u8; SECTOR_BYTES] {
         let identity = u64::from(sector) << 32 | u64::from(stamp);
         let mut bytes = [stamp.to_le_bytes()[0]; SECTOR_BYTES];
-        let noise_end = if stamp.is_multiple_of(2) { SECTOR_BYTES } else { 24 };
+        let noise_end = if stamp.is_multiple_of(2) {
+            SECTOR_BYTES
+        } else {
+            24
+        };
         bytes[..8].copy_from_slice(&identity.to_le_bytes());
         fastrand::Rng::with_seed(self.salt ^ identity).fill(&mut bytes[8..noise_end]);
         bytes
@@ -72,12 +78,21 @@ mod tests {
 
     #[test]
     fn damaged_misplaced_and_foreign_sectors_are_garbage() {
-        let layout = Layout { size_bytes: SMALLEST_DISK_BYTES, salt: 1 };
+        let layout = Layout {
+            size_bytes: SMALLEST_DISK_BYTES,
+            salt: 1,
+        };
         let mut data = layout.encode(7, 4..6);
         assert_eq!(layout.decode(4..6, &data), [(2, Content::Stamp(7))]);
         assert_eq!(layout.decode(5..7, &data), [(2, Content::Garbage)]);
-        assert_eq!(Layout { salt: 2, ..layout }.decode(4..6, &data), [(2, Content::Garbage)]);
+        assert_eq!(
+            Layout { salt: 2, ..layout }.decode(4..6, &data),
+            [(2, Content::Garbage)]
+        );
         data[1023] ^= 1;
-        assert_eq!(layout.decode(4..6, &data), [(1, Content::Stamp(7)), (1, Content::Garbage)]);
+        assert_eq!(
+            layout.decode(4..6, &data),
+            [(1, Content::Stamp(7)), (1, Content::Garbage)]
+        );
     }
 }

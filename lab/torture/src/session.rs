@@ -21,12 +21,19 @@ pub(crate) struct Session<'a> {
 }
 
 pub(crate) fn read(sectors: Range<u32>) -> Action {
-    Action::Read { sectors, found: Vec::new() }
+    Action::Read {
+        sectors,
+        found: Vec::new(),
+    }
 }
 
 pub(crate) fn write(subject: &Subject, sectors: Range<u32>, fua: bool) -> Action {
     let stamp = subject.next_stamp.fetch_add(1, Ordering::Relaxed);
-    Action::Write { sectors, content: Content::Stamp(stamp), fua }
+    Action::Write {
+        sectors,
+        content: Content::Stamp(stamp),
+        fua,
+    }
 }
 
 /// What became of the requests that were in flight when a connection failed with `error`.
@@ -54,7 +61,10 @@ impl<'a> Session<'a> {
                 })
                 .context("the command printed no export")?,
         };
-        let address = *stage.hosts.get(host).with_context(|| format!("no address for {host}"))?;
+        let address = *stage
+            .hosts
+            .get(host)
+            .with_context(|| format!("no address for {host}"))?;
         let span = stage.since(stage.now());
         let client = Client::connect(address, &name, subject.tls.as_ref(), patience)
             .with_context(|| format!("cannot open {name} on {host}"))?;
@@ -63,8 +73,19 @@ impl<'a> Session<'a> {
             Export::Copy | Export::Frozen => Export::Copy,
             other => other,
         };
-        let connection = Connection { host: host.into(), export, span, requests: Vec::new() };
-        Ok(Self { stage, subject, client, connection, is_broken: false })
+        let connection = Connection {
+            host: host.into(),
+            export,
+            span,
+            requests: Vec::new(),
+        };
+        Ok(Self {
+            stage,
+            subject,
+            client,
+            connection,
+            is_broken: false,
+        })
     }
 
     pub(crate) fn is_broken(&self) -> bool {
@@ -75,7 +96,11 @@ impl<'a> Session<'a> {
     pub(crate) fn take_record(&mut self) -> Connection {
         let requests = std::mem::take(&mut self.connection.requests);
         let span = self.stage.since(self.connection.span.start);
-        Connection { requests, span, ..self.connection.clone() }
+        Connection {
+            requests,
+            span,
+            ..self.connection.clone()
+        }
     }
 
     pub(crate) fn read_all(&mut self) -> Result<()> {
@@ -88,12 +113,17 @@ impl<'a> Session<'a> {
         let first = self.connection.requests.len();
         if let Err(error) = self.exchange(actions, first) {
             if error.kind() == io::ErrorKind::InvalidData {
-                self.stage.surprise(format!("{}: {error}", self.connection.host));
+                self.stage
+                    .surprise(format!("{}: {error}", self.connection.host));
             }
             self.give_up(first, unanswered(&error));
         }
         for Request { answer, .. } in &self.connection.requests[first..] {
-            ensure!(*answer == Answer::Done, "{} answered {answer:?}", self.connection.host);
+            ensure!(
+                *answer == Answer::Done,
+                "{} answered {answer:?}",
+                self.connection.host
+            );
         }
         Ok(())
     }
@@ -121,7 +151,11 @@ impl<'a> Session<'a> {
         for (cookie, action) in (first as u64..).zip(actions) {
             let (header, data) = self.encode(&action, cookie);
             let span = self.stage.since(self.stage.now()).extended(NEVER);
-            self.connection.requests.push(Request { span, action, answer: Answer::Dropped });
+            self.connection.requests.push(Request {
+                span,
+                action,
+                answer: Answer::Dropped,
+            });
             self.client.send(&header, &data)?;
         }
         Ok(())
@@ -134,16 +168,25 @@ impl<'a> Session<'a> {
             let (cookie, error) = self.client.receive()?;
             let index = usize::try_from(cookie).unwrap_or(usize::MAX);
             let request = self.connection.requests.get_mut(index);
-            let request = request.filter(|request| request.span.end == NEVER).ok_or_else(|| {
-                io::Error::new(io::ErrorKind::InvalidData, "a reply answers no open request")
-            })?;
+            let request = request
+                .filter(|request| request.span.end == NEVER)
+                .ok_or_else(|| {
+                    io::Error::new(
+                        io::ErrorKind::InvalidData,
+                        "a reply answers no open request",
+                    )
+                })?;
             if let (0, Action::Read { sectors, found }) = (error, &mut request.action) {
                 let mut data = vec![0; sectors.len() * SECTOR_BYTES];
                 self.client.receive_data(&mut data)?;
                 *found = self.subject.layout.decode(sectors.clone(), &data);
             }
             request.span.end = self.stage.now();
-            request.answer = if error == 0 { Answer::Done } else { Answer::Error(error) };
+            request.answer = if error == 0 {
+                Answer::Done
+            } else {
+                Answer::Error(error)
+            };
         }
         Ok(())
     }
@@ -152,17 +195,31 @@ impl<'a> Session<'a> {
         let layout = self.subject.layout;
         let header = |verb, sectors: &Range<u32>, fua| {
             let length = (sectors.end - sectors.start) * 512;
-            Header { verb, fua, cookie, offset: layout.offset(sectors.start), length }
+            Header {
+                verb,
+                fua,
+                cookie,
+                offset: layout.offset(sectors.start),
+                length,
+            }
         };
         match action {
             Action::Flush => (header(Verb::Flush, &(0..0), false), Vec::new()),
             Action::Read { sectors, .. } => (header(Verb::Read, sectors, false), Vec::new()),
-            Action::Write { sectors, content: Content::Stamp(stamp), fua } => {
-                (header(Verb::Write, sectors, *fua), layout.encode(*stamp, sectors.clone()))
-            }
+            Action::Write {
+                sectors,
+                content: Content::Stamp(stamp),
+                fua,
+            } => (
+                header(Verb::Write, sectors, *fua),
+                layout.encode(*stamp, sectors.clone()),
+            ),
             // There are three ways to zero sectors.
             Action::Write { sectors, fua, .. } => match cookie % 4 {
-                0 => (header(Verb::Write, sectors, *fua), vec![0; sectors.len() * SECTOR_BYTES]),
+                0 => (
+                    header(Verb::Write, sectors, *fua),
+                    vec![0; sectors.len() * SECTOR_BYTES],
+                ),
                 1 if self.client.can_write_zeroes() => {
                     (header(Verb::WriteZeroes, sectors, *fua), Vec::new())
                 }
@@ -176,7 +233,9 @@ impl Drop for Session<'_> {
     fn drop(&mut self) {
         let record = self.take_record();
         if !record.requests.is_empty() {
-            self.stage.record(&self.subject.name, |history| history.connections.push(record));
+            self.stage.record(&self.subject.name, |history| {
+                history.connections.push(record)
+            });
         }
     }
 }

@@ -60,8 +60,16 @@ pub(crate) enum Phase {
 /// The moment that an operator is about to bring about, for a fault to be aimed at.
 #[derive(Clone, Debug)]
 pub(crate) enum Aim {
-    Handoff { disk: String, from: String, to: String },
-    Promotion { disk: String, owner: String, is_in_sync: bool },
+    Handoff {
+        disk: String,
+        from: String,
+        to: String,
+    },
+    Promotion {
+        disk: String,
+        owner: String,
+        is_in_sync: bool,
+    },
 }
 
 #[derive(Default)]
@@ -119,7 +127,10 @@ impl<'a> Stage<'a> {
     }
 
     pub(crate) fn since(&self, start: Time) -> Span {
-        Span { start, end: self.now() }
+        Span {
+            start,
+            end: self.now(),
+        }
     }
 
     pub(crate) fn phase(&self) -> Phase {
@@ -153,19 +164,26 @@ impl<'a> Stage<'a> {
     }
 
     pub(crate) fn last_view(&self, disk: &str) -> Option<Disk> {
-        self.record(disk, |history| history.views.last().map(|view| view.value.clone()))
+        self.record(disk, |history| {
+            history.views.last().map(|view| view.value.clone())
+        })
     }
 
     pub(crate) fn ensure_hosts_are_up(&self) -> Result<()> {
         let hosts = self.ask(|cli| cli.hosts()).value?;
         for name in self.hosts.keys() {
-            ensure!(hosts.iter().any(|host| host.up && host.name == *name), "{name} is down");
+            ensure!(
+                hosts.iter().any(|host| host.up && host.name == *name),
+                "{name} is down"
+            );
         }
         Ok(())
     }
 
     pub(crate) fn any_host(&self, random: &mut fastrand::Rng) -> &str {
-        random.choice(self.hosts.keys()).expect("a cluster has hosts")
+        random
+            .choice(self.hosts.keys())
+            .expect("a cluster has hosts")
     }
 
     pub(crate) fn record<T>(&self, disk: &str, add: impl FnOnce(&mut DiskHistory) -> T) -> T {
@@ -187,7 +205,9 @@ impl<'a> Stage<'a> {
         let value = command(&self.cli);
         let span = self.since(start);
         if let Err(error) = &value
-            && !error.code.is_some_and(|code| REFUSED_UNKNOWN_OR_CUT_SHORT.contains(&code))
+            && !error
+                .code
+                .is_some_and(|code| REFUSED_UNKNOWN_OR_CUT_SHORT.contains(&code))
         {
             self.surprise(error.to_string());
         }
@@ -197,7 +217,12 @@ impl<'a> Stage<'a> {
     pub(crate) fn view(&self, disk: &str) -> Result<Disk, CliError> {
         let Seen { span, value } = self.ask(|cli| cli.disk(disk));
         let view = value?;
-        self.record(disk, |history| history.views.push(Seen { span, value: view.clone() }));
+        self.record(disk, |history| {
+            history.views.push(Seen {
+                span,
+                value: view.clone(),
+            })
+        });
         Ok(view)
     }
 
@@ -206,7 +231,10 @@ impl<'a> Stage<'a> {
         if let Some(history) = self.history.lock().disks.get_mut(&job.disk) {
             let last = history.moves.iter().rfind(|seen| seen.value.id == job.id);
             if !last.is_some_and(|last| last.value.state == job.state && job.state.is_final()) {
-                history.moves.push(Seen { span, value: job.clone() });
+                history.moves.push(Seen {
+                    span,
+                    value: job.clone(),
+                });
             }
         }
     }
@@ -228,7 +256,8 @@ impl<'a> Stage<'a> {
         if std::mem::replace(&mut ambush.is_set, true) {
             return None;
         }
-        self.ambush_changed.wait_while_for(&mut ambush, |ambush| ambush.aim.is_none(), timeout);
+        self.ambush_changed
+            .wait_while_for(&mut ambush, |ambush| ambush.aim.is_none(), timeout);
         std::mem::take(&mut *ambush).aim
     }
 }

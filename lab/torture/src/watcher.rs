@@ -36,9 +36,15 @@ pub(crate) fn watch(stage: &Stage, subject: &Subject, mut random: Rng) {
 }
 
 fn note_alerts(stage: &Stage, disk: &str) {
-    if let Seen { span, value: Ok(alerts) } = stage.ask(|cli| cli.alerts()) {
+    if let Seen {
+        span,
+        value: Ok(alerts),
+    } = stage.ask(|cli| cli.alerts())
+    {
         let mut about_lag = alerts.iter().filter(|alert| alert.kind == "standby_lag");
         let value = about_lag.any(|alert| alert.disk.as_deref() == Some(disk));
-        stage.record(disk, |history| history.lag_alerts.push(Seen { span, value }));
+        stage.record(disk, |history| {
+            history.lag_alerts.push(Seen { span, value })
+        });
     }
 }

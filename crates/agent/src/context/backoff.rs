@@ -11,7 +11,10 @@ pub(crate) struct Backoff {
 
 impl Backoff {
     pub(crate) fn up_to(longest: Duration) -> Self {
-        Self { next: Duration::from_millis(10), longest }
+        Self {
+            next: Duration::from_millis(10),
+            longest,
+        }
     }
 
     pub(crate) async fn pause(&mut self) {

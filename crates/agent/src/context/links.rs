@@ -16,11 +16,16 @@ pub(crate) struct Links {
 
 impl Links {
     pub(super) fn new(uplink: Link) -> Self {
-        Self { uplink: Arc::new(uplink), rack: Arc::default(), other_racks: Mutex::default() }
+        Self {
+            uplink: Arc::new(uplink),
+            rack: Arc::default(),
+            other_racks: Mutex::default(),
+        }
     }
 
     pub(crate) fn set_rack_grant(&self, grant: Option<RackGrant>) {
-        self.rack.set_rate(grant.as_ref().map(|grant| grant.bytes_per_second));
+        self.rack
+            .set_rate(grant.as_ref().map(|grant| grant.bytes_per_second));
         *self.other_racks.lock() = grant.map(|grant| grant.other_racks).unwrap_or_default();
     }
 

@@ -31,7 +31,12 @@ pub(crate) struct News {
 impl Briefing {
     /// The epoch counts for a record that was worked out from a verdict, whose version may be low.
     fn age(&self) -> impl Ord + use<> {
-        (self.generation, self.record.epoch, self.record.version, self.witnessed.is_some())
+        (
+            self.generation,
+            self.record.epoch,
+            self.record.version,
+            self.witnessed.is_some(),
+        )
     }
 }
 
@@ -39,10 +44,14 @@ impl News {
     pub(crate) fn learn(&self, briefing: Briefing) {
         let heard = briefing.record.reign();
         let mut reign = self.reign.lock();
-        *reign = reign.filter(|known| known.epoch > heard.epoch).or(Some(heard));
+        *reign = reign
+            .filter(|known| known.epoch > heard.epoch)
+            .or(Some(heard));
         drop(reign);
         self.newest.send_if_modified(|known| {
-            let is_news = known.as_ref().is_none_or(|known| briefing.age() >= known.age());
+            let is_news = known
+                .as_ref()
+                .is_none_or(|known| briefing.age() >= known.age());
             if is_news {
                 *known = Some(briefing);
             }
@@ -53,7 +62,11 @@ impl News {
     /// A record that did not come from a controller.
     pub(crate) fn overhear(&self, record: Record) {
         if let Some(known) = self.briefing().filter(|known| known.record.id == record.id) {
-            self.learn(Briefing { record: Arc::new(record), witnessed: None, ..known });
+            self.learn(Briefing {
+                record: Arc::new(record),
+                witnessed: None,
+                ..known
+            });
         }
     }
 
@@ -62,7 +75,10 @@ impl News {
     }
 
     pub(crate) fn record(&self) -> Option<Arc<Record>> {
-        self.newest.borrow().as_ref().map(|briefing| Arc::clone(&briefing.record))
+        self.newest
+            .borrow()
+            .as_ref()
+            .map(|briefing| Arc::clone(&briefing.record))
     }
 
     pub(crate) fn subscribe(&self) -> watch::Receiver<Option<Briefing>> {

@@ -26,13 +26,16 @@ impl Context {
     }
 
     pub(crate) fn is_in_touch(&self) -> bool {
-        self.reported_at.lock().is_some_and(|at| at.elapsed() < IN_TOUCH_FOR)
+        self.reported_at
+            .lock()
+            .is_some_and(|at| at.elapsed() < IN_TOUCH_FOR)
     }
 
     /// Reads a disk's record as it is now. Any thread may ask.
     pub(crate) async fn locate(self: &Arc<Self>, disk: &DiskName) -> Result<Briefing, ClientError> {
         let (context, disk) = (Arc::clone(self), disk.clone());
-        self.decide(async move { Ok(context.brief(context.client.locate(&disk).await?)) }).await
+        self.decide(async move { Ok(context.brief(context.client.locate(&disk).await?)) })
+            .await
     }
 
     /// Asks until there is a verdict. `None` if the disk's record is gone.
@@ -44,12 +47,21 @@ impl Context {
         noted: RecordMark,
         is_urgent: bool,
     ) -> Option<(bool, Briefing)> {
-        let mut request =
-            SwapRequest { disk, change, seen: RegistryMark::default(), rivals, noted };
+        let mut request = SwapRequest {
+            disk,
+            change,
+            seen: RegistryMark::default(),
+            rivals,
+            noted,
+        };
         let mut backoff = Backoff::up_to(SWAP_PAUSE_MAX);
         let mut has_warned = false;
         loop {
-            let turn = if is_urgent { None } else { Some(self.swap_turn.lock().await) };
+            let turn = if is_urgent {
+                None
+            } else {
+                Some(self.swap_turn.lock().await)
+            };
             request.seen = *self.seen.lock();
             let answer = self.client.swap(self.name(), &request).await;
             drop(turn);
@@ -68,7 +80,14 @@ impl Context {
         }
     }
 
-    fn brief(&self, Located { mark, record, peers }: Located) -> Briefing {
+    fn brief(
+        &self,
+        Located {
+            mark,
+            record,
+            peers,
+        }: Located,
+    ) -> Briefing {
         self.note(mark, peers);
         Briefing {
             generation: mark.generation,

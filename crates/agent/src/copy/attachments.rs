@@ -17,7 +17,11 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 
 /// Keeps the gate enforcing the attachments in the disk's record, for as long as the copy is open.
 pub(super) async fn keep_enforced(copy: &Copy) {
-    tokio::join!(learn_from_records(copy), store_and_enforce(copy), take_over_when_asked(copy));
+    tokio::join!(
+        learn_from_records(copy),
+        store_and_enforce(copy),
+        take_over_when_asked(copy)
+    );
 }
 
 /// Shows the gate every record at once, even while the copy is busy with a change of ownership.
@@ -63,13 +67,20 @@ async fn take_over_when_asked(copy: &Copy) {
     let mut backoff = Backoff::up_to(RETRY_PAUSE_MAX);
     loop {
         let attachment = copy.volume.gate().wanted_takeover().await;
-        let change = Change::TakeOver { copy: copy.id(), attachment };
-        let Some((won, briefing)) =
-            copy.context.swap(disk, change, Vec::new(), Default::default(), true).await
+        let change = Change::TakeOver {
+            copy: copy.id(),
+            attachment,
+        };
+        let Some((won, briefing)) = copy
+            .context
+            .swap(disk, change, Vec::new(), Default::default(), true)
+            .await
         else {
             return;
         };
-        copy.volume.gate().learn_attachments(&briefing.record.attachments());
+        copy.volume
+            .gate()
+            .learn_attachments(&briefing.record.attachments());
         copy.news.learn(briefing);
         if won {
             tracing::info!(%attachment, "a migrated guest has written, so its old host is fenced");

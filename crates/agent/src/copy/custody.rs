@@ -39,8 +39,11 @@ impl CopyTask {
     /// makes all that the stream brought durable.
     async fn persist(&mut self, memory: Memory) {
         let is_fencing = memory.fence > self.copy.volume.memory().fence;
-        let must_settle =
-            is_fencing && self.intake.as_ref().is_none_or(|intake| intake.epoch < memory.fence);
+        let must_settle = is_fencing
+            && self
+                .intake
+                .as_ref()
+                .is_none_or(|intake| intake.epoch < memory.fence);
         if must_settle {
             self.stop_intake().await;
         }
@@ -60,10 +63,12 @@ impl CopyTask {
         crash::point("owner-before-open");
         let copy = Arc::clone(&self.copy);
         if !copy.has_opened() && copy.volume.replica().point().is_some() {
-            self.retry_until_done("stop being a standby", |volume| volume.replica().resign()).await;
+            self.retry_until_done("stop being a standby", |volume| volume.replica().resign())
+                .await;
         }
         if let Some(tracker) = copy.volume.tracker() {
-            self.retry_until_done("start tracking", move |_| tracker.run_in_background()).await;
+            self.retry_until_done("start tracking", move |_| tracker.run_in_background())
+                .await;
         }
         if copy.stopped.is_cancelled() {
             return;
@@ -120,12 +125,20 @@ impl CopyTask {
             let record = copy.news.record();
             let listed = record.iter().flat_map(|record| record.replicas());
             let notes = copy.volume.notes().get();
-            let rivals = listed.chain(&notes.replicas).map(|holder| holder.host.clone()).collect();
-            let noted = RecordMark { generation: notes.generation, version: notes.record_version };
+            let rivals = listed
+                .chain(&notes.replicas)
+                .map(|holder| holder.host.clone())
+                .collect();
+            let noted = RecordMark {
+                generation: notes.generation,
+                version: notes.record_version,
+            };
             let disk = copy.volume.identity().disk;
             let is_urgent = copy.has_opened() || !matches!(change, Change::Claim { .. });
-            let (won, briefing) =
-                copy.context.swap(disk, change.clone(), rivals, noted, is_urgent).await?;
+            let (won, briefing) = copy
+                .context
+                .swap(disk, change.clone(), rivals, noted, is_urgent)
+                .await?;
             // The source hears the result at once. It need not wait until this copy has stored it.
             if let Some(reply) = cutover_reply {
                 crash::point("destination-after-swap");
@@ -147,8 +160,11 @@ impl CopyTask {
         let is_starting = !copy.has_opened() && self.intake.is_none();
         let mut backoff = Backoff::up_to(RETRY_PAUSE_MAX);
         loop {
-            let turn =
-                if is_starting { Some(copy.context.start_turns.acquire().await) } else { None };
+            let turn = if is_starting {
+                Some(copy.context.start_turns.acquire().await)
+            } else {
+                None
+            };
             let volume = Arc::clone(&copy.volume);
             let attempt = work.clone();
             let result = unblock(move || attempt(&volume)).await;
@@ -157,7 +173,12 @@ impl CopyTask {
                 Ok(()) => return copy.clear_error(what),
                 Err(error) => copy.set_error(what, error),
             }
-            if copy.stopped.run_until_cancelled(backoff.pause()).await.is_none() {
+            if copy
+                .stopped
+                .run_until_cancelled(backoff.pause())
+                .await
+                .is_none()
+            {
                 return;
             }
         }

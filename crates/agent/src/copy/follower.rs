@@ -23,7 +23,8 @@ impl CopyTask {
         if is_named_owner && self.machine.ownership().is_live() && !self.copy.may_own() {
             // The state machine would claim an epoch as soon as it saw this record.
             let copy = Arc::clone(&self.copy);
-            self.startup.start(async move { (startup::check(&copy, &briefing).await, briefing) });
+            self.startup
+                .start(async move { (startup::check(&copy, &briefing).await, briefing) });
         } else {
             self.follow(&briefing).await;
         }
@@ -86,7 +87,8 @@ impl CopyTask {
             }
             Err(error) => {
                 self.copy.set_error("grow", error);
-                self.growth_retry.start(tokio::time::sleep(GROWTH_RETRY_INTERVAL));
+                self.growth_retry
+                    .start(tokio::time::sleep(GROWTH_RETRY_INTERVAL));
             }
         }
     }

@@ -27,7 +27,9 @@ impl CopyTask {
     /// Cancels the handoff's operation, and starts `operation` if there is one.
     pub(super) fn run_handoff(&mut self, operation: Option<HandoffOperation>) {
         let throttle = self.throttle.take();
-        let Some(operation) = operation else { return self.handoff.cancel() };
+        let Some(operation) = operation else {
+            return self.handoff.cancel();
+        };
         let throttle = throttle.filter(|_| matches!(operation, HandoffOperation::Drain { .. }));
         let copy = Arc::clone(&self.copy);
         self.handoff.start(async move {
@@ -60,14 +62,28 @@ impl CopyTask {
         if departure.is_some() {
             self.copy.context.report_due.notify_one();
         }
-        self.copy.status.send_modify(|status| status.departure = departure);
+        self.copy
+            .status
+            .send_modify(|status| status.departure = departure);
     }
 
     /// Returns the baseline of the record's move, and notes it if a restart could not work it out.
     async fn align_baseline(&mut self, record: &Record) -> Option<MoveBaseline> {
         let job = record.moving.as_ref()?;
-        let known = self.copy.status.borrow().departure.clone().filter(|known| known.id == job.id);
-        let noted = self.copy.volume.notes().get().move_baseline.filter(|noted| noted.id == job.id);
+        let known = self
+            .copy
+            .status
+            .borrow()
+            .departure
+            .clone()
+            .filter(|known| known.id == job.id);
+        let noted = self
+            .copy
+            .volume
+            .notes()
+            .get()
+            .move_baseline
+            .filter(|noted| noted.id == job.id);
         let current = known.as_ref().map(|known| known.baseline).or(noted);
         if let Some(current) = current.filter(|current| current.peer == job.to.copy) {
             return Some(current);
@@ -76,11 +92,21 @@ impl CopyTask {
             Some(redirected) => redirected.tally(Duration::ZERO).bytes_sent,
             None => noted.map_or(0, |noted| noted.earlier_bytes),
         };
-        let standby = self.copy.mirror(job.to.copy).filter(|_| record.is_promotion(job));
+        let standby = self
+            .copy
+            .mirror(job.to.copy)
+            .filter(|_| record.is_promotion(job));
         let mirror_bytes = standby.map_or(0, |mirror| mirror.gauges().bytes_sent);
-        let baseline = MoveBaseline { id: job.id, peer: job.to.copy, mirror_bytes, earlier_bytes };
+        let baseline = MoveBaseline {
+            id: job.id,
+            peer: job.to.copy,
+            mirror_bytes,
+            earlier_bytes,
+        };
         if mirror_bytes > 0 || earlier_bytes > 0 {
-            let stored = self.copy.update_notes(move |notes| notes.move_baseline = Some(baseline));
+            let stored = self
+                .copy
+                .update_notes(move |notes| notes.move_baseline = Some(baseline));
             // The count decides nothing, so the move goes on without the note.
             if let Err(error) = stored.await {
                 tracing::warn!(%error, "cannot note where the move's count of bytes begins");
@@ -113,7 +139,9 @@ impl CopyTask {
     }
 
     pub(super) fn update_departure(&mut self, change: impl FnOnce(&mut Departure)) {
-        self.copy.status.send_if_modified(|status| status.departure.as_mut().map(change).is_some());
+        self.copy
+            .status
+            .send_if_modified(|status| status.departure.as_mut().map(change).is_some());
     }
 }
 
@@ -138,11 +166,19 @@ async fn run(copy: &Copy, operation: HandoffOperation) -> Result<HandoffResult, 
             return Ok((HandoffEvent::Finished, Some(Box::new(guard))));
         }
         HandoffOperation::Drain { timeout: limit } => {
-            timeout(limit, drain(copy)).await.map_err(|_| HandoffAbort::DrainTimedOut(limit))??;
+            timeout(limit, drain(copy))
+                .await
+                .map_err(|_| HandoffAbort::DrainTimedOut(limit))??;
         }
-        HandoffOperation::CutOver { attempt, timeout: limit } => {
+        HandoffOperation::CutOver {
+            attempt,
+            timeout: limit,
+        } => {
             let answered = timeout(limit, cut_over(copy, attempt)).await;
-            return Ok((answered.map_err(|_| HandoffAbort::CommitTimedOut(limit))??, None));
+            return Ok((
+                answered.map_err(|_| HandoffAbort::CommitTimedOut(limit))??,
+                None,
+            ));
         }
         HandoffOperation::BackOff(duration) => sleep_with_jitter(duration).await,
     }
@@ -159,9 +195,13 @@ fn departure(copy: &Copy, attempt: Attempt) -> Result<Departure, HandoffAbort> {
 
 async fn prepare(copy: &Copy, attempt: Attempt) -> Result<(), HandoffAbort> {
     let located = copy.context.locate(&copy.volume.identity().name).await;
-    copy.news.learn(located.map_err(|error| HandoffAbort::NoController(error.to_string()))?);
+    copy.news
+        .learn(located.map_err(|error| HandoffAbort::NoController(error.to_string()))?);
     let mirror = departure(copy, attempt)?.mirror;
-    mirror.prepare(attempt.from).await.ok_or(HandoffAbort::StreamEnded)
+    mirror
+        .prepare(attempt.from)
+        .await
+        .ok_or(HandoffAbort::StreamEnded)
 }
 
 async fn drain(copy: &Copy) -> Result<(), HandoffAbort> {
@@ -178,8 +218,11 @@ async fn cut_over(copy: &Copy, attempt: Attempt) -> Result<HandoffEvent, Handoff
     let record = copy.news.record().ok_or(HandoffAbort::Superseded)?;
     let job = attempt.move_in(&record).ok_or(HandoffAbort::Superseded)?;
     let successor = record.is_promotion(job).then_some(job.successor);
-    let tally =
-        departure.tally(departure.switching_since.map_or(Duration::ZERO, |at| at.elapsed()));
+    let tally = departure.tally(
+        departure
+            .switching_since
+            .map_or(Duration::ZERO, |at| at.elapsed()),
+    );
     // Listing what the standbys lack takes locks that another thread may hold during I/O.
     let ordered = unblock(move || departure.mirror.go(attempt, tally, successor)).await;
     let (heir, answer) = ordered.ok_or(HandoffAbort::StreamEnded)?;

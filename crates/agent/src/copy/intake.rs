@@ -38,7 +38,11 @@ impl Intake {
                 tracing::info!(%error, "the stream ended");
             }
         };
-        Self { epoch, stop, ended: tokio::spawn(ended.in_current_span()) }
+        Self {
+            epoch,
+            stop,
+            ended: tokio::spawn(ended.in_current_span()),
+        }
     }
 
     /// Ends the connection, and waits until it can write and acknowledge nothing more.
@@ -82,8 +86,14 @@ pub(crate) async fn take_stream(
 ) -> io::Result<()> {
     let connection = Box::new(connection);
     let registry_epoch = record.epoch;
-    copy.offer(|reply| Command::TakeStream { registry_epoch, epoch, history, connection, reply })
-        .await
+    copy.offer(|reply| Command::TakeStream {
+        registry_epoch,
+        epoch,
+        history,
+        connection,
+        reply,
+    })
+    .await
 }
 
 impl CopyTask {
@@ -105,7 +115,10 @@ impl CopyTask {
         }
         self.stop_intake().await;
         if let Some(answer) = self.check_history(history).await {
-            return Err(Refused { connection, answer: Box::new(answer) });
+            return Err(Refused {
+                connection,
+                answer: Box::new(answer),
+            });
         }
 
         let receiver = Receiver(Arc::clone(&self.copy));
@@ -122,7 +135,8 @@ impl CopyTask {
             };
             let copy = &receiver.0;
             let result = receive(Gathering::new(connection), &copy.volume, &receiver, stop).await;
-            copy.received.send_modify(|received| received.last_frame_at = None);
+            copy.received
+                .send_modify(|received| received.last_frame_at = None);
             result
         });
         self.intake = Some(Intake::start(proven, stop, serving));
@@ -147,7 +161,10 @@ impl CopyTask {
         } else if memory.won == Epoch::UNBORN && held.epoch > epoch.max(registry_epoch) {
             // The registry has gone back in time as well as the owner. Told only of the fence, the
             // owner would claim epochs until it was past it, and its history would show no gap.
-            Answer::Ahead(ReplicaAhead { held, was_forced: false })
+            Answer::Ahead(ReplicaAhead {
+                held,
+                was_forced: false,
+            })
         } else {
             Answer::Fenced
         }
@@ -162,14 +179,16 @@ impl CopyTask {
                 // The owner keeps calling, so the finding is only reported and need not be stored.
                 if self.copy.status.borrow().ahead_of_owner != Some(ahead) {
                     tracing::error!("refusing the owner's stream: {ahead}");
-                    self.copy.status.send_modify(|status| status.ahead_of_owner = Some(ahead));
+                    self.copy
+                        .status
+                        .send_modify(|status| status.ahead_of_owner = Some(ahead));
                     self.copy.context.report_due.notify_one();
                 }
                 Some(Answer::Ahead(ahead))
             }
-            Err(error) => {
-                Some(Answer::Refused(format!("cannot store the disk's history: {error}")))
-            }
+            Err(error) => Some(Answer::Refused(format!(
+                "cannot store the disk's history: {error}"
+            ))),
         }
     }
 }
@@ -198,7 +217,10 @@ impl Custodian for Receiver {
     }
 
     fn heard(&self, bytes: u64) {
-        self.0.received.send_replace(Received { last_frame_at: Some(Instant::now()), bytes });
+        self.0.received.send_replace(Received {
+            last_frame_at: Some(Instant::now()),
+            bytes,
+        });
     }
 
     fn is_strained(&self) -> bool {

@@ -16,7 +16,10 @@ use crate::context::Briefing;
 impl Copy {
     /// Notes durably that `replica` could take the disk from this copy.
     pub(super) async fn note_replica(&self, replica: &Holder) -> io::Result<()> {
-        let Some(Briefing { generation, record, .. }) = self.news.briefing() else {
+        let Some(Briefing {
+            generation, record, ..
+        }) = self.news.briefing()
+        else {
             return Err(io::Error::other("the disk's record is unknown"));
         };
         let replica = replica.clone();
@@ -49,7 +52,10 @@ impl Copy {
             notes.kept = notes.kept.or(kept);
             if is_conclusive {
                 notes.replicas.retain(|noted| {
-                    record.replicas().chain(&record.rivals).any(|listed| listed == noted)
+                    record
+                        .replicas()
+                        .chain(&record.rivals)
+                        .any(|listed| listed == noted)
                 });
             }
         });
@@ -80,7 +86,9 @@ impl Copy {
         if memory.won == Epoch::UNBORN || memory.standing != Standing::Live {
             return false;
         }
-        let Some(briefing) = self.news.briefing() else { return false };
+        let Some(briefing) = self.news.briefing() else {
+            return false;
+        };
         if briefing.record.keep_reason(self.id()).is_some() {
             return false;
         }

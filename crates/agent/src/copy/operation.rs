@@ -33,7 +33,9 @@ impl<T: Send + 'static> Operation<T> {
     /// Waits for the result and empties the slot. It never ends while the slot is empty. Dropping
     /// the returned future loses nothing.
     pub(super) async fn finished(&mut self) -> T {
-        let Some(running) = &mut self.0 else { return std::future::pending().await };
+        let Some(running) = &mut self.0 else {
+            return std::future::pending().await;
+        };
         let joined = running.await;
         self.0 = None;
         match joined {

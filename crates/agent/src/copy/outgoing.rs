@@ -75,18 +75,24 @@ impl Streams {
         if self.needs_cleanup && !self.is_stopping() && !self.cleanup.is_running() {
             self.needs_cleanup = false;
             if self.copy.volume.tracker().is_some() {
-                self.cleanup.start(forget_all_but(Arc::clone(&self.copy), wanted));
+                self.cleanup
+                    .start(forget_all_but(Arc::clone(&self.copy), wanted));
             }
         }
     }
 
     /// Tells the streams to all other replicas to stop, and does not wait for them.
     pub(super) fn stop_all_but(&mut self, kept: &[CopyId]) {
-        for (replica, stream) in self.running.extract_if(.., |replica, _| !kept.contains(replica)) {
+        for (replica, stream) in self
+            .running
+            .extract_if(.., |replica, _| !kept.contains(replica))
+        {
             stream.stop.cancel();
             self.stopping.push(replica);
             self.needs_cleanup = true;
-            self.copy.status.send_modify(|status| drop(status.outgoing.remove(&replica)));
+            self.copy
+                .status
+                .send_modify(|status| drop(status.outgoing.remove(&replica)));
         }
     }
 
@@ -112,14 +118,19 @@ impl Streams {
             _ => StreamState::Behind,
         };
         let running = self.running.iter();
-        running.map(|(replica, stream)| (*replica, state(*stream.status.borrow()))).collect()
+        running
+            .map(|(replica, stream)| (*replica, state(*stream.status.borrow())))
+            .collect()
     }
 
     /// Waits for any change. Returns true if it calls for another [`Streams::align`], and false if
     /// only the [`Streams::states`] may differ.
     pub(super) async fn changed(&mut self) -> bool {
         let has_streams = !self.running.is_empty();
-        let statuses = self.running.values_mut().map(|stream| Box::pin(stream.status.changed()));
+        let statuses = self
+            .running
+            .values_mut()
+            .map(|stream| Box::pin(stream.status.changed()));
         tokio::select! {
             Some(Ok(replica)) = self.senders.join_next() => {
                 self.stopping.retain(|stopping| *stopping != replica);
@@ -139,7 +150,10 @@ impl Streams {
     }
 
     fn wishes(&self, replica: &Holder, record: &Record) -> Wishes {
-        let job = record.moving.as_ref().filter(|job| job.admitted && job.to == *replica);
+        let job = record
+            .moving
+            .as_ref()
+            .filter(|job| job.admitted && job.to == *replica);
         Wishes {
             links: self.copy.context.links_to(&replica.host),
             device: Arc::clone(&self.copy.context.device),
@@ -153,7 +167,11 @@ impl Streams {
     fn start(&mut self, to: &Holder, record: &Record) {
         let copy = &self.copy;
         let is_standby = record.role(to.copy) == Some(Role::Standby);
-        let purpose = if is_standby { Purpose::Standby } else { Purpose::Move };
+        let purpose = if is_standby {
+            Purpose::Standby
+        } else {
+            Purpose::Move
+        };
         let mirror = Arc::new(Mirror::new(&copy.volume, to.copy, purpose));
         // After a crash the ledger's count can be lower than it was when the move began.
         let baseline = copy.volume.notes().get().move_baseline;
@@ -161,12 +179,27 @@ impl Streams {
             mirror.count_from(baseline.mirror_bytes);
         }
         let stop = copy.stopped.child_token();
-        self.running.insert(to.copy, Running { status: mirror.status(), stop: stop.clone() });
-        let outgoing = Outgoing { mirror: Arc::clone(&mirror), error: None };
-        copy.status.send_modify(|status| drop(status.outgoing.insert(to.copy, outgoing)));
+        self.running.insert(
+            to.copy,
+            Running {
+                status: mirror.status(),
+                stop: stop.clone(),
+            },
+        );
+        let outgoing = Outgoing {
+            mirror: Arc::clone(&mirror),
+            error: None,
+        };
+        copy.status
+            .send_modify(|status| drop(status.outgoing.insert(to.copy, outgoing)));
 
         let span = tracing::info_span!("mirror", to = %to.host);
-        let sender = Sender { copy: Arc::clone(copy), to: to.clone(), mirror, stop };
+        let sender = Sender {
+            copy: Arc::clone(copy),
+            to: to.clone(),
+            mirror,
+            stop,
+        };
         self.senders.spawn(sender.keep_sending().instrument(span));
     }
 }
@@ -175,9 +208,13 @@ impl Streams {
 /// returns only after a pause, because the caller tries again at once.
 async fn forget_all_but(copy: Arc<Copy>, kept: Vec<CopyId>) -> bool {
     let volume = Arc::clone(&copy.volume);
-    let Err(error) = unblock(move || volume.track_only(&kept)).await else { return true };
+    let Err(error) = unblock(move || volume.track_only(&kept)).await else {
+        return true;
+    };
     tracing::warn!(%error, "cannot stop tracking for a replica that has gone");
-    copy.stopped.run_until_cancelled(tokio::time::sleep(RETRY_MAX)).await;
+    copy.stopped
+        .run_until_cancelled(tokio::time::sleep(RETRY_MAX))
+        .await;
     false
 }
 
@@ -236,9 +273,16 @@ impl Sender {
     async fn send(&self) -> Result<(), Error> {
         let Self { copy, to, .. } = self;
         let epoch = copy.volume.memory().won;
-        let wish = Wish::Mirror { from: copy.id(), epoch, history: copy.volume.restart_history() };
+        let wish = Wish::Mirror {
+            from: copy.id(),
+            epoch,
+            history: copy.volume.restart_history(),
+        };
         let greeting = copy.greeting(to, wish);
-        let Some(dialled) = self.stop.run_until_cancelled(dial(&copy.context, to, &greeting)).await
+        let Some(dialled) = self
+            .stop
+            .run_until_cancelled(dial(&copy.context, to, &greeting))
+            .await
         else {
             return Ok(());
         };

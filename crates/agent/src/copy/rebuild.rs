@@ -36,7 +36,12 @@ pub(crate) async fn lend_point(
     connection: Connection,
 ) -> io::Result<()> {
     let connection = Box::new(connection);
-    copy.offer(|reply| Command::LendPoint { epoch, connection, reply }).await
+    copy.offer(|reply| Command::LendPoint {
+        epoch,
+        connection,
+        reply,
+    })
+    .await
 }
 
 impl CopyTask {
@@ -82,7 +87,9 @@ impl CopyTask {
         }
         self.stop_intake().await;
         let volume = Arc::clone(&self.copy.volume);
-        unblock(move || volume.replica().freeze(0)).await?.ok_or_else(unproven)
+        unblock(move || volume.replica().freeze(0))
+            .await?
+            .ok_or_else(unproven)
     }
 }
 
@@ -93,7 +100,10 @@ pub(super) async fn rebuild_if_asked(copy: &Copy) {
     let mut backoff = Backoff::up_to(Duration::from_secs(1));
     loop {
         news.mark_unchanged();
-        let record = copy.news.record().filter(|it| it.is_rebuilding(copy.id()) && !copy.may_own());
+        let record = copy
+            .news
+            .record()
+            .filter(|it| it.is_rebuilding(copy.id()) && !copy.may_own());
         let Some((standby, epoch)) = record.and_then(|it| Some((it.in_sync()?.clone(), it.epoch)))
         else {
             let _ = news.changed().await;
@@ -101,7 +111,11 @@ pub(super) async fn rebuild_if_asked(copy: &Copy) {
         };
         // The point is stored last. Once it is, a swap may be under way, and nothing may change.
         let is_whole = copy.volume.replica().point().is_some();
-        match if is_whole { Ok(()) } else { fetch(copy, &standby, epoch).await } {
+        match if is_whole {
+            Ok(())
+        } else {
+            fetch(copy, &standby, epoch).await
+        } {
             Ok(()) => {
                 copy.clear_error(WORK);
                 copy.raise(Event::Rebuilt(epoch)).await;
@@ -113,9 +127,22 @@ pub(super) async fn rebuild_if_asked(copy: &Copy) {
 }
 
 async fn fetch(copy: &Copy, standby: &Holder, epoch: Epoch) -> io::Result<()> {
-    let greeting = copy.greeting(standby, Wish::Fetch { from: copy.id(), epoch });
+    let greeting = copy.greeting(
+        standby,
+        Wish::Fetch {
+            from: copy.id(),
+            epoch,
+        },
+    );
     let (connection, answer) = dial(&copy.context, standby, &greeting).await?;
-    let Answer::Fetch { point, size_bytes, history } = answer else { return Err(senseless()) };
+    let Answer::Fetch {
+        point,
+        size_bytes,
+        history,
+    } = answer
+    else {
+        return Err(senseless());
+    };
     if size_bytes != copy.volume.size_bytes() || point.position.epoch != epoch {
         return Err(io::Error::other("its point is of another size or epoch"));
     }
@@ -125,13 +152,21 @@ async fn fetch(copy: &Copy, standby: &Holder, epoch: Epoch) -> io::Result<()> {
     on(volume, move |it| {
         it.replica().settle()?;
         it.admit_owner(history)?.map_err(io::Error::other)?;
-        it.replica().apply(Edit::Zero { offset: 0, length: size_bytes })
+        it.replica().apply(Edit::Zero {
+            offset: 0,
+            length: size_bytes,
+        })
     })
     .await?;
     let mut offset = 0;
     while offset < size_bytes {
-        let request = Request::Extents { offset, length: (size_bytes - offset).min(1 << 30) };
-        let Reply::Extents(extents) = ask(&client, request).await? else { return Err(senseless()) };
+        let request = Request::Extents {
+            offset,
+            length: (size_bytes - offset).min(1 << 30),
+        };
+        let Reply::Extents(extents) = ask(&client, request).await? else {
+            return Err(senseless());
+        };
         let (start, mut data) = (offset, Vec::new());
         for extent in extents {
             let end = offset.saturating_add(extent.length).min(size_bytes);
@@ -141,12 +176,20 @@ async fn fetch(copy: &Copy, standby: &Holder, epoch: Epoch) -> io::Result<()> {
         if offset == start {
             return Err(senseless());
         }
-        let pieces = data.into_iter().flat_map(|bytes| pieces(bytes, PIECE_BYTES));
-        let mut reads = stream::iter(pieces).map(|it| read(&client, it)).buffered(PIECES_IN_FLIGHT);
+        let pieces = data
+            .into_iter()
+            .flat_map(|bytes| pieces(bytes, PIECE_BYTES));
+        let mut reads = stream::iter(pieces)
+            .map(|it| read(&client, it))
+            .buffered(PIECES_IN_FLIGHT);
         // One write at a time, so that none is still under way when an error ends this try.
         while let Some(edits) = reads.try_next().await? {
-            on(volume, |it| edits.into_iter().try_for_each(|edit| it.replica().apply(edit)))
-                .await?;
+            on(volume, |it| {
+                edits
+                    .into_iter()
+                    .try_for_each(|edit| it.replica().apply(edit))
+            })
+            .await?;
         }
     }
     crash::point("rebuilt-before-point");
@@ -155,13 +198,20 @@ async fn fetch(copy: &Copy, standby: &Holder, epoch: Epoch) -> io::Result<()> {
 
 async fn read(client: &Client, bytes: Range<u64>) -> io::Result<Vec<Edit>> {
     let (offset, length) = (bytes.start, bytes.end - bytes.start);
-    let request = Request::Read { offset, length: length.try_into().map_err(io::Error::other)? };
-    let Reply::Data(data) = ask(client, request).await? else { return Err(senseless()) };
+    let request = Request::Read {
+        offset,
+        length: length.try_into().map_err(io::Error::other)?,
+    };
+    let Reply::Data(data) = ask(client, request).await? else {
+        return Err(senseless());
+    };
     Ok(Edit::sparse(offset, &data).collect())
 }
 
 async fn ask(client: &Client, request: Request) -> io::Result<Reply> {
-    timeout(REPLY_PATIENCE, client.execute(request)).await?.map_err(io::Error::other)
+    timeout(REPLY_PATIENCE, client.execute(request))
+        .await?
+        .map_err(io::Error::other)
 }
 
 async fn on(
@@ -173,5 +223,8 @@ async fn on(
 }
 
 fn senseless() -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, "the standby's answer makes no sense")
+    io::Error::new(
+        io::ErrorKind::InvalidData,
+        "the standby's answer makes no sense",
+    )
 }

@@ -23,11 +23,16 @@ const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 impl CopyTask {
     /// Cancels the enrollment's operation, and starts `operation` if there is one.
     pub(super) fn run_enrollment(&mut self, operation: Option<EnrollmentOperation>) {
-        let Some(operation) = operation else { return self.enrollment.cancel() };
+        let Some(operation) = operation else {
+            return self.enrollment.cancel();
+        };
         let copy = Arc::clone(&self.copy);
         self.enrollment.start(async move {
             match operation {
-                EnrollmentOperation::Confirm { standby, timeout: limit } => {
+                EnrollmentOperation::Confirm {
+                    standby,
+                    timeout: limit,
+                } => {
                     let confirmed = timeout(limit, confirm(&copy, standby)).await.ok().flatten();
                     confirmed.map_or(EnrollmentEvent::Failed, EnrollmentEvent::Confirmed)
                 }
@@ -45,7 +50,10 @@ impl CopyTask {
         let copy = Arc::clone(&self.copy);
         match operation {
             None => self.failover.cancel(),
-            Some(FailoverOperation::WatchOwner { silence, timeout: limit }) => {
+            Some(FailoverOperation::WatchOwner {
+                silence,
+                timeout: limit,
+            }) => {
                 self.failover.start(async move {
                     match timeout(limit, await_silence(&copy, silence)).await {
                         Ok(()) => tracing::warn!("the owner is silent, and will be fenced"),
@@ -91,7 +99,12 @@ async fn check_controller(copy: &Copy) -> EnrollmentEvent {
 }
 
 async fn await_silence(copy: &Copy, silence: Duration) {
-    while copy.received.borrow().last_frame_at.is_some_and(|at| at.elapsed() < silence) {
+    while copy
+        .received
+        .borrow()
+        .last_frame_at
+        .is_some_and(|at| at.elapsed() < silence)
+    {
         sleep(SILENCE_CHECK_INTERVAL).await;
     }
 }
@@ -105,7 +118,9 @@ async fn inspect(copy: &Copy) -> FailoverEvent {
     }
     copy.clear_error(WORK);
     if is_current(copy) {
-        FailoverEvent::Current { lost_writes: copy.volume.lost_writes() }
+        FailoverEvent::Current {
+            lost_writes: copy.volume.lost_writes(),
+        }
     } else {
         FailoverEvent::Unfit
     }
@@ -113,10 +128,18 @@ async fn inspect(copy: &Copy) -> FailoverEvent {
 
 /// Whether this is the copy that the record lists, and not an empty or an older one in its place.
 pub(super) fn is_current(copy: &Copy) -> bool {
-    let Some(Briefing { record, witnessed: Some(witnessed), .. }) = copy.news.briefing() else {
+    let Some(Briefing {
+        record,
+        witnessed: Some(witnessed),
+        ..
+    }) = copy.news.briefing()
+    else {
         return false;
     };
-    let listed = record.standby.as_ref().and_then(|standby| standby.in_sync_from);
+    let listed = record
+        .standby
+        .as_ref()
+        .and_then(|standby| standby.in_sync_from);
     let point = copy.volume.replica().point().map(|point| point.position);
     let is_as_seen = Some(&copy.volume.durable_position()) >= witnessed.get(&copy.id());
     // The witness trails by a report, so files that were put back can pass for current.

@@ -39,7 +39,9 @@ pub(super) enum Finding {
 /// as the record gives a copy another part, as when the standby is promoted or removed.
 pub(super) async fn check(copy: &Copy, briefing: &Briefing) -> Finding {
     // Only orders name the witnesses, and they follow every change of the record.
-    let Some(witnessed) = &briefing.witnessed else { return Finding::NeedsNewerOrders };
+    let Some(witnessed) = &briefing.witnessed else {
+        return Finding::NeedsNewerOrders;
+    };
     let witnessed = witnessed.get(&copy.id()).copied().unwrap_or_default();
     if is_behind(copy, witnessed) {
         return Finding::RolledBack;
@@ -99,13 +101,18 @@ async fn ask_replicas(copy: &Copy, record: &Record, evidence: StartEvidence) -> 
         let answer = match timeout(UNREPORTED_WAIT, answers.next()).await {
             Ok(answer) => answer,
             Err(_) => {
-                match copy.wait_for_peers(describe(&silent, evidence), answers.next()).await {
+                match copy
+                    .wait_for_peers(describe(&silent, evidence), answers.next())
+                    .await
+                {
                     Ok(answer) => answer,
                     Err(Overruled) => return Finding::Current(StartGrounds::Forced),
                 }
             }
         };
-        let Some((replica, position)) = answer else { return Finding::Current(grounds) };
+        let Some((replica, position)) = answer else {
+            return Finding::Current(grounds);
+        };
         silent.retain(|holder| *holder != replica);
         match position {
             Some(position) if is_behind(copy, position) => return Finding::RolledBack,
@@ -156,5 +163,8 @@ fn describe(silent: &[&Holder], evidence: StartEvidence) -> OwnerWait {
         (_, true) => "a replica may hold writes that were too recent for a controller to hear of",
     };
     let hosts = silent.iter().map(|replica| replica.host.clone()).collect();
-    OwnerWait { hosts, reason: reason.to_owned() }
+    OwnerWait {
+        hosts,
+        reason: reason.to_owned(),
+    }
 }

@@ -156,7 +156,11 @@ impl Copy {
     }
 
     pub(super) fn mirror(&self, peer: CopyId) -> Option<Arc<Mirror>> {
-        self.status.borrow().outgoing.get(&peer).map(|outgoing| Arc::clone(&outgoing.mirror))
+        self.status
+            .borrow()
+            .outgoing
+            .get(&peer)
+            .map(|outgoing| Arc::clone(&outgoing.mirror))
     }
 
     /// Sends a command to the task, and waits for its reply. Returns `None` if the task declines
@@ -181,17 +185,23 @@ impl Copy {
         let message = format!("cannot {work}: {error}");
         if self.status.borrow().errors.get(work) != Some(&message) {
             tracing::error!("{message}; will try again");
-            self.status.send_modify(|status| drop(status.errors.insert(work, message)));
+            self.status
+                .send_modify(|status| drop(status.errors.insert(work, message)));
             self.context.report_due.notify_one();
         }
     }
 
     pub(super) fn clear_error(&self, work: &'static str) {
-        self.status.send_if_modified(|status| status.errors.remove(work).is_some());
+        self.status
+            .send_if_modified(|status| status.errors.remove(work).is_some());
     }
 
     pub(super) fn greeting(&self, to: &Holder, wish: Wish) -> Greeting {
-        Greeting { disk: self.volume.identity().disk, copy: to.copy, wish }
+        Greeting {
+            disk: self.volume.identity().disk,
+            copy: to.copy,
+            wish,
+        }
     }
 
     pub(super) fn span(&self) -> tracing::Span {

@@ -42,7 +42,10 @@ impl Copy {
         let activity = volume.activity();
         let write_bytes_per_second = meters.written.rate(activity.written_bytes, now);
         let fault = volume.tracker().and_then(|tracker| tracker.fault());
-        let point = volume.replica().point().filter(|_| memory.won == Epoch::UNBORN);
+        let point = volume
+            .replica()
+            .point()
+            .filter(|_| memory.won == Epoch::UNBORN);
         report.copies.push(CopyReport {
             disk: identity.disk,
             name: identity.name.clone(),
@@ -84,14 +87,21 @@ impl Copy {
 
         let held_micros = u64::try_from(volume.brake().held().as_micros()).unwrap_or(u64::MAX);
         let throttled = (meters.held.rate(held_micros, now) as f64 / 1e6).min(1.0);
-        if let Some(mut moving) = status.departure.and_then(|it| self.report_move(&it, meters, now))
+        if let Some(mut moving) = status
+            .departure
+            .and_then(|it| self.report_move(&it, meters, now))
         {
             (moving.dirty_bytes_per_second, moving.throttled) = (write_bytes_per_second, throttled);
             report.moves.push(moving);
         }
-        let record = self.news.record().filter(|_| memory.standing == Standing::Live);
+        let record = self
+            .news
+            .record()
+            .filter(|_| memory.standing == Standing::Live);
         let standbys = record.iter().flat_map(|record| record.standby_holders());
-        report.standbys.extend(standbys.filter_map(|it| self.report_standby(it.copy, meters, now)));
+        report
+            .standbys
+            .extend(standbys.filter_map(|it| self.report_standby(it.copy, meters, now)));
         meters.sent.retain(|peer, _| self.mirror(*peer).is_some());
     }
 
@@ -123,9 +133,21 @@ impl Copy {
         meters: &mut Meters,
         now: Instant,
     ) -> Option<MoveReport> {
-        let Departure { id, to, mirror, handed_over, last_abort, .. } = departure;
+        let Departure {
+            id,
+            to,
+            mirror,
+            handed_over,
+            last_abort,
+            ..
+        } = departure;
         let (gauges, status) = (mirror.gauges(), *mirror.status().borrow());
-        let is_held = self.news.record()?.moving.as_ref().is_some_and(|job| job.held);
+        let is_held = self
+            .news
+            .record()?
+            .moving
+            .as_ref()
+            .is_some_and(|job| job.held);
         let mut tally = departure.tally(Duration::ZERO);
         let phase = match handed_over {
             Some((at, _)) if now.saturating_duration_since(*at) > TALLY_KEPT => return None,
@@ -139,7 +161,10 @@ impl Copy {
             None if status.is_mirroring => Phase::Mirroring,
             None => Phase::Copying,
         };
-        let view = self.volume.tracker().and_then(|tracker| tracker.view(to.copy));
+        let view = self
+            .volume
+            .tracker()
+            .and_then(|tracker| tracker.view(to.copy));
         Some(MoveReport {
             disk: self.volume.identity().disk,
             id: *id,
@@ -183,7 +208,11 @@ impl Copy {
                 .map(|as_of| now.saturating_duration_since(as_of).as_secs_f64()),
             durable: gauges.durable,
             opening: gauges.opening,
-            bytes_per_second: meters.sent.entry(copy).or_default().rate(gauges.bytes_sent, now),
+            bytes_per_second: meters
+                .sent
+                .entry(copy)
+                .or_default()
+                .rate(gauges.bytes_sent, now),
             bytes_remaining: gauges.bytes_remaining,
             error: self.stream_error(copy, &gauges, status),
         })
@@ -199,8 +228,11 @@ impl Copy {
 
 /// Compares each replica with the owner.
 pub(crate) async fn verify(copy: Arc<Copy>) -> Result<Verified, String> {
-    let record =
-        copy.news.record().filter(|_| copy.has_opened()).ok_or("the owner is not serving yet")?;
+    let record = copy
+        .news
+        .record()
+        .filter(|_| copy.has_opened())
+        .ok_or("the owner is not serving yet")?;
     let mut compared = Vec::new();
     for holder in record.replicas() {
         let host = holder.host.clone();
@@ -208,10 +240,18 @@ pub(crate) async fn verify(copy: Arc<Copy>) -> Result<Verified, String> {
         let mirror = copy.mirror(holder.copy).ok_or_else(lost)?;
         let mut status = mirror.status();
         let connected = async { drop(status.wait_for(|status| status.is_connected).await) };
-        tokio::time::timeout(Duration::from_secs(3), connected).await.map_err(|_| lost())?;
-        let tidewater_mirror::Comparison { bytes_compared, bytes_different } =
-            mirror.verify().await.ok_or_else(lost)?;
-        compared.push(Comparison { host, bytes_compared, bytes_different });
+        tokio::time::timeout(Duration::from_secs(3), connected)
+            .await
+            .map_err(|_| lost())?;
+        let tidewater_mirror::Comparison {
+            bytes_compared,
+            bytes_different,
+        } = mirror.verify().await.ok_or_else(lost)?;
+        compared.push(Comparison {
+            host,
+            bytes_compared,
+            bytes_different,
+        });
     }
     Ok(Verified { compared })
 }

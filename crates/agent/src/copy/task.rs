@@ -136,7 +136,10 @@ pub(crate) fn start(context: &Arc<Context>, news: &News, volume: Volume) -> Arc<
 pub(crate) async fn stop(copy: &Copy) -> io::Result<()> {
     copy.stopped.cancel();
     copy.finished.cancelled().await;
-    if tokio::time::timeout(STOP_DRAIN_TIMEOUT, copy.volume.gate().drained()).await.is_err() {
+    if tokio::time::timeout(STOP_DRAIN_TIMEOUT, copy.volume.gate().drained())
+        .await
+        .is_err()
+    {
         return Err(io::Error::other("a guest's request is still under way"));
     }
     let volume = Arc::clone(&copy.volume);
@@ -148,7 +151,10 @@ impl CopyTask {
         let copy = Arc::clone(&self.copy);
         // These loops decide nothing about ownership, and must go on while this task waits for a sync.
         let side_work = copy.stopped.run_until_cancelled(async {
-            tokio::join!(attachments::keep_enforced(&copy), rebuild::rebuild_if_asked(&copy))
+            tokio::join!(
+                attachments::keep_enforced(&copy),
+                rebuild::rebuild_if_asked(&copy)
+            )
         });
         let decisions = async {
             while !copy.stopped.is_cancelled() {
@@ -225,10 +231,25 @@ impl CopyTask {
                 self.raise(*event).await;
                 self.cutover_reply = None;
             }
-            Command::TakeStream { registry_epoch, epoch, history, connection, reply } => {
-                reply.send(self.take_stream(registry_epoch, epoch, history, connection).await).ok();
+            Command::TakeStream {
+                registry_epoch,
+                epoch,
+                history,
+                connection,
+                reply,
+            } => {
+                reply
+                    .send(
+                        self.take_stream(registry_epoch, epoch, history, connection)
+                            .await,
+                    )
+                    .ok();
             }
-            Command::LendPoint { epoch, connection, reply } => {
+            Command::LendPoint {
+                epoch,
+                connection,
+                reply,
+            } => {
                 reply.send(self.lend_point(epoch, connection).await).ok();
             }
         }
@@ -242,7 +263,10 @@ impl CopyTask {
         };
         // The gate must know the fences in the record that opens it, before it opens.
         if let Some(record) = record {
-            self.copy.volume.gate().learn_attachments(&record.attachments());
+            self.copy
+                .volume
+                .gate()
+                .learn_attachments(&record.attachments());
         }
         let unbroken_since = record.map(|record| record.unbroken_since);
         let names_another_owner =
@@ -297,7 +321,9 @@ impl CopyTask {
     pub(super) fn set_tenure(&mut self, tenure: Tenure) {
         let is_final = self.copy.has_opened() && !matches!(tenure, Tenure::Owner { .. });
         if !is_final && self.copy.tenure() != tenure {
-            self.copy.status.send_modify(|status| status.tenure = tenure);
+            self.copy
+                .status
+                .send_modify(|status| status.tenure = tenure);
             self.must_reconcile = true;
         }
     }

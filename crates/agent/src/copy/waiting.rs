@@ -42,8 +42,12 @@ impl Copy {
     ) -> Result<T, Overruled> {
         tracing::warn!("not serving yet: waiting {shown}");
         let overruled = CancellationToken::new();
-        let wait = PeerWait { shown, overruled: overruled.clone() };
-        self.status.send_modify(|status| status.waiting = Some(wait));
+        let wait = PeerWait {
+            shown,
+            overruled: overruled.clone(),
+        };
+        self.status
+            .send_modify(|status| status.waiting = Some(wait));
         let _end = EndWaitOnDrop(self);
         self.context.report_due.notify_one();
         overruled.run_until_cancelled(until).await.ok_or(Overruled)
@@ -51,12 +55,18 @@ impl Copy {
 
     /// What this copy is waiting for, if anything.
     pub(super) fn current_wait(&self) -> Option<OwnerWait> {
-        self.status.borrow().waiting.as_ref().map(|wait| wait.shown.clone())
+        self.status
+            .borrow()
+            .waiting
+            .as_ref()
+            .map(|wait| wait.shown.clone())
     }
 
     /// Ends the wait that is under way, on an operator's word. Returns whether there was one.
     pub(crate) fn overrule_wait(&self) -> bool {
-        let Some(wait) = self.status.borrow().waiting.clone() else { return false };
+        let Some(wait) = self.status.borrow().waiting.clone() else {
+            return false;
+        };
         let _span = self.span().entered();
         tracing::warn!("an operator has overruled the wait {}", wait.shown);
         wait.overruled.cancel();

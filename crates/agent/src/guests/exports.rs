@@ -47,7 +47,9 @@ impl tidewater_nbd::Exports for Exports {
 
     fn list(&self, peer: &Peer) -> Vec<String> {
         let is_served = |disk: &Disk, record: &Record| {
-            disk.roles(record).iter().any(|(_, role)| matches!(role, Role::Owner | Role::Standby))
+            disk.roles(record)
+                .iter()
+                .any(|(_, role)| matches!(role, Role::Owner | Role::Standby))
         };
         let records = self
             .0
@@ -62,30 +64,48 @@ impl tidewater_nbd::Exports for Exports {
     }
 
     async fn open(&self, export: &str, peer: &Peer) -> Result<Self::Device, Refusal> {
-        let ExportName { disk: name, follows, continuity, attachment } = export.parse()?;
+        let ExportName {
+            disk: name,
+            follows,
+            continuity,
+            attachment,
+        } = export.parse()?;
         if !may_open(peer.identity(), &name) {
             return Err(Refusal::Forbidden(format!(
                 "only a guest certificate named {name} opens that disk"
             )));
         }
         let kind = if follows {
-            Kind::Follow(Box::new(self.follow(&name, continuity, attachment, peer).await?))
+            Kind::Follow(Box::new(
+                self.follow(&name, continuity, attachment, peer).await?,
+            ))
         } else {
             let starting = || {
-                Refusal::Unavailable(format!("{name} is not ready here; is a controller in reach?"))
+                Refusal::Unavailable(format!(
+                    "{name} is not ready here; is a controller in reach?"
+                ))
             };
-            timeout(PATIENCE, self.open_own(&name)).await.map_err(|_| starting())??
+            timeout(PATIENCE, self.open_own(&name))
+                .await
+                .map_err(|_| starting())??
         };
         let requester = match &kind {
             Kind::Follow(follower) => follower.requester(),
             Kind::Own(_) | Kind::Frozen(_) => Requester::Plain,
         };
-        let export = Export { kind, _attachment: self.0.attach(&name) };
+        let export = Export {
+            kind,
+            _attachment: self.0.attach(&name),
+        };
         Ok(self.0.connections.add(&name, requester, export))
     }
 
     fn connected(&self, device: &Self::Device, socket: BorrowedFd<'_>) -> io::Result<()> {
-        if device.is_read_only() { Ok(()) } else { device.watch_duplicate(socket) }
+        if device.is_read_only() {
+            Ok(())
+        } else {
+            device.watch_duplicate(socket)
+        }
     }
 }
 
@@ -106,9 +126,9 @@ impl Exports {
         let host = context.name().as_str();
         let record = Arc::clone(&briefing.record);
         let requester = match attachment {
-            Some(number) => {
-                self.check_attachment(&record, number).map(|()| Requester::Attached(number))?
-            }
+            Some(number) => self
+                .check_attachment(&record, number)
+                .map(|()| Requester::Attached(number))?,
             None if continuity.is_some() => unnumbered_attachment(&record, context.name())
                 .map_or(Requester::Plain, Requester::Attached),
             None => Requester::Plain,
@@ -156,10 +176,13 @@ impl Exports {
     async fn locate(&self, name: &DiskName) -> Result<Briefing, Refusal> {
         let known = self.find(name);
         let is_serving = |(disk, record): &(Arc<Disk>, Arc<Record>)| {
-            disk.copy(record.owner.copy).is_some_and(|copy| copy.volume.gate().is_open())
+            disk.copy(record.owner.copy)
+                .is_some_and(|copy| copy.volume.gate().is_open())
         };
         let briefing = known.as_ref().and_then(|(disk, _)| disk.news.briefing());
-        if let Some(briefing) = briefing.clone().filter(|_| known.as_ref().is_some_and(is_serving))
+        if let Some(briefing) = briefing
+            .clone()
+            .filter(|_| known.as_ref().is_some_and(is_serving))
         {
             return Ok(briefing);
         }
@@ -179,24 +202,41 @@ impl Exports {
                 "{host} has no copy of {name}; {FOLLOW}{name} finds the disk wherever it is"
             ))
         };
-        drop(self.0.has_orders.subscribe().wait_for(|has_orders| *has_orders).await);
+        drop(
+            self.0
+                .has_orders
+                .subscribe()
+                .wait_for(|has_orders| *has_orders)
+                .await,
+        );
         let (disk, record) = self.find(name).ok_or_else(absent)?;
         // The record lists a host's live copy first, and its newest retired one last.
         let roles = disk.roles(&record);
-        let live =
-            roles.first().filter(|(_, role)| !matches!(role, Role::Retired | Role::Discarded));
-        let (id, role) =
-            *live.or(roles.iter().rfind(|(_, role)| *role == Role::Retired)).ok_or_else(absent)?;
+        let live = roles
+            .first()
+            .filter(|(_, role)| !matches!(role, Role::Retired | Role::Discarded));
+        let (id, role) = *live
+            .or(roles.iter().rfind(|(_, role)| *role == Role::Retired))
+            .ok_or_else(absent)?;
         let Some(copy) = disk.await_copy(id).await else {
-            let why = disk.missing.lock().get(&id).map(ToString::to_string).unwrap_or_default();
-            return Err(Refusal::Unavailable(format!("{host} has lost its copy of {name}: {why}")));
+            let why = disk
+                .missing
+                .lock()
+                .get(&id)
+                .map(ToString::to_string)
+                .unwrap_or_default();
+            return Err(Refusal::Unavailable(format!(
+                "{host} has lost its copy of {name}: {why}"
+            )));
         };
         if role != Role::Standby || (copy.may_own() && copy.ownership().await.is_some()) {
             return Ok(Kind::Own(OwnCopy::new(copy, Requester::Plain)));
         }
 
-        let witnessed =
-            disk.news.briefing().and_then(|briefing| briefing.witnessed?.get(&id).copied());
+        let witnessed = disk
+            .news
+            .briefing()
+            .and_then(|briefing| briefing.witnessed?.get(&id).copied());
         if Some(copy.volume.durable_position()) < witnessed {
             return Err(Refusal::Unavailable(format!(
                 "the standby of {name} has lost ground, and is catching up"
@@ -205,12 +245,12 @@ impl Exports {
         let volume = Arc::clone(&copy.volume);
         match unblock(move || volume.replica().freeze(PINNED_BYTES_MAX)).await {
             Ok(Some(frozen)) => Ok(Kind::Frozen(FrozenPoint(frozen))),
-            Ok(None) => {
-                Err(Refusal::Unavailable(format!("the standby of {name} has no point yet")))
-            }
-            Err(error) => {
-                Err(Refusal::Unavailable(format!("cannot read the standby of {name}: {error}")))
-            }
+            Ok(None) => Err(Refusal::Unavailable(format!(
+                "the standby of {name} has no point yet"
+            ))),
+            Err(error) => Err(Refusal::Unavailable(format!(
+                "cannot read the standby of {name}: {error}"
+            ))),
         }
     }
 }

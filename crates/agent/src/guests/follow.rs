@@ -90,7 +90,10 @@ fn severed(why: &str) -> Error {
 /// The attachment of a guest on `host` that was started before attachments had numbers.
 pub(super) fn unnumbered_attachment(record: &Record, host: &HostName) -> Option<AttachmentNumber> {
     let attachments = record.attachments();
-    attachments.on(host).filter(|found| found.predates_numbers).map(|found| found.number)
+    attachments
+        .on(host)
+        .filter(|found| found.predates_numbers)
+        .map(|found| found.number)
 }
 
 impl Follower {
@@ -104,7 +107,12 @@ impl Follower {
             news,
             size_bytes,
             continuity,
-            session: Session { through, incarnation, id: fastrand::u64(..), requester },
+            session: Session {
+                through,
+                incarnation,
+                id: fastrand::u64(..),
+                requester,
+            },
             attempts: 0.into(),
             voucher: None,
             complaint: Once::new(),
@@ -120,7 +128,10 @@ impl Follower {
 
     /// For a guest that showed a certificate. With that, this host needs no part in the disk.
     pub(super) fn vouching(self, voucher: Voucher) -> Self {
-        Self { voucher: Some(voucher), ..self }
+        Self {
+            voucher: Some(voucher),
+            ..self
+        }
     }
 
     /// For a guest that may have been acknowledged writes on an earlier connection.
@@ -134,16 +145,20 @@ impl Follower {
         let mut scout = Self::new(host, briefing, Requester::Plain);
         let known = scout.continuity;
         scout.continuity.since = Epoch(u64::MAX);
-        scout
-            .search(None)
-            .await
-            .map_or(known, |route| Continuity { since: route.unbroken_since(), ..known })
+        scout.search(None).await.map_or(known, |route| Continuity {
+            since: route.unbroken_since(),
+            ..known
+        })
     }
 
     /// The newest record that this connection or this host has heard of.
     fn record(&self) -> Arc<Record> {
         let known = || self.news.record().expect("known from the start");
-        if let Some(briefing) = self.host.disk(known().id).and_then(|disk| disk.news.briefing()) {
+        if let Some(briefing) = self
+            .host
+            .disk(known().id)
+            .and_then(|disk| disk.news.briefing())
+        {
             self.news.learn(briefing);
         }
         known()
@@ -162,7 +177,9 @@ impl Follower {
     /// Whether `record` shows that the guest's attachment has ended. A number that belongs to
     /// another host was lost in a restore of the registry, and then issued again.
     fn is_fenced(&self, record: &Record) -> bool {
-        let Requester::Attached(number) = self.session.requester else { return false };
+        let Requester::Attached(number) = self.session.requester else {
+            return false;
+        };
         let attachments = record.attachments();
         let here = attachments.on(&self.session.through);
         attachments.has_issued(number) && here.is_none_or(|attachment| attachment.number != number)
@@ -222,22 +239,32 @@ impl Follower {
             attempt: self.attempts.fetch_add(1, Ordering::Relaxed),
             voucher: self.voucher.clone(),
         };
-        let greeting = Greeting { disk: record.id, copy: owner.copy, wish };
+        let greeting = Greeting {
+            disk: record.id,
+            copy: owner.copy,
+            wish,
+        };
         let (connection, unbroken_since) = match dial(context, owner, &greeting).await {
-            Ok((connection, Answer::Forward { unbroken_since, size_bytes }))
-                if size_bytes >= self.size_bytes =>
-            {
-                (connection, unbroken_since)
-            }
+            Ok((
+                connection,
+                Answer::Forward {
+                    unbroken_since,
+                    size_bytes,
+                },
+            )) if size_bytes >= self.size_bytes => (connection, unbroken_since),
             // The guest waits. An operator can still let it through, but could not undo an error.
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-                self.complaint.call_once(|| tracing::error!(%error, "a guest is kept waiting"));
+                self.complaint
+                    .call_once(|| tracing::error!(%error, "a guest is kept waiting"));
                 return None;
             }
             _ => return None,
         };
         let abandoned = CancellationToken::new();
-        tokio::spawn(abandon_when(context.security.revoked(connection.peer()), abandoned.clone()));
+        tokio::spawn(abandon_when(
+            context.security.revoked(connection.peer()),
+            abandoned.clone(),
+        ));
         let remote = Remote {
             owner: owner.copy,
             pacer: Pacer::new(context, &owner.host, overhead(&connection)),
@@ -263,12 +290,19 @@ impl Follower {
     async fn forward(&self, remote: &Remote, request: &Request) -> Option<Result<Reply, Error>> {
         if let Request::Write { data, .. } = request {
             let bytes = data.len() as u64;
-            remote.abandoned.run_until_cancelled(remote.pacer.pay_for_write(bytes)).await?;
-            self.host.forwarded_bytes.fetch_add(bytes, Ordering::Relaxed);
+            remote
+                .abandoned
+                .run_until_cancelled(remote.pacer.pay_for_write(bytes))
+                .await?;
+            self.host
+                .forwarded_bytes
+                .fetch_add(bytes, Ordering::Relaxed);
         }
         let sent_at = Instant::now();
         let mut answer = std::pin::pin!(
-            remote.abandoned.run_until_cancelled(remote.client.execute(request.clone()))
+            remote
+                .abandoned
+                .run_until_cancelled(remote.client.execute(request.clone()))
         );
         let answer = loop {
             if let Ok(answer) = timeout(DOUBT, &mut answer).await {
@@ -323,8 +357,9 @@ impl BlockDevice for Follower {
                     )
                 }
                 Some(Route::Remote(remote, _)) => {
-                    let forwarded =
-                        self.hung_up.run_until_cancelled(self.forward(remote, &request));
+                    let forwarded = self
+                        .hung_up
+                        .run_until_cancelled(self.forward(remote, &request));
                     Box::pin(forwarded).await.ok_or_else(gone)?
                 }
             };
@@ -334,7 +369,9 @@ impl BlockDevice for Follower {
                 Some(Err(refusal @ (Error::Fenced | Error::ReadOnly))) => break refusal,
                 Some(answer) => return answer,
             }
-            let searched = self.hung_up.run_until_cancelled(self.search(route.as_ref()));
+            let searched = self
+                .hung_up
+                .run_until_cancelled(self.search(route.as_ref()));
             match Box::pin(searched).await.ok_or_else(gone)? {
                 Ok(found) => route = Some(found),
                 Err(Error::Fenced) => break Error::Fenced,

@@ -25,21 +25,37 @@ impl FromStr for ExportName {
     fn from_str(name: &str) -> Result<Self, Refusal> {
         let Some(followed) = name.strip_prefix(FOLLOW) else {
             let disk = parse(name)?;
-            return Ok(Self { disk, follows: false, continuity: None, attachment: None });
+            return Ok(Self {
+                disk,
+                follows: false,
+                continuity: None,
+                attachment: None,
+            });
         };
         let Some((disk, rest)) = followed.split_once('@') else {
             let disk = parse(followed)?;
-            return Ok(Self { disk, follows: true, continuity: None, attachment: None });
+            return Ok(Self {
+                disk,
+                follows: true,
+                continuity: None,
+                attachment: None,
+            });
         };
         let (continuity, attachment) = match rest.split_once('/') {
             Some((continuity, number)) => (continuity, Some(parse(number)?)),
             None => (rest, None),
         };
         let continuity = Some(parse(continuity)?);
-        Ok(Self { disk: parse(disk)?, follows: true, continuity, attachment })
+        Ok(Self {
+            disk: parse(disk)?,
+            follows: true,
+            continuity,
+            attachment,
+        })
     }
 }
 
 fn parse<T: FromStr<Err: ToString>>(text: &str) -> Result<T, Refusal> {
-    text.parse().map_err(|error: T::Err| Refusal::NotFound(error.to_string()))
+    text.parse()
+        .map_err(|error: T::Err| Refusal::NotFound(error.to_string()))
 }

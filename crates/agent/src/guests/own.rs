@@ -18,7 +18,11 @@ pub(crate) struct OwnCopy {
 
 impl OwnCopy {
     pub(crate) fn new(copy: Arc<Copy>, requester: Requester) -> Self {
-        Self { copy, requester, hung_up: CancellationToken::new() }
+        Self {
+            copy,
+            requester,
+            hung_up: CancellationToken::new(),
+        }
     }
 }
 
@@ -36,7 +40,10 @@ impl BlockDevice for OwnCopy {
             let decided = self.hung_up.run_until_cancelled(self.copy.ownership());
             Box::pin(decided).await.flatten().ok_or(Error::NotOwner)?;
         }
-        self.copy.volume.execute(self.requester, request, self.hung_up.cancelled()).await
+        self.copy
+            .volume
+            .execute(self.requester, request, self.hung_up.cancelled())
+            .await
     }
 
     fn hang_up(&self) {

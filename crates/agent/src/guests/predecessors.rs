@@ -72,7 +72,9 @@ impl Connections {
         let mut connections = self.0.lock();
         connections.retain(|other| other.strong_count() > 0);
         let is_rival = |other: &&Weak<Connection>| {
-            other.upgrade().is_some_and(|other| other.disk == *disk && other.requester == requester)
+            other
+                .upgrade()
+                .is_some_and(|other| other.disk == *disk && other.requester == requester)
         };
         let older = connections.iter().filter(is_rival).cloned().collect();
         connections.push(Arc::downgrade(&connection));
@@ -90,7 +92,10 @@ impl Connections {
         let mut forwarders = BTreeMap::<_, Vec<_>>::new();
         for connection in self.0.lock().iter().filter_map(Weak::upgrade) {
             if let Some(host) = connection.forwarder.get() {
-                forwarders.entry(connection.disk.clone()).or_default().push(host.clone());
+                forwarders
+                    .entry(connection.disk.clone())
+                    .or_default()
+                    .push(host.clone());
             }
         }
         forwarders
@@ -111,18 +116,25 @@ impl<D> Ordered<D> {
 
     /// Like [`Ordered::watch`], with a duplicate of `socket`.
     pub(crate) fn watch_duplicate(&self, socket: BorrowedFd<'_>) -> io::Result<()> {
-        socket.try_clone_to_owned().map(|duplicate| self.watch(Arc::new(duplicate)))
+        socket
+            .try_clone_to_owned()
+            .map(|duplicate| self.watch(Arc::new(duplicate)))
     }
 
     async fn outwait_predecessors(&self) {
-        let mut suspects: Vec<_> =
-            self.older.iter().map(|older| (older, Suspicion::default())).collect();
+        let mut suspects: Vec<_> = self
+            .older
+            .iter()
+            .map(|older| (older, Suspicion::default()))
+            .collect();
         loop {
             suspects.retain_mut(|(older, suspicion)| {
                 let observed = older.upgrade().and_then(|older| older.observe());
                 observed.is_some_and(|observed| suspicion.persists(observed, Instant::now()))
             });
-            self.connection.is_waiting.store(!suspects.is_empty(), Ordering::Relaxed);
+            self.connection
+                .is_waiting
+                .store(!suspects.is_empty(), Ordering::Relaxed);
             if suspects.is_empty() {
                 return;
             }
@@ -143,7 +155,10 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
         if request.is_write() && !self.may_write.initialized() {
             let turn = self.may_write.get_or_init(|| self.outwait_predecessors());
-            if Box::pin(self.hung_up.run_until_cancelled(turn)).await.is_none() {
+            if Box::pin(self.hung_up.run_until_cancelled(turn))
+                .await
+                .is_none()
+            {
                 return Err(Error::Severed("the guest has gone".into()));
             }
         }
@@ -226,7 +241,9 @@ impl Suspicion {
         }
         // A socket that has just been emptied may be about to receive a dead client's unsent data.
         let may_refill = !observed.is_forwarded
-            && self.unread_at.is_some_and(|unread_at| now < unread_at + RESET_TIMEOUT);
+            && self
+                .unread_at
+                .is_some_and(|unread_at| now < unread_at + RESET_TIMEOUT);
         if !(observed.has_unread_bytes || may_refill) {
             return false;
         }
@@ -245,14 +262,20 @@ mod tests {
     fn a_client_with_unread_requests_is_suspected_until_it_has_outlived_a_reply() {
         let start = Instant::now();
         let much_later = start + 1000 * RESET_TIMEOUT;
-        let busy = Observation { has_unread_bytes: true, ..Observation::default() };
+        let busy = Observation {
+            has_unread_bytes: true,
+            ..Observation::default()
+        };
         let answered = Observation { sends: 1, ..busy };
         let mut suspicion = Suspicion::default();
         assert!(suspicion.persists(busy, start));
         assert!(suspicion.persists(busy, much_later));
         assert!(suspicion.persists(answered, much_later));
         assert!(!suspicion.persists(answered, much_later + RESET_TIMEOUT));
-        let reset = Observation { has_hung_up: true, ..answered };
+        let reset = Observation {
+            has_hung_up: true,
+            ..answered
+        };
         assert!(suspicion.persists(reset, much_later + RESET_TIMEOUT));
     }
 
@@ -261,7 +284,13 @@ mod tests {
         let start = Instant::now();
         let empty = Observation::default();
         let mut suspicion = Suspicion::default();
-        assert!(suspicion.persists(Observation { has_unread_bytes: true, ..empty }, start));
+        assert!(suspicion.persists(
+            Observation {
+                has_unread_bytes: true,
+                ..empty
+            },
+            start
+        ));
         assert!(suspicion.persists(empty, start + RESET_TIMEOUT / 2));
         assert!(!suspicion.persists(empty, start + RESET_TIMEOUT));
     }
@@ -269,8 +298,15 @@ mod tests {
     #[test]
     fn a_live_client_holds_up_nobody_by_idling_or_by_ignoring_its_replies() {
         let idle = Observation::default();
-        let deaf = Observation { has_unread_bytes: true, is_refusing_replies: true, ..idle };
-        let half_closed = Observation { has_hung_up: true, ..deaf };
+        let deaf = Observation {
+            has_unread_bytes: true,
+            is_refusing_replies: true,
+            ..idle
+        };
+        let half_closed = Observation {
+            has_hung_up: true,
+            ..deaf
+        };
         for observed in [idle, deaf, half_closed] {
             assert!(!Suspicion::default().persists(observed, Instant::now()));
         }

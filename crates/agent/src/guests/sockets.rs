@@ -46,7 +46,10 @@ impl Drop for Socket {
 /// Keeps the sockets as the orders say.
 pub(crate) async fn keep_sockets(host: Arc<Host>) {
     let (config, mut orders) = (&host.context.config, host.has_orders.subscribe());
-    let directory = config.vhost_dir.clone().unwrap_or_else(|| config.data.join("vhost"));
+    let directory = config
+        .vhost_dir
+        .clone()
+        .unwrap_or_else(|| config.data.join("vhost"));
     let mut sockets = HashMap::<DiskId, Socket>::new();
     drop(orders.wait_for(|has_orders| *has_orders).await);
     loop {
@@ -54,11 +57,16 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
         sockets.retain(|id, _| wanted.contains_key(id));
         let mut states = BTreeMap::new();
         for (id, news) in wanted {
-            let Some(record) = news.record() else { continue };
+            let Some(record) = news.record() else {
+                continue;
+            };
             let path = directory.join(format!("{}.{EXTENSION}", record.name));
             let mut state = Ok(path.clone());
             if let Entry::Vacant(place) = sockets.entry(id) {
-                let disk = Arc::new(Followed { host: Arc::clone(&host), news });
+                let disk = Arc::new(Followed {
+                    host: Arc::clone(&host),
+                    news,
+                });
                 let socket_path = path.clone();
                 match unblock(move || open(disk, &socket_path)).await {
                     Ok(socket) => _ = place.insert(socket),
@@ -92,7 +100,10 @@ fn open(disk: Arc<Followed>, path: &Path) -> io::Result<Socket> {
     let mut returning = path.exists().then(|| disk.host.attach(&name));
     // A full XFS cannot make even a socket, and a guest must be able to reconnect after a restart.
     let listener = disk.host.context.reserve.spend(0, || {
-        fs::DirBuilder::new().recursive(true).mode(0o750).create(path.with_file_name(""))?;
+        fs::DirBuilder::new()
+            .recursive(true)
+            .mode(0o750)
+            .create(path.with_file_name(""))?;
         listen_unix(path)
     })?;
     let listening = tokio::spawn(async move {
@@ -108,12 +119,19 @@ fn open(disk: Arc<Followed>, path: &Path) -> io::Result<Socket> {
             }
         }
     });
-    Ok(Socket { disk: name, listening: listening.abort_handle() })
+    Ok(Socket {
+        disk: name,
+        listening: listening.abort_handle(),
+    })
 }
 
 async fn accept(listener: &UnixListener) -> UnixStream {
     loop {
-        match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
+        match listener
+            .accept()
+            .await
+            .and_then(|(socket, _)| socket.into_std())
+        {
             Ok(socket) => return socket,
             Err(_) => sleep(RETRY_INTERVAL).await,
         }
@@ -126,14 +144,19 @@ fn attend(socket: UnixStream, disk: Arc<Followed>) -> impl Future<Output = io::R
     let name = disk.record().name.clone();
     let span = tracing::info_span!("vhost", disk = %name);
     let attachment = disk.host.attach(&name);
-    let spawned = thread::Builder::new().name(format!("vhost {name}")).spawn(move || {
-        let _attachment = attachment;
-        let served = socket.try_clone().and_then(|duplicate| {
-            let hypervisor = Hypervisor { disk, socket: Arc::new(duplicate.into()) };
-            span.in_scope(|| tidewater_vhost::serve(socket, &hypervisor))
+    let spawned = thread::Builder::new()
+        .name(format!("vhost {name}"))
+        .spawn(move || {
+            let _attachment = attachment;
+            let served = socket.try_clone().and_then(|duplicate| {
+                let hypervisor = Hypervisor {
+                    disk,
+                    socket: Arc::new(duplicate.into()),
+                };
+                span.in_scope(|| tidewater_vhost::serve(socket, &hypervisor))
+            });
+            drop(finish.send(served));
         });
-        drop(finish.send(served));
-    });
     async move {
         spawned?;
         finished.await.map_err(io::Error::other)?
@@ -150,7 +173,10 @@ impl Followed {
     fn briefing(&self) -> Briefing {
         // The host forgets a disk that is detached, and has other news of it if it is attached again.
         let known = self.news.briefing().expect("it was attached by a record");
-        let newest = self.host.disk(known.record.id).and_then(|disk| disk.news.briefing());
+        let newest = self
+            .host
+            .disk(known.record.id)
+            .and_then(|disk| disk.news.briefing());
         newest.unwrap_or(known)
     }
 
@@ -190,7 +216,10 @@ impl tidewater_vhost::Disk for Hypervisor {
 
     fn open(&self, [since, number_and_disk]: Stamp) -> Self::Device {
         let disk = number_and_disk & u64::from(u32::MAX);
-        let continuity = Continuity { since: Epoch(since), disk };
+        let continuity = Continuity {
+            since: Epoch(since),
+            disk,
+        };
         let mut number = AttachmentNumber((number_and_disk >> 32) as u32);
         if number == AttachmentNumber::NONE {
             number = unnumbered_attachment(&self.disk.record(), self.disk.host.context.name())
@@ -199,7 +228,11 @@ impl tidewater_vhost::Disk for Hypervisor {
         let requester = Requester::Attached(number);
         let follower =
             Follower::new(&self.disk.host, self.disk.briefing(), requester).relying_on(continuity);
-        let device = self.disk.host.connections.add(&self.disk.record().name, requester, follower);
+        let device = self
+            .disk
+            .host
+            .connections
+            .add(&self.disk.record().name, requester, follower);
         device.watch(Arc::clone(&self.socket));
         device
     }

@@ -27,7 +27,8 @@ const SIGNATURES: &[(&str, usize, &[u8])] = &[
 /// Names the format of a file that begins with `head` and ends with `tail`, unless it looks raw.
 pub(super) fn detect(head: &[u8], tail: &[u8]) -> Option<&'static str> {
     let signed = SIGNATURES.iter().find(|(_, offset, signature)| {
-        head.get(*offset..).is_some_and(|rest| rest.starts_with(signature))
+        head.get(*offset..)
+            .is_some_and(|rest| rest.starts_with(signature))
     });
     match signed {
         Some((format, ..)) => Some(format),
@@ -52,14 +53,26 @@ mod tests {
     #[test]
     fn the_formats_that_qemu_only_reads_are_recognized() {
         assert_eq!(detect(b"Bochs Virtual HD Image\0", b""), Some("bochs"));
-        assert_eq!(detect(b"#!/bin/sh\n#V2.0 Format\nmodprobe cloop", b""), Some("cloop"));
-        assert_eq!(detect(b"# By hand\r\n \r\nversion=3\r\n", b""), Some("vmdk"));
+        assert_eq!(
+            detect(b"#!/bin/sh\n#V2.0 Format\nmodprobe cloop", b""),
+            Some("cloop")
+        );
+        assert_eq!(
+            detect(b"# By hand\r\n \r\nversion=3\r\n", b""),
+            Some("vmdk")
+        );
         assert_eq!(detect(&[0; 512], b"koly\0\0\0\x04\0\0\x02\0"), Some("dmg"));
     }
 
     #[test]
     fn short_files_and_misplaced_signatures_look_raw() {
-        for head in [&b""[..], b"QFI", b"\0QFI\xfb", b"text\nversion=1\n", &[0; 512]] {
+        for head in [
+            &b""[..],
+            b"QFI",
+            b"\0QFI\xfb",
+            b"text\nversion=1\n",
+            &[0; 512],
+        ] {
             assert_eq!(detect(head, head), None);
         }
     }

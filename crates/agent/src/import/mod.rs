@@ -103,7 +103,8 @@ impl ImportPolicy<'_> {
     fn allows(&self, path: &Path) -> bool {
         let contains_it =
             |directory| fs::canonicalize(directory).is_ok_and(|found| path.starts_with(found));
-        self.allowed.is_none_or(|directories| directories.iter().any(contains_it))
+        self.allowed
+            .is_none_or(|directories| directories.iter().any(contains_it))
     }
 
     /// Finds the copy whose imported image is this file, under any of the file's names.

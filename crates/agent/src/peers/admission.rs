@@ -24,9 +24,22 @@ pub(super) struct Doorman {
 
 /// What a peer has been found to have a right to.
 pub(super) enum Grant {
-    Stream { copy: Arc<Copy>, record: Arc<Record>, epoch: Epoch, history: RestartHistory },
-    Forward { copy: Arc<Copy>, session: Session, attempt: u64, guest: Option<Identity> },
-    Fetch { copy: Arc<Copy>, epoch: Epoch },
+    Stream {
+        copy: Arc<Copy>,
+        record: Arc<Record>,
+        epoch: Epoch,
+        history: RestartHistory,
+    },
+    Forward {
+        copy: Arc<Copy>,
+        session: Session,
+        attempt: u64,
+        guest: Option<Identity>,
+    },
+    Fetch {
+        copy: Arc<Copy>,
+        epoch: Epoch,
+    },
 }
 
 impl Doorman {
@@ -48,32 +61,49 @@ impl Doorman {
             return Err(Answer::Forbidden(format!("{peer} is not a host")));
         }
         let found = timeout(COPY_PATIENCE, self.find(greeting)).await;
-        let (disk, copy) =
-            found.unwrap_or(Err("this host has no such copy".into())).map_err(Answer::Refused)?;
+        let (disk, copy) = found
+            .unwrap_or(Err("this host has no such copy".into()))
+            .map_err(Answer::Refused)?;
         // A handshake may come before the first orders, which bring the revocations.
         if let Some(peer) = peer.filter(|peer| self.host.context.security.is_revoked(peer)) {
             return Err(Answer::Forbidden(format!("{peer} has been revoked")));
         }
         let (from, epoch) = match greeting.wish {
-            Wish::Forward { ref session, attempt, ref voucher } => {
+            Wish::Forward {
+                ref session,
+                attempt,
+                ref voucher,
+            } => {
                 // No host may end the sessions of another.
                 if let Some(peer) = peer.filter(|peer| peer.name != session.through.as_str()) {
-                    return Err(Answer::Forbidden(format!("{peer} is not {}", session.through)));
+                    return Err(Answer::Forbidden(format!(
+                        "{peer} is not {}",
+                        session.through
+                    )));
                 }
                 let guest = self.check_forwarder(&disk, peer, voucher.as_ref()).await?;
                 self.check_attachment(&disk, &copy, session).await?;
-                return Ok(Grant::Forward { copy, session: session.clone(), attempt, guest });
+                return Ok(Grant::Forward {
+                    copy,
+                    session: session.clone(),
+                    attempt,
+                    guest,
+                });
             }
             Wish::Fetch { from, epoch } => {
                 let is_due = |record: &Record| {
                     is_owner(peer, record.owner.copy, record)
                         && record.is_rebuilding(from)
                         && record.epoch == epoch
-                        && record.in_sync().is_some_and(|standby| standby.copy == copy.id())
+                        && record
+                            .in_sync()
+                            .is_some_and(|standby| standby.copy == copy.id())
                 };
                 let record = self.record(&disk, is_due).await?;
                 let refusal = Answer::Forbidden("the record asks for no such rebuilding".into());
-                return is_due(&record).then_some(Grant::Fetch { copy, epoch }).ok_or(refusal);
+                return is_due(&record)
+                    .then_some(Grant::Fetch { copy, epoch })
+                    .ok_or(refusal);
             }
             Wish::Mirror { from, epoch, .. } => (from, epoch),
             Wish::Probe { from } => (from, Epoch::UNBORN),
@@ -88,7 +118,12 @@ impl Doorman {
             Wish::Probe { .. } => Answer::Probe(copy.volume.furthest_heard()),
             _ if !is_replica => Answer::Refused("the copy is no longer wanted".into()),
             Wish::Mirror { ref history, .. } => {
-                return Ok(Grant::Stream { copy, record, epoch, history: history.clone() });
+                return Ok(Grant::Stream {
+                    copy,
+                    record,
+                    epoch,
+                    history: history.clone(),
+                });
             }
             Wish::Forward { .. } | Wish::Fetch { .. } => unreachable!("judged above"),
         })
@@ -97,14 +132,23 @@ impl Doorman {
     async fn find(&self, greeting: &Greeting) -> Result<(Arc<Disk>, Arc<Copy>), String> {
         let mut orders = self.host.has_orders.subscribe();
         let disk = loop {
-            match self.host.disk(greeting.disk).filter(|disk| disk.news.record().is_some()) {
+            match self
+                .host
+                .disk(greeting.disk)
+                .filter(|disk| disk.news.record().is_some())
+            {
                 Some(disk) => break disk,
                 None => drop(orders.changed().await),
             }
         };
         let copy = disk.await_copy(greeting.copy).await;
-        let why =
-            || disk.missing.lock().get(&greeting.copy).map(ToString::to_string).unwrap_or_default();
+        let why = || {
+            disk.missing
+                .lock()
+                .get(&greeting.copy)
+                .map(ToString::to_string)
+                .unwrap_or_default()
+        };
         let copy = copy.ok_or_else(why)?;
         match greeting.wish {
             Wish::Forward { .. } => drop(copy.ownership().await),
@@ -123,7 +167,9 @@ impl Doorman {
         peer: Option<&Identity>,
         voucher: Option<&Voucher>,
     ) -> Result<Option<Identity>, Answer> {
-        let Some(Identity { name: host, .. }) = peer else { return Ok(None) };
+        let Some(Identity { name: host, .. }) = peer else {
+            return Ok(None);
+        };
         let guest = voucher.map(|voucher| self.host.context.security.vouched_for(voucher));
         let is_allowed = |record: &Record| {
             matches!(&guest, Some(Ok(guest)) if may_open(Some(guest), &record.name))
@@ -149,17 +195,23 @@ impl Doorman {
         copy: &Copy,
         session: &Session,
     ) -> Result<(), Answer> {
-        let Requester::Attached(number) = session.requester else { return Ok(()) };
-        let record = self.record(disk, |record| record.attachments().has_issued(number)).await?;
+        let Requester::Attached(number) = session.requester else {
+            return Ok(());
+        };
+        let record = self
+            .record(disk, |record| record.attachments().has_issued(number))
+            .await?;
         let attachments = record.attachments();
         copy.volume.gate().learn_attachments(&attachments);
         if !attachments.has_issued(number) {
-            return Err(Answer::Refused(format!("the owner has not heard of attachment {number}")));
+            return Err(Answer::Refused(format!(
+                "the owner has not heard of attachment {number}"
+            )));
         }
         match attachments.get(number) {
-            Some(attachment) if attachment.host != session.through => {
-                Err(Answer::Forbidden(format!("attachment {number} is to {}", attachment.host)))
-            }
+            Some(attachment) if attachment.host != session.through => Err(Answer::Forbidden(
+                format!("attachment {number} is to {}", attachment.host),
+            )),
             _ => Ok(()),
         }
     }
@@ -170,7 +222,11 @@ impl Doorman {
         disk: &Disk,
         suffices: impl Fn(&Record) -> bool,
     ) -> Result<Arc<Record>, Answer> {
-        let known = || disk.news.record().ok_or(Answer::Refused("the disk is unknown".into()));
+        let known = || {
+            disk.news
+                .record()
+                .ok_or(Answer::Refused("the disk is unknown".into()))
+        };
         let record = known()?;
         if !suffices(&record)
             && let Ok(briefing) = self.host.context.locate(&record.name).await

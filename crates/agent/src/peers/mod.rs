@@ -26,11 +26,27 @@ pub(crate) async fn serve(listener: Listener, host: Arc<Host>) {
         tokio::spawn(async move {
             let served = async {
                 match admitted.await? {
-                    Some((connection, Grant::Stream { copy, record, epoch, history })) => {
-                        copy::take_stream(copy, &record, epoch, history, connection).await
-                    }
-                    Some((connection, Grant::Forward { copy, session, attempt, guest })) => {
-                        sessions.forward(connection, copy, session, attempt, guest).await
+                    Some((
+                        connection,
+                        Grant::Stream {
+                            copy,
+                            record,
+                            epoch,
+                            history,
+                        },
+                    )) => copy::take_stream(copy, &record, epoch, history, connection).await,
+                    Some((
+                        connection,
+                        Grant::Forward {
+                            copy,
+                            session,
+                            attempt,
+                            guest,
+                        },
+                    )) => {
+                        sessions
+                            .forward(connection, copy, session, attempt, guest)
+                            .await
                     }
                     Some((connection, Grant::Fetch { copy, epoch })) => {
                         copy::lend_point(copy, epoch, connection).await

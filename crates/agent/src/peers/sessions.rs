@@ -49,7 +49,10 @@ fn is_alike(one: &Key, other: &Key) -> bool {
 
 impl Sessions {
     pub(super) fn new(host: Arc<Host>) -> Self {
-        Self { host, attempts: Mutex::default() }
+        Self {
+            host,
+            attempts: Mutex::default(),
+        }
     }
 
     pub(super) async fn forward(
@@ -73,7 +76,9 @@ impl Sessions {
             let refusal = Answer::Refused("too late, or too many sessions".into());
             return answer(&mut connection, &refusal).await;
         };
-        let Some(turn) = stop.run_until_cancelled(turn.lock()).await else { return Ok(()) };
+        let Some(turn) = stop.run_until_cancelled(turn.lock()).await else {
+            return Ok(());
+        };
         let pacer = Pacer::new(&copy.context, &key.1.through, overhead(&connection));
         let host_revoked = copy.context.security.revoked(connection.peer());
         let guest_revoked = copy.context.security.revoked(guest.as_ref());
@@ -86,11 +91,21 @@ impl Sessions {
         let size_bytes = copy.volume.size_bytes();
         let disk = copy.volume.identity().name.clone();
         let device = PacedReads::new(OwnCopy::new(copy, requester), pacer);
-        let device =
-            self.host.connections.add(&disk, requester, device).forwarded_by(&key.1.through);
+        let device = self
+            .host
+            .connections
+            .add(&disk, requester, device)
+            .forwarded_by(&key.1.through);
         let served = on_own_thread("forwarded", connection, async move |mut connection| {
             device.watch_duplicate(connection.as_fd())?;
-            answer(&mut connection, &Answer::Forward { unbroken_since, size_bytes }).await?;
+            answer(
+                &mut connection,
+                &Answer::Forward {
+                    unbroken_since,
+                    size_bytes,
+                },
+            )
+            .await?;
             let stop = async { stop.run_until_cancelled(revoked).await.unwrap_or_default() };
             tidewater_nbd::transmit(connection, &device, stop).await
         })
@@ -117,7 +132,10 @@ impl Sessions {
 
     fn forget(&self, key: &Key, number: u64) {
         let mut sessions = self.attempts.lock();
-        if sessions.get(key).is_some_and(|newest| newest.number == number) {
+        if sessions
+            .get(key)
+            .is_some_and(|newest| newest.number == number)
+        {
             sessions.remove(key);
         }
     }
@@ -138,7 +156,11 @@ impl Sessions {
             }
             None => Arc::default(),
         };
-        let attempt = Attempt { number, stop: CancellationToken::new(), turn };
+        let attempt = Attempt {
+            number,
+            stop: CancellationToken::new(),
+            turn,
+        };
         sessions.insert(key.clone(), attempt.clone());
         Some(attempt)
     }

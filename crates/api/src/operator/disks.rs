@@ -59,7 +59,12 @@ pub struct OwnerWait {
 impl std::fmt::Display for OwnerWait {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         let hosts: Vec<_> = self.hosts.iter().map(HostName::as_str).collect();
-        write!(formatter, "for {}, because {}", hosts.join(" and "), self.reason)
+        write!(
+            formatter,
+            "for {}, because {}",
+            hosts.join(" and "),
+            self.reason
+        )
     }
 }
 

@@ -46,4 +46,11 @@ macro_rules! display_as_json {
     )+};
 }
 
-display_as_json!(AlertKind, CopyRole, EvacuationState, EventKind, MoveState, StandbyState);
+display_as_json!(
+    AlertKind,
+    CopyRole,
+    EvacuationState,
+    EventKind,
+    MoveState,
+    StandbyState
+);

@@ -167,6 +167,9 @@ mod tests {
     #[test]
     fn the_list_of_all_alert_kinds_matches_their_declaration() {
         let schema = serde_json::to_value(AlertKind::schema()).unwrap();
-        assert_eq!(serde_json::to_value(AlertKind::ALL).unwrap(), schema["enum"]);
+        assert_eq!(
+            serde_json::to_value(AlertKind::ALL).unwrap(),
+            schema["enum"]
+        );
     }
 }

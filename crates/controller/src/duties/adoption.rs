@@ -27,23 +27,34 @@ const ENDED: &str = "it had ended before the registry was restored from a backup
 pub(crate) async fn settle_doubts(controller: &Controller, doubts: &[Doubt]) -> Answer<()> {
     let proof = controller.read_current(|Cluster { catalog, .. }| {
         let standing = doubts.iter().find(|doubt| doubt.stands(catalog));
-        Ok(standing
-            .map(|doubt| (&doubt.host, catalog.mark().generation.max(doubt.seen.generation))))
+        Ok(standing.map(|doubt| {
+            (
+                &doubt.host,
+                catalog.mark().generation.max(doubt.seen.generation),
+            )
+        }))
     });
-    let Some((host, spoiled)) = proof.await? else { return Ok(()) };
+    let Some((host, spoiled)) = proof.await? else {
+        return Ok(());
+    };
     controller.store.begin_generation_for(host, spoiled).await?;
     controller.catch_up().await
 }
 
 pub(super) fn adopt(cluster: &Cluster) -> Vec<Edit> {
     // These wait too: if the claim is true, they must not win an epoch.
-    let disputed: Vec<_> =
-        cluster.disputes().map(|(record, _)| record.owner.host.clone()).collect();
+    let disputed: Vec<_> = cluster
+        .disputes()
+        .map(|(record, _)| record.owner.host.clone())
+        .collect();
     let contested = cluster.catalog.records(&cluster.catalog.index.contested);
-    let mut edits: Vec<_> =
-        contested.filter_map(|record| rule_out_rivals(cluster, record)).collect();
+    let mut edits: Vec<_> = contested
+        .filter_map(|record| rule_out_rivals(cluster, record))
+        .collect();
     for host in cluster.awaited_hosts() {
-        let Some(presence) = cluster.testimony(host) else { continue };
+        let Some(presence) = cluster.testimony(host) else {
+            continue;
+        };
         let (mut mends, mut is_pending) = (Vec::new(), disputed.contains(host));
         for copy in presence.copies.values() {
             if let Some(tombstone) = cluster.catalog.tombstones.get(&copy.disk) {
@@ -63,13 +74,17 @@ pub(super) fn adopt(cluster: &Cluster) -> Vec<Edit> {
             // This needs no credit: a host can put its own copy out of use in any case.
             let kept = || keep_copy(cluster, host, copy);
             let is_named = cluster.catalog.disks.get(&copy.disk).is_some_and(|record| {
-                record.copies().any(|(holder, _)| holder.copy == copy.copy && holder.host == *host)
+                record
+                    .copies()
+                    .any(|(holder, _)| holder.copy == copy.copy && holder.host == *host)
             });
             if is_named && let Some(mend) = kept().or_else(|| relieve(cluster, host, copy)) {
                 mends.push(mend);
                 continue;
             }
-            let Some(mend) = kept().or_else(|| adopt_copy(cluster, host, copy)) else { continue };
+            let Some(mend) = kept().or_else(|| adopt_copy(cluster, host, copy)) else {
+                continue;
+            };
             match cluster.credit(host, copy) {
                 Credit::Believed => mends.push(mend),
                 Credit::Unfounded => {
@@ -95,13 +110,22 @@ pub(super) fn adopt(cluster: &Cluster) -> Vec<Edit> {
 /// Takes back what the backup says about the disks that `host` owns, and may be untrue by now.
 /// If there is nothing to take back, ends the wait for the host by storing `heard`.
 pub(crate) fn distrust(cluster: &Cluster, host: &HostName, heard: Heard) -> Vec<Edit> {
-    let owned = cluster.catalog.on_host(host).filter(|record| record.owner.host == *host);
-    let mends: Vec<_> =
-        owned.filter_map(|it| distrust_record(cluster, it, cluster.presence(host))).collect();
+    let owned = cluster
+        .catalog
+        .on_host(host)
+        .filter(|record| record.owner.host == *host);
+    let mends: Vec<_> = owned
+        .filter_map(|it| distrust_record(cluster, it, cluster.presence(host)))
+        .collect();
     if !mends.is_empty() {
         return mends;
     }
-    vec![cluster.edit().put(host, &heard).note(format!("the records agree with {host} again"))]
+    vec![
+        cluster
+            .edit()
+            .put(host, &heard)
+            .note(format!("the records agree with {host} again")),
+    ]
 }
 
 fn distrust_record(
@@ -120,34 +144,55 @@ fn distrust_record(
         };
         return change(cluster, record, lose);
     }
-    if record.standby.as_ref().is_some_and(|standby| standby.in_sync_from.is_some()) {
+    if record
+        .standby
+        .as_ref()
+        .is_some_and(|standby| standby.in_sync_from.is_some())
+    {
         return Some(amend(
             cluster.edit(),
             record,
             "its standby is no longer listed in sync",
             |record| {
-                record.standby.iter_mut().for_each(|standby| standby.in_sync_from = None);
+                record
+                    .standby
+                    .iter_mut()
+                    .for_each(|standby| standby.in_sync_from = None);
             },
         ));
     }
     let mut unlisted = cluster.reported_rivals(record);
     unlisted.retain(|rival| !record.rivals.contains(rival));
-    let has_resumed = record.resumed_from(cluster.catalog.mark().generation).is_some();
+    let has_resumed = record
+        .resumed_from(cluster.catalog.mark().generation)
+        .is_some();
     if !unlisted.is_empty() && record.rivals.len() < RIVALS_MAX && !record.deleted && !has_resumed {
         let note = "a replica may have taken it over since the backup";
-        return Some(amend(cluster.edit(), record, note, |record| record.rivals.extend(unlisted)));
+        return Some(amend(cluster.edit(), record, note, |record| {
+            record.rivals.extend(unlisted)
+        }));
     }
     // An evacuation would take an aborted move for an operator's wish to leave the disk where it is.
-    let job = record.moving.as_ref().filter(|job| job.evacuation.is_none())?;
+    let job = record
+        .moving
+        .as_ref()
+        .filter(|job| job.evacuation.is_none())?;
     let is_forgotten = job.admitted
         && cluster.is_serving(record)
         && owner.is_some_and(|owner| !owner.moves.contains_key(&job.id));
-    is_forgotten.then(|| end_move(cluster, record, job)).flatten()
+    is_forgotten
+        .then(|| end_move(cluster, record, job))
+        .flatten()
 }
 
 /// Ends a move that had ended after the backup, and would otherwise start again.
 fn end_move(cluster: &Cluster, record: &Versioned<Record>, job: &Move) -> Option<Edit> {
-    let ended = cluster.change(cluster.edit(), record, &[Change::Abort(job.id)], Some(ENDED));
+    let ended = cluster.change(
+        cluster.edit(),
+        record,
+        &[Change::Abort(job.id)],
+        Some(ENDED),
+    );
     ended.ok().map(|(edit, _)| edit)
 }
 
@@ -156,14 +201,19 @@ fn rule_out_rivals(cluster: &Cluster, record: &Versioned<Record>) -> Option<Edit
     let mut remaining = record.rivals.clone();
     remaining.retain(|rival| cluster.may_have_won(record, rival));
     let note = "a replica has turned out not to have taken it over";
-    (remaining != record.rivals)
-        .then(|| amend(cluster.edit(), record, note, |record| record.rivals = remaining))
+    (remaining != record.rivals).then(|| {
+        amend(cluster.edit(), record, note, |record| {
+            record.rivals = remaining
+        })
+    })
 }
 
 /// Lets the recorded owner win an epoch without the hosts that have yet to report.
 pub(crate) fn overrule_wait(cluster: &Cluster, record: &Versioned<Record>) -> Edit {
     let note = "its owner no longer waits for the hosts that have not reported since the restore";
-    amend(cluster.edit(), record, note, |record| record.resume(cluster.catalog.mark().generation))
+    amend(cluster.edit(), record, note, |record| {
+        record.resume(cluster.catalog.mark().generation)
+    })
 }
 
 /// Keeps a copy that the lost registry had kept, or that has served beside the recorded owner.
@@ -181,16 +231,30 @@ fn keep_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Ed
     if (is_discarded && !is_spared) || record.keep_reason(copy.copy).is_some() {
         return None;
     }
-    let holder = Holder { host: host.clone(), copy: copy.copy };
-    change(cluster, record, keep(&holder, won.max(copy.durable.epoch), reason))
+    let holder = Holder {
+        host: host.clone(),
+        copy: copy.copy,
+    };
+    change(
+        cluster,
+        record,
+        keep(&holder, won.max(copy.durable.epoch), reason),
+    )
 }
 
 /// Keeps a listed copy whose claim to a later epoch is not believed. If the claim is true, the copy
 /// holds writes that the owner lacks. Left as it is, it would also tell of a restore again and again.
 fn keep_unfounded_winner(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Edit> {
     let won = copy.memory.won;
-    let record = cluster.catalog.disks.get(&copy.disk).filter(|record| won > record.epoch)?;
-    let holder = Holder { host: host.clone(), copy: copy.copy };
+    let record = cluster
+        .catalog
+        .disks
+        .get(&copy.disk)
+        .filter(|record| won > record.epoch)?;
+    let holder = Holder {
+        host: host.clone(),
+        copy: copy.copy,
+    };
     change(cluster, record, keep(&holder, won, KeepReason::Diverged))
 }
 
@@ -201,16 +265,33 @@ fn keep_despite_deletion(
     copy: &CopyReport,
     tombstone: &Versioned<Tombstone>,
 ) -> Edit {
-    let holder = Holder { host: host.clone(), copy: copy.copy };
-    let mut record =
-        Record::new(copy.disk, copy.name.clone(), copy.size_bytes, origin_of(copy), holder.clone());
+    let holder = Holder {
+        host: host.clone(),
+        copy: copy.copy,
+    };
+    let mut record = Record::new(
+        copy.disk,
+        copy.name.clone(),
+        copy.size_bytes,
+        origin_of(copy),
+        holder.clone(),
+    );
     record.deleted = true;
     record.epoch = copy.memory.won;
     record.owner_since = tombstone.last_owner.map(|(_, since)| since);
     let kept = Some(KeepReason::DeletedWhileAway);
-    record.retired.push(Retired { kept, ..retirement(cluster, holder, copy, false) });
-    let edit = cluster.edit().expect(&copy.disk, Some(tombstone)).delete::<Tombstone>(&copy.disk);
-    let note = format!("the copy of the deleted disk {} on {host} is kept", copy.name);
+    record.retired.push(Retired {
+        kept,
+        ..retirement(cluster, holder, copy, false)
+    });
+    let edit = cluster
+        .edit()
+        .expect(&copy.disk, Some(tombstone))
+        .delete::<Tombstone>(&copy.disk);
+    let note = format!(
+        "the copy of the deleted disk {} on {host} is kept",
+        copy.name
+    );
     edit.replace(&record.id, None, &record).note(note)
 }
 
@@ -224,7 +305,14 @@ fn replace_absent_replicas(cluster: &Cluster, host: &HostName, presence: &Presen
         if is_there || holder.copy == replacement {
             return None;
         }
-        change(cluster, record, Change::Reseed { holder: holder.clone(), replacement })
+        change(
+            cluster,
+            record,
+            Change::Reseed {
+                holder: holder.clone(),
+                replacement,
+            },
+        )
     };
     cluster.catalog.on_host(host).filter_map(replace).collect()
 }
@@ -244,23 +332,43 @@ fn relieve(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Edit
     let is_spent = copy.memory.won > Epoch::UNBORN || copy.memory.standing != Standing::Live;
     let record = cluster.catalog.disks.get(&copy.disk);
     let record = record.filter(|record| is_spent && cluster.reign(copy).epoch <= record.epoch)?;
-    let holder = Holder { host: host.clone(), copy: copy.copy };
-    let job = record.moving.as_ref().filter(|job| job.to == holder && job.evacuation.is_none());
+    let holder = Holder {
+        host: host.clone(),
+        copy: copy.copy,
+    };
+    let job = record
+        .moving
+        .as_ref()
+        .filter(|job| job.to == holder && job.evacuation.is_none());
     if let Some(job) = job {
         return end_move(cluster, record, job);
     }
     let replacement = replacement_id(cluster, record, host);
-    let reseed = Change::Reseed { holder: holder.clone(), replacement };
+    let reseed = Change::Reseed {
+        holder: holder.clone(),
+        replacement,
+    };
     let mut mended = record.apply(&reseed, clock::unix_seconds()).ok()?.record;
     mended.retired.retain(|retired| retired.holder != holder);
-    mended.retired.push(retirement(cluster, holder, copy, false));
+    mended
+        .retired
+        .push(retirement(cluster, holder, copy, false));
     let note = format!("its replica on {host} has been something else since, and starts over");
-    Some(amend(cluster.edit(), record, &note, |record| *record = mended))
+    Some(amend(cluster.edit(), record, &note, |record| {
+        *record = mended
+    }))
 }
 
 fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Edit> {
-    let holder = Holder { host: host.clone(), copy: copy.copy };
-    let Reign { epoch: won, unbroken_since, .. } = cluster.reign(copy);
+    let holder = Holder {
+        host: host.clone(),
+        copy: copy.copy,
+    };
+    let Reign {
+        epoch: won,
+        unbroken_since,
+        ..
+    } = cluster.reign(copy);
     let Some(record) = cluster.catalog.disks.get(&copy.disk) else {
         return (won > Epoch::UNBORN).then(|| recreate(cluster, holder, copy));
     };
@@ -273,7 +381,11 @@ fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<E
         // the record says meanwhile. Nothing can serve on its word, unless it has a move to commit.
         let may_commit = record.owner == holder && record.moving.is_some();
         let stands_in = copy.memory.standing == Standing::Stale && !may_commit;
-        let unbroken_since = if stands_in { record.unbroken_since } else { unbroken_since };
+        let unbroken_since = if stands_in {
+            record.unbroken_since
+        } else {
+            unbroken_since
+        };
         let adopt = Change::Adopt {
             owner: holder,
             epoch: won,
@@ -283,15 +395,27 @@ fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<E
         let branch = cluster.branch_of_displaced_owner(record, copy);
         let kept = branch.map(|owned| keep(&record.owner, owned, KeepReason::Diverged));
         let changes: Vec<_> = std::iter::once(adopt).chain(kept).collect();
-        return cluster.change(cluster.edit(), record, &changes, None).ok().map(|(edit, _)| edit);
+        return cluster
+            .change(cluster.edit(), record, &changes, None)
+            .ok()
+            .map(|(edit, _)| edit);
     }
     if copy.size_bytes > record.size_bytes && record.role(copy.copy).is_some() {
         let grow = |record: &mut Record| record.size_bytes = copy.size_bytes;
-        return Some(amend(cluster.edit(), record, "it has grown since the backup", grow));
+        return Some(amend(
+            cluster.edit(),
+            record,
+            "it has grown since the backup",
+            grow,
+        ));
     }
     let lacks_attachments = !record.attachments().includes(&copy.attachments);
     if lacks_attachments && !record.deleted && record.role(copy.copy).is_some() {
-        return change(cluster, record, Change::AdoptAttachments(copy.attachments.clone()));
+        return change(
+            cluster,
+            record,
+            Change::AdoptAttachments(copy.attachments.clone()),
+        );
     }
     let is_queued = record.moving.as_ref().is_some_and(|job| job.to == holder);
     if record.role(copy.copy).is_some() || is_queued || copy.state == CopyState::Missing {
@@ -302,7 +426,11 @@ fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<E
     Some(amend(cluster.edit(), record, &note, |record| {
         record.retired.push(retired);
         // The promotion that made this copy may yet be committed anew, and must not revive it.
-        if let Some(job) = record.moving.as_mut().filter(|job| job.successor == copy.copy) {
+        if let Some(job) = record
+            .moving
+            .as_mut()
+            .filter(|job| job.successor == copy.copy)
+        {
             job.successor = new_holder(host).copy;
         }
     }))
@@ -313,14 +441,28 @@ fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<E
 fn retirement(cluster: &Cluster, holder: Holder, copy: &CopyReport, discard: bool) -> Retired {
     let may_be_promoted =
         copy.point_taken_at.is_some() && cluster.verdict(copy) == Some(Verdict::Unknown);
-    let last = if may_be_promoted { copy.memory.asked } else { copy.memory.won };
+    let last = if may_be_promoted {
+        copy.memory.asked
+    } else {
+        copy.memory.won
+    };
     let owned = (last > Epoch::UNBORN).then_some(last);
-    Retired { holder, owned, since: clock::unix_seconds(), discard, kept: None }
+    Retired {
+        holder,
+        owned,
+        since: clock::unix_seconds(),
+        discard,
+        kept: None,
+    }
 }
 
 fn origin_of(copy: &CopyReport) -> Origin {
     match copy.imported_path.clone() {
-        Some(path) => Origin::Import { copy: copy.copy, path, is_declared_raw: false },
+        Some(path) => Origin::Import {
+            copy: copy.copy,
+            path,
+            is_declared_raw: false,
+        },
         None => Origin::Zeroes,
     }
 }
@@ -329,7 +471,11 @@ fn origin_of(copy: &CopyReport) -> Origin {
 fn recreate(cluster: &Cluster, owner: Holder, copy: &CopyReport) -> Edit {
     let origin = origin_of(copy);
     let mut record = Record::new(copy.disk, copy.name.clone(), copy.size_bytes, origin, owner);
-    Reign { epoch: record.epoch, unbroken_since: record.unbroken_since, .. } = cluster.reign(copy);
+    Reign {
+        epoch: record.epoch,
+        unbroken_since: record.unbroken_since,
+        ..
+    } = cluster.reign(copy);
     if copy.memory.standing == Standing::Stale {
         record.unbroken_since = Epoch::UNBORN;
     }
@@ -341,21 +487,30 @@ fn recreate(cluster: &Cluster, owner: Holder, copy: &CopyReport) -> Edit {
     // The older of the two had been deleted. Its bytes are kept, under a name of its own.
     let aside = |record: &Record| {
         let name: String = record.name.as_str().chars().take(80).collect();
-        format!("{name}.{}", record.id.simple()).parse().expect("a name with hex digits added")
+        format!("{name}.{}", record.id.simple())
+            .parse()
+            .expect("a name with hex digits added")
     };
     if record.id < namesake.id {
         record.name = aside(&record);
         return cluster.edit().create(&record);
     }
     let name = aside(namesake);
-    let edit =
-        cluster.edit().replace(&record.id, None, &record).put(&record.name, &NameEntry(record.id));
+    let edit = cluster
+        .edit()
+        .replace(&record.id, None, &record)
+        .put(&record.name, &NameEntry(record.id));
     let edit = edit.replace(&name, None, &NameEntry(namesake.id));
-    amend(edit, namesake, &format!("renamed to {name}"), |record| record.name = name)
+    amend(edit, namesake, &format!("renamed to {name}"), |record| {
+        record.name = name
+    })
 }
 
 fn change(cluster: &Cluster, record: &Versioned<Record>, change: Change) -> Option<Edit> {
-    cluster.change(cluster.edit(), record, &[change], None).ok().map(|(edit, _)| edit)
+    cluster
+        .change(cluster.edit(), record, &[change], None)
+        .ok()
+        .map(|(edit, _)| edit)
 }
 
 /// For repairs that give no copy any right, and so need no [`Change`].
@@ -363,5 +518,6 @@ fn amend(edit: Edit, read: &Versioned<Record>, note: &str, mend: impl FnOnce(&mu
     let mut record = read.value.clone();
     record.version += 1;
     mend(&mut record);
-    edit.replace(&read.id, Some(read), &record).note(format!("disk {}: {note}", read.name))
+    edit.replace(&read.id, Some(read), &record)
+        .note(format!("disk {}: {note}", read.name))
 }

@@ -29,7 +29,11 @@ pub(super) async fn run(controller: &Controller) {
             sleep(CHECK_INTERVAL).await;
         }
     };
-    let pushes = controller.config.alertmanagers.iter().map(|url| push(controller, url));
+    let pushes = controller
+        .config
+        .alertmanagers
+        .iter()
+        .map(|url| push(controller, url));
     tokio::join!(check, join_all(pushes));
 }
 
@@ -38,7 +42,10 @@ pub(crate) fn refresh_alerts(controller: &Controller) {
     controller.cluster.write().fleet.notice_pause();
     let own_expiry = controller.security.expires_at();
     let (mut firing, protected) = controller.read(|cluster| {
-        (cluster.firing(own_expiry), Vec::from_iter(cluster.catalog.index.protected.clone()))
+        (
+            cluster.firing(own_expiry),
+            Vec::from_iter(cluster.catalog.index.protected.clone()),
+        )
     });
     for disks in protected.chunks(STANDBYS_AT_ONCE) {
         controller.read(|cluster| cluster.check_standbys(disks, &mut firing));
@@ -80,19 +87,30 @@ async fn post(
     firing: impl IntoIterator<Item = &Alert>,
     resolved: Vec<&Alert>,
 ) -> reqwest::Result<()> {
-    let health = controller.peers.get(format!("{base}/-/healthy")).timeout(PUSH_TIMEOUT);
+    let health = controller
+        .peers
+        .get(format!("{base}/-/healthy"))
+        .timeout(PUSH_TIMEOUT);
     let now = date_of(&health.send().await?).unwrap_or_else(Timestamp::now);
-    let firing = firing.into_iter().map(|alert| posting(alert, now, now + ALERT_LIFETIME));
-    let body: Vec<_> =
-        firing.chain(resolved.into_iter().map(|alert| posting(alert, now, now))).collect();
-    let request = controller.peers.post(format!("{base}/api/v2/alerts")).timeout(PUSH_TIMEOUT);
+    let firing = firing
+        .into_iter()
+        .map(|alert| posting(alert, now, now + ALERT_LIFETIME));
+    let body: Vec<_> = firing
+        .chain(resolved.into_iter().map(|alert| posting(alert, now, now)))
+        .collect();
+    let request = controller
+        .peers
+        .post(format!("{base}/api/v2/alerts"))
+        .timeout(PUSH_TIMEOUT);
     request.json(&body).send().await?.error_for_status()?;
     Ok(())
 }
 
 /// The time on the server's clock, if its answer gives one.
 fn date_of(answer: &reqwest::Response) -> Option<Timestamp> {
-    DateTimeParser::new().parse_timestamp(answer.headers().get(reqwest::header::DATE)?).ok()
+    DateTimeParser::new()
+        .parse_timestamp(answer.headers().get(reqwest::header::DATE)?)
+        .ok()
 }
 
 fn posting(alert: &Alert, now: Timestamp, ends_at: Timestamp) -> Value {

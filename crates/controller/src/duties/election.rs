@@ -16,7 +16,11 @@ pub(super) async fn run<Term: Future<Output = ()>>(
     lead: impl Fn() -> Term,
 ) {
     // A controller stands only once it could serve orders.
-    let _ = controller.mirrored.subscribe().wait_for(Option::is_some).await;
+    let _ = controller
+        .mirrored
+        .subscribe()
+        .wait_for(Option::is_some)
+        .await;
     loop {
         // A revoked controller can serve nobody, so it must not keep the others from leading.
         tokio::select! {
@@ -42,7 +46,11 @@ enum Certificate {
 /// This polls, because a renewal is noticed only by looking at the files.
 async fn until_own_certificate(controller: &Controller, wanted: Certificate) {
     let security = &controller.security;
-    let is_revoked = || security.identity().is_some_and(|own| security.is_revoked(&own));
+    let is_revoked = || {
+        security
+            .identity()
+            .is_some_and(|own| security.is_revoked(&own))
+    };
     while is_revoked() != (wanted == Certificate::Revoked) {
         sleep(LOOK_INTERVAL).await;
     }
@@ -69,11 +77,18 @@ async fn stand_for_election<Term: Future<Output = ()>>(
 }
 
 fn set_leading(controller: &Controller, leading: bool) {
-    tracing::info!("this controller {}", if leading { "leads" } else { "no longer leads" });
+    tracing::info!(
+        "this controller {}",
+        if leading { "leads" } else { "no longer leads" }
+    );
     let mut cluster = controller.cluster.write();
     cluster.fleet = cluster.fleet.renewed(&cluster.catalog);
     cluster.leading = leading;
-    controller.leader.send_replace(if leading { Leader::This } else { Leader::Unknown });
+    controller.leader.send_replace(if leading {
+        Leader::This
+    } else {
+        Leader::Unknown
+    });
 }
 
 async fn track_leader(controller: &Controller) {
@@ -96,5 +111,11 @@ async fn track_leader(controller: &Controller) {
 
 async fn answers(controller: &Controller, address: &str) -> bool {
     let url = format!("{}/healthz", base_url(address, &controller.security));
-    controller.peers.get(url).timeout(PROBE_TIMEOUT).send().await.is_ok()
+    controller
+        .peers
+        .get(url)
+        .timeout(PROBE_TIMEOUT)
+        .send()
+        .await
+        .is_ok()
 }

@@ -29,9 +29,15 @@ fn receive(
 ) -> Reception {
     let Cluster { catalog, fleet, .. } = cluster;
     let wants_every_copy = report.changed_since.is_some()
-        && fleet.hosts.get(host).is_none_or(|earlier| !earlier.is_base_of(&report));
+        && fleet
+            .hosts
+            .get(host)
+            .is_none_or(|earlier| !earlier.is_base_of(&report));
     if !wants_every_copy {
-        if catalog.hosts.get(host).is_none_or(|it| it.registration != report.registration)
+        if catalog
+            .hosts
+            .get(host)
+            .is_none_or(|it| it.registration != report.registration)
             || catalog.is_removed(host)
         {
             return Reception::Returned(Box::new(report));
@@ -43,5 +49,10 @@ fn receive(
     let generation = catalog.mark().generation;
     let lag_bounds = fleet.lag_bounds(host);
     let stamp = fleet.stamp();
-    Reception::Answered(Receipt { stamp, wants_every_copy, generation, lag_bounds })
+    Reception::Answered(Receipt {
+        stamp,
+        wants_every_copy,
+        generation,
+        lag_bounds,
+    })
 }

@@ -43,7 +43,9 @@ pub(super) async fn run(controller: &Controller) {
             let is_due = |&(index, host): &(usize, &HostName)| {
                 index % TICKS_PER_WITNESS == tick % TICKS_PER_WITNESS
                     || newly_seeded.contains(host)
-                    || cluster.presence(host).is_some_and(|it| !it.is_fresh(cluster.fleet.now()))
+                    || cluster
+                        .presence(host)
+                        .is_some_and(|it| !it.is_fresh(cluster.fleet.now()))
             };
             let due = cluster.catalog.hosts.keys().enumerate().filter(is_due);
             edits.extend(due.filter_map(|(_, host)| witness(cluster, host)));
@@ -69,7 +71,11 @@ fn forget_ended_moves(Cluster { catalog, fleet, .. }: &mut Cluster) {
 fn witness(cluster: &Cluster, host: &HostName) -> Option<Edit> {
     let live = cluster.catalog.live_copies_on(host);
     let positions = live.filter_map(|(holder, _)| Some((holder.copy, cluster.witnessed(holder)?)));
-    let entry = WitnessEntry(positions.filter(|(_, at)| *at > Position::default()).collect());
+    let entry = WitnessEntry(
+        positions
+            .filter(|(_, at)| *at > Position::default())
+            .collect(),
+    );
     let stored = cluster.catalog.witnesses.get(host);
     let is_same = stored.map_or(entry.0.is_empty(), |stored| stored.value == entry);
     (!is_same).then(|| cluster.edit().replace(host, stored, &entry))
@@ -79,15 +85,22 @@ fn witness(cluster: &Cluster, host: &HostName) -> Option<Edit> {
 fn expired_copies(cluster: &Cluster, config: &Config) -> Vec<Edit> {
     let now = clock::unix_seconds();
     let is_expired = |retired: &&Retired| {
-        let keep = if retired.owned.is_some() { config.keep_stale } else { config.keep_abandoned };
+        let keep = if retired.owned.is_some() {
+            config.keep_stale
+        } else {
+            config.keep_abandoned
+        };
         retired.is_expendable() && now.saturating_sub(retired.since) > keep.unsigned_abs().as_secs()
     };
-    let discards = cluster.catalog.records(&cluster.catalog.index.retaining).filter_map(|record| {
-        let copy = record.retired.iter().find(is_expired)?.holder.copy;
-        cluster
-            .is_serving(record)
-            .then(|| cluster.revise(record, &[Change::Discard { copy }]).ok())?
-    });
+    let discards = cluster
+        .catalog
+        .records(&cluster.catalog.index.retaining)
+        .filter_map(|record| {
+            let copy = record.retired.iter().find(is_expired)?.holder.copy;
+            cluster
+                .is_serving(record)
+                .then(|| cluster.revise(record, &[Change::Discard { copy }]).ok())?
+        });
     discards.collect()
 }
 
@@ -95,24 +108,54 @@ fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<Edit> {
     let catalog = &cluster.catalog;
     let is_old =
         |evacuation: &EvacuationEntry| evacuation.ended_at.is_some_and(|at| clock::age(at) > keep);
-    let evacuations = catalog.evacuations.values().filter(|it| is_old(it)).map(|it| it.id.as_str());
+    let evacuations = catalog
+        .evacuations
+        .values()
+        .filter(|it| is_old(it))
+        .map(|it| it.id.as_str());
     // An evacuation's moves go with it.
     let moves = catalog.moves.iter().filter(|(_, entry)| {
-        let evacuation = entry.job.evacuation.as_ref().and_then(|id| catalog.evacuations.get(id));
-        entry.ending.as_ref().is_some_and(|ending| clock::age(ending.at) > keep)
+        let evacuation = entry
+            .job
+            .evacuation
+            .as_ref()
+            .and_then(|id| catalog.evacuations.get(id));
+        entry
+            .ending
+            .as_ref()
+            .is_some_and(|ending| clock::age(ending.at) > keep)
             && evacuation.is_none_or(|it| is_old(it))
     });
-    let requests = catalog.requests.iter().filter(|(_, it)| clock::age(it.at) > KEEP_REQUESTS);
-    let tombstones =
-        catalog.tombstones.iter().filter(|(_, it)| clock::age(it.at) > KEEP_TOMBSTONES);
+    let requests = catalog
+        .requests
+        .iter()
+        .filter(|(_, it)| clock::age(it.at) > KEEP_REQUESTS);
+    let tombstones = catalog
+        .tombstones
+        .iter()
+        .filter(|(_, it)| clock::age(it.at) > KEEP_TOMBSTONES);
     let mut edits = deletions::<EvacuationEntry>(cluster, evacuations.collect());
-    edits.extend(deletions::<MoveEntry>(cluster, moves.map(|(id, _)| id).collect()));
-    edits.extend(deletions::<RequestEntry>(cluster, requests.map(|(id, _)| id).collect()));
-    edits.extend(deletions::<Tombstone>(cluster, tombstones.map(|(id, _)| id).collect()));
+    edits.extend(deletions::<MoveEntry>(
+        cluster,
+        moves.map(|(id, _)| id).collect(),
+    ));
+    edits.extend(deletions::<RequestEntry>(
+        cluster,
+        requests.map(|(id, _)| id).collect(),
+    ));
+    edits.extend(deletions::<Tombstone>(
+        cluster,
+        tombstones.map(|(id, _)| id).collect(),
+    ));
     edits
 }
 
 fn deletions<T: Entry>(cluster: &Cluster, ids: Vec<&T::Id>) -> Vec<Edit> {
     let batches = ids.chunks(Transaction::OPERATIONS_MAX - 1);
-    batches.map(|ids| ids.iter().fold(cluster.edit(), |edit, id| edit.delete::<T>(id))).collect()
+    batches
+        .map(|ids| {
+            ids.iter()
+                .fold(cluster.edit(), |edit, id| edit.delete::<T>(id))
+        })
+        .collect()
 }

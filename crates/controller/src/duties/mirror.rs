@@ -44,10 +44,17 @@ async fn load(controller: &Controller) -> Answer<Watch> {
     let known = controller.read(|cluster| cluster.catalog.mark());
     if catalog.mark() < known {
         controller.mirrored.send_replace(None);
-        controller.store.begin_generation(known.generation, "it is behind this controller").await?;
+        controller
+            .store
+            .begin_generation(known.generation, "it is behind this controller")
+            .await?;
         return Box::pin(load(controller)).await;
     }
-    tracing::info!(disks = catalog.names.len(), hosts = catalog.hosts.len(), "loaded the registry");
+    tracing::info!(
+        disks = catalog.names.len(),
+        hosts = catalog.hosts.len(),
+        "loaded the registry"
+    );
     let revision = catalog.revision;
     revoke(controller, &catalog);
     {
@@ -65,7 +72,9 @@ fn apply(controller: &Controller, changes: Changes) {
     let mut cluster = controller.cluster.write();
     for transaction in changes.chunk_by(|one, next| one.revision == next.revision) {
         let news = transaction.iter().filter_map(|change| {
-            cluster.catalog.apply(&change.key, change.value.as_deref(), change.revision)
+            cluster
+                .catalog
+                .apply(&change.key, change.value.as_deref(), change.revision)
         });
         let news: Vec<_> = news.collect();
         if news.iter().any(|news| matches!(news, News::Revocations)) {
@@ -82,12 +91,16 @@ fn apply(controller: &Controller, changes: Changes) {
             }
         }
     }
-    controller.mirrored.send_replace(Some(cluster.catalog.revision));
+    controller
+        .mirrored
+        .send_replace(Some(cluster.catalog.revision));
 }
 
 fn revoke(controller: &Controller, catalog: &Catalog) {
     let revocations = catalog.revocations.values();
-    controller.security.set_revoked(revocations.map(|entry| (&entry.value).into()));
+    controller
+        .security
+        .set_revoked(revocations.map(|entry| (&entry.value).into()));
 }
 
 /// A watch on a store that was put back in time just stays silent, so this has to ask.
@@ -98,7 +111,9 @@ async fn until_restored(controller: &Controller) {
             .read(|cluster| (cluster.catalog.revision, cluster.catalog.generation.clone()));
         let (status, head) =
             tokio::join!(controller.store.registry.status(), controller.store.head());
-        let (Ok(status), Ok(head)) = (status, head) else { continue };
+        let (Ok(status), Ok(head)) = (status, head) else {
+            continue;
+        };
         if head < revision || generation.is_none_or(|it| it.identity != status.identity) {
             controller.mirrored.send_replace(None);
             return;

@@ -35,13 +35,23 @@ pub(super) async fn run(controller: &Controller) {
 
 pub(crate) async fn plan_once(controller: &Controller) -> Answer<()> {
     let _turn = controller.planning.lock().await;
-    let doubts: Vec<_> =
-        controller.cluster.write().fleet.doubts.drain().map(|(_, it)| it).collect();
+    let doubts: Vec<_> = controller
+        .cluster
+        .write()
+        .fleet
+        .doubts
+        .drain()
+        .map(|(_, it)| it)
+        .collect();
     adoption::settle_doubts(controller, &doubts).await?;
     controller.cluster.write().fleet.notice_pause();
     let stillborn = controller.read(upkeep::stillborn);
     for (disk, reason) in &stillborn {
-        controller.cluster.write().fleet.note_stillbirth(*disk, reason.clone());
+        controller
+            .cluster
+            .write()
+            .fleet
+            .note_stillbirth(*disk, reason.clone());
     }
     let mut edits = controller.read(adoption::adopt);
     edits.extend(controller.read(|cluster| upkeep::edits(cluster, &stillborn)));
@@ -50,12 +60,16 @@ pub(crate) async fn plan_once(controller: &Controller) -> Answer<()> {
     if let Some((as_of, (sites, disks))) = controller.read(snapshot) {
         // Outside the lock, which a guest's handoff may be waiting for.
         let plan = planner::plan(sites, disks);
-        waiting.extend(plan.waiting.iter().map(|(disk, wait)| (*disk, wait.to_string())));
+        waiting.extend(
+            plan.waiting
+                .iter()
+                .map(|(disk, wait)| (*disk, wait.to_string())),
+        );
         for together in &plan.decisions {
             let edit = controller.read(|cluster| {
-                together
-                    .iter()
-                    .try_fold(cluster.edit(), |edit, it| carry_out(cluster, as_of, edit, it))
+                together.iter().try_fold(cluster.edit(), |edit, it| {
+                    carry_out(cluster, as_of, edit, it)
+                })
             });
             match edit {
                 Ok(edit) => edits.push(edit),
@@ -78,13 +92,17 @@ fn snapshot(cluster: &Cluster) -> Option<(Revision, (Sites, Vec<Disk>))> {
 fn carry_out(cluster: &Cluster, as_of: Revision, edit: Edit, decision: &Decision) -> Answer<Edit> {
     let outdated = || Failure::conflict("it has just changed, and is being planned again");
     let record = cluster.catalog.disks.get(&decision.disk);
-    let record = record.filter(|record| record.version <= as_of).ok_or_else(outdated)?;
+    let record = record
+        .filter(|record| record.version <= as_of)
+        .ok_or_else(outdated)?;
     // Replacing the replica that an owner waits for would end that wait without an operator's word.
     if let Some(wait) = cluster.reported_wait(record) {
         return Err(Failure::conflict(format!("its owner waits {wait}")));
     }
-    let evacuation =
-        cluster.catalog.evacuation_of(&record.owner.host).filter(|it| it.version <= as_of);
+    let evacuation = cluster
+        .catalog
+        .evacuation_of(&record.owner.host)
+        .filter(|it| it.version <= as_of);
     let mut changes = Vec::new();
     let mut job_id = record.moving.as_ref().map(|job| job.id);
     for step in &decision.steps {
@@ -103,7 +121,10 @@ fn carry_out(cluster: &Cluster, as_of: Revision, edit: Edit, decision: &Decision
                 job_id = Some(job.id);
                 Change::StartMove(job)
             }
-            Step::Redirect(to) => Change::Redirect { id: id?, to: new_holder(to) },
+            Step::Redirect(to) => Change::Redirect {
+                id: id?,
+                to: new_holder(to),
+            },
             Step::Admit => Change::Admit(id?),
             Step::LetGo => Change::LetGo(id?),
             Step::RehomeStandby(to) => Change::RehomeStandby(Some(new_holder(to))),
@@ -124,7 +145,9 @@ fn regrant(controller: &Controller, granted_at: &mut Instant) {
         let differs_by = |divisor: u64| {
             grants.len() != current.len()
                 || grants.iter().any(|(host, new)| {
-                    current.get(host).is_none_or(|old| old.abs_diff(*new) > new.max(old) / divisor)
+                    current
+                        .get(host)
+                        .is_none_or(|old| old.abs_diff(*new) > new.max(old) / divisor)
                 })
         };
         let is_due = granted_at.elapsed() >= REGRANT_INTERVAL;
@@ -134,7 +157,10 @@ fn regrant(controller: &Controller, granted_at: &mut Instant) {
         }
         let former = std::mem::replace(current, grants);
         let hosts = former.keys().chain(current.keys());
-        hosts.filter(|host| former.get(*host) != current.get(*host)).cloned().collect()
+        hosts
+            .filter(|host| former.get(*host) != current.get(*host))
+            .cloned()
+            .collect()
     };
     *granted_at = Instant::now();
     controller.ring(&changed);

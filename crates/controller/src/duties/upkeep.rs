@@ -13,12 +13,20 @@ const PROMOTION_STALL_SECONDS: f64 = 30.0;
 /// The unborn disks that will never be made, and why.
 pub(super) fn stillborn(cluster: &Cluster) -> Vec<(DiskId, String)> {
     let unborn = cluster.catalog.records(&cluster.catalog.index.unborn);
-    let doomed = unborn.filter(|it| cluster.catalog.freezing(it).is_none()).filter_map(|record| {
-        let host = &record.owner.host;
-        let error = cluster.copy_report(&record.owner).and_then(|copy| copy.error.clone());
-        let down = || cluster.is_known_down(host).then(|| format!("{host} went down"));
-        Some((record.id, error.or_else(down)?))
-    });
+    let doomed = unborn
+        .filter(|it| cluster.catalog.freezing(it).is_none())
+        .filter_map(|record| {
+            let host = &record.owner.host;
+            let error = cluster
+                .copy_report(&record.owner)
+                .and_then(|copy| copy.error.clone());
+            let down = || {
+                cluster
+                    .is_known_down(host)
+                    .then(|| format!("{host} went down"))
+            };
+            Some((record.id, error.or_else(down)?))
+        });
     doomed.collect()
 }
 
@@ -41,7 +49,10 @@ pub(super) fn edits(cluster: &Cluster, stillborn: &[(DiskId, String)]) -> Vec<Ed
     }
     edits.extend(keep_replicas_ahead(cluster));
     for record in catalog.records(&catalog.index.rehoming) {
-        let replacement = record.standby.as_ref().and_then(|it| it.replacement.as_ref());
+        let replacement = record
+            .standby
+            .as_ref()
+            .and_then(|it| it.replacement.as_ref());
         if let Some(ready) = replacement.filter(|it| cluster.is_caught_up(record, it)) {
             edits.extend(cluster.revise(record, &[Change::ReplaceStandby { with: ready.copy }]));
         }
@@ -76,12 +87,21 @@ pub(super) fn edits(cluster: &Cluster, stillborn: &[(DiskId, String)]) -> Vec<Ed
 fn keep_replicas_ahead(cluster: &Cluster) -> Vec<Edit> {
     let mut edits = Vec::new();
     for (host, presence) in &cluster.fleet.hosts {
-        for report in presence.troubled.iter().filter_map(|copy| presence.copies.get(copy)) {
+        for report in presence
+            .troubled
+            .iter()
+            .filter_map(|copy| presence.copies.get(copy))
+        {
             let Some(ahead) = report.ahead_of_owner.filter(|ahead| ahead.was_forced) else {
                 continue;
             };
-            let Some(record) = cluster.catalog.disks.get(&report.disk) else { continue };
-            let holder = Holder { host: host.clone(), copy: report.copy };
+            let Some(record) = cluster.catalog.disks.get(&report.disk) else {
+                continue;
+            };
+            let holder = Holder {
+                host: host.clone(),
+                copy: report.copy,
+            };
             let is_replica = record.copies().any(|(named, role)| {
                 *named == holder && matches!(role, Role::Standby | Role::Incoming)
             });
@@ -114,23 +134,40 @@ fn why_abort(cluster: &Cluster, record: &Record, job: &Move) -> Option<String> {
         return why_promotion_fails(cluster, record, job);
     }
     let id = job.evacuation.as_ref()?;
-    if cluster.catalog.evacuations.get(id).is_none_or(|it| it.state.is_final()) {
+    if cluster
+        .catalog
+        .evacuations
+        .get(id)
+        .is_none_or(|it| it.state.is_final())
+    {
         return Some("its evacuation was cancelled".to_owned());
     }
     let mut siblings = cluster.catalog.of_vm(record.vm.as_ref()?);
     let spared = siblings.find(|it| it.moving.is_none() && cluster.is_spared(id, it.id))?;
-    Some(format!("the move of {}, a disk of the same VM, was aborted", spared.name))
+    Some(format!(
+        "the move of {}, a disk of the same VM, was aborted",
+        spared.name
+    ))
 }
 
 fn why_promotion_fails(cluster: &Cluster, record: &Record, job: &Move) -> Option<String> {
-    let advanced = cluster.fleet.progress.get(&job.id)?.advanced.max(cluster.fleet.listening_since);
+    let advanced = cluster
+        .fleet
+        .progress
+        .get(&job.id)?
+        .advanced
+        .max(cluster.fleet.listening_since);
     if cluster.is_owner_lost(record) && record.in_sync().is_none() {
         let owner = &record.owner.host;
-        Some(format!("{owner} does not serve it, and the standby may lack flushed writes"))
+        Some(format!(
+            "{owner} does not serve it, and the standby may lack flushed writes"
+        ))
     } else if cluster.is_known_down(&job.to.host) {
         Some(format!("{} went down", job.to.host))
     } else if cluster.fleet.now() - advanced >= PROMOTION_STALL_SECONDS {
-        Some(format!("the handoff made no progress for {PROMOTION_STALL_SECONDS} s"))
+        Some(format!(
+            "the handoff made no progress for {PROMOTION_STALL_SECONDS} s"
+        ))
     } else {
         None
     }
@@ -146,18 +183,34 @@ fn why_fail(cluster: &Cluster, record: &Record, job: &Move) -> Option<String> {
         return None;
     }
     let (from, to) = (&record.owner.host, &job.to.host);
-    let error = cluster.move_report(record, job).and_then(|report| report.error.as_ref());
+    let error = cluster
+        .move_report(record, job)
+        .and_then(|report| report.error.as_ref());
     let cause = error.map(|error| format!(" ({error})")).unwrap_or_default();
-    Some(format!("gave up after {seconds} s without contact between {from} and {to}{cause}"))
+    Some(format!(
+        "gave up after {seconds} s without contact between {from} and {to}{cause}"
+    ))
 }
 
 /// The cordons outlast the evacuation, since its hosts are about to be powered off.
 fn cordons(cluster: &Cluster, evacuation: &Versioned<EvacuationEntry>) -> Vec<Edit> {
     let cordon = |host| {
-        let entry = cluster.catalog.hosts.get(host).filter(|entry| !entry.cordoned)?;
-        let cordoned = HostEntry { cordoned: true, ..entry.value.clone() };
-        let edit = cluster.edit().expect(evacuation.id.as_str(), Some(evacuation));
-        Some(edit.replace(host, Some(entry), &cordoned).note(format!("{host} is cordoned")))
+        let entry = cluster
+            .catalog
+            .hosts
+            .get(host)
+            .filter(|entry| !entry.cordoned)?;
+        let cordoned = HostEntry {
+            cordoned: true,
+            ..entry.value.clone()
+        };
+        let edit = cluster
+            .edit()
+            .expect(evacuation.id.as_str(), Some(evacuation));
+        Some(
+            edit.replace(host, Some(entry), &cordoned)
+                .note(format!("{host} is cordoned")),
+        )
     };
     evacuation.hosts.iter().filter_map(cordon).collect()
 }
@@ -167,17 +220,32 @@ fn conclusion(cluster: &Cluster, evacuation: &Versioned<EvacuationEntry>) -> Opt
     let remains = cluster.remains(evacuation);
     let stays =
         |record: &&Versioned<Record>| record.moving.is_none() && cluster.is_spared(id, record.id);
-    let is_certain = evacuation.hosts.iter().all(|host| !cluster.catalog.awaits(host));
+    let is_certain = evacuation
+        .hosts
+        .iter()
+        .all(|host| !cluster.catalog.awaits(host));
     if !is_certain || !remains.standbys.is_empty() || !remains.disks.values().all(stays) {
         return None;
     }
     let error = remains.disks.values().next().map(|first| {
         let count = remains.disks.len();
-        format!("{count} disks, such as {}, stay because their moves were aborted", first.name)
+        format!(
+            "{count} disks, such as {}, stay because their moves were aborted",
+            first.name
+        )
     });
-    let state = if error.is_some() { EvacuationState::Failed } else { EvacuationState::Completed };
+    let state = if error.is_some() {
+        EvacuationState::Failed
+    } else {
+        EvacuationState::Completed
+    };
     let ended_at = Some(Timestamp::now());
-    let ended = EvacuationEntry { state, error, ended_at, ..evacuation.value.clone() };
+    let ended = EvacuationEntry {
+        state,
+        error,
+        ended_at,
+        ..evacuation.value.clone()
+    };
     let edit = cluster.edit().replace(id, Some(evacuation), &ended);
     Some(edit.note(format!("evacuation {id} is {state}")))
 }

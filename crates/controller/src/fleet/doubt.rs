@@ -26,15 +26,18 @@ struct Win {
 impl Win {
     /// Only a copy that the record puts on `host` is believed.
     fn contradicts(&self, catalog: &Catalog, host: &HostName) -> bool {
-        let Some(record) = catalog.disks.get(&self.disk) else { return false };
+        let Some(record) = catalog.disks.get(&self.disk) else {
+            return false;
+        };
         let generation = catalog.mark().generation;
         let is_news =
             self.epoch > record.epoch || record.has_diverged(self.copy, self.epoch, generation);
         if !is_news {
             return false;
         }
-        let part =
-            record.copies().find(|(holder, _)| holder.copy == self.copy && holder.host == *host);
+        let part = record
+            .copies()
+            .find(|(holder, _)| holder.copy == self.copy && holder.host == *host);
         match part {
             Some((_, Role::Discarded)) => {
                 record.discards_unknown_winner(self.copy, self.epoch, generation)
@@ -48,15 +51,25 @@ impl Win {
 impl Doubt {
     pub(crate) fn raised_by(catalog: &Catalog, host: &HostName, report: &Report) -> Option<Self> {
         let wins = report.copies.iter();
-        let wins =
-            wins.map(|copy| Win { disk: copy.disk, copy: copy.copy, epoch: copy.memory.won });
+        let wins = wins.map(|copy| Win {
+            disk: copy.disk,
+            copy: copy.copy,
+            epoch: copy.memory.won,
+        });
         let wins = wins.filter(|win| win.contradicts(catalog, host)).collect();
-        Some(Self { host: host.clone(), seen: report.seen, wins })
-            .filter(|doubt| doubt.stands(catalog))
+        Some(Self {
+            host: host.clone(),
+            seen: report.seen,
+            wins,
+        })
+        .filter(|doubt| doubt.stands(catalog))
     }
 
     pub(crate) fn stands(&self, catalog: &Catalog) -> bool {
-        let has_won_more = self.wins.iter().any(|win| win.contradicts(catalog, &self.host));
+        let has_won_more = self
+            .wins
+            .iter()
+            .any(|win| win.contradicts(catalog, &self.host));
         let generation = catalog.generation.as_ref();
         (has_won_more && !catalog.awaits(&self.host))
             || generation.is_some_and(|it| it.is_disproved_by(self.seen, catalog.revision))

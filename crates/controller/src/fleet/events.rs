@@ -32,7 +32,11 @@ pub(crate) fn event(kind: EventKind, state: impl ToString, message: String) -> E
 
 impl EventLog {
     pub(super) fn new(id: u64) -> Self {
-        Self { id, dropped: 0, events: VecDeque::new() }
+        Self {
+            id,
+            dropped: 0,
+            events: VecDeque::new(),
+        }
     }
 
     pub(crate) fn push(&mut self, event: Event) {
@@ -55,9 +59,16 @@ impl EventLog {
         let prefix = format!("{:x}-", self.id);
         let wanted = cursor.map_or(Some(end), |it| it.strip_prefix(&prefix)?.parse().ok());
         let start = wanted.unwrap_or(0).clamp(self.dropped, end);
-        let events = self.events.range(start - self.dropped..).take(EVENTS_PER_ANSWER);
+        let events = self
+            .events
+            .range(start - self.dropped..)
+            .take(EVENTS_PER_ANSWER);
         let events: Vec<_> = events.cloned().collect();
         let cursor = format!("{prefix}{}", start + events.len());
-        Events { events, cursor, missed: wanted != Some(start) }
+        Events {
+            events,
+            cursor,
+            missed: wanted != Some(start),
+        }
     }
 }

@@ -59,12 +59,20 @@ impl Footing {
 impl Lag {
     /// For a standby that has just been added.
     pub(super) fn new(now: Seconds) -> Self {
-        Self { since: now, had_point: Some(false), ..Self::default() }
+        Self {
+            since: now,
+            had_point: Some(false),
+            ..Self::default()
+        }
     }
 
     /// For a former owner that becomes the standby: it has all that the old standby had.
     pub(super) fn inherited(self, now: Seconds) -> Self {
-        Self { figure: self.figure.or(self.relayed), inherited_at: Some(now), ..Self::new(now) }
+        Self {
+            figure: self.figure.or(self.relayed),
+            inherited_at: Some(now),
+            ..Self::new(now)
+        }
     }
 
     /// The owner reports that the standby has a point, and stands at `footing`.
@@ -77,14 +85,24 @@ impl Lag {
 
     /// The standby's host repeats `bound` in a report that was measured at `measured` or later.
     pub(super) fn observe_relayed(&mut self, measured: Seconds, bound: LagBound) {
-        let of = Footing { opening: bound.opening, durable: bound.durable };
-        self.relayed = Some(Figure { complete_until: measured - bound.seconds.max(0.0), of });
+        let of = Footing {
+            opening: bound.opening,
+            durable: bound.durable,
+        };
+        self.relayed = Some(Figure {
+            complete_until: measured - bound.seconds.max(0.0),
+            of,
+        });
     }
 
     /// The owner's figure, for the standby's host to keep.
     pub(super) fn to_relay(self, now: Seconds) -> Option<LagBound> {
         let Figure { complete_until, of } = self.figure?;
-        Some(LagBound { seconds: now - complete_until, opening: of.opening, durable: of.durable })
+        Some(LagBound {
+            seconds: now - complete_until,
+            opening: of.opening,
+            durable: of.durable,
+        })
     }
 
     /// The owner measured `lag_seconds` at `measured` or later.
@@ -101,7 +119,9 @@ impl Lag {
     /// the standby's latest word to the leader, if there is any.
     pub(crate) fn seconds(&self, now: Seconds, own: Option<Footing>) -> Option<f64> {
         let holds = |figure: &Figure| {
-            own.iter().chain(&self.told_owner).all(|footing| footing.bears_out(figure.of))
+            own.iter()
+                .chain(&self.told_owner)
+                .all(|footing| footing.bears_out(figure.of))
         };
         let figure = self.figure.filter(holds).or(self.relayed.filter(holds))?;
         Some((now - figure.complete_until).max(0.0))
@@ -113,7 +133,13 @@ mod tests {
     use super::*;
 
     fn at(opening: u64, sequence: u64) -> Footing {
-        Footing { opening, durable: Position { sequence, ..Position::default() } }
+        Footing {
+            opening,
+            durable: Position {
+                sequence,
+                ..Position::default()
+            },
+        }
     }
 
     #[test]
@@ -164,7 +190,13 @@ mod tests {
         let bound = earlier.to_relay(101.0).unwrap();
 
         let mut lag = Lag::default();
-        lag.observe_relayed(2.0, LagBound { seconds: bound.seconds + 10.0, ..bound });
+        lag.observe_relayed(
+            2.0,
+            LagBound {
+                seconds: bound.seconds + 10.0,
+                ..bound
+            },
+        );
         assert_eq!(lag.seconds(3.0, Some(at(1, 9))), Some(12.5));
         assert_eq!(lag.seconds(3.0, Some(at(2, 4))), None);
     }

@@ -113,7 +113,13 @@ impl Fleet {
         }
         for entry in catalog.moves.values() {
             if entry.ending.as_ref().is_some_and(is_recent) {
-                progress.insert(entry.job.id, Progress { ended: Some(0.0), ..Progress::new(0.0) });
+                progress.insert(
+                    entry.job.id,
+                    Progress {
+                        ended: Some(0.0),
+                        ..Progress::new(0.0)
+                    },
+                );
             }
         }
         Self {
@@ -143,7 +149,11 @@ impl Fleet {
     pub(crate) fn renewed(&self, catalog: &Catalog) -> Self {
         let mut fleet = Self::new(catalog);
         for (id, progress) in &mut fleet.progress {
-            progress.tally = self.progress.get(id).map(|old| old.tally).unwrap_or_default();
+            progress.tally = self
+                .progress
+                .get(id)
+                .map(|old| old.tally)
+                .unwrap_or_default();
         }
         fleet
     }
@@ -177,26 +187,43 @@ impl Fleet {
     pub(crate) fn is_known_down(&self, host: &HostName) -> bool {
         let now = self.now();
         now - self.listening_since >= UP_SECONDS
-            && self.hosts.get(host).is_none_or(|presence| !presence.is_up(now))
+            && self
+                .hosts
+                .get(host)
+                .is_none_or(|presence| !presence.is_up(now))
     }
 
     pub(crate) fn stamp(&self) -> Stamp {
-        let micros = self.started.elapsed().as_micros().try_into().unwrap_or(u64::MAX);
-        Stamp { clock: self.clock, micros }
+        let micros = self
+            .started
+            .elapsed()
+            .as_micros()
+            .try_into()
+            .unwrap_or(u64::MAX);
+        Stamp {
+            clock: self.clock,
+            micros,
+        }
     }
 
     /// Takes in a report, of which only what the records let that host speak for has any effect.
     /// Returns whether there is now something to decide.
     pub(crate) fn hear(&mut self, catalog: &Catalog, host: &HostName, mut report: Report) -> bool {
         let now = self.now();
-        let measured = report.echo.filter(|(stamp, _)| stamp.clock == self.clock).map(|echo| {
-            Duration::from_micros(echo.0.micros.saturating_add(echo.1)).as_secs_f64().min(now)
-        });
+        let measured = report
+            .echo
+            .filter(|(stamp, _)| stamp.clock == self.clock)
+            .map(|echo| {
+                Duration::from_micros(echo.0.micros.saturating_add(echo.1))
+                    .as_secs_f64()
+                    .min(now)
+            });
         let previous = self.hosts.get(host);
         if previous.is_some_and(|previous| previous.overtook(&report, measured)) {
             return false;
         }
-        self.doubts.extend(Doubt::raised_by(catalog, host, &report).map(|it| (host.clone(), it)));
+        self.doubts
+            .extend(Doubt::raised_by(catalog, host, &report).map(|it| (host.clone(), it)));
         for (id, outcome) in report.errands.drain(..) {
             if let Some(pending) = self.errands.get_mut(host).and_then(|all| all.get_mut(&id)) {
                 pending.outcome = Some(outcome);
@@ -210,7 +237,10 @@ impl Fleet {
         let lag_bounds = std::mem::take(&mut report.lag_bounds);
         let presence = Presence::new(report, now, measured, self.hosts.remove(host));
         let stillborn = presence.troubled.iter().any(|copy| {
-            presence.copies.get(copy).is_some_and(|it| catalog.index.unborn.contains(&it.disk))
+            presence
+                .copies
+                .get(copy)
+                .is_some_and(|it| catalog.index.unborn.contains(&it.disk))
         });
         self.note_copies_at_work(catalog, host, &presence);
         self.hear_standbys(catalog, host, &presence);
@@ -222,8 +252,12 @@ impl Fleet {
 
     fn hear_copies(&mut self, catalog: &Catalog, host: &HostName, copies: &[CopyReport]) {
         for report in copies {
-            let Some(record) = catalog.disks.get(&report.disk) else { continue };
-            let part = record.copies().find(|(it, _)| it.copy == report.copy && it.host == *host);
+            let Some(record) = catalog.disks.get(&report.disk) else {
+                continue;
+            };
+            let part = record
+                .copies()
+                .find(|(it, _)| it.copy == report.copy && it.host == *host);
             match part.map(|(_, role)| role) {
                 Some(Role::Standby) => {
                     if has_point(report) {
@@ -250,12 +284,20 @@ impl Fleet {
 
     /// An owner that has yet to serve does not count, since it may have just been rolled back.
     fn note_copies_at_work(&mut self, catalog: &Catalog, host: &HostName, presence: &Presence) {
-        let Some(measured) = presence.measured else { return };
+        let Some(measured) = presence.measured else {
+            return;
+        };
         for report in presence.copies.values() {
-            if self.at_work.get(&report.copy).is_some_and(|heard| *heard >= self.listening_since) {
+            if self
+                .at_work
+                .get(&report.copy)
+                .is_some_and(|heard| *heard >= self.listening_since)
+            {
                 continue;
             }
-            let Some(record) = catalog.disks.get(&report.disk) else { continue };
+            let Some(record) = catalog.disks.get(&report.disk) else {
+                continue;
+            };
             let is_at_work = record.copies().any(|(holder, role)| {
                 let is_working = matches!(
                     (role, report.state),
@@ -278,14 +320,25 @@ impl Fleet {
     /// Whether this leader has heard `copy` at work, and has been listening without a pause since.
     pub(crate) fn has_monitored(&self, copy: CopyId) -> bool {
         let is_awake = self.now() - self.last_awake <= FRESH_SECONDS;
-        is_awake && self.at_work.get(&copy).is_some_and(|heard| *heard >= self.listening_since)
+        is_awake
+            && self
+                .at_work
+                .get(&copy)
+                .is_some_and(|heard| *heard >= self.listening_since)
     }
 
     /// The destination's count stands in for that of a source which is out of reach.
     fn hear_destination(&mut self, record: &Record, bytes_sent: u64) {
-        let progress = record.moving.as_ref().and_then(|job| self.progress.get_mut(&job.id));
+        let progress = record
+            .moving
+            .as_ref()
+            .and_then(|job| self.progress.get_mut(&job.id));
         if let Some(progress) = progress {
-            let seen = Tally { passes: u64::from(bytes_sent > 0), bytes_sent, pause_micros: 0 };
+            let seen = Tally {
+                passes: u64::from(bytes_sent > 0),
+                bytes_sent,
+                pause_micros: 0,
+            };
             progress.tally = progress.tally.higher(seen);
         }
     }
@@ -302,9 +355,14 @@ impl Fleet {
             }
             self.witness(report.copy, report.durable);
             let lag = self.lags.entry(report.copy).or_default();
-            let footing = Footing { opening: report.opening, durable: report.durable };
+            let footing = Footing {
+                opening: report.opening,
+                durable: report.durable,
+            };
             lag.observe_footing(footing, presence.received);
-            let Some(measured) = presence.measured else { continue };
+            let Some(measured) = presence.measured else {
+                continue;
+            };
             if report.caught_up {
                 lag.caught_up_at = Some(measured);
             }
@@ -322,12 +380,22 @@ impl Fleet {
         presence: &Presence,
         bounds: BTreeMap<CopyId, LagBound>,
     ) {
-        let Some(measured) = presence.measured else { return };
+        let Some(measured) = presence.measured else {
+            return;
+        };
         for (copy, bound) in bounds {
-            let record = presence.copies.get(&copy).and_then(|own| catalog.disks.get(&own.disk));
-            let mut standbys = record.into_iter().flat_map(|record| record.standby_holders());
+            let record = presence
+                .copies
+                .get(&copy)
+                .and_then(|own| catalog.disks.get(&own.disk));
+            let mut standbys = record
+                .into_iter()
+                .flat_map(|record| record.standby_holders());
             if standbys.any(|holder| holder.copy == copy && holder.host == *host) {
-                self.lags.entry(copy).or_default().observe_relayed(measured, bound);
+                self.lags
+                    .entry(copy)
+                    .or_default()
+                    .observe_relayed(measured, bound);
             }
         }
     }
@@ -335,13 +403,22 @@ impl Fleet {
     /// The lags that `host` should keep for the next leader.
     pub(crate) fn lag_bounds(&self, host: &HostName) -> BTreeMap<CopyId, LagBound> {
         let now = self.now();
-        let copies = self.hosts.get(host).into_iter().flat_map(|presence| presence.copies.keys());
-        copies.filter_map(|copy| Some((*copy, self.lags.get(copy)?.to_relay(now)?))).collect()
+        let copies = self
+            .hosts
+            .get(host)
+            .into_iter()
+            .flat_map(|presence| presence.copies.keys());
+        copies
+            .filter_map(|copy| Some((*copy, self.lags.get(copy)?.to_relay(now)?)))
+            .collect()
     }
 
     fn hear_moves(&mut self, catalog: &Catalog, host: &HostName, presence: &Presence) {
         for report in presence.moves.values() {
-            let is_source = catalog.moves.get(&report.id).is_some_and(|it| it.from == *host);
+            let is_source = catalog
+                .moves
+                .get(&report.id)
+                .is_some_and(|it| it.from == *host);
             let Some(progress) = self.progress.get_mut(&report.id).filter(|_| is_source) else {
                 continue;
             };
@@ -351,7 +428,9 @@ impl Fleet {
             progress.tally = progress.tally.higher(report.tally);
             progress.is_heard = true;
             progress.handed_over |= report.phase == Phase::HandedOver;
-            progress.contact = progress.since.max(presence.received - report.peer_silent_seconds);
+            progress.contact = progress
+                .since
+                .max(presence.received - report.peer_silent_seconds);
         }
     }
 
@@ -374,15 +453,24 @@ impl Fleet {
             let progress = self.progress.entry(job.id).or_insert(Progress::new(now));
             if old_job.is_none_or(|old| (old.admitted, &old.to) != (job.admitted, &job.to)) {
                 progress.is_heard |= old_job.is_none_or(|old| !old.admitted);
-                *progress = Progress { since: now, contact: now, advanced: now, ..*progress };
+                *progress = Progress {
+                    since: now,
+                    contact: now,
+                    advanced: now,
+                    ..*progress
+                };
             }
         }
         for holder in after.into_iter().flat_map(Record::standby_holders) {
             if before.is_none_or(|before| before.role(holder.copy).is_none()) {
-                self.seeding.extend(after.map(|record| (holder.copy, record.id)));
+                self.seeding
+                    .extend(after.map(|record| (holder.copy, record.id)));
                 let promoted = old_job.filter(|job| job.successor == holder.copy);
                 let old = promoted.and_then(|job| self.lags.get(&job.to.copy));
-                self.lags.insert(holder.copy, old.map_or(Lag::new(now), |old| old.inherited(now)));
+                self.lags.insert(
+                    holder.copy,
+                    old.map_or(Lag::new(now), |old| old.inherited(now)),
+                );
             }
         }
         for (holder, _) in before.into_iter().flat_map(Record::copies) {
@@ -404,7 +492,10 @@ impl Fleet {
     }
 
     pub(crate) fn stillbirth(&self, disk: DiskId) -> Option<&str> {
-        self.stillbirths.iter().find(|(id, _)| *id == disk).map(|(_, reason)| reason.as_str())
+        self.stillbirths
+            .iter()
+            .find(|(id, _)| *id == disk)
+            .map(|(_, reason)| reason.as_str())
     }
 }
 

@@ -47,7 +47,11 @@ impl Presence {
     ) -> Self {
         let former_incarnation = previous.as_ref().and_then(|previous| {
             let restarted = previous.incarnation != report.incarnation;
-            if restarted { Some(previous.incarnation) } else { previous.former_incarnation }
+            if restarted {
+                Some(previous.incarnation)
+            } else {
+                previous.former_incarnation
+            }
         });
         let base = previous.filter(|_| report.changed_since.is_some());
         let mut copies = base.map(|base| base.copies).unwrap_or_default();
@@ -77,14 +81,21 @@ impl Presence {
             troubled: troubled.map(|copy| copy.copy).collect(),
             copies,
             moves: report.moves.into_iter().map(|it| (it.id, it)).collect(),
-            standbys: report.standbys.into_iter().map(|it| (it.copy, it)).collect(),
+            standbys: report
+                .standbys
+                .into_iter()
+                .map(|it| (it.copy, it))
+                .collect(),
         }
     }
 
     /// Whether `report` says what has changed since this one, and so needs this for the rest.
     pub(crate) fn is_base_of(&self, report: &Report) -> bool {
         (report.incarnation, report.changed_since) == (self.incarnation, Some(self.number))
-            && report.copies.iter().all(|copy| self.copies.contains_key(&copy.copy))
+            && report
+                .copies
+                .iter()
+                .all(|copy| self.copies.contains_key(&copy.copy))
     }
 
     /// Whether `report` was sent before this one. Incarnations have no order, so one that was

@@ -24,7 +24,9 @@ const POLL_SECONDS: std::ops::Range<u64> = 18..22;
 const REGISTRATION_BYTES_MAX: usize = 4096;
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(report)).routes(routes!(orders))
+    Routes::new()
+        .routes(routes!(report))
+        .routes(routes!(orders))
 }
 
 /// A host's heartbeat.
@@ -46,9 +48,13 @@ async fn report(
         let doubt = controller.read(|it| Doubt::raised_by(&it.catalog, &host, &report));
         settle_doubts(&controller, doubt.as_slice()).await?;
         let register = |cluster: &Cluster| Ok((register(cluster, &host, &report)?, ()));
-        controller.decide(&caller.without_request(), register).await?;
+        controller
+            .decide(&caller.without_request(), register)
+            .await?;
     }
-    Err(Failure::unavailable(format!("another agent keeps registering as {host}")))
+    Err(Failure::unavailable(format!(
+        "another agent keeps registering as {host}"
+    )))
 }
 
 fn parse(host: &HostName, body: &[u8]) -> Answer<Report> {
@@ -60,7 +66,9 @@ fn parse(host: &HostName, body: &[u8]) -> Answer<Report> {
     let version = match &report {
         Ok(report) => report.protocol_version,
         Err(_) => {
-            serde_json::from_slice::<Versioned>(body).map_err(Failure::invalid)?.protocol_version
+            serde_json::from_slice::<Versioned>(body)
+                .map_err(Failure::invalid)?
+                .protocol_version
         }
     };
     if version != PROTOCOL_VERSION {
@@ -77,10 +85,15 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> Answer<Edit>
     let bytes =
         texts.iter().map(|text| text.len()).sum::<usize>() + new.data_directory.as_os_str().len();
     if bytes > REGISTRATION_BYTES_MAX || texts.iter().any(|text| text.is_empty()) {
-        return Err(Failure::invalid("a host's rack or address is empty, or far too long"));
+        return Err(Failure::invalid(
+            "a host's rack or address is empty, or far too long",
+        ));
     }
     let known = cluster.catalog.hosts.get(host);
-    if let Some(old) = known.map(|it| &it.registration).filter(|old| !is_same_agent(old, new)) {
+    if let Some(old) = known
+        .map(|it| &it.registration)
+        .filter(|old| !is_same_agent(old, new))
+    {
         let at = &old.peer_address;
         if cluster.is_up(host) {
             return Err(Failure::conflict(format!(
@@ -88,18 +101,28 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> Answer<Edit>
                  stop the other and wait 5 seconds"
             )));
         } else if !cluster.is_known_down(host) {
-            return Err(Failure::unavailable(format!("the agent at {at} may still be {host}")));
+            return Err(Failure::unavailable(format!(
+                "the agent at {at} may still be {host}"
+            )));
         }
     }
-    let entry =
-        HostEntry { registration: new.clone(), cordoned: known.is_some_and(|it| it.cordoned) };
-    let mut edit =
-        cluster.edit().replace(host, known, &entry).note(format!("{host} joins as {new:?}"));
+    let entry = HostEntry {
+        registration: new.clone(),
+        cordoned: known.is_some_and(|it| it.cordoned),
+    };
+    let mut edit = cluster
+        .edit()
+        .replace(host, known, &entry)
+        .note(format!("{host} joins as {new:?}"));
     let generation = cluster.catalog.mark().generation;
     let heard = cluster.catalog.heard.get(host).map(|heard| heard.value);
     let knows_nothing =
         known.is_none() && report.seen == RegistryMark::default() && report.copies.is_empty();
-    if heard == Some(Heard::RemovedIn { generation, was_heard: true })
+    if heard
+        == Some(Heard::RemovedIn {
+            generation,
+            was_heard: true,
+        })
         || (knows_nothing && cluster.catalog.awaits(host))
     {
         edit = edit.put(host, &Heard::In(generation));
@@ -112,8 +135,11 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> Answer<Edit>
 
 /// Two agents can share neither an address nor, on one machine, a directory.
 fn is_same_agent(old: &Registration, new: &Registration) -> bool {
-    let machine =
-        |it: &'_ Registration| it.peer_address.rsplit_once(':').map(|(name, _)| name.to_owned());
+    let machine = |it: &'_ Registration| {
+        it.peer_address
+            .rsplit_once(':')
+            .map(|(name, _)| name.to_owned())
+    };
     old.peer_address == new.peer_address
         || (old.data_directory == new.data_directory && machine(old) == machine(new))
 }
@@ -137,7 +163,10 @@ async fn orders(
     // A restored registry's orders would be out of date, and a stranger has yet to report.
     let is_ready = |it: &Cluster| it.catalog.hosts.contains_key(&host) && !it.catalog.awaits(&host);
     let unheard = || Failure::unavailable(format!("it waits for a report from {host}"));
-    if !controller.briefly(deadline - Instant::now(), is_ready).await {
+    if !controller
+        .briefly(deadline - Instant::now(), is_ready)
+        .await
+    {
         return Err(unheard());
     }
     let mut bell = controller.bell(&host);

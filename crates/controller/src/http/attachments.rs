@@ -32,7 +32,10 @@ async fn attach_disk(
         cluster.expect_up(&host)?;
         let edit = cluster.edit().expect(&host, Some(entry));
         let attach = Change::Attach(host.clone(), mode);
-        Ok((cluster.revise_within(edit, cluster.record(&disk)?, &[attach], None)?, ()))
+        Ok((
+            cluster.revise_within(edit, cluster.record(&disk)?, &[attach], None)?,
+            (),
+        ))
     });
     decision.await?;
     let is_settled = |cluster: &Cluster| {
@@ -47,9 +50,14 @@ async fn attach_disk(
 fn ready_attachment(cluster: &Cluster, disk: &DiskName, host: &HostName) -> Answer<Attachment> {
     let record = cluster.record(disk)?;
     let attachments = record.attachments();
-    let number = attachments.on(host).map(|attachment| attachment.number).ok_or_else(|| {
-        Failure::conflict(format!("the attachment to {host} was fenced or detached meanwhile"))
-    })?;
+    let number = attachments
+        .on(host)
+        .map(|attachment| attachment.number)
+        .ok_or_else(|| {
+            Failure::conflict(format!(
+                "the attachment to {host} was fenced or detached meanwhile"
+            ))
+        })?;
     let socket = cluster
         .presence(host)
         .filter(|presence| presence.attachments.get(disk) == Some(&number))
@@ -106,7 +114,9 @@ async fn detach_disk(
     Path((disk, host)): Path<(DiskName, HostName)>,
 ) -> Reply<Disk> {
     controller.await_hosts().await;
-    controller.read_current(|cluster| cluster.expect_host(&host)).await?;
+    controller
+        .read_current(|cluster| cluster.expect_host(&host))
+        .await?;
     let asked_at = controller.read(|cluster| cluster.fleet.now());
     // A guest that has only just come, or just left, is in no report yet.
     let is_vacant = |cluster: &Cluster| {

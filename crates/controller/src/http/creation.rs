@@ -20,7 +20,9 @@ const PATH_BYTES_MAX: usize = 4096;
 const SERVING_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(create_disk)).routes(routes!(import_disk))
+    Routes::new()
+        .routes(routes!(create_disk))
+        .routes(routes!(import_disk))
 }
 
 /// Makes a thin disk of zeroes, and waits until its owner has claimed it.
@@ -31,7 +33,12 @@ async fn create_disk(
     Json(request): Json<CreateDisk>,
 ) -> Reply<Disk> {
     check_size(request.size_bytes)?;
-    let CreateDisk { name, size_bytes, host, vm } = request;
+    let CreateDisk {
+        name,
+        size_bytes,
+        host,
+        vm,
+    } = request;
     let record = conceive(name, size_bytes, Origin::Zeroes, new_holder(&host), vm)?;
     bear(&controller, &caller, &record).await.map(Json)
 }
@@ -43,12 +50,24 @@ async fn import_disk(
     Extension(caller): Extension<Caller>,
     Json(request): Json<ImportDisk>,
 ) -> Reply<Disk> {
-    let ImportDisk { name, path, host, vm, is_declared_raw } = request;
+    let ImportDisk {
+        name,
+        path,
+        host,
+        vm,
+        is_declared_raw,
+    } = request;
     if !path.is_absolute() || path.as_os_str().len() > PATH_BYTES_MAX {
-        return Err(Failure::invalid(format!("give the image's absolute path on {host}")));
+        return Err(Failure::invalid(format!(
+            "give the image's absolute path on {host}"
+        )));
     }
     let owner = new_holder(&host);
-    let origin = Origin::Import { copy: owner.copy, path, is_declared_raw };
+    let origin = Origin::Import {
+        copy: owner.copy,
+        path,
+        is_declared_raw,
+    };
     let record = conceive(name, 0, origin, owner, vm)?;
     bear(&controller, &caller, &record).await.map(Json)
 }
@@ -69,9 +88,15 @@ pub(super) fn conceive(
     owner: Holder,
     vm: Option<String>,
 ) -> Answer<Record> {
-    vm.as_deref().map(str::parse::<DiskName>).transpose().map_err(Failure::invalid)?;
+    vm.as_deref()
+        .map(str::parse::<DiskName>)
+        .transpose()
+        .map_err(Failure::invalid)?;
     // The time in the id is the disk's age.
-    Ok(Record { vm, ..Record::new(DiskId::now_v7(), name, size_bytes, origin, owner) })
+    Ok(Record {
+        vm,
+        ..Record::new(DiskId::now_v7(), name, size_bytes, origin, owner)
+    })
 }
 
 async fn bear(controller: &Controller, caller: &Caller, record: &Record) -> Answer<Disk> {
@@ -96,7 +121,11 @@ pub(super) fn insertion(cluster: &Cluster, record: &Record) -> Answer<Edit> {
                 .copies()
                 .any(|(it, _)| it.host == *host && other.imported_path(it.copy) == Some(path))
         };
-        if let Some(other) = cluster.catalog.on_host(host).find(|it| !it.deleted && uses_it(it)) {
+        if let Some(other) = cluster
+            .catalog
+            .on_host(host)
+            .find(|it| !it.deleted && uses_it(it))
+        {
             let (path, other) = (path.display(), &other.name);
             return Err(Failure::conflict(format!(
                 "{path} is a copy of disk {other}. Import another file"
@@ -104,7 +133,10 @@ pub(super) fn insertion(cluster: &Cluster, record: &Record) -> Answer<Edit> {
         }
     }
     cluster.expect_thawed(record)?;
-    Ok(cluster.edit().expect(host, Some(cluster.host_entry(host)?)).create(record))
+    Ok(cluster
+        .edit()
+        .expect(host, Some(cluster.host_entry(host)?))
+        .create(record))
 }
 
 /// Waits until the owner has claimed the disk, or the leader has given it up.
@@ -113,8 +145,13 @@ pub(super) async fn birth(controller: &Controller, id: DiskId, name: &DiskName) 
         Some(record) if record.epoch > Epoch::UNBORN => Some(Ok(())),
         Some(record) if !record.deleted => None,
         _ => {
-            let why = cluster.fleet.stillbirth(id).unwrap_or("it was deleted. See its host's log");
-            Some(Err(Failure::conflict(format!("cannot make disk {name}: {why}"))))
+            let why = cluster
+                .fleet
+                .stillbirth(id)
+                .unwrap_or("it was deleted. See its host's log");
+            Some(Err(Failure::conflict(format!(
+                "cannot make disk {name}: {why}"
+            ))))
         }
     });
     outcome.await?;
@@ -123,8 +160,11 @@ pub(super) async fn birth(controller: &Controller, id: DiskId, name: &DiskName) 
 
 /// A disk that has just got an owner, which is given a moment to report that it serves.
 pub(super) async fn once_serving(controller: &Controller, name: &DiskName) -> Answer<Disk> {
-    let is_serving =
-        |it: &Cluster| it.catalog.named(name).is_none_or(|record| it.is_serving(record));
+    let is_serving = |it: &Cluster| {
+        it.catalog
+            .named(name)
+            .is_none_or(|record| it.is_serving(record))
+    };
     controller.briefly(SERVING_PATIENCE, is_serving).await;
     controller.settled_disk(name).await
 }

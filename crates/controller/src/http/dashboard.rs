@@ -36,7 +36,11 @@ const FILES: &[(&str, &str)] = files![
 
 pub(super) fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
     FILES.iter().fold(Router::new(), |router, &(name, text)| {
-        let path = if name == "index.html" { "/".into() } else { format!("/dashboard/{name}") };
+        let path = if name == "index.html" {
+            "/".into()
+        } else {
+            format!("/dashboard/{name}")
+        };
         let headers = [
             (CONTENT_TYPE, content_type(name)),
             (CONTENT_SECURITY_POLICY, POLICY),

@@ -17,11 +17,17 @@ pub(super) async fn await_sizes(controller: &Controller, disk: &DiskName, to: Op
     controller.await_hosts().await;
     let asked_at = controller.read(|cluster| cluster.fleet.now());
     let is_known = |cluster: &Cluster| {
-        let Some(record) = cluster.catalog.named(disk) else { return true };
-        let fits =
-            |host| cluster.presence(host).is_none_or(|it| it.free_bytes >= record.size_bytes);
-        let owner =
-            cluster.presence(&record.owner.host).filter(|_| cluster.is_up(&record.owner.host));
+        let Some(record) = cluster.catalog.named(disk) else {
+            return true;
+        };
+        let fits = |host| {
+            cluster
+                .presence(host)
+                .is_none_or(|it| it.free_bytes >= record.size_bytes)
+        };
+        let owner = cluster
+            .presence(&record.owner.host)
+            .filter(|_| cluster.is_up(&record.owner.host));
         owner.is_none_or(|owner| owner.received > asked_at)
             || to.map_or_else(|| cluster.fleet.hosts.keys().all(fits), fits)
     };
@@ -40,10 +46,16 @@ pub(super) fn choose(
         return place.map_err(|why| Failure::conflict(format!("no host can take {name}: {why}")));
     };
     if *to == record.owner.host {
-        return Err(Failure::conflict(format!("{name} is already on {to}. Choose another host")));
+        return Err(Failure::conflict(format!(
+            "{name} is already on {to}. Choose another host"
+        )));
     }
     cluster.expect_usable(to)?;
-    let room = cluster.sites([to].into_iter()).hosts.get(to).map_or(0, planner::Site::room_bytes);
+    let room = cluster
+        .sites([to].into_iter())
+        .hosts
+        .get(to)
+        .map_or(0, planner::Site::room_bytes);
     match disk.bytes_needed_on(to) {
         needed if needed > room => Err(Failure::conflict(format!(
             "{to} has no room for {name}: it needs {needed} bytes, and {room} are free and not \

@@ -35,20 +35,32 @@ async fn list_disks(
     let disks = controller.read_current(|cluster| {
         cluster.check_disk_filter(&filter)?;
         let ids = cluster.catalog.names.range(range).map(|(_, id)| &id.0);
-        let records = cluster.catalog.records(ids).filter(|it| matches(it, &filter));
-        Ok(page(&paging, records.map(|it| cluster.disk(it)), |disk| disk.name.to_string()))
+        let records = cluster
+            .catalog
+            .records(ids)
+            .filter(|it| matches(it, &filter));
+        Ok(page(&paging, records.map(|it| cluster.disk(it)), |disk| {
+            disk.name.to_string()
+        }))
     });
     disks.await.map(Json)
 }
 
 fn matches(record: &Record, filter: &DiskFilter) -> bool {
     let is_on = |host: &HostName| {
-        record.copies().any(|(it, role)| it.host == *host && role != Role::Discarded)
+        record
+            .copies()
+            .any(|(it, role)| it.host == *host && role != Role::Discarded)
     };
     filter.host.as_ref().is_none_or(is_on)
         && (filter.vm.is_none() || filter.vm == record.vm)
-        && filter.standby.is_none_or(|wanted| wanted == record.standby.is_some())
-        && filter.prefix.as_ref().is_none_or(|prefix| record.name.as_str().starts_with(prefix))
+        && filter
+            .standby
+            .is_none_or(|wanted| wanted == record.standby.is_some())
+        && filter
+            .prefix
+            .as_ref()
+            .is_none_or(|prefix| record.name.as_str().starts_with(prefix))
 }
 
 /// One disk.
@@ -81,13 +93,20 @@ async fn delete_disk(
         if !force {
             expect_unused(cluster, record)?;
         }
-        Ok((cluster.revise(record, &cluster.deletion(record))?, cluster.disk(record)))
+        Ok((
+            cluster.revise(record, &cluster.deletion(record))?,
+            cluster.disk(record),
+        ))
     });
     let deleted = decision.await?;
     // Hosts that are up get a moment, so that the exports are gone when the answer comes.
     let is_released = |cluster: &Cluster| {
-        let mut left =
-            cluster.catalog.disks.get(&deleted.id).into_iter().flat_map(|it| it.copies());
+        let mut left = cluster
+            .catalog
+            .disks
+            .get(&deleted.id)
+            .into_iter()
+            .flat_map(|it| it.copies());
         left.all(|(holder, role)| role != Role::Discarded || !cluster.is_up(&holder.host))
     };
     controller.briefly(REPORT_PATIENCE, is_released).await;
@@ -107,22 +126,35 @@ async fn delete_disk(
     responses((status = OK, body = Verification)))]
 async fn verify_disk(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<Verification> {
     controller.await_hosts().await;
-    let (id, owner) =
-        controller.read_current(|it| it.record(&disk).map(|it| (it.id, it.owner.clone()))).await?;
+    let (id, owner) = controller
+        .read_current(|it| it.record(&disk).map(|it| (it.id, it.owner.clone())))
+        .await?;
     let refuse = |why: &str| Failure::conflict(format!("cannot verify {disk}: {why}"));
     let errand = Commission::new(&controller, &owner.host, Errand::Verify(id))
         .ok_or_else(|| refuse("its owner is busy with too many others. Try again later"))?;
     let outcome = controller.until(|cluster| {
-        let record = cluster.catalog.disks.get(&id).filter(|it| it.owner == owner && !it.deleted);
+        let record = cluster
+            .catalog
+            .disks
+            .get(&id)
+            .filter(|it| it.owner == owner && !it.deleted);
         match (errand.progress(cluster), record) {
             (Progress::Done(outcome), _) => Some(outcome.map_err(|why| refuse(&why))),
             (Progress::Running, Some(record)) => cluster
                 .is_owner_lost(record)
                 .then(|| Err(refuse(&format!("{} does not serve it", owner.host)))),
-            _ => Some(Err(Failure::unavailable("the disk changed hands while it was verified"))),
+            _ => Some(Err(Failure::unavailable(
+                "the disk changed hands while it was verified",
+            ))),
         }
     });
     let compared = outcome.await?.compared;
-    let equal = compared.iter().all(|comparison| comparison.bytes_different == 0);
-    Ok(Json(Verification { disk, equal, compared }))
+    let equal = compared
+        .iter()
+        .all(|comparison| comparison.bytes_different == 0);
+    Ok(Json(Verification {
+        disk,
+        equal,
+        compared,
+    }))
 }

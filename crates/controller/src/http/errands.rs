@@ -33,15 +33,33 @@ impl<'a> Commission<'a> {
         let mut cluster = controller.cluster.write();
         let errands = cluster.fleet.errands.entry(host.clone()).or_default();
         (errands.len() < ERRANDS_PER_HOST_MAX).then(|| {
-            errands.insert(id, PendingErrand { errand, outcome: None });
+            errands.insert(
+                id,
+                PendingErrand {
+                    errand,
+                    outcome: None,
+                },
+            );
             controller.ring([host]);
-            Self { controller, host, id }
+            Self {
+                controller,
+                host,
+                id,
+            }
         })
     }
 
     pub(super) fn progress(&self, cluster: &Cluster) -> Progress {
-        match cluster.fleet.errands.get(self.host).and_then(|all| all.get(&self.id)) {
-            Some(pending) => pending.outcome.clone().map_or(Progress::Running, Progress::Done),
+        match cluster
+            .fleet
+            .errands
+            .get(self.host)
+            .and_then(|all| all.get(&self.id))
+        {
+            Some(pending) => pending
+                .outcome
+                .clone()
+                .map_or(Progress::Running, Progress::Done),
             None => Progress::Forgotten,
         }
     }
@@ -49,7 +67,14 @@ impl<'a> Commission<'a> {
 
 impl Drop for Commission<'_> {
     fn drop(&mut self) {
-        if let Some(errands) = self.controller.cluster.write().fleet.errands.get_mut(self.host) {
+        if let Some(errands) = self
+            .controller
+            .cluster
+            .write()
+            .fleet
+            .errands
+            .get_mut(self.host)
+        {
             errands.remove(&self.id);
         }
         self.controller.ring([self.host]);

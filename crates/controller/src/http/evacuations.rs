@@ -32,7 +32,12 @@ async fn list_evacuations(State(controller): Shared) -> Reply<Vec<Evacuation>> {
     controller.await_tallies().await;
     let all = controller.read_moves(None, |cluster| {
         let entries = cluster.catalog.evacuations.values();
-        Ok(entries.map(|it| Evacuation { moves: Vec::new(), ..cluster.evacuation(it) }).collect())
+        Ok(entries
+            .map(|it| Evacuation {
+                moves: Vec::new(),
+                ..cluster.evacuation(it)
+            })
+            .collect())
     });
     let mut all: Vec<_> = all.await?;
     all.sort_by_key(|evacuation| evacuation.started_at);
@@ -45,7 +50,11 @@ async fn list_evacuations(State(controller): Shared) -> Reply<Vec<Evacuation>> {
 async fn show_evacuation(State(controller): Shared, Path(id): Path<String>) -> Reply<Evacuation> {
     controller.catch_up().await?;
     controller.await_tallies().await;
-    controller.read_moves(None, |it| Ok(Json(it.evacuation(it.evacuation_entry(&id)?)))).await
+    controller
+        .read_moves(None, |it| {
+            Ok(Json(it.evacuation(it.evacuation_entry(&id)?)))
+        })
+        .await
 }
 
 /// Cordons hosts, and moves every disk and standby off them. If one evacuation already covers
@@ -58,12 +67,16 @@ async fn evacuate(
 ) -> Reply<Evacuation> {
     controller.await_hosts().await;
     if request.dry_run {
-        return controller.read_current(|it| Ok(Json(it.rehearse(&propose(it, &request)?)))).await;
+        return controller
+            .read_current(|it| Ok(Json(it.rehearse(&propose(it, &request)?))))
+            .await;
     }
     let decision = controller.decide(&caller, |cluster| {
         let entry = propose(cluster, &request)?;
-        let mut others =
-            entry.hosts.iter().filter_map(|it| Some((it, cluster.catalog.evacuation_of(it)?)));
+        let mut others = entry
+            .hosts
+            .iter()
+            .filter_map(|it| Some((it, cluster.catalog.evacuation_of(it)?)));
         if let Some((host, other)) = others.next() {
             if entry.hosts.iter().all(|host| other.hosts.contains(host)) {
                 return Ok((cluster.edit(), other.id.clone()));
@@ -74,10 +87,18 @@ async fn evacuate(
             )));
         }
         if let Some(Blocked { disk, reason }) = cluster.rehearse(&entry).blocked.first() {
-            return Err(Failure::conflict(format!("cannot evacuate {disk}, since {reason}")));
+            return Err(Failure::conflict(format!(
+                "cannot evacuate {disk}, since {reason}"
+            )));
         }
         let note = format!("evacuation {} of {:?} is ordered", entry.id, entry.hosts);
-        Ok((cluster.edit().replace(entry.id.as_str(), None, &entry).note(note), entry.id))
+        Ok((
+            cluster
+                .edit()
+                .replace(entry.id.as_str(), None, &entry)
+                .note(note),
+            entry.id,
+        ))
     });
     planned(&controller, &decision.await?).await
 }
@@ -98,15 +119,21 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> Answer<EvacuationEnt
     }
     for rack in &request.racks {
         cluster.expect_rack(rack)?;
-        let members =
-            cluster.catalog.hosts.iter().filter(|(_, host)| host.registration.rack == *rack);
+        let members = cluster
+            .catalog
+            .hosts
+            .iter()
+            .filter(|(_, host)| host.registration.rack == *rack);
         hosts.extend(members.map(|(host, _)| host));
     }
     if hosts.is_empty() {
         return Err(Failure::invalid("name the hosts or racks to evacuate"));
     }
     Ok(EvacuationEntry {
-        id: format!("{:012x}", uuid::Uuid::new_v4().as_u64_pair().1 & 0xffff_ffff_ffff),
+        id: format!(
+            "{:012x}",
+            uuid::Uuid::new_v4().as_u64_pair().1 & 0xffff_ffff_ffff
+        ),
         hosts: hosts.into_iter().cloned().collect(),
         state: EvacuationState::Running,
         hold: request.hold,
@@ -152,11 +179,17 @@ async fn cancel_evacuation(
 ) -> Reply<Evacuation> {
     set_state(&controller, &caller, &id, EvacuationState::Cancelled).await?;
     let edits = controller.read(|cluster| {
-        let standbys = cluster.remains(cluster.evacuation_entry(&id)?).standbys.into_values();
+        let standbys = cluster
+            .remains(cluster.evacuation_entry(&id)?)
+            .standbys
+            .into_values();
         // The request may be a repeat, and a later evacuation may want the standby to leave.
         let may_stay = |standby: &Standby| {
             standby.replacement.is_some()
-                && cluster.catalog.evacuation_of(&standby.holder.host).is_none()
+                && cluster
+                    .catalog
+                    .evacuation_of(&standby.holder.host)
+                    .is_none()
         };
         let staying = standbys.filter(|record| record.standby.as_ref().is_some_and(may_stay));
         let edits = staying.flat_map(|it| cluster.revise(it, &[Change::RehomeStandby(None)]));
@@ -181,7 +214,11 @@ async fn set_state(
             )));
         }
         let ended_at = entry.ended_at.or(state.is_final().then(Timestamp::now));
-        let changed = EvacuationEntry { state, ended_at, ..entry.value.clone() };
+        let changed = EvacuationEntry {
+            state,
+            ended_at,
+            ..entry.value.clone()
+        };
         let edit = cluster.edit().replace(id, Some(entry), &changed);
         Ok((edit.note(format!("evacuation {id} is {state}")), ()))
     });

@@ -42,7 +42,13 @@ async fn force_start_disk(
             Some(_) => overrule_wait(cluster, record),
             None => cluster.edit(),
         };
-        Ok((edit, (record.owner.clone(), cluster.reported_wait(record).is_some())))
+        Ok((
+            edit,
+            (
+                record.owner.clone(),
+                cluster.reported_wait(record).is_some(),
+            ),
+        ))
     });
     let (owner, is_agent_waiting) = decision.await?;
     if is_agent_waiting {
@@ -51,15 +57,22 @@ async fn force_start_disk(
         let outcome = controller.until(|cluster| match errand.progress(cluster) {
             Progress::Done(outcome) => Some(outcome.map_err(|why| refuse(&why))),
             Progress::Running if cluster.is_up(&owner.host) => None,
-            Progress::Running | Progress::Forgotten => {
-                Some(Err(Failure::unavailable(format!("{} did not answer", owner.host))))
-            }
+            Progress::Running | Progress::Forgotten => Some(Err(Failure::unavailable(format!(
+                "{} did not answer",
+                owner.host
+            )))),
         });
         outcome.await?;
     }
     tracing::warn!(%disk, owner = %owner.host, "an operator has overruled an owner's wait");
-    let is_serving =
-        |cluster: &Cluster| cluster.record(&disk).is_ok_and(|record| cluster.is_serving(record));
+    let is_serving = |cluster: &Cluster| {
+        cluster
+            .record(&disk)
+            .is_ok_and(|record| cluster.is_serving(record))
+    };
     controller.briefly(REPORT_PATIENCE, is_serving).await;
-    controller.read_current(|cluster| Ok(cluster.disk(cluster.record(&disk)?))).await.map(Json)
+    controller
+        .read_current(|cluster| Ok(cluster.disk(cluster.record(&disk)?)))
+        .await
+        .map(Json)
 }

@@ -40,8 +40,11 @@ pub(super) async fn admit(
 ) -> Answer<Response> {
     let (mut parts, body) = request.into_parts();
     let mut caller = authorize(&parts)?;
-    let limit =
-        if parts.uri.path().ends_with("/report") { REPORT_BYTES_MAX } else { BODY_BYTES_MAX };
+    let limit = if parts.uri.path().ends_with("/report") {
+        REPORT_BYTES_MAX
+    } else {
+        BODY_BYTES_MAX
+    };
     let Ok(Ok(body)) = timeout(BODY_TIMEOUT, to_bytes(body, limit)).await else {
         let why = format!(
             "a request's body must be at most {limit} bytes, and arrive in {BODY_TIMEOUT:?}"
@@ -107,13 +110,17 @@ pub(super) async fn admit(
 /// The handshake is not enough. It may have come before this controller had read the registry, or
 /// have been made with another controller that has fallen behind.
 async fn refuse_if_revoked(controller: &Controller, parts: &Parts, caller: &Caller) -> Answer<()> {
-    let Some(certificate) = &caller.certificate else { return Ok(()) };
+    let Some(certificate) = &caller.certificate else {
+        return Ok(());
+    };
     // The health check and the metrics must answer while the registry is out of reach.
     if parts.uri.path().starts_with("/v1/") {
         controller.reach(Default::default()).await?;
     }
     if controller.security.is_revoked(certificate) {
-        return Err(Failure::forbidden(format!("the certificate of {certificate} is revoked")));
+        return Err(Failure::forbidden(format!(
+            "the certificate of {certificate} is revoked"
+        )));
     }
     Ok(())
 }
@@ -135,11 +142,16 @@ fn header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
 }
 
 fn authorize(parts: &Parts) -> Answer<Caller> {
-    let peer = parts.extensions.get::<Peer>().and_then(|peer| peer.0.as_deref());
+    let peer = parts
+        .extensions
+        .get::<Peer>()
+        .and_then(|peer| peer.0.as_deref());
     let (method, path) = (&parts.method, parts.uri.path());
     // A browser shows its certificate on behalf of any site that it visits.
     if !method.is_safe() && parts.headers.contains_key(ORIGIN) {
-        return Err(Failure::forbidden("a web page may change nothing. Use the command line"));
+        return Err(Failure::forbidden(
+            "a web page may change nothing. Use the command line",
+        ));
     }
     let mut certificate = peer.cloned();
     let name = match peer {
@@ -165,9 +177,9 @@ fn authorize(parts: &Parts) -> Answer<Caller> {
         }
     };
     let request = match header(&parts.headers, REQUEST_ID_HEADER) {
-        Some(id) => {
-            id.parse().map_err(|_| Failure::invalid("an idempotency key must be a UUID"))?
-        }
+        Some(id) => id
+            .parse()
+            .map_err(|_| Failure::invalid("an idempotency key must be a UUID"))?,
         // Passing a request on may take more than one try.
         None => uuid::Uuid::new_v4(),
     };
@@ -187,23 +199,39 @@ async fn forward(
     caller: &Caller,
     body: &Bytes,
 ) -> Option<Response> {
-    let url = format!("{}{}", base_url(leader, &controller.security), parts.uri.path_and_query()?);
+    let url = format!(
+        "{}{}",
+        base_url(leader, &controller.security),
+        parts.uri.path_and_query()?
+    );
     let json = HeaderValue::from_static("application/json");
-    let mut request = controller.peers.request(parts.method.clone(), url).body(body.clone());
+    let mut request = controller
+        .peers
+        .request(parts.method.clone(), url)
+        .body(body.clone());
     request = request
         .header(CALLER_HEADER, &caller.name)
         .header(REQUEST_ID_HEADER, caller.request?.to_string());
     if let Some(content_type) = parts.headers.get(CONTENT_TYPE) {
         request = request.header(CONTENT_TYPE, content_type);
     }
-    if let Some(Identity { serial, issued_at, .. }) = &caller.certificate {
+    if let Some(Identity {
+        serial, issued_at, ..
+    }) = &caller.certificate
+    {
         request = request.header(CERTIFICATE_HEADER, format!("{serial} {issued_at}"));
     }
     if caller.is_retry {
         request = request.header(RETRY_HEADER, "1");
     }
-    let answer = request.send().await.ok().filter(|answer| answer.status() != NOT_LEADER)?;
-    let response = Response::builder().status(answer.status()).header(CONTENT_TYPE, json);
+    let answer = request
+        .send()
+        .await
+        .ok()
+        .filter(|answer| answer.status() != NOT_LEADER)?;
+    let response = Response::builder()
+        .status(answer.status())
+        .header(CONTENT_TYPE, json);
     response.body(answer.bytes().await.ok()?.into()).ok()
 }
 

@@ -34,9 +34,16 @@ async fn list_hosts(
         }
         let hosts = cluster.catalog.hosts.range(range);
         let hosts = hosts.filter(|(_, it)| {
-            filter.rack.as_ref().is_none_or(|rack| it.registration.rack == *rack)
+            filter
+                .rack
+                .as_ref()
+                .is_none_or(|rack| it.registration.rack == *rack)
         });
-        Ok(page(&paging, hosts.map(|(name, it)| cluster.host(name, it)), |it| it.name.to_string()))
+        Ok(page(
+            &paging,
+            hosts.map(|(name, it)| cluster.host(name, it)),
+            |it| it.name.to_string(),
+        ))
     });
     hosts.await.map(Json)
 }
@@ -77,9 +84,18 @@ async fn set_cordon(
                 "{host} is being evacuated. Cancel evacuation {id} first"
             )));
         }
-        let changed = HostEntry { cordoned, ..entry.value.clone() };
-        let note = format!("{host} is {}", if cordoned { "cordoned" } else { "uncordoned" });
-        let edit = cluster.edit().replace(host, Some(entry), &changed).note(note);
+        let changed = HostEntry {
+            cordoned,
+            ..entry.value.clone()
+        };
+        let note = format!(
+            "{host} is {}",
+            if cordoned { "cordoned" } else { "uncordoned" }
+        );
+        let edit = cluster
+            .edit()
+            .replace(host, Some(entry), &changed)
+            .note(note);
         Ok((edit, cluster.host(host, &changed)))
     });
     decision.await.map(Json)

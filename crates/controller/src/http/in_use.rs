@@ -19,21 +19,33 @@ const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Waits until every host that is up has counted its guests since the call.
 pub(super) async fn await_guest_counts(controller: &Controller, disk: &DiskName) -> Answer<()> {
-    controller.read_current(|cluster| expect_detached(cluster.record(disk)?)).await?;
+    controller
+        .read_current(|cluster| expect_detached(cluster.record(disk)?))
+        .await?;
     let asked_at = controller.read(|cluster| cluster.fleet.now());
     let late_host = |cluster: &Cluster| {
         let is_late = |host: &&HostName| {
-            cluster.presence(host).is_some_and(|presence| !presence.measured_since(asked_at))
+            cluster
+                .presence(host)
+                .is_some_and(|presence| !presence.measured_since(asked_at))
         };
         hosts_up(cluster).find(is_late).cloned()
     };
-    controller.briefly(FRESH_REPORTS_TIMEOUT, |cluster| late_host(cluster).is_none()).await;
+    controller
+        .briefly(FRESH_REPORTS_TIMEOUT, |cluster| {
+            late_host(cluster).is_none()
+        })
+        .await;
     if let Some(host) = controller.read(late_host) {
         return Err(Failure::conflict(format!(
             "{host} has not said whether a guest is using {disk}. Try again, or pass --force"
         )));
     }
-    controller.briefly(DISCONNECT_TIMEOUT, |cluster| guest_host(cluster, disk).is_none()).await;
+    controller
+        .briefly(DISCONNECT_TIMEOUT, |cluster| {
+            guest_host(cluster, disk).is_none()
+        })
+        .await;
     Ok(())
 }
 
@@ -68,10 +80,18 @@ fn guest_host<'a>(cluster: &'a Cluster, disk: &DiskName) -> Option<&'a HostName>
         if presence.guests.contains_key(disk) {
             return Some(host);
         }
-        presence.forwarders.get(disk)?.iter().find(|forwarder| !cluster.is_up(forwarder))
+        presence
+            .forwarders
+            .get(disk)?
+            .iter()
+            .find(|forwarder| !cluster.is_up(forwarder))
     })
 }
 
 fn hosts_up(cluster: &Cluster) -> impl Iterator<Item = &HostName> {
-    cluster.catalog.hosts.keys().filter(|host| cluster.is_up(host))
+    cluster
+        .catalog
+        .hosts
+        .keys()
+        .filter(|host| cluster.is_up(host))
 }

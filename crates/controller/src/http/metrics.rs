@@ -8,7 +8,11 @@ use crate::view::Cluster;
 
 pub(super) fn render(cluster: &Cluster) -> String {
     let mut scrape = Scrape::new("tidewater");
-    scrape.gauge("controller_leader", "Whether this controller leads", f64::from(cluster.leading));
+    scrape.gauge(
+        "controller_leader",
+        "Whether this controller leads",
+        f64::from(cluster.leading),
+    );
     let revision = cluster.catalog.revision.0 as f64;
     scrape.gauge(
         "registry_revision",
@@ -25,7 +29,10 @@ pub(super) fn render(cluster: &Cluster) -> String {
 
 fn fleet(cluster: &Cluster, scrape: &mut Scrape) {
     let catalog = &cluster.catalog;
-    let states = catalog.hosts.keys().map(|host| if cluster.is_up(host) { "up" } else { "down" });
+    let states = catalog
+        .hosts
+        .keys()
+        .map(|host| if cluster.is_up(host) { "up" } else { "down" });
     scrape.family("hosts", "Hosts", "state", count(["up", "down"], states));
     scrape.gauge("disks", "Disks", catalog.names.len() as f64);
     scrape.gauge(
@@ -44,11 +51,14 @@ fn fleet(cluster: &Cluster, scrape: &mut Scrape) {
 
 fn moves(cluster: &Cluster, scrape: &mut Scrape) {
     use MoveState::{Copying, Mirroring, Queued, Ready, Switching};
-    let entries =
-        cluster.moves_under_way().filter_map(|(_, job)| cluster.catalog.moves.get(&job.id));
+    let entries = cluster
+        .moves_under_way()
+        .filter_map(|(_, job)| cluster.catalog.moves.get(&job.id));
     let moves: Vec<_> = entries.map(|entry| cluster.show_move(entry)).collect();
-    let states =
-        count([Queued, Copying, Mirroring, Ready, Switching], moves.iter().map(|it| it.state));
+    let states = count(
+        [Queued, Copying, Mirroring, Ready, Switching],
+        moves.iter().map(|it| it.state),
+    );
     scrape.family("moves", "Moves under way", "state", states);
     let sum =
         |of: fn(&tidewater_api::Move) -> u64| moves.iter().fold(0.0, |sum, it| sum + of(it) as f64);
@@ -76,7 +86,12 @@ fn moves(cluster: &Cluster, scrape: &mut Scrape) {
 
 fn standbys(cluster: &Cluster, scrape: &mut Scrape) {
     use StandbyState::{Behind, Current, Seeding};
-    let Standbys { seeding, current, behind, worst } = cluster.standbys();
+    let Standbys {
+        seeding,
+        current,
+        behind,
+        worst,
+    } = cluster.standbys();
     let states = [(Seeding, seeding), (Current, current), (Behind, behind)];
     scrape.family(
         "standbys",

@@ -44,7 +44,10 @@ pub(crate) async fn serve(listener: TcpListener, controller: Arc<Controller>) {
         .merge(dashboard::routes())
         // The gate has its own bounds.
         .layer(DefaultBodyLimit::disable())
-        .layer(axum::middleware::from_fn_with_state(controller.clone(), gate::admit))
+        .layer(axum::middleware::from_fn_with_state(
+            controller.clone(),
+            gate::admit,
+        ))
         .with_state(controller.clone());
     server::serve(listener, router, controller.security.clone()).await;
 }
@@ -81,14 +84,27 @@ pub fn openapi_json() -> String {
 
     let mut api: OpenApi = routes().into_openapi();
     api.merge(<Shared as utoipa::OpenApi>::openapi());
-    let problem = ContentBuilder::new().schema(Some(Ref::from_schema_name("Problem"))).build();
-    let failure =
-        ResponseBuilder::new().description("Why not").content("application/json", problem).build();
+    let problem = ContentBuilder::new()
+        .schema(Some(Ref::from_schema_name("Problem")))
+        .build();
+    let failure = ResponseBuilder::new()
+        .description("Why not")
+        .content("application/json", problem)
+        .build();
     for path in api.paths.paths.values_mut() {
-        for operation in
-            [&mut path.get, &mut path.post, &mut path.put, &mut path.delete].into_iter().flatten()
+        for operation in [
+            &mut path.get,
+            &mut path.post,
+            &mut path.put,
+            &mut path.delete,
+        ]
+        .into_iter()
+        .flatten()
         {
-            operation.responses.responses.insert("default".to_owned(), failure.clone().into());
+            operation
+                .responses
+                .responses
+                .insert("default".to_owned(), failure.clone().into());
         }
     }
     api.to_pretty_json().expect("the description is plain data")

@@ -32,9 +32,13 @@ pub(super) fn routes() -> Routes {
 /// Whether this controller has loaded the registry, and can still reach it.
 #[utoipa::path(get, path = "/healthz", tag = "monitoring", responses((status = OK, body = String)))]
 async fn health(State(controller): Shared) -> Answer<&'static str> {
-    let is_recent =
-        controller.confirmed_at.lock().is_some_and(|at| at.elapsed() < REGISTRY_SILENCE_MAX);
-    is_recent.then_some("ok\n").ok_or_else(|| Failure::unavailable("the registry is out of reach"))
+    let is_recent = controller
+        .confirmed_at
+        .lock()
+        .is_some_and(|at| at.elapsed() < REGISTRY_SILENCE_MAX);
+    is_recent
+        .then_some("ok\n")
+        .ok_or_else(|| Failure::unavailable("the registry is out of reach"))
 }
 
 /// This controller's metrics. Only the leader's cover the cluster.
@@ -49,7 +53,9 @@ async fn metrics(State(controller): Shared) -> impl IntoResponse {
 /// The cluster at a glance.
 #[utoipa::path(get, path = "/v1/status", tag = "monitoring", responses((status = OK, body = Status)))]
 async fn status(State(controller): Shared) -> Reply<Status> {
-    controller.read_current(|cluster| Ok(Json(cluster.status(&controller.address)))).await
+    controller
+        .read_current(|cluster| Ok(Json(cluster.status(&controller.address))))
+        .await
 }
 
 /// The alerts that are firing now.
@@ -59,7 +65,9 @@ async fn alerts(State(controller): Shared) -> Reply<Vec<Alert>> {
     controller.await_hosts().await;
     controller.await_figures().await;
     refresh_alerts(&controller);
-    Ok(Json(controller.read(|cluster| cluster.fleet.alerts.values().cloned().collect())))
+    Ok(Json(controller.read(|cluster| {
+        cluster.fleet.alerts.values().cloned().collect()
+    })))
 }
 
 /// The events after a cursor, once there are any or after 20 seconds.
@@ -95,7 +103,12 @@ async fn begin_generation(
     State(controller): Shared,
     Extension(caller): Extension<Caller>,
 ) -> Reply<Status> {
-    let spoiled = controller.read_current(|cluster| Ok(cluster.catalog.mark().generation)).await?;
-    controller.store.begin_generation(spoiled, &format!("{} says so", caller.name)).await?;
+    let spoiled = controller
+        .read_current(|cluster| Ok(cluster.catalog.mark().generation))
+        .await?;
+    controller
+        .store
+        .begin_generation(spoiled, &format!("{} says so", caller.name))
+        .await?;
     status(State(controller)).await
 }

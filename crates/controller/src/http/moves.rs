@@ -32,25 +32,38 @@ async fn list_moves(
 ) -> Reply<Page<Move>> {
     let range = after(&paging, |cursor| {
         let (started_at, id) = cursor.split_once('_')?;
-        Some((started_at.parse::<jiff::Timestamp>().ok()?, id.parse::<MoveId>().ok()?))
+        Some((
+            started_at.parse::<jiff::Timestamp>().ok()?,
+            id.parse::<MoveId>().ok()?,
+        ))
     })?;
     controller.catch_up().await?;
     controller.await_tallies().await;
     let listed = controller.read_moves(None, |cluster| {
         cluster.check_move_filter(&filter)?;
         let catalog = &cluster.catalog;
-        let entries =
-            catalog.index.history.range(range).filter_map(|(_, id)| catalog.moves.get(id));
+        let entries = catalog
+            .index
+            .history
+            .range(range)
+            .filter_map(|(_, id)| catalog.moves.get(id));
         let entries = entries.filter(|entry| {
             filter.disk.as_ref().is_none_or(|disk| entry.name == *disk)
                 && (filter.evacuation.is_none() || filter.evacuation == entry.job.evacuation)
-                && filter.active.is_none_or(|active| active == entry.ending.is_none())
+                && filter
+                    .active
+                    .is_none_or(|active| active == entry.ending.is_none())
         });
         let moves = entries.map(|entry| cluster.show_move(entry));
         let moves = moves.filter(|it| {
-            filter.host.as_ref().is_none_or(|host| [&it.from, &it.to].contains(&host))
+            filter
+                .host
+                .as_ref()
+                .is_none_or(|host| [&it.from, &it.to].contains(&host))
         });
-        Ok(Json(page(&paging, moves, |it| format!("{}_{}", it.started_at, it.id))))
+        Ok(Json(page(&paging, moves, |it| {
+            format!("{}_{}", it.started_at, it.id)
+        })))
     });
     listed.await
 }
@@ -67,10 +80,16 @@ async fn show_move(State(controller): Shared, Path(id): Path<MoveId>) -> Reply<M
 async fn shown(controller: &Controller, id: MoveId) -> Reply<Move> {
     let shown = controller.read_moves(Some(id), |cluster| {
         let entry = cluster.move_entry(id)?;
-        let report =
-            cluster.under_way(entry).and_then(|(record, job)| cluster.move_report(record, job));
-        let dirty_map = report.map(|report| report.dirty_map.clone()).unwrap_or_default();
-        Ok(Json(Move { dirty_map, ..cluster.show_move(entry) }))
+        let report = cluster
+            .under_way(entry)
+            .and_then(|(record, job)| cluster.move_report(record, job));
+        let dirty_map = report
+            .map(|report| report.dirty_map.clone())
+            .unwrap_or_default();
+        Ok(Json(Move {
+            dirty_map,
+            ..cluster.show_move(entry)
+        }))
     });
     shown.await
 }
@@ -108,9 +127,9 @@ async fn start_move(
 
 fn check_limit(bytes_per_second: Option<u64>) -> Answer<()> {
     match bytes_per_second {
-        Some(0) => {
-            Err(Failure::invalid("a limit of 0 would stop the guest. Give a higher one, or none"))
-        }
+        Some(0) => Err(Failure::invalid(
+            "a limit of 0 would stop the guest. Give a higher one, or none",
+        )),
         _ => Ok(()),
     }
 }
@@ -123,7 +142,14 @@ async fn complete_move(
     Extension(caller): Extension<Caller>,
     Path(id): Path<MoveId>,
 ) -> Reply<Move> {
-    steer(&controller, &caller, id, Change::LetGo(id), &[MoveState::Completed]).await
+    steer(
+        &controller,
+        &caller,
+        id,
+        Change::LetGo(id),
+        &[MoveState::Completed],
+    )
+    .await
 }
 
 /// Leaves the disk with its source. Refused once the handoff has been decided.
@@ -134,8 +160,14 @@ async fn abort_move(
     Extension(caller): Extension<Caller>,
     Path(id): Path<MoveId>,
 ) -> Reply<Move> {
-    steer(&controller, &caller, id, Change::Abort(id), &[MoveState::Aborted, MoveState::Failed])
-        .await
+    steer(
+        &controller,
+        &caller,
+        id,
+        Change::Abort(id),
+        &[MoveState::Aborted, MoveState::Failed],
+    )
+    .await
 }
 
 /// Changes or lifts the cap on a move's bytes.
@@ -148,7 +180,17 @@ async fn limit_move(
     Json(SetRate { bytes_per_second }): Json<SetRate>,
 ) -> Reply<Move> {
     check_limit(bytes_per_second)?;
-    steer(&controller, &caller, id, Change::SetLimit { id, bytes_per_second }, &[]).await
+    steer(
+        &controller,
+        &caller,
+        id,
+        Change::SetLimit {
+            id,
+            bytes_per_second,
+        },
+        &[],
+    )
+    .await
 }
 
 /// A move that has ended in one of the `wanted` states is already where the change would take it.
@@ -174,9 +216,9 @@ async fn steer(
                 "move {id} has already handed {} over to {}. To undo that, start a move back",
                 entry.name, entry.job.to.host
             ))),
-            state => {
-                Err(Failure::conflict(format!("move {id} has ended as {state}. Start a new one")))
-            }
+            state => Err(Failure::conflict(format!(
+                "move {id} has ended as {state}. Start a new one"
+            ))),
         }
     });
     decision.await?;

@@ -12,13 +12,17 @@ use crate::failure::Failure;
 use crate::store::RackEntry;
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(list_racks)).routes(routes!(set_rack_uplink))
+    Routes::new()
+        .routes(routes!(list_racks))
+        .routes(routes!(set_rack_uplink))
 }
 
 /// Racks that have hosts or a cap.
 #[utoipa::path(get, path = "/v1/racks", tag = "hosts", responses((status = OK, body = [Rack])))]
 async fn list_racks(State(controller): Shared) -> Reply<Vec<Rack>> {
-    controller.read_current(|cluster| Ok(Json(cluster.racks()))).await
+    controller
+        .read_current(|cluster| Ok(Json(cluster.racks())))
+        .await
 }
 
 /// Sets or lifts the cap on what a rack's hosts together may send to other racks.
@@ -42,14 +46,28 @@ async fn set_rack_uplink(
                     "an uplink of 0 would stop every move. Give a higher one",
                 ));
             }
-            Some(uplink_bytes_per_second) => {
-                cluster.edit().put(name, &RackEntry { uplink_bytes_per_second })
-            }
+            Some(uplink_bytes_per_second) => cluster.edit().put(
+                name,
+                &RackEntry {
+                    uplink_bytes_per_second,
+                },
+            ),
             None => cluster.edit().delete::<RackEntry>(name),
         };
-        let hosts = cluster.racks().iter().find(|it| it.name == name).map_or(0, |it| it.hosts);
-        let rack = Rack { name: name.to_owned(), uplink_bytes_per_second: bytes_per_second, hosts };
-        Ok((edit.note(format!("the uplink of rack {name} is {bytes_per_second:?}")), rack))
+        let hosts = cluster
+            .racks()
+            .iter()
+            .find(|it| it.name == name)
+            .map_or(0, |it| it.hosts);
+        let rack = Rack {
+            name: name.to_owned(),
+            uplink_bytes_per_second: bytes_per_second,
+            hosts,
+        };
+        Ok((
+            edit.note(format!("the uplink of rack {name} is {bytes_per_second:?}")),
+            rack,
+        ))
     });
     decision.await.map(Json)
 }

@@ -17,7 +17,9 @@ use crate::store::Versioned;
 use crate::view::{Cluster, new_holder};
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(recover_disk)).routes(routes!(discard_copy))
+    Routes::new()
+        .routes(routes!(recover_disk))
+        .routes(routes!(discard_copy))
 }
 
 /// Makes a new disk from the standby's point, or from a stale, quarantined or kept copy.
@@ -32,7 +34,10 @@ async fn recover_disk(
     controller.await_hosts().await;
     // A host that has just returned may not have heard yet that its copy is retired.
     let has_stood_down = |cluster: &Cluster| {
-        let kept = request.from.as_ref().and_then(|host| cluster.kept_copy(&disk, host));
+        let kept = request
+            .from
+            .as_ref()
+            .and_then(|host| cluster.kept_copy(&disk, host));
         let report = kept.and_then(|(_, retired)| cluster.copy_report(&retired.holder));
         report.is_none_or(|copy| matches!(copy.state, CopyState::Stale | CopyState::Missing))
     };
@@ -41,7 +46,10 @@ async fn recover_disk(
         if let Some(host) = &request.from {
             cluster.expect_host(host)?;
         }
-        let kept = request.from.as_ref().and_then(|host| cluster.kept_copy(&disk, host));
+        let kept = request
+            .from
+            .as_ref()
+            .and_then(|host| cluster.kept_copy(&disk, host));
         let (old, (source, from)) = match kept.filter(|(_, kept)| !cluster.is_missing(&kept.holder))
         {
             Some((old, kept)) => (old, described(&kept.holder, CopyRole::Stale, None)),
@@ -52,16 +60,24 @@ async fn recover_disk(
         };
         cluster.expect_up(&source.host)?;
         // A kept copy may have grown without the registry's knowledge.
-        let copy_bytes = cluster.copy_report(source).map_or(0, |copy| copy.size_bytes);
+        let copy_bytes = cluster
+            .copy_report(source)
+            .map_or(0, |copy| copy.size_bytes);
         let origin = Origin::Recovery { from: source.copy };
         let (name, owner) = (request.new_name.clone(), new_holder(&source.host));
         let new = conceive(name, old.size_bytes.max(copy_bytes), origin, owner, None)?;
         // Rewriting the old record makes whoever is about to discard the source look again.
-        Ok((insertion(cluster, &new)?.replace(&old.id, Some(old), &old.value), (new.id, from)))
+        Ok((
+            insertion(cluster, &new)?.replace(&old.id, Some(old), &old.value),
+            (new.id, from),
+        ))
     });
     let (id, from) = decision.await?;
     let disk = birth(&controller, id, &request.new_name).await?;
-    Ok(Json(Disk { recovered_from: Some(from), ..disk }))
+    Ok(Json(Disk {
+        recovered_from: Some(from),
+        ..disk
+    }))
 }
 
 /// Deletes an old copy of a disk now, to free its space. That is the copy which a move left behind,
@@ -102,14 +118,24 @@ fn choose_discard<'a>(
                 record.owner.host
             )));
         }
-        return Ok((record, Change::Discard { copy: stale.holder.copy }));
+        return Ok((
+            record,
+            Change::Discard {
+                copy: stale.holder.copy,
+            },
+        ));
     }
     let (record, kept) = cluster.kept_copy(disk, host).ok_or_else(|| {
         Failure::not_found(format!(
             "no copy of {disk} is kept on {host}. `tidewater disk show {disk}` lists its copies"
         ))
     })?;
-    Ok((record, Change::DiscardKept { copy: kept.holder.copy }))
+    Ok((
+        record,
+        Change::DiscardKept {
+            copy: kept.holder.copy,
+        },
+    ))
 }
 
 /// The standby's point comes first. Any other copy must be asked for, by its host.
@@ -123,7 +149,13 @@ fn choose_source<'a>(
     if let Some(standby) = standby.filter(|it| cluster.is_seeded(record, it)) {
         let (_, from) = described(standby, CopyRole::Standby, cluster.point_taken_at(standby));
         let age_seconds = cluster.measured_lag(record, standby);
-        return Ok((standby, RecoveredFrom { age_seconds, ..from }));
+        return Ok((
+            standby,
+            RecoveredFrom {
+                age_seconds,
+                ..from
+            },
+        ));
     }
     let owner_state = cluster.copy_report(&record.owner).map(|it| it.state);
     let is_shut = matches!(owner_state, Some(CopyState::Quarantined | CopyState::Stale));
@@ -135,7 +167,11 @@ fn choose_source<'a>(
         !retired.discard
             && (retired.owned.is_some() || cluster.point_taken_at(&retired.holder).is_some())
     };
-    let stale = record.retired.iter().filter(is_stale).filter(|it| !cluster.is_missing(&it.holder));
+    let stale = record
+        .retired
+        .iter()
+        .filter(is_stale)
+        .filter(|it| !cluster.is_missing(&it.holder));
     let named = stale.clone().filter(|it| Some(&it.holder.host) == from);
     if let Some(newest) = named.max_by_key(|it| it.owned) {
         let retired_at = clock::from_unix_seconds(newest.since);
@@ -152,7 +188,10 @@ fn choose_source<'a>(
         [] => "No host has a stale copy for --from".to_owned(),
         _ => format!("--from can name a stale copy, on {}", hosts.join(" or ")),
     };
-    Err(Failure::conflict(format!("cannot recover {}: {why}. {advice}", record.name)))
+    Err(Failure::conflict(format!(
+        "cannot recover {}: {why}. {advice}",
+        record.name
+    )))
 }
 
 fn described(
@@ -160,5 +199,13 @@ fn described(
     role: CopyRole,
     point_taken_at: Option<Timestamp>,
 ) -> (&Holder, RecoveredFrom) {
-    (source, RecoveredFrom { host: source.host.clone(), role, point_taken_at, age_seconds: None })
+    (
+        source,
+        RecoveredFrom {
+            host: source.host.clone(),
+            role,
+            point_taken_at,
+            age_seconds: None,
+        },
+    )
 }

@@ -29,7 +29,9 @@ async fn remove_host(
 ) -> Reply<Host> {
     controller.await_hosts().await;
     for _ in 0..CONFLICTS_MAX {
-        let edits = controller.read_current(|cluster| clearance(cluster, &host)).await?;
+        let edits = controller
+            .read_current(|cluster| clearance(cluster, &host))
+            .await?;
         if edits.is_empty() {
             break;
         }
@@ -38,15 +40,28 @@ async fn remove_host(
     let decision = controller.decide(&caller, |cluster| {
         let entry = cluster.host_entry(&host)?;
         if !clearance(cluster, &host)?.is_empty() {
-            return Err(Failure::unavailable(format!("copies keep being placed on {host}")));
+            return Err(Failure::unavailable(format!(
+                "copies keep being placed on {host}"
+            )));
         }
         let mut edit = cluster.edit().expect(&host, Some(entry));
         if !cluster.catalog.is_removed(&host) {
             let generation = cluster.catalog.mark().generation;
-            edit = edit.put(&host, &Heard::RemovedIn { generation, was_heard: true });
+            edit = edit.put(
+                &host,
+                &Heard::RemovedIn {
+                    generation,
+                    was_heard: true,
+                },
+            );
         }
-        let edit = edit.delete::<HostEntry>(&host).delete::<WitnessEntry>(&host);
-        Ok((edit.note(format!("{host} is removed")), cluster.host(&host, entry)))
+        let edit = edit
+            .delete::<HostEntry>(&host)
+            .delete::<WitnessEntry>(&host);
+        Ok((
+            edit.note(format!("{host} is removed")),
+            cluster.host(&host, entry),
+        ))
     });
     decision.await.map(Json)
 }
@@ -61,9 +76,19 @@ fn clearance(cluster: &Cluster, host: &HostName) -> Answer<Vec<Edit>> {
     }
     if cluster.catalog.awaits(host) {
         let generation = cluster.catalog.mark().generation;
-        return Ok(distrust(cluster, host, Heard::RemovedIn { generation, was_heard: false }));
+        return Ok(distrust(
+            cluster,
+            host,
+            Heard::RemovedIn {
+                generation,
+                was_heard: false,
+            },
+        ));
     }
-    let mut owned = cluster.catalog.on_host(host).filter(|record| record.owner.host == *host);
+    let mut owned = cluster
+        .catalog
+        .on_host(host)
+        .filter(|record| record.owner.host == *host);
     if let Some(record) = owned.find(|record| record.in_sync().is_some()) {
         return Err(Failure::conflict(format!(
             "{host} still owns disks whose standbys have every write, such as {0}. Promote each \

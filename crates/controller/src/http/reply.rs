@@ -39,7 +39,9 @@ pub(super) fn after<K>(
     paging: &Paging,
     parse: impl FnOnce(&str) -> Option<K>,
 ) -> Answer<(Bound<K>, Bound<K>)> {
-    let Some(cursor) = &paging.after else { return Ok((Unbounded, Unbounded)) };
+    let Some(cursor) = &paging.after else {
+        return Ok((Unbounded, Unbounded));
+    };
     let key = parse(cursor).ok_or_else(|| Failure::invalid("`after` must be a page's `next`"))?;
     Ok((Excluded(key), Unbounded))
 }
@@ -50,7 +52,13 @@ pub(super) fn page<T>(
     cursor: impl Fn(&T) -> String,
 ) -> Page<T> {
     let mut rest = rest.peekable();
-    let limit = paging.limit.unwrap_or(PAGE_ITEMS_MAX).clamp(1, PAGE_ITEMS_MAX);
+    let limit = paging
+        .limit
+        .unwrap_or(PAGE_ITEMS_MAX)
+        .clamp(1, PAGE_ITEMS_MAX);
     let items: Vec<_> = rest.by_ref().take(limit).collect();
-    Page { next: rest.peek().and(items.last()).map(cursor), items }
+    Page {
+        next: rest.peek().and(items.last()).map(cursor),
+        items,
+    }
 }

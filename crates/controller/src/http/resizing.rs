@@ -29,7 +29,9 @@ async fn resize_disk(
 ) -> Reply<Disk> {
     check_size(size_bytes)?;
     controller.await_hosts().await;
-    let before = controller.read_current(|it| Ok(it.record(&disk)?.value.clone())).await?;
+    let before = controller
+        .read_current(|it| Ok(it.record(&disk)?.value.clone()))
+        .await?;
     let was_current = controller.read(|cluster| has_current_standby(cluster, &before));
     // There is no way back, so a size that the hosts can't hold must be refused now.
     let fit = match size_bytes > before.size_bytes {
@@ -43,10 +45,14 @@ async fn resize_disk(
     controller.decide(&caller, grow).await?;
 
     let has_grown = |cluster: &Cluster, holder: &Holder| {
-        cluster.copy_report(holder).is_some_and(|copy| copy.size_bytes >= size_bytes)
+        cluster
+            .copy_report(holder)
+            .is_some_and(|copy| copy.size_bytes >= size_bytes)
     };
     let owner_has_grown = controller.until(|cluster| {
-        let Some(record) = cluster.catalog.named(&disk) else { return Some(Ok(())) };
+        let Some(record) = cluster.catalog.named(&disk) else {
+            return Some(Ok(()));
+        };
         let (host, report) = (&record.owner.host, cluster.copy_report(&record.owner));
         match report.and_then(|copy| copy.error.as_ref()) {
             // An owner that comes back grows before it serves.
@@ -59,17 +65,25 @@ async fn resize_disk(
     });
     owner_has_grown.await?;
     let standby_has_grown = |cluster: &Cluster| {
-        cluster.catalog.named(&disk).filter(|_| was_current).is_none_or(|record| {
-            record.standby_holders().all(|holder| has_grown(cluster, holder))
-                && has_current_standby(cluster, record)
-        })
+        cluster
+            .catalog
+            .named(&disk)
+            .filter(|_| was_current)
+            .is_none_or(|record| {
+                record
+                    .standby_holders()
+                    .all(|holder| has_grown(cluster, holder))
+                    && has_current_standby(cluster, record)
+            })
     };
     controller.briefly(REPORT_PATIENCE, standby_has_grown).await;
     controller.read(|cluster| Ok(Json(cluster.disk(cluster.record(&disk)?))))
 }
 
 fn has_current_standby(cluster: &Cluster, record: &Record) -> bool {
-    cluster.standby(record).is_some_and(|standby| standby.state == StandbyState::Current)
+    cluster
+        .standby(record)
+        .is_some_and(|standby| standby.state == StandbyState::Current)
 }
 
 /// A standby that is down is not waited for.
@@ -77,8 +91,15 @@ async fn expect_fit(controller: &Controller, record: &Record, size_bytes: u64) -
     for Holder { host, copy } in [&record.owner].into_iter().chain(record.standby_holders()) {
         let refuse =
             |why: &str| Failure::conflict(format!("cannot grow {} on {host}: {why}", record.name));
-        let errand = Commission::new(controller, host, Errand::Fit { copy: *copy, size_bytes })
-            .ok_or_else(|| refuse("it is busy with too many others. Try again later"))?;
+        let errand = Commission::new(
+            controller,
+            host,
+            Errand::Fit {
+                copy: *copy,
+                size_bytes,
+            },
+        )
+        .ok_or_else(|| refuse("it is busy with too many others. Try again later"))?;
         let outcome = controller.until(|cluster| match errand.progress(cluster) {
             Progress::Done(outcome) => Some(outcome.map(drop).map_err(|why| refuse(&why))),
             Progress::Running if cluster.is_up(host) => None,

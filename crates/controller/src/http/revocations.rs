@@ -22,7 +22,9 @@ const NAME_BYTES_MAX: usize = 256;
 const SERIALS_PER_NAME_MAX: usize = 1024;
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(list_revocations, revoke)).routes(routes!(revoke_host))
+    Routes::new()
+        .routes(routes!(list_revocations, revoke))
+        .routes(routes!(revoke_host))
 }
 
 /// The revoked certificates, with one entry for each role and name.
@@ -36,7 +38,9 @@ async fn list_revocations(
     let revocations = controller.read_current(|cluster| {
         let entries = cluster.catalog.revocations.range(range);
         let revocations = entries.map(|(_, entry)| entry.value.clone());
-        Ok(page(&paging, revocations, |revocation| entry_id(revocation.role, &revocation.name)))
+        Ok(page(&paging, revocations, |revocation| {
+            entry_id(revocation.role, &revocation.name)
+        }))
     });
     revocations.await.map(Json)
 }
@@ -73,17 +77,27 @@ async fn revoke_host(
 
 async fn commit(controller: &Controller, caller: &Caller, request: &Revoke) -> Answer<Revocation> {
     if request.name.is_empty() || request.name.len() > NAME_BYTES_MAX {
-        return Err(Failure::invalid(format!("give a name of 1 to {NAME_BYTES_MAX} bytes")));
+        return Err(Failure::invalid(format!(
+            "give a name of 1 to {NAME_BYTES_MAX} bytes"
+        )));
     }
     if request.serials.is_empty() && !request.every_certificate {
-        return Err(Failure::invalid("give serial numbers, or ask for every certificate"));
+        return Err(Failure::invalid(
+            "give serial numbers, or ask for every certificate",
+        ));
     }
     let leader = controller.security.identity();
     // The time is kept in whole seconds. It is rounded up, to cover all that was issued before the
     // request, and then waited for, to cover nothing that is issued after the answer.
     let decision = controller.decide(caller, |cluster| {
         let next_second = clock::unix_seconds() + 1;
-        decide(cluster, request, next_second, caller.certificate.as_ref(), leader.as_ref())
+        decide(
+            cluster,
+            request,
+            next_second,
+            caller.certificate.as_ref(),
+            leader.as_ref(),
+        )
     });
     let revocation = decision.await?;
     if request.every_certificate {
@@ -107,7 +121,10 @@ fn decide(
     let id = entry_id(*role, name);
     let earlier = cluster.catalog.revocations.get(&id);
     let is_vouched_for = request.allow_unknown_name || !request.serials.is_empty();
-    let is_in_use = [caller, leader].into_iter().flatten().any(|known| known.is(*role, name));
+    let is_in_use = [caller, leader]
+        .into_iter()
+        .flatten()
+        .any(|known| known.is(*role, name));
     if !is_vouched_for && !is_in_use && earlier.is_none() && !knows(&cluster.catalog, *role, name) {
         return Err(Failure::not_found(format!(
             "the cluster knows of no {role} {name}, so nothing was revoked. `tidewater tls list \
@@ -134,9 +151,10 @@ fn decide(
              it by its role and name alone"
         )));
     }
-    for (holder, whose) in
-        [(caller, "that this command uses"), (leader, "of the leading controller")]
-    {
+    for (holder, whose) in [
+        (caller, "that this command uses"),
+        (leader, "of the leading controller"),
+    ] {
         if holder.is_some_and(|holder| covers(&revocation, holder)) {
             return Err(Failure::conflict(format!(
                 "that would revoke the certificate {whose}, and could lock everyone out. Replace \
@@ -151,7 +169,9 @@ fn decide(
         let caller_id = entry_id(caller.role, &caller.name);
         let about_caller = cluster.catalog.revocations.get(&caller_id);
         if about_caller.is_some_and(|entry| covers(entry, caller)) {
-            return Err(Failure::forbidden(format!("the certificate of {caller} is revoked")));
+            return Err(Failure::forbidden(format!(
+                "the certificate of {caller} is revoked"
+            )));
         }
         edit = edit.expect(caller_id.as_str(), about_caller);
     }
@@ -159,7 +179,10 @@ fn decide(
         true => format!("every certificate of {role} {name} is revoked"),
         false => {
             let serials: Vec<_> = request.serials.iter().map(ToString::to_string).collect();
-            format!("these certificates of {role} {name} are revoked: {}", serials.join(", "))
+            format!(
+                "these certificates of {role} {name} are revoked: {}",
+                serials.join(", ")
+            )
         }
     };
     Ok((edit.note(note), revocation))
@@ -176,7 +199,9 @@ fn knows(catalog: &Catalog, role: Role, name: &str) -> bool {
             // A host that was removed still has an entry in `heard`.
             catalog.hosts.contains_key(&host) || catalog.heard.contains_key(&host)
         }),
-        Role::Guest => name.parse::<DiskName>().is_ok_and(|disk| catalog.names.contains_key(&disk)),
+        Role::Guest => name
+            .parse::<DiskName>()
+            .is_ok_and(|disk| catalog.names.contains_key(&disk)),
         Role::Controller | Role::Operator | Role::Viewer => false,
     }
 }

@@ -31,7 +31,9 @@ pub(super) fn routes() -> Routes {
 #[utoipa::path(get, path = "/v1/standbys", tag = "standbys", responses((status = OK, body = Standbys)))]
 async fn summarize_standbys(State(controller): Shared) -> Reply<Standbys> {
     controller.await_figures().await;
-    controller.read_current(|cluster| Ok(Json(cluster.standbys()))).await
+    controller
+        .read_current(|cluster| Ok(Json(cluster.standbys())))
+        .await
 }
 
 /// Starts to seed a standby, in another rack if there is one.
@@ -44,15 +46,30 @@ async fn add_standby(
     Json(request): Json<AddStandby>,
 ) -> Reply<Disk> {
     destination::await_sizes(&controller, &disk, request.to.as_ref()).await;
-    let mode = if request.sync { Mode::Sync } else { Mode::Async };
+    let mode = if request.sync {
+        Mode::Sync
+    } else {
+        Mode::Async
+    };
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
         if let Some(standby) = &record.standby {
             let why = Refusal::HasStandby(standby.holder.host.clone());
-            return Err(Failure::conflict(format!("cannot add a standby to {disk}: {why}")));
+            return Err(Failure::conflict(format!(
+                "cannot add a standby to {disk}: {why}"
+            )));
         }
         let host = destination::choose(cluster, record, request.to.as_ref(), Purpose::Standby)?;
-        Ok((cluster.revise(record, &[Change::AddStandby { holder: new_holder(&host), mode }])?, ()))
+        Ok((
+            cluster.revise(
+                record,
+                &[Change::AddStandby {
+                    holder: new_holder(&host),
+                    mode,
+                }],
+            )?,
+            (),
+        ))
     });
     decision.await?;
     controller.read(|cluster| Ok(Json(cluster.disk(cluster.record(&disk)?))))
@@ -90,13 +107,20 @@ async fn promote_standby(
     controller.await_hosts().await;
     // An owner that has just died still counts as up. That matters only if its move is in the way.
     let as_asked = |cluster: &Cluster| {
-        let standby = cluster.catalog.named(&disk).and_then(|record| record.standby.as_ref());
-        Ok((cluster.fleet.now(), standby.map(|standby| standby.holder.copy)))
+        let standby = cluster
+            .catalog
+            .named(&disk)
+            .and_then(|record| record.standby.as_ref());
+        Ok((
+            cluster.fleet.now(),
+            standby.map(|standby| standby.holder.copy),
+        ))
     };
     let (asked_at, heir) = controller.read_current(as_asked).await?;
     let is_alive = |cluster: &Cluster, record: &Record| {
-        let has_reported =
-            cluster.presence(&record.owner.host).is_some_and(|it| it.measured_since(asked_at));
+        let has_reported = cluster
+            .presence(&record.owner.host)
+            .is_some_and(|it| it.measured_since(asked_at));
         cluster.is_serving(record) && (record.moving.is_none() || has_reported)
     };
     let is_clear = |cluster: &Cluster| {
@@ -114,11 +138,18 @@ async fn promote_standby(
         }
         promotion(cluster, record, is_alive(cluster, record)).map(|(edit, id)| (edit, Some(id)))
     });
-    let Some(id) = decision.await? else { return once_serving(&controller, &disk).await.map(Json) };
+    let Some(id) = decision.await? else {
+        return once_serving(&controller, &disk).await.map(Json);
+    };
     // The leader's upkeep aborts a promotion that cannot succeed, so this ends.
-    let ending = controller.until(|it| it.catalog.moves.get(&id)?.ending.clone()).await;
+    let ending = controller
+        .until(|it| it.catalog.moves.get(&id)?.ending.clone())
+        .await;
     if ending.state != MoveState::Completed {
-        return Err(refusal(&disk, ending.error.as_deref().unwrap_or("it was aborted")));
+        return Err(refusal(
+            &disk,
+            ending.error.as_deref().unwrap_or("it was aborted"),
+        ));
     }
     once_serving(&controller, &disk).await.map(Json)
 }
@@ -146,11 +177,21 @@ fn promotion(
         return Ok((cluster.edit(), job.id));
     }
     let in_the_way = record.moving.as_ref().map(|job| Change::Abort(job.id));
-    let job = Move { may_seize: true, rank: 0, ..new_move(record, &standby.host) };
+    let job = Move {
+        may_seize: true,
+        rank: 0,
+        ..new_move(record, &standby.host)
+    };
     let id = job.id;
-    let changes: Vec<_> = in_the_way.into_iter().chain([Change::StartMove(job)]).collect();
+    let changes: Vec<_> = in_the_way
+        .into_iter()
+        .chain([Change::StartMove(job)])
+        .collect();
     let reason = Some("the standby was promoted instead");
-    Ok((cluster.revise_within(cluster.edit(), record, &changes, reason)?, id))
+    Ok((
+        cluster.revise_within(cluster.edit(), record, &changes, reason)?,
+        id,
+    ))
 }
 
 fn refusal(disk: &DiskName, why: &str) -> Failure {

@@ -36,9 +36,11 @@ async fn swap(
     let asker = request.change.asker().ok_or_else(not_its_own)?;
     let busy = |_| Failure::unavailable("it is busy with other hosts' claims");
     let _turn = match request.change {
-        Change::Claim { .. } => {
-            Some(timeout(TURN_PATIENCE, controller.claim_turns.acquire()).await.map_err(busy)?)
-        }
+        Change::Claim { .. } => Some(
+            timeout(TURN_PATIENCE, controller.claim_turns.acquire())
+                .await
+                .map_err(busy)?,
+        ),
         _ => None,
     };
     let store = &controller.store;
@@ -46,7 +48,9 @@ async fn swap(
         let ((generation, head), record) =
             tokio::try_join!(present(&controller), store.get::<Record>(&request.disk))?;
         let has_gone_back = request.noted.generation == generation.number
-            && record.as_ref().is_some_and(|record| record.value.version < request.noted.version);
+            && record
+                .as_ref()
+                .is_some_and(|record| record.value.version < request.noted.version);
         if generation.is_disproved_by(request.seen, head) || has_gone_back {
             let spoiled = generation.number.max(request.seen.generation);
             store.begin_generation_for(&host, spoiled).await?;
@@ -55,7 +59,10 @@ async fn swap(
         expect_heard(&controller, &host, &request, record.as_deref())?;
         let gone = || Failure::not_found(format!("disk {} has been deleted", request.disk));
         let record = record.ok_or_else(gone)?;
-        if record.copies().any(|(holder, _)| holder.copy == asker && holder.host != host) {
+        if record
+            .copies()
+            .any(|(holder, _)| holder.copy == asker && holder.host != host)
+        {
             return Err(not_its_own());
         }
         let changes = std::slice::from_ref(&request.change);
@@ -73,7 +80,9 @@ async fn swap(
             located: located(&controller, record, &generation, revision),
         }));
     }
-    Err(Failure::unavailable("too many other changes came in between"))
+    Err(Failure::unavailable(
+        "too many other changes came in between",
+    ))
 }
 
 /// After a restore, any of these hosts may have won an epoch that the record knows nothing of.
@@ -122,7 +131,12 @@ async fn locate(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<
     };
     let record = record.filter(|record| !record.deleted).ok_or_else(absent)?;
     let revision = head.max(record.version);
-    Ok(Json(located(&controller, record.value, &generation, revision)))
+    Ok(Json(located(
+        &controller,
+        record.value,
+        &generation,
+        revision,
+    )))
 }
 
 /// The generation and the head as they are now. The mirror is of that generation afterwards, so
@@ -140,7 +154,9 @@ async fn present(controller: &Controller) -> Answer<(Versioned<Generation>, Revi
     }
     controller.reach(generation.version).await?;
     let is_mirrored = controller.read(|it| it.catalog.mark().generation == generation.number);
-    is_mirrored.then_some((generation, head)).ok_or_else(unready)
+    is_mirrored
+        .then_some((generation, head))
+        .ok_or_else(unready)
 }
 
 fn located(
@@ -150,5 +166,12 @@ fn located(
     at: Revision,
 ) -> Located {
     let peers = controller.read(|cluster| cluster.catalog.peers([&record]));
-    Located { mark: RegistryMark { generation: generation.number, revision: at.0 }, record, peers }
+    Located {
+        mark: RegistryMark {
+            generation: generation.number,
+            revision: at.0,
+        },
+        record,
+        peers,
+    }
 }

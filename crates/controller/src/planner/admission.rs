@@ -108,21 +108,34 @@ impl Load {
 /// What a host's link has left for moves. Bulk copy is never left with nothing.
 fn link(sites: &Sites, host: &HostName) -> Option<u64> {
     let site = sites.hosts.get(host)?;
-    site.uplink.map(|uplink| uplink.saturating_sub(site.other_traffic).max(uplink / 10).max(1))
+    site.uplink.map(|uplink| {
+        uplink
+            .saturating_sub(site.other_traffic)
+            .max(uplink / 10)
+            .max(1)
+    })
 }
 
 impl Links {
     pub(super) fn count(&mut self, sites: &Sites, disk: &Disk) {
-        let Some(job) = disk.job.as_ref().filter(|job| job.stage != Stage::Queued) else { return };
+        let Some(job) = disk.job.as_ref().filter(|job| job.stage != Stage::Queued) else {
+            return;
+        };
         if job.waits_for_space {
             // It uses no link and may wait for long, so moves to other hosts go ahead of it.
             self.full.insert(job.to.clone());
             return;
         }
         let link = link(sites, &disk.owner);
-        self.sources.entry(disk.owner.clone()).or_default().add(disk, job, link);
+        self.sources
+            .entry(disk.owner.clone())
+            .or_default()
+            .add(disk, job, link);
         if let Some((rack, _)) = sites.cap_between(&disk.owner, &job.to) {
-            self.racks.entry(rack.to_owned()).or_default().add(disk, job, link);
+            self.racks
+                .entry(rack.to_owned())
+                .or_default()
+                .add(disk, job, link);
         }
         if job.silent_seconds >= SILENT_SECONDS {
             // A source that is down says nothing about its destination.
@@ -130,7 +143,10 @@ impl Links {
                 self.silent.insert(job.to.clone());
             }
         } else if job.stage == Stage::Copying {
-            self.senders.entry(job.to.clone()).or_default().insert(disk.owner.clone());
+            self.senders
+                .entry(job.to.clone())
+                .or_default()
+                .insert(disk.owner.clone());
         }
     }
 
@@ -143,8 +159,12 @@ impl Links {
     }
 
     pub(super) fn check_source(&self, sites: &Sites, from: &HostName) -> Result<(), Wait> {
-        let wants_more = self.source(from).wants_more(link(sites, from), MOVES_PER_SOURCE, 1);
-        wants_more.then_some(()).ok_or_else(|| Wait::SourceLink(from.clone()))
+        let wants_more = self
+            .source(from)
+            .wants_more(link(sites, from), MOVES_PER_SOURCE, 1);
+        wants_more
+            .then_some(())
+            .ok_or_else(|| Wait::SourceLink(from.clone()))
     }
 
     pub(super) fn check_rack(
@@ -153,12 +173,16 @@ impl Links {
         from: &HostName,
         to: &HostName,
     ) -> Result<(), Wait> {
-        let Some((rack, cap)) = sites.cap_between(from, to) else { return Ok(()) };
+        let Some((rack, cap)) = sites.cap_between(from, to) else {
+            return Ok(());
+        };
         let shares = cap.div_ceil(link(sites, from).unwrap_or(cap).max(1));
         let shares = usize::try_from(shares.min(u32::MAX.into())).unwrap_or(usize::MAX);
         let load = self.racks.get(rack).copied().unwrap_or_default();
         let wants_more = load.wants_more(Some(cap), shares + 1, shares);
-        wants_more.then_some(()).ok_or_else(|| Wait::RackUplink(rack.to_owned()))
+        wants_more
+            .then_some(())
+            .ok_or_else(|| Wait::RackUplink(rack.to_owned()))
     }
 
     /// What a host can take in is not configured, so it is judged by how its senders fare.
@@ -172,7 +196,13 @@ impl Links {
             return Err(Wait::DestinationFull(to.clone()));
         }
         let (mut starved, mut unproven) = (0, 0);
-        for sender in self.senders.get(to).into_iter().flatten().filter(|it| *it != from) {
+        for sender in self
+            .senders
+            .get(to)
+            .into_iter()
+            .flatten()
+            .filter(|it| *it != from)
+        {
             let (load, link) = (self.source(sender), link(sites, sender));
             if sites.cap_between(sender, to).is_none() {
                 starved += usize::from(link.is_some_and(|link| load.is_starved(link)));
@@ -180,7 +210,9 @@ impl Links {
             }
         }
         let has_room = starved < STARVED_SENDERS_MAX && unproven < UNPROVEN_SENDERS_MAX;
-        has_room.then_some(()).ok_or_else(|| Wait::DestinationLink(to.clone()))
+        has_room
+            .then_some(())
+            .ok_or_else(|| Wait::DestinationLink(to.clone()))
     }
 }
 
@@ -190,6 +222,8 @@ impl Traffic for Links {
     }
 
     fn other_senders(&self, source: &HostName, destination: &HostName) -> usize {
-        self.senders.get(destination).map_or(0, |all| all.len() - usize::from(all.contains(source)))
+        self.senders
+            .get(destination)
+            .map_or(0, |all| all.len() - usize::from(all.contains(source)))
     }
 }

@@ -19,15 +19,29 @@ pub fn seconds_left(sites: &Sites, disks: &[Disk]) -> Option<f64> {
     }
     let (mut by_source, mut by_rack) = (BTreeMap::new(), BTreeMap::new());
     for disk in disks.iter().filter(|disk| disk.bytes_remaining() > 0) {
-        let uplink = sites.hosts.get(&disk.owner)?.uplink.map(|uplink| uplink as f64);
-        let link = uplink.or(measured.get(&disk.owner).copied()).filter(|link| *link > 0.0)?;
+        let uplink = sites
+            .hosts
+            .get(&disk.owner)?
+            .uplink
+            .map(|uplink| uplink as f64);
+        let link = uplink
+            .or(measured.get(&disk.owner).copied())
+            .filter(|link| *link > 0.0)?;
         let share = (disk.write_bytes_per_second as f64 / link).clamp(1e-9, WRITE_SHARE_MAX);
         let bytes = disk.bytes_remaining() as f64 * -(-share).ln_1p() / share;
         *by_source.entry(&disk.owner).or_insert(0.0) += bytes / link;
-        let cap = disk.job.as_ref().and_then(|job| sites.cap_between(&disk.owner, &job.to));
+        let cap = disk
+            .job
+            .as_ref()
+            .and_then(|job| sites.cap_between(&disk.owner, &job.to));
         if let Some((rack, cap)) = cap {
             *by_rack.entry(rack).or_insert(0.0) += bytes / cap.max(1) as f64;
         }
     }
-    Some(by_source.into_values().chain(by_rack.into_values()).fold(0.0, f64::max))
+    Some(
+        by_source
+            .into_values()
+            .chain(by_rack.into_values())
+            .fold(0.0, f64::max),
+    )
 }

@@ -32,7 +32,13 @@ pub fn plan(sites: Sites, disks: Vec<Disk>) -> Plan {
     let mut links = Links::default();
     disks.iter().for_each(|disk| links.count(&sites, disk));
     let steps = vec![Vec::new(); disks.len()];
-    let mut round = Round { sites, disks, links, steps, waiting: BTreeMap::new() };
+    let mut round = Round {
+        sites,
+        disks,
+        links,
+        steps,
+        waiting: BTreeMap::new(),
+    };
 
     let mut groups = round.groups();
     round.queue(&mut groups);
@@ -46,14 +52,21 @@ pub fn plan(sites: Sites, disks: Vec<Disk>) -> Plan {
     let alone = (0..round.disks.len()).map(|index| vec![index]);
     let mut decide = |index: usize| {
         let steps = std::mem::take(&mut round.steps[index]);
-        (!steps.is_empty()).then(|| Decision { disk: round.disks[index].id, steps })
+        (!steps.is_empty()).then(|| Decision {
+            disk: round.disks[index].id,
+            steps,
+        })
     };
     let together = groups.into_iter().chain(alone);
     let decisions = together.map(|group| group.into_iter().filter_map(&mut decide).collect());
     let mut decisions: Vec<Vec<_>> = decisions.filter(|it: &Vec<_>| !it.is_empty()).collect();
     // Links start to fill before the rest of the queue is written down.
     decisions.sort_by_key(|group| !group.iter().any(|it| it.steps.contains(&Step::Admit)));
-    Plan { decisions, waiting: round.waiting.into_iter().collect(), disks: round.disks }
+    Plan {
+        decisions,
+        waiting: round.waiting.into_iter().collect(),
+        disks: round.disks,
+    }
 }
 
 impl Round {
@@ -61,10 +74,16 @@ impl Round {
         let mut groups = BTreeMap::<_, Group>::new();
         for (index, disk) in self.disks.iter().enumerate() {
             if disk.order.is_some() && disk.job.as_ref().is_none_or(|job| job.planned) {
-                groups.entry(disk.vm.as_deref().ok_or(disk.id)).or_default().push(index);
+                groups
+                    .entry(disk.vm.as_deref().ok_or(disk.id))
+                    .or_default()
+                    .push(index);
             }
         }
-        groups.values().flat_map(|group| group.chunks(GROUP_MAX).map(<[_]>::to_vec)).collect()
+        groups
+            .values()
+            .flat_map(|group| group.chunks(GROUP_MAX).map(<[_]>::to_vec))
+            .collect()
     }
 
     /// Gives every disk a move. Those whose guests are busiest for their size go first: until they
@@ -75,24 +94,39 @@ impl Round {
             let sum = |of: fn(&Disk) -> f64| -> f64 {
                 group.iter().map(|index| of(&self.disks[*index])).sum()
             };
-            let to_standbys =
-                sum(|disk| disk.standby.as_ref().map_or(0, |_| disk.write_bytes_per_second) as f64);
+            let to_standbys = sum(|disk| {
+                disk.standby
+                    .as_ref()
+                    .map_or(0, |_| disk.write_bytes_per_second) as f64
+            });
             (sum(Disk::load) + to_standbys) / sum(|disk| disk.allocated_bytes as f64).max(1.0)
         };
         groups.sort_by(|one, other| intensity(other).total_cmp(&intensity(one)));
-        let ranks = self.disks.iter().filter_map(|disk| disk.job.as_ref().map(|job| job.rank));
+        let ranks = self
+            .disks
+            .iter()
+            .filter_map(|disk| disk.job.as_ref().map(|job| job.rank));
         let mut rank = ranks.fold(FIRST_RANK, u64::max);
         for group in groups.iter() {
             if self.jobs(group).count() == group.len() {
                 continue;
             }
-            let Some(to) = self.choose_or_wait(group) else { continue };
+            let Some(to) = self.choose_or_wait(group) else {
+                continue;
+            };
             for &index in group {
                 if self.disks[index].job.is_none() {
                     // An agent shares its link among moves of one rank.
                     rank += u64::from(!self.order(group).all_at_once);
                     let held = group.len() > 1 || self.order(group).hold;
-                    self.apply(index, Step::Start { to: to.clone(), rank, held });
+                    self.apply(
+                        index,
+                        Step::Start {
+                            to: to.clone(),
+                            rank,
+                            held,
+                        },
+                    );
                 }
             }
             self.redirect(group, &to);
@@ -114,7 +148,11 @@ impl Round {
                 None => job.seconds_admitted - job.silent_seconds,
             };
             job.silent_seconds >= redo_seconds.max(REDIRECT_SECONDS_MIN)
-                || self.sites.hosts.get(&job.to).is_none_or(|site| site.evacuating)
+                || self
+                    .sites
+                    .hosts
+                    .get(&job.to)
+                    .is_none_or(|site| site.evacuating)
         };
         if group.iter().any(|index| is_lost(&self.disks[*index]))
             && let Ok(to) = self.choose(group)
@@ -127,10 +165,17 @@ impl Round {
         if self.order(group).hold {
             return;
         }
-        let ready = self.jobs(group).filter(|job| job.stage == Stage::Ready).count();
+        let ready = self
+            .jobs(group)
+            .filter(|job| job.stage == Stage::Ready)
+            .count();
         for &index in group {
             let disk = &self.disks[index];
-            if disk.job.as_ref().is_some_and(|job| job.held && job.stage == Stage::Ready) {
+            if disk
+                .job
+                .as_ref()
+                .is_some_and(|job| job.held && job.stage == Stage::Ready)
+            {
                 if ready == group.len() {
                     self.apply(index, Step::LetGo);
                 } else {
@@ -148,18 +193,33 @@ impl Round {
         queued.sort_by_key(|group| self.jobs(group).map(|job| job.rank).min());
         let mut queues = BTreeMap::<HostName, VecDeque<&Group>>::new();
         for group in queued {
-            queues.entry(self.disks[group[0]].owner.clone()).or_default().push_back(group);
+            queues
+                .entry(self.disks[group[0]].owner.clone())
+                .or_default()
+                .push_back(group);
         }
         let turn = |round: &Self, source: HostName, queue: &VecDeque<&Group>| {
-            let disks = queue.iter().copied().flatten().map(|index| &round.disks[*index]);
-            let bytes_left = disks.map(Disk::bytes_remaining).fold(0, u64::saturating_add);
+            let disks = queue
+                .iter()
+                .copied()
+                .flatten()
+                .map(|index| &round.disks[*index]);
+            let bytes_left = disks
+                .map(Disk::bytes_remaining)
+                .fold(0, u64::saturating_add);
             (Reverse(round.links.moves_from(&source)), bytes_left, source)
         };
-        let mut turns: BinaryHeap<_> =
-            queues.iter().map(|(source, queue)| turn(self, source.clone(), queue)).collect();
+        let mut turns: BinaryHeap<_> = queues
+            .iter()
+            .map(|(source, queue)| turn(self, source.clone(), queue))
+            .collect();
         while let Some((.., source)) = turns.pop() {
-            let Some(queue) = queues.get_mut(&source) else { continue };
-            let Some(group) = queue.pop_front() else { continue };
+            let Some(queue) = queues.get_mut(&source) else {
+                continue;
+            };
+            let Some(group) = queue.pop_front() else {
+                continue;
+            };
             match self.try_admit(group, &source) {
                 Ok(()) => {}
                 Err(wait @ Wait::NoDestination(_)) => self.wait(group, &wait),
@@ -187,7 +247,9 @@ impl Round {
         let under_way = self.jobs(group).find(|job| job.stage != Stage::Queued);
         let to = match under_way.map(|job| job.to.clone()) {
             Some(to) => to,
-            None => self.choose(group).map_err(|why| Wait::NoDestination(why.to_string()))?,
+            None => self
+                .choose(group)
+                .map_err(|why| Wait::NoDestination(why.to_string()))?,
         };
         if !order.all_at_once {
             self.links.check_rack(&self.sites, source, &to)?;
@@ -195,7 +257,11 @@ impl Round {
         }
         self.redirect(group, &to);
         for &index in group {
-            if self.disks[index].job.as_ref().is_some_and(|job| job.stage == Stage::Queued) {
+            if self.disks[index]
+                .job
+                .as_ref()
+                .is_some_and(|job| job.stage == Stage::Queued)
+            {
                 self.apply(index, Step::Admit);
             }
         }
@@ -206,20 +272,29 @@ impl Round {
     fn rehome_standbys(&mut self) {
         for index in 0..self.disks.len() {
             let disk = &self.disks[index];
-            let replacement = disk.replacement.as_ref().and_then(|it| self.sites.hosts.get(it));
+            let replacement = disk
+                .replacement
+                .as_ref()
+                .and_then(|it| self.sites.hosts.get(it));
             let is_under_way = replacement.is_some_and(|site| site.up && !site.evacuating);
             if !disk.standby_must_leave || disk.order.is_some() || is_under_way {
                 continue;
             }
             match place_together(&self.sites, &[disk], Purpose::Standby, &self.links) {
                 Ok(to) => self.apply(index, Step::RehomeStandby(to)),
-                Err(why) => _ = self.waiting.insert(disk.id, Wait::NoStandbyHost(why.to_string())),
+                Err(why) => {
+                    _ = self
+                        .waiting
+                        .insert(disk.id, Wait::NoStandbyHost(why.to_string()))
+                }
             }
         }
     }
 
     fn jobs(&self, group: &Group) -> impl Iterator<Item = &Job> {
-        group.iter().filter_map(|index| self.disks[*index].job.as_ref())
+        group
+            .iter()
+            .filter_map(|index| self.disks[*index].job.as_ref())
     }
 
     fn order(&self, group: &Group) -> Order {
@@ -227,25 +302,39 @@ impl Round {
     }
 
     fn wait(&mut self, group: &Group, wait: &Wait) {
-        self.waiting.extend(group.iter().map(|index| (self.disks[*index].id, wait.clone())));
+        self.waiting.extend(
+            group
+                .iter()
+                .map(|index| (self.disks[*index].id, wait.clone())),
+        );
     }
 
     fn choose(&mut self, group: &Group) -> Result<HostName, NoPlace> {
-        group.iter().for_each(|index| self.reserve(*index, u64::saturating_sub));
+        group
+            .iter()
+            .for_each(|index| self.reserve(*index, u64::saturating_sub));
         let disks: Vec<_> = group.iter().map(|index| &self.disks[*index]).collect();
         let choice = place_together(&self.sites, &disks, Purpose::Move, &self.links);
-        group.iter().for_each(|index| self.reserve(*index, u64::saturating_add));
+        group
+            .iter()
+            .for_each(|index| self.reserve(*index, u64::saturating_add));
         choice
     }
 
     fn choose_or_wait(&mut self, group: &Group) -> Option<HostName> {
         let choice = self.choose(group);
-        choice.map_err(|why| self.wait(group, &Wait::NoDestination(why.to_string()))).ok()
+        choice
+            .map_err(|why| self.wait(group, &Wait::NoDestination(why.to_string())))
+            .ok()
     }
 
     fn redirect(&mut self, group: &Group, to: &HostName) {
         for &index in group {
-            if self.disks[index].job.as_ref().is_some_and(|job| job.to != *to) {
+            if self.disks[index]
+                .job
+                .as_ref()
+                .is_some_and(|job| job.to != *to)
+            {
                 self.apply(index, Step::Redirect(to.clone()));
             }
         }

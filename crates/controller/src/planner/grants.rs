@@ -14,11 +14,22 @@ const MOVES_SHARE_DIVISOR: u64 = 5;
 /// One grant for each demand, which together never exceed `uplink`. Standbys are served first,
 /// then moves, and what is left is headroom for all.
 pub fn share_uplink(uplink: u64, demands: &[Demand]) -> Vec<u64> {
-    let wanted_by_moves = demands.iter().map(|it| it.moves).fold(0, u64::saturating_add);
+    let wanted_by_moves = demands
+        .iter()
+        .map(|it| it.moves)
+        .fold(0, u64::saturating_add);
     let kept_for_moves = wanted_by_moves.min(uplink / MOVES_SHARE_DIVISOR);
     let mut grants = vec![0; demands.len()];
-    let left = fill(&mut grants, uplink - kept_for_moves, demands.iter().map(|it| it.standbys));
-    let left = fill(&mut grants, left + kept_for_moves, demands.iter().map(|it| it.moves));
+    let left = fill(
+        &mut grants,
+        uplink - kept_for_moves,
+        demands.iter().map(|it| it.standbys),
+    );
+    let left = fill(
+        &mut grants,
+        left + kept_for_moves,
+        demands.iter().map(|it| it.moves),
+    );
     fill(&mut grants, left, demands.iter().map(|_| u64::MAX));
     grants
 }
@@ -42,20 +53,51 @@ mod tests {
 
     #[test]
     fn standbys_go_first_and_moves_share_the_rest() {
-        let mover = Demand { standbys: 0, moves: 1000 };
-        let grants = share_uplink(1000, &[Demand { standbys: 400, moves: 0 }, mover, mover]);
+        let mover = Demand {
+            standbys: 0,
+            moves: 1000,
+        };
+        let grants = share_uplink(
+            1000,
+            &[
+                Demand {
+                    standbys: 400,
+                    moves: 0,
+                },
+                mover,
+                mover,
+            ],
+        );
         assert_eq!(grants, [400, 300, 300]);
     }
 
     #[test]
     fn standbys_cannot_starve_a_move() {
-        let demands = [Demand { standbys: 5000, moves: 0 }, Demand { standbys: 0, moves: 1000 }];
+        let demands = [
+            Demand {
+                standbys: 5000,
+                moves: 0,
+            },
+            Demand {
+                standbys: 0,
+                moves: 1000,
+            },
+        ];
         assert_eq!(share_uplink(1000, &demands), [800, 200]);
     }
 
     #[test]
     fn what_nobody_wants_is_headroom() {
-        let demands = [Demand { standbys: 100, moves: 0 }, Demand { standbys: 300, moves: 0 }];
+        let demands = [
+            Demand {
+                standbys: 100,
+                moves: 0,
+            },
+            Demand {
+                standbys: 300,
+                moves: 0,
+            },
+        ];
         assert_eq!(share_uplink(1000, &demands), [400, 600]);
     }
 }

@@ -175,15 +175,20 @@ impl Disk {
             return 0;
         }
         let seed = self.seeds.iter().find(|(holder, _)| holder == host);
-        self.allocated_bytes.saturating_sub(seed.map_or(0, |(_, bytes)| *bytes))
+        self.allocated_bytes
+            .saturating_sub(seed.map_or(0, |(_, bytes)| *bytes))
     }
 
     /// What its move has yet to add to the destination.
     pub fn bytes_incoming(&self) -> u64 {
-        self.job.as_ref().map_or(0, |job| job.bytes_remaining.min(self.bytes_needed_on(&job.to)))
+        self.job.as_ref().map_or(0, |job| {
+            job.bytes_remaining.min(self.bytes_needed_on(&job.to))
+        })
     }
 
     pub fn bytes_remaining(&self) -> u64 {
-        self.job.as_ref().map_or(self.allocated_bytes, |job| job.bytes_remaining)
+        self.job
+            .as_ref()
+            .map_or(self.allocated_bytes, |job| job.bytes_remaining)
     }
 }

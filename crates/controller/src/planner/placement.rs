@@ -88,7 +88,10 @@ pub(super) fn place_together(
 ) -> Result<HostName, NoPlace> {
     let mut no_place = NoPlace::default();
     let mut best: Option<(Cost, &HostName)> = None;
-    let wishes: Vec<_> = disks.iter().map(|disk| Wish::new(sites, disk, purpose)).collect();
+    let wishes: Vec<_> = disks
+        .iter()
+        .map(|disk| Wish::new(sites, disk, purpose))
+        .collect();
     let mut faultless = 0;
     for (number, (host, site)) in (0..).zip(candidates(sites, disks)) {
         if faultless == CHOICES {
@@ -106,7 +109,9 @@ pub(super) fn place_together(
         } else if needed.fold(0, u64::saturating_add) > site.room_bytes() {
             no_place.full += 1;
         } else {
-            let costs = wishes.iter().map(|wish| wish.cost(number, host, site, traffic));
+            let costs = wishes
+                .iter()
+                .map(|wish| wish.cost(number, host, site, traffic));
             let candidate = costs.max().map(|cost| (cost, host));
             faultless += usize::from(candidate.is_some_and(|(cost, _)| cost.is_faultless()));
             best = best.into_iter().chain(candidate).min();
@@ -122,13 +127,24 @@ fn candidates<'a>(
 ) -> impl Iterator<Item = (&'a HostName, &'a Site)> {
     let liked = disks.iter().flat_map(|disk| {
         let seeds = disk.seeds.iter().map(|(host, _)| host);
-        seeds.chain(&disk.siblings).chain(disk.job.iter().map(|job| &job.to))
+        seeds
+            .chain(&disk.siblings)
+            .chain(disk.job.iter().map(|job| &job.to))
     });
-    let liked: BTreeMap<_, _> = liked.filter_map(|host| sites.hosts.get_key_value(host)).collect();
+    let liked: BTreeMap<_, _> = liked
+        .filter_map(|host| sites.hosts.get_key_value(host))
+        .collect();
     let seed = disks.first().map_or(0, |disk| disk.id.as_u64_pair().1);
     let start = fastrand::Rng::with_seed(seed).usize(..=sites.hosts.len());
-    let all = sites.hosts.iter().skip(start).chain(sites.hosts.iter().take(start));
-    liked.clone().into_iter().chain(all.filter(move |(host, _)| !liked.contains_key(host)))
+    let all = sites
+        .hosts
+        .iter()
+        .skip(start)
+        .chain(sites.hosts.iter().take(start));
+    liked
+        .clone()
+        .into_iter()
+        .chain(all.filter(move |(host, _)| !liked.contains_key(host)))
 }
 
 fn is_occupied(disk: &Disk, host: &HostName, purpose: Purpose) -> bool {
@@ -156,11 +172,18 @@ impl<'a> Wish<'a> {
     fn new(sites: &'a Sites, disk: &'a Disk, purpose: Purpose) -> Self {
         let is_move = purpose == Purpose::Move;
         let rack = |host| sites.hosts.get(host).map(|site| &site.rack);
-        let has_open_host =
-            |rack: &String| sites.hosts.values().any(|it| it.rack == *rack && it.is_open());
+        let has_open_host = |rack: &String| {
+            sites
+                .hosts
+                .values()
+                .any(|it| it.rack == *rack && it.is_open())
+        };
         let destination = disk.job.as_ref().map(|job| &job.to);
-        let other_copy =
-            if is_move { disk.standby.as_ref() } else { destination.or(Some(&disk.owner)) };
+        let other_copy = if is_move {
+            disk.standby.as_ref()
+        } else {
+            destination.or(Some(&disk.owner))
+        };
         Self {
             disk,
             planned: destination.filter(|_| is_move),

@@ -34,17 +34,25 @@ impl Backup {
         let listing = registry.list("").await?.entries.into_iter();
         let entries =
             listing.filter_map(|it| Some((it.key, serde_json::from_slice(&it.value).ok()?)));
-        Ok(Self { format: FORMAT, entries: entries.collect() })
+        Ok(Self {
+            format: FORMAT,
+            entries: entries.collect(),
+        })
     }
 }
 
 /// Fills the empty store at `location` from the JSON of a backup. The first controller to start
 /// on it begins a new generation.
 pub async fn restore(location: &str, security: &Security, json: &[u8]) -> Result<(), RestoreError> {
-    let Backup { format, mut entries } = serde_json::from_slice(json)
+    let Backup {
+        format,
+        mut entries,
+    } = serde_json::from_slice(json)
         .map_err(|error| RestoreError::Unreadable(error.to_string()))?;
     if format != FORMAT {
-        return Err(RestoreError::Unreadable(format!("its format is {format}, not {FORMAT}")));
+        return Err(RestoreError::Unreadable(format!(
+            "its format is {format}, not {FORMAT}"
+        )));
     }
     let generation_key = Generation::key(Generation::ID);
     let mut generation: Generation = entries
@@ -60,7 +68,9 @@ pub async fn restore(location: &str, security: &Security, json: &[u8]) -> Result
     }
     // The generation goes last: without it, no controller takes the store for a whole one.
     let generation = serde_json::to_string(&generation).expect("a generation is plain data");
-    let values = entries.into_iter().map(|(key, value)| (key, value.get().to_owned()));
+    let values = entries
+        .into_iter()
+        .map(|(key, value)| (key, value.get().to_owned()));
     let mut values = values.chain([(generation_key, generation)]).peekable();
     while values.peek().is_some() {
         let (mut batch, mut bytes) = (Transaction::new().put(HEAD, ""), 0);

@@ -58,8 +58,14 @@ pub(crate) struct Index {
 /// A change that soft state or a waiting agent has to learn of.
 #[derive(Debug)]
 pub(crate) enum News {
-    Disk { id: DiskId, before: Option<Box<Record>> },
-    Host { name: HostName, before: Option<Box<HostEntry>> },
+    Disk {
+        id: DiskId,
+        before: Option<Box<Record>>,
+    },
+    Host {
+        name: HostName,
+        before: Option<Box<HostEntry>>,
+    },
     MoveEnded(MoveId),
     Evacuation(String),
     Racks,
@@ -93,7 +99,10 @@ impl Catalog {
             MoveEntry::PREFIX => return Ok(self.set_move(id.parse()?, decode(value, version)?)),
             HostEntry::PREFIX => {
                 let before = set(&mut self.hosts, change)?.map(Box::new);
-                return Ok(Some(News::Host { name: id.parse()?, before }));
+                return Ok(Some(News::Host {
+                    name: id.parse()?,
+                    before,
+                }));
             }
             EvacuationEntry::PREFIX => {
                 set(&mut self.evacuations, change)?;
@@ -159,8 +168,14 @@ impl Catalog {
     }
 
     pub(crate) fn mark(&self) -> RegistryMark {
-        let generation = self.generation.as_ref().map_or(0, |generation| generation.number);
-        RegistryMark { generation, revision: self.revision.0 }
+        let generation = self
+            .generation
+            .as_ref()
+            .map_or(0, |generation| generation.number);
+        RegistryMark {
+            generation,
+            revision: self.revision.0,
+        }
     }
 
     pub(crate) fn named(&self, name: &DiskName) -> Option<&Versioned<Record>> {
@@ -202,7 +217,9 @@ impl Catalog {
     /// Whether the hosts are in more than one rack.
     pub(crate) fn has_several_racks(&self) -> bool {
         let mut racks = self.hosts.values().map(|host| &host.registration.rack);
-        racks.next().is_some_and(|first| racks.any(|rack| rack != first))
+        racks
+            .next()
+            .is_some_and(|first| racks.any(|rack| rack != first))
     }
 
     /// When the latest move that `evacuation` made of `disk` was started.
@@ -216,23 +233,32 @@ impl Catalog {
     ) -> BTreeMap<HostName, String> {
         let hosts = records.into_iter().flat_map(|record| {
             let queued = record.moving.iter().map(|job| &job.to.host);
-            record.copies().map(|(holder, _)| &holder.host).chain(queued)
+            record
+                .copies()
+                .map(|(holder, _)| &holder.host)
+                .chain(queued)
         });
         let address = |host| Some(self.hosts.get(host)?.registration.peer_address.clone());
-        hosts.filter_map(|host| Some((host.clone(), address(host)?))).collect()
+        hosts
+            .filter_map(|host| Some((host.clone(), address(host)?)))
+            .collect()
     }
 
     pub(crate) fn active_evacuations(&self) -> impl Iterator<Item = &Versioned<EvacuationEntry>> {
-        self.evacuations.values().filter(|evacuation| !evacuation.state.is_final())
+        self.evacuations
+            .values()
+            .filter(|evacuation| !evacuation.state.is_final())
     }
 
     pub(crate) fn evacuation_of(&self, host: &HostName) -> Option<&Versioned<EvacuationEntry>> {
-        self.active_evacuations().find(|evacuation| evacuation.hosts.contains(host))
+        self.active_evacuations()
+            .find(|evacuation| evacuation.hosts.contains(host))
     }
 
     /// The disk that is being made from `copy` right now.
     pub(crate) fn recovery_from(&self, copy: CopyId) -> Option<&Versioned<Record>> {
-        self.records(&self.index.unborn).find(|it| it.origin == Origin::Recovery { from: copy })
+        self.records(&self.index.unborn)
+            .find(|it| it.origin == Origin::Recovery { from: copy })
     }
 
     /// Whether `host` may know more than the records do, since the registry was restored.
@@ -260,8 +286,10 @@ impl Catalog {
 
     /// A host that keeps `record` frozen.
     pub(crate) fn freezing<'a>(&self, record: &'a Record) -> Option<&'a HostName> {
-        let awaited =
-            record.copies().map(|(holder, _)| &holder.host).find(|host| self.awaits(host));
+        let awaited = record
+            .copies()
+            .map(|(holder, _)| &holder.host)
+            .find(|host| self.awaits(host));
         awaited.or(record.rivals.first().map(|rival| &rival.host))
     }
 }
@@ -276,12 +304,18 @@ impl Index {
             enter_under(&mut self.by_vm, vm, record.id, present);
         }
         let sets = [
-            (&mut self.unborn, record.epoch == Epoch::UNBORN && !record.deleted),
+            (
+                &mut self.unborn,
+                record.epoch == Epoch::UNBORN && !record.deleted,
+            ),
             (&mut self.deleted, record.deleted),
             (&mut self.moving, record.moving.is_some()),
             (&mut self.protected, record.standby.is_some()),
             (&mut self.rehoming, record.standby_holders().count() > 1),
-            (&mut self.retaining, record.retired.iter().any(Retired::is_expendable)),
+            (
+                &mut self.retaining,
+                record.retired.iter().any(Retired::is_expendable),
+            ),
             (&mut self.contested, !record.rivals.is_empty()),
             (&mut self.keeping, record.kept_copies().next().is_some()),
         ];
@@ -303,7 +337,10 @@ fn enter_under<K: Clone + Eq + Hash>(
 ) {
     if present {
         index.entry(key.clone()).or_default().insert(id);
-    } else if index.get_mut(key).is_some_and(|ids| ids.remove(&id) && ids.is_empty()) {
+    } else if index
+        .get_mut(key)
+        .is_some_and(|ids| ids.remove(&id) && ids.is_empty())
+    {
         index.remove(key);
     }
 }

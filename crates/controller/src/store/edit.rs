@@ -30,13 +30,18 @@ pub(crate) struct Note {
 impl Edit {
     /// Nothing that was decided before a restore was noticed may land after it.
     pub(crate) fn new(generation: Option<&Versioned<Generation>>) -> Self {
-        let edit = Self { transaction: Transaction::new().put(HEAD, ""), notes: Vec::new() };
+        let edit = Self {
+            transaction: Transaction::new().put(HEAD, ""),
+            notes: Vec::new(),
+        };
         edit.expect(Generation::ID, generation)
     }
 
     /// Requires an entry to be as it was read, or still absent.
     pub(crate) fn expect<T: Entry>(mut self, id: &T::Id, read: Option<&Versioned<T>>) -> Self {
-        self.transaction = self.transaction.if_unchanged(T::key(id), read.map(|it| it.version));
+        self.transaction = self
+            .transaction
+            .if_unchanged(T::key(id), read.map(|it| it.version));
         self
     }
 
@@ -61,13 +66,21 @@ impl Edit {
     }
 
     pub(crate) fn note(mut self, text: String) -> Self {
-        self.notes.push(Note { text, disk: None, move_id: None });
+        self.notes.push(Note {
+            text,
+            disk: None,
+            move_id: None,
+        });
         self
     }
 
     fn note_about(mut self, record: &Record, job: Option<MoveId>, text: String) -> Self {
         let (disk, move_id) = (Some(record.name.to_string()), job.map(|id| id.to_string()));
-        self.notes.push(Note { text, disk, move_id });
+        self.notes.push(Note {
+            text,
+            disk,
+            move_id,
+        });
         self
     }
 
@@ -90,11 +103,17 @@ impl Edit {
     ) -> Result<(Self, Record), Refusal> {
         let mut record = read.value.clone();
         for change in changes {
-            let restored = catalog.generation.as_ref().filter(|generation| generation.restored);
+            let restored = catalog
+                .generation
+                .as_ref()
+                .filter(|generation| generation.restored);
             if let Some(generation) = restored.filter(|_| change.prize().is_some()) {
                 record.resume(generation.number);
             }
-            let Applied { record: next, ended } = record.apply(change, clock::unix_seconds())?;
+            let Applied {
+                record: next,
+                ended,
+            } = record.apply(change, clock::unix_seconds())?;
             if let Some((job, outcome)) = ended {
                 let ending = ending(outcome, reason, heard(job.id));
                 let mut entry = MoveEntry::new(&record, job, Some(ending));
@@ -115,7 +134,11 @@ impl Edit {
                 }
                 self = self.replace(&job.id, None, &entry);
             }
-            let job = record.moving.as_ref().or(next.moving.as_ref()).map(|job| job.id);
+            let job = record
+                .moving
+                .as_ref()
+                .or(next.moving.as_ref())
+                .map(|job| job.id);
             self = self.note_about(&record, job, format!("{change:?}"));
             record = next;
         }
@@ -128,7 +151,9 @@ impl Edit {
         }
         self = self.expect(&record.id, Some(read));
         let edit = match record.is_gone() {
-            true => self.delete::<Record>(&record.id).put(&record.id, &Tombstone::of(&record)),
+            true => self
+                .delete::<Record>(&record.id)
+                .put(&record.id, &Tombstone::of(&record)),
             false => self.put(&record.id, &record),
         };
         Ok((edit, record))
@@ -146,10 +171,21 @@ fn ending(outcome: Outcome, reason: Option<&str>, heard: ReportedFigures) -> End
     let heard = heard.tally;
     let (state, error, tally) = match outcome {
         Outcome::Completed(tally) => (MoveState::Completed, None, tally.higher(heard)),
-        Outcome::Aborted(cause) => (MoveState::Aborted, cause.or(reason.map(str::to_owned)), heard),
+        Outcome::Aborted(cause) => (
+            MoveState::Aborted,
+            cause.or(reason.map(str::to_owned)),
+            heard,
+        ),
         Outcome::Failed(reason) => (MoveState::Failed, Some(reason), heard),
     };
-    Ending { state, error, tally, is_tally_final: false, is_unheard, at: Timestamp::now() }
+    Ending {
+        state,
+        error,
+        tally,
+        is_tally_final: false,
+        is_unheard,
+        at: Timestamp::now(),
+    }
 }
 
 /// What the leader knows of a move's figures when the move ends.

@@ -82,7 +82,10 @@ pub(crate) struct Tombstone {
 impl Tombstone {
     pub(crate) fn of(record: &Record) -> Self {
         let last_owner = Some((record.owner.copy, record.first_epoch_of_owner()));
-        Self { at: Timestamp::now(), last_owner }
+        Self {
+            at: Timestamp::now(),
+            last_owner,
+        }
     }
 
     /// Whether the deletion was meant for `copy`. It was not if that copy had taken the disk over
@@ -196,8 +199,10 @@ impl Generation {
     /// Whether a host that has `seen` this mark knew a registry that is not this one at `head`.
     /// One that was never restored has had no other generation, so it was started from nothing.
     pub(crate) fn is_disproved_by(&self, seen: RegistryMark, head: Revision) -> bool {
-        seen > RegistryMark { generation: self.number, revision: head.0 }
-            || (!self.restored && ![0, self.number].contains(&seen.generation))
+        seen > RegistryMark {
+            generation: self.number,
+            revision: head.0,
+        } || (!self.restored && ![0, self.number].contains(&seen.generation))
     }
 }
 

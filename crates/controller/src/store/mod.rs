@@ -30,17 +30,30 @@ pub(crate) struct Store {
 
 impl Store {
     pub(crate) async fn get<T: Entry>(&self, id: &T::Id) -> Answer<Option<Versioned<T>>> {
-        let Some(entry) = self.registry.get(&T::key(id)).await? else { return Ok(None) };
+        let Some(entry) = self.registry.get(&T::key(id)).await? else {
+            return Ok(None);
+        };
         let value = serde_json::from_slice(&entry.value).map_err(|error| {
             let advice = "Restore the registry from a backup";
-            Failure::unavailable(format!("cannot read the entry {} ({error}). {advice}", entry.key))
+            Failure::unavailable(format!(
+                "cannot read the entry {} ({error}). {advice}",
+                entry.key
+            ))
         })?;
-        Ok(Some(Versioned { value, version: entry.version }))
+        Ok(Some(Versioned {
+            value,
+            version: entry.version,
+        }))
     }
 
     /// The revision of the latest transaction.
     pub(crate) async fn head(&self) -> Answer<Revision> {
-        Ok(self.registry.get(HEAD).await?.map(|entry| entry.version).unwrap_or_default())
+        Ok(self
+            .registry
+            .get(HEAD)
+            .await?
+            .map(|entry| entry.version)
+            .unwrap_or_default())
     }
 
     /// Returns `None` on a conflict. Every change is logged here, with who asked for it.
@@ -48,7 +61,12 @@ impl Store {
         let (transaction, notes) = edit.finish();
         match self.registry.commit(transaction).await {
             Ok(Outcome::Committed(revision)) => {
-                for Note { text, disk, move_id } in notes {
+                for Note {
+                    text,
+                    disk,
+                    move_id,
+                } in notes
+                {
                     tracing::info!(disk, "move" = move_id, by, %revision, "{text}");
                 }
                 Ok(Some(revision))
@@ -56,7 +74,12 @@ impl Store {
             Ok(Outcome::Conflict) => Ok(None),
             Err(error) => {
                 if error.may_have_applied() {
-                    for Note { text, disk, move_id } in notes {
+                    for Note {
+                        text,
+                        disk,
+                        move_id,
+                    } in notes
+                    {
                         tracing::warn!(disk, "move" = move_id, by, "perhaps: {text}");
                     }
                 }
@@ -73,7 +96,9 @@ impl Store {
             match self.get::<Generation>(Generation::ID).await? {
                 Some(current) if current.identity == identity => return Ok(()),
                 Some(current) => {
-                    return self.begin_generation(current.number, "the store is another").await;
+                    return self
+                        .begin_generation(current.number, "the store is another")
+                        .await;
                 }
                 None if is_used => {
                     return Err(Failure::conflict(
@@ -86,7 +111,8 @@ impl Store {
                         identity,
                         ..Generation::default()
                     };
-                    self.commit(Edit::new(None).put(Generation::ID, &first), "controller").await?;
+                    self.commit(Edit::new(None).put(Generation::ID, &first), "controller")
+                        .await?;
                 }
             }
         }
@@ -103,17 +129,24 @@ impl Store {
 
     /// As [`Store::begin_generation`], on the word of a host.
     pub(crate) async fn begin_generation_for(&self, host: &HostName, spoiled: u64) -> Answer<()> {
-        self.begin(spoiled, &format!("{host} knows more than it"), true).await
+        self.begin(spoiled, &format!("{host} knows more than it"), true)
+            .await
     }
 
     async fn begin(&self, spoiled: u64, why: &str, on_hearsay: bool) -> Answer<()> {
         loop {
             let identity = self.registry.status().await?.identity;
             let current = self.get::<Generation>(Generation::ID).await?;
-            if current.as_ref().is_some_and(|it| it.restored && it.number > spoiled) {
+            if current
+                .as_ref()
+                .is_some_and(|it| it.restored && it.number > spoiled)
+            {
                 return Ok(());
             }
-            let (last, now) = (current.as_ref().map_or(0, |it| it.number), clock::unix_seconds());
+            let (last, now) = (
+                current.as_ref().map_or(0, |it| it.number),
+                clock::unix_seconds(),
+            );
             if on_hearsay && spoiled.saturating_sub(last.max(now)) > GENERATION_LEAP_MAX {
                 return Err(Failure::invalid(format!(
                     "no registry has had generation {spoiled}. Check the controllers' clocks"
@@ -121,7 +154,15 @@ impl Store {
             }
             let number = last.max(spoiled).saturating_add(1).max(now);
             let edit = Edit::new(current.as_ref())
-                .put(Generation::ID, &Generation { number, identity, restored: true, on_hearsay })
+                .put(
+                    Generation::ID,
+                    &Generation {
+                        number,
+                        identity,
+                        restored: true,
+                        on_hearsay,
+                    },
+                )
                 .note(format!(
                     "the registry was restored, since {why}: generation {number} begins"
                 ));

@@ -20,7 +20,10 @@ pub(crate) struct Firing(BTreeMap<AlertKey, String>);
 
 impl Firing {
     fn about_disk(&mut self, kind: AlertKind, record: &Record, host: &HostName, message: String) {
-        self.0.insert((kind, Some(record.name.clone()), Some(host.clone())), message);
+        self.0.insert(
+            (kind, Some(record.name.clone()), Some(host.clone())),
+            message,
+        );
     }
 
     fn about_host(&mut self, kind: AlertKind, host: Option<&HostName>, message: String) {
@@ -58,7 +61,10 @@ fn advice_for_lost_owner(record: &Record, state: CopyState) -> String {
         }
         _ => format!("from any stale copy with {recover} --from HOST`"),
     });
-    format!("Unless its data can be put back, make a new, older disk {}", ways.join(", or "))
+    format!(
+        "Unless its data can be put back, make a new, older disk {}",
+        ways.join(", or ")
+    )
 }
 
 impl Cluster {
@@ -85,7 +91,9 @@ impl Cluster {
         self.check_kept_copies(&mut firing);
         self.check_lost_standbys(&mut firing);
         // One that has reported may be waiting for what a silent one knows.
-        if let Some(first) = self.awaited_hosts().min_by_key(|host| self.testimony(host).is_some())
+        if let Some(first) = self
+            .awaited_hosts()
+            .min_by_key(|host| self.testimony(host).is_some())
         {
             let message = format!(
                 "the registry was restored, and the disks of {} hosts, such as {first}, are frozen \
@@ -122,7 +130,11 @@ impl Cluster {
     fn check_standby_rack(&self, record: &Record, standby: &Holder, firing: &mut Firing) {
         let (disk, owner, host) = (&record.name, &record.owner.host, &standby.host);
         let owners_rack = self.catalog.rack_of(owner);
-        if let Some(rack) = self.catalog.rack_of(host).filter(|rack| owners_rack == Some(rack)) {
+        if let Some(rack) = self
+            .catalog
+            .rack_of(host)
+            .filter(|rack| owners_rack == Some(rack))
+        {
             let message = format!(
                 "{disk} on {owner} and its standby on {host} are both in rack {rack}, so one \
                  failure could take both. Move the disk to another rack, or remove the standby and \
@@ -134,7 +146,9 @@ impl Cluster {
 
     fn check_lost_standbys(&self, firing: &mut Firing) {
         for (id, lost) in &self.catalog.lost_standbys {
-            let Some(record) = self.catalog.disks.get(id) else { continue };
+            let Some(record) = self.catalog.disks.get(id) else {
+                continue;
+            };
             let (disk, host) = (&record.name, &lost.host);
             let message = format!(
                 "{disk} has had no standby since {host} was removed. Run `tidewater standby add \
@@ -163,7 +177,11 @@ impl Cluster {
     }
 
     fn check_host(&self, host: &HostName, firing: &mut Firing) {
-        let is_expected = self.catalog.hosts.get(host).is_some_and(|entry| entry.cordoned)
+        let is_expected = self
+            .catalog
+            .hosts
+            .get(host)
+            .is_some_and(|entry| entry.cordoned)
             && !self.is_up(host)
             && self.catalog.live_copies_on(host).next().is_none();
         if self.is_known_down(host) && !is_expected {
@@ -173,8 +191,12 @@ impl Cluster {
         if let Some((kind, message)) = self.space_alert(host) {
             firing.about_host(kind, Some(host), message);
         }
-        let Some(presence) = self.presence(host) else { return };
-        let expires_at = presence.certificate_expires_at.map(clock::from_unix_seconds);
+        let Some(presence) = self.presence(host) else {
+            return;
+        };
+        let expires_at = presence
+            .certificate_expires_at
+            .map(clock::from_unix_seconds);
         firing.about_certificate(Some(host), expires_at);
         for copy in self.unknown_owners(host) {
             let message = format!(
@@ -183,18 +205,31 @@ impl Cluster {
                  new-generation`. If not, revoke and remove {host}",
                 copy.name, copy.memory.won
             );
-            let key = (AlertKind::CopyUnknown, Some(copy.name.clone()), Some(host.clone()));
+            let key = (
+                AlertKind::CopyUnknown,
+                Some(copy.name.clone()),
+                Some(host.clone()),
+            );
             firing.0.insert(key, message);
         }
-        for copy in presence.troubled.iter().filter_map(|copy| presence.copies.get(copy)) {
+        for copy in presence
+            .troubled
+            .iter()
+            .filter_map(|copy| presence.copies.get(copy))
+        {
             self.check_copy(host, copy, firing);
         }
     }
 
     fn check_copy(&self, host: &HostName, copy: &CopyReport, firing: &mut Firing) {
-        let Some(record) = self.catalog.disks.get(&copy.disk) else { return };
+        let Some(record) = self.catalog.disks.get(&copy.disk) else {
+            return;
+        };
         let disk = &record.name;
-        if let Some(wait) = self.owner_wait(record).filter(|_| record.owner.copy == copy.copy) {
+        if let Some(wait) = self
+            .owner_wait(record)
+            .filter(|_| record.owner.copy == copy.copy)
+        {
             let message = format!(
                 "{host} does not serve {disk}: it waits {wait}. Bring back what it waits for. If \
                  that is gone for good, `tidewater disk force-start {disk}` serves the copy on \
@@ -213,9 +248,10 @@ impl Cluster {
             _ => return,
         };
         let (kind, what) = match (copy.state, &copy.error) {
-            (CopyState::Quarantined, _) => {
-                (AlertKind::CopyQuarantined, "came back older than it was".to_owned())
-            }
+            (CopyState::Quarantined, _) => (
+                AlertKind::CopyQuarantined,
+                "came back older than it was".to_owned(),
+            ),
             (CopyState::Missing, Some(error)) if copy.cannot_open => {
                 let mut message = format!(
                     "the copy of {disk} on {host} cannot be opened: {error}. Its agent tries \
@@ -264,7 +300,11 @@ impl Cluster {
         let counts =
             is_seeded || has_lost_point || self.is_known_down(owner) || self.is_known_down(host);
         // Only a lower figure ends an alert, not a fresh doubt about the present one.
-        let key = (AlertKind::StandbyLag, Some(disk.clone()), Some(host.clone()));
+        let key = (
+            AlertKind::StandbyLag,
+            Some(disk.clone()),
+            Some(host.clone()),
+        );
         let could_tell = self.fleet.alerts.contains_key(&key)
             || self.seconds_listening() >= UP_SECONDS
             || self.has_heard_of_lag(record);
@@ -283,7 +323,9 @@ impl Cluster {
             firing.about_disk(AlertKind::StandbyLag, record, host, message);
         }
         // A connection that breaks for a moment is no news, but a standby's own trouble is.
-        let is_own = self.copy_report(standby).is_some_and(|copy| copy.error.is_some());
+        let is_own = self
+            .copy_report(standby)
+            .is_some_and(|copy| copy.error.is_some());
         let is_lasting = is_own || is_late || !(is_seeded || self.awaits_successor(record));
         if let Some(error) = self.standby_error(record, standby).filter(|_| is_lasting) {
             let message = format!("the standby of {disk} on {host} cannot advance: {error}");
@@ -297,19 +339,30 @@ impl Cluster {
         for (key, message) in firing.0 {
             let since = former.remove(&key).map(|alert| alert.since);
             let (kind, disk, host) = key.clone();
-            let alert =
-                Alert { kind, disk, host, since: since.unwrap_or_else(Timestamp::now), message };
+            let alert = Alert {
+                kind,
+                disk,
+                host,
+                since: since.unwrap_or_else(Timestamp::now),
+                message,
+            };
             if since.is_none() {
                 self.announce_alert(&alert, "firing");
             }
             self.fleet.alerts.insert(key, alert);
         }
-        former.values().for_each(|alert| self.announce_alert(alert, "resolved"));
+        former
+            .values()
+            .for_each(|alert| self.announce_alert(alert, "resolved"));
     }
 
     fn announce_alert(&mut self, alert: &Alert, state: &str) {
         tracing::warn!(kind = %alert.kind, state, "{}", alert.message);
-        let event = event(EventKind::Alert, state, format!("{}: {}", alert.kind, alert.message));
+        let event = event(
+            EventKind::Alert,
+            state,
+            format!("{}: {}", alert.kind, alert.message),
+        );
         self.fleet.events.push(Event {
             disk: alert.disk.clone(),
             host: alert.host.clone(),

@@ -46,9 +46,13 @@ impl Cluster {
         {
             return false;
         }
-        let owner = self.copy_report(&record.owner).filter(|own| own.state != CopyState::Missing);
+        let owner = self
+            .copy_report(&record.owner)
+            .filter(|own| own.state != CopyState::Missing);
         // A copy that was made by an older version lists no predecessors.
-        let noted = owner.map(|own| &own.predecessors).filter(|noted| !noted.is_empty());
+        let noted = owner
+            .map(|own| &own.predecessors)
+            .filter(|noted| !noted.is_empty());
         match noted {
             Some(predecessors) => !predecessors.include(copy.copy, won),
             None => !record

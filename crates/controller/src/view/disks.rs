@@ -10,7 +10,10 @@ impl Cluster {
     pub(crate) fn disk(&self, record: &Record) -> Disk {
         let owner = self.copy_report(&record.owner);
         let attachments = record.attachments();
-        let fenced = record.attached.iter().filter(|host| attachments.on(host).is_none());
+        let fenced = record
+            .attached
+            .iter()
+            .filter(|host| attachments.on(host).is_none());
         Disk {
             name: record.name.clone(),
             id: record.id,
@@ -18,10 +21,17 @@ impl Cluster {
             epoch: record.epoch,
             owner: record.owner.host.clone(),
             attach_uri: self.uri(&record.owner.host, format_args!("follow/{}", record.name)),
-            copies: record.copies().filter_map(|part| self.copy(record, part)).collect(),
+            copies: record
+                .copies()
+                .filter_map(|part| self.copy(record, part))
+                .collect(),
             standby: self.standby(record),
             vm: record.vm.clone(),
-            attached: attachments.live().iter().map(|attachment| attachment.host.clone()).collect(),
+            attached: attachments
+                .live()
+                .iter()
+                .map(|attachment| attachment.host.clone())
+                .collect(),
             fenced: fenced.cloned().collect(),
             moving: record.moving.as_ref().map(|job| job.id),
             serving: self.is_serving(record),
@@ -40,13 +50,23 @@ impl Cluster {
             Role::Incoming => (CopyRole::Incoming, record.epoch),
             Role::Standby => (CopyRole::Standby, record.epoch),
             Role::Retired if self.is_missing(holder) => return None,
-            Role::Retired => {
-                (CopyRole::Stale, record.retired.iter().find(|it| it.holder == *holder)?.owned?)
-            }
+            Role::Retired => (
+                CopyRole::Stale,
+                record
+                    .retired
+                    .iter()
+                    .find(|it| it.holder == *holder)?
+                    .owned?,
+            ),
             Role::Discarded => return None,
         };
         let path = record.imported_path(holder.copy).cloned().or_else(|| {
-            let data_directory = &self.catalog.hosts.get(&holder.host)?.registration.data_directory;
+            let data_directory = &self
+                .catalog
+                .hosts
+                .get(&holder.host)?
+                .registration
+                .data_directory;
             Some(copy_directory(data_directory, holder.copy).join(IMAGE_FILE))
         });
         let problem = self.copy_report(holder).and_then(|copy| {
@@ -70,7 +90,11 @@ impl Cluster {
 
     /// The URI of one of `host`'s exports. Its scheme tells a client whether to use TLS.
     pub(crate) fn uri(&self, host: &HostName, export: impl std::fmt::Display) -> String {
-        let address = self.catalog.hosts.get(host).map(|it| it.registration.nbd_address.as_str());
+        let address = self
+            .catalog
+            .hosts
+            .get(host)
+            .map(|it| it.registration.nbd_address.as_str());
         let scheme = if self.uses_tls { "nbds" } else { "nbd" };
         format!("{scheme}://{}/{export}", address.unwrap_or(host.as_str()))
     }

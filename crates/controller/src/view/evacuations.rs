@@ -21,7 +21,10 @@ pub(crate) struct Remains<'a> {
 impl Remains<'_> {
     /// Each once, even if both the disk and its standby have to leave.
     fn records(&self) -> impl Iterator<Item = &Versioned<Record>> {
-        let standbys = self.standbys.iter().filter(|(id, _)| !self.disks.contains_key(id));
+        let standbys = self
+            .standbys
+            .iter()
+            .filter(|(id, _)| !self.disks.contains_key(id));
         self.disks.iter().chain(standbys).map(|(_, record)| *record)
     }
 }
@@ -40,7 +43,10 @@ impl Cluster {
         let mut remains = Remains::default();
         for host in &evacuation.hosts {
             for record in self.catalog.on_host(host).filter(|record| !record.deleted) {
-                let is_coming = record.moving.as_ref().is_some_and(|job| job.to.host == *host);
+                let is_coming = record
+                    .moving
+                    .as_ref()
+                    .is_some_and(|job| job.to.host == *host);
                 if record.owner.host == *host || is_coming {
                     remains.disks.insert(record.id, record);
                 }
@@ -53,13 +59,24 @@ impl Cluster {
     }
 
     fn latest_moves(&self, evacuation: &str) -> impl Iterator<Item = &Versioned<MoveEntry>> {
-        let latest = self.catalog.index.evacuated.get(evacuation).into_iter().flatten();
+        let latest = self
+            .catalog
+            .index
+            .evacuated
+            .get(evacuation)
+            .into_iter()
+            .flatten();
         latest.filter_map(|(_, (_, id))| self.catalog.moves.get(id))
     }
 
     /// Whether an operator aborted the evacuation's move of this disk, which then stays.
     pub(crate) fn is_spared(&self, evacuation: &str, disk: DiskId) -> bool {
-        let latest = self.catalog.index.evacuated.get(evacuation).and_then(|all| all.get(&disk));
+        let latest = self
+            .catalog
+            .index
+            .evacuated
+            .get(evacuation)
+            .and_then(|all| all.get(&disk));
         let ending = latest.and_then(|(_, id)| self.catalog.moves.get(id)?.ending.as_ref());
         ending.is_some_and(|ending| ending.state == MoveState::Aborted)
     }
@@ -72,8 +89,11 @@ impl Cluster {
             _ => self.remains(entry),
         };
         let moves = self.moves_of(entry, &remains);
-        let disks: Vec<_> =
-            remains.disks.values().map(|record| self.planner_disk(record)).collect();
+        let disks: Vec<_> = remains
+            .disks
+            .values()
+            .map(|record| self.planner_disk(record))
+            .collect();
         let sources: HashSet<&HostName> = disks.iter().map(|disk| &disk.owner).collect();
         let destinations = disks.iter().filter_map(|disk| Some(&disk.job.as_ref()?.to));
         let sites = self.bare_sites(sources.into_iter().chain(destinations));
@@ -84,10 +104,17 @@ impl Cluster {
             hosts: entry.hosts.clone(),
             disks_left: remains.disks.len() as u64,
             standbys_left: remains.standbys.len() as u64,
-            bytes_sent: moves.iter().map(|it| it.bytes_sent).fold(0, u64::saturating_add),
+            bytes_sent: moves
+                .iter()
+                .map(|it| it.bytes_sent)
+                .fold(0, u64::saturating_add),
             bytes_remaining: bytes_remaining.fold(0, u64::saturating_add),
             seconds_left: planner::seconds_left(&sites, &disks).filter(|_| is_active),
-            blocked: if is_active { self.blocked(&entry.id, &remains) } else { Vec::new() },
+            blocked: if is_active {
+                self.blocked(&entry.id, &remains)
+            } else {
+                Vec::new()
+            },
             moves,
             started_at: entry.started_at,
             ended_at: entry.ended_at,
@@ -100,18 +127,25 @@ impl Cluster {
         let (sites, disks) = self.snapshot(Some(entry));
         let mut plan = planner::plan(sites.clone(), disks);
         let remains = self.remains(entry);
-        plan.disks.retain(|disk| remains.disks.contains_key(&disk.id));
-        plan.disks.sort_by_key(|disk| disk.job.as_ref().map(|job| job.rank));
+        plan.disks
+            .retain(|disk| remains.disks.contains_key(&disk.id));
+        plan.disks
+            .sort_by_key(|disk| disk.job.as_ref().map(|job| job.rank));
         let mut queued = Vec::new();
         for disk in &mut plan.disks {
-            let record = remains.disks.get(&disk.id).filter(|record| record.moving.is_none());
+            let record = remains
+                .disks
+                .get(&disk.id)
+                .filter(|record| record.moving.is_none());
             queued.extend(record.and_then(|record| self.rehearse_move(record, disk)));
         }
         let bytes_remaining = plan.disks.iter().map(planner::Disk::bytes_remaining);
         let homeless = plan.waiting.iter().filter_map(|(disk, wait)| {
             let record = remains.disks.get(disk).or(remains.standbys.get(disk))?;
-            matches!(wait, Wait::NoDestination(_) | Wait::NoStandbyHost(_))
-                .then(|| Blocked { disk: record.name.clone(), reason: wait.to_string() })
+            matches!(wait, Wait::NoDestination(_) | Wait::NoStandbyHost(_)).then(|| Blocked {
+                disk: record.name.clone(),
+                reason: wait.to_string(),
+            })
         });
         let mut rehearsal = Evacuation {
             state: EvacuationState::Planned,
@@ -134,21 +168,34 @@ impl Cluster {
         let waiting = (bytes_remaining < disk.allocated_bytes)
             .then(|| format!("plus whatever differs from the copy that {to} has"));
         let shown = self.show_move(&MoveEntry::new(record, new_move(record, &to), None));
-        Some(Move { state: MoveState::Queued, bytes_remaining, waiting, ..shown })
+        Some(Move {
+            state: MoveState::Queued,
+            bytes_remaining,
+            waiting,
+            ..shown
+        })
     }
 
     /// Until it ends, these include the moves that operators have started themselves.
     fn moves_of(&self, entry: &EvacuationEntry, remains: &Remains) -> Vec<Move> {
-        let mut moves: BTreeMap<_, _> =
-            self.latest_moves(&entry.id).map(|it| (it.disk, it)).collect();
+        let mut moves: BTreeMap<_, _> = self
+            .latest_moves(&entry.id)
+            .map(|it| (it.disk, it))
+            .collect();
         if !entry.state.is_final() {
-            let jobs = remains.disks.values().filter_map(|record| record.moving.as_ref());
+            let jobs = remains
+                .disks
+                .values()
+                .filter_map(|record| record.moving.as_ref());
             let under_way = jobs.filter_map(|job| self.catalog.moves.get(&job.id));
             moves.extend(under_way.map(|it| (it.disk, it)));
         }
         let mut moves: Vec<_> = moves.into_values().collect();
         moves.sort_by_key(|entry| (entry.job.rank, entry.started_at));
-        moves.into_iter().map(|entry| self.show_move(entry)).collect()
+        moves
+            .into_iter()
+            .map(|entry| self.show_move(entry))
+            .collect()
     }
 
     fn blocked(&self, evacuation: &str, remains: &Remains) -> Vec<Blocked> {
@@ -158,7 +205,10 @@ impl Cluster {
                 true => "its move was aborted",
                 false => self.fleet.waiting.get(&record.id)?,
             };
-            Some(Blocked { disk: record.name.clone(), reason: reason.to_owned() })
+            Some(Blocked {
+                disk: record.name.clone(),
+                reason: reason.to_owned(),
+            })
         });
         blocked.collect()
     }

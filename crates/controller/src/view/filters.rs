@@ -21,7 +21,12 @@ impl Cluster {
 
     /// Fails unless some host is in `rack`.
     pub(crate) fn expect_rack(&self, rack: &str) -> Answer<()> {
-        if self.catalog.hosts.values().any(|host| host.registration.rack == rack) {
+        if self
+            .catalog
+            .hosts
+            .values()
+            .any(|host| host.registration.rack == rack)
+        {
             return Ok(());
         }
         Err(Failure::not_found(format!(

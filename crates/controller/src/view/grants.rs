@@ -29,32 +29,57 @@ impl Cluster {
         }
         let mut demands = BTreeMap::<(&str, u64), BTreeMap<&HostName, Demand>>::new();
         let mut want = |from, to, more: Demand| {
-            let Some((rack, cap)) = self.capped_rack(from) else { return };
+            let Some((rack, cap)) = self.capped_rack(from) else {
+                return;
+            };
             if self.catalog.rack_of(to) == Some(rack) {
                 return;
             }
             let entry = self.catalog.hosts.get(from);
-            let link = entry.and_then(|it| it.registration.uplink_bytes_per_second).unwrap_or(cap);
-            let demand = demands.entry((rack, cap)).or_default().entry(from).or_default();
+            let link = entry
+                .and_then(|it| it.registration.uplink_bytes_per_second)
+                .unwrap_or(cap);
+            let demand = demands
+                .entry((rack, cap))
+                .or_default()
+                .entry(from)
+                .or_default();
             demand.standbys = demand.standbys.saturating_add(more.standbys).min(link);
             demand.moves = demand.moves.saturating_add(more.moves).min(link);
         };
         let may_send = |owner| self.capped_rack(owner).is_some() && self.is_up(owner);
         for (record, job) in self.moves_under_way() {
             if job.admitted && may_send(&record.owner.host) {
-                want(&record.owner.host, &job.to.host, self.move_demand(record, job));
+                want(
+                    &record.owner.host,
+                    &job.to.host,
+                    self.move_demand(record, job),
+                );
             }
         }
         let protected = self.catalog.records(&self.catalog.index.protected);
         for record in protected.filter(|record| may_send(&record.owner.host)) {
             for holder in record.standby_holders() {
-                want(&record.owner.host, &holder.host, self.standby_demand(record, holder));
+                want(
+                    &record.owner.host,
+                    &holder.host,
+                    self.standby_demand(record, holder),
+                );
             }
         }
         for host in self.catalog.hosts.keys().filter(|host| may_send(host)) {
-            let floor = self.capped_rack(host).map_or(0, |(_, cap)| cap / FORWARDING_GRANT_DIVISOR);
+            let floor = self
+                .capped_rack(host)
+                .map_or(0, |(_, cap)| cap / FORWARDING_GRANT_DIVISOR);
             for (peer, rate) in self.forwarding_demand(host) {
-                want(host, peer, Demand { standbys: steady(rate).max(floor), moves: 0 });
+                want(
+                    host,
+                    peer,
+                    Demand {
+                        standbys: steady(rate).max(floor),
+                        moves: 0,
+                    },
+                );
             }
         }
         let shares = demands.into_iter().flat_map(|((_, cap), hosts)| {
@@ -66,7 +91,10 @@ impl Cluster {
 
     /// The registered hosts to which `host` forwards guests' traffic, and the rates that it wants.
     fn forwarding_demand(&self, host: &HostName) -> impl Iterator<Item = (&HostName, u64)> {
-        let demand = self.presence(host).into_iter().flat_map(|host| &host.forwarding_demand);
+        let demand = self
+            .presence(host)
+            .into_iter()
+            .flat_map(|host| &host.forwarding_demand);
         let known = demand.filter(|(peer, _)| self.catalog.hosts.contains_key(*peer));
         known.map(|(peer, rate)| (peer, *rate))
     }
@@ -77,10 +105,17 @@ impl Cluster {
         peers: impl Iterator<Item = &'a HostName>,
     ) -> Option<RackGrant> {
         let (rack, cap) = self.capped_rack(host)?;
-        let granted = self.fleet.grants.get(host).copied().unwrap_or(cap / IDLE_GRANT_DIVISOR);
+        let granted = self
+            .fleet
+            .grants
+            .get(host)
+            .copied()
+            .unwrap_or(cap / IDLE_GRANT_DIVISOR);
         let forwarded = self.forwarding_demand(host).map(|(peer, _)| peer);
         let peers: BTreeSet<_> = peers.chain(forwarded).collect();
-        let other_racks = peers.into_iter().filter(|it| self.catalog.rack_of(it) != Some(rack));
+        let other_racks = peers
+            .into_iter()
+            .filter(|it| self.catalog.rack_of(it) != Some(rack));
         Some(RackGrant {
             bytes_per_second: granted.min(cap).max(1),
             other_racks: other_racks.cloned().collect(),
@@ -96,9 +131,11 @@ impl Cluster {
     fn move_demand(&self, record: &Record, job: &Move) -> Demand {
         let moves = match self.move_report(record, job) {
             Some(report) if report.peer_silent_seconds >= 1.0 => steady(0),
-            Some(report) if self.move_state(record, job) == MoveState::Ready => {
-                steady(report.copy_bytes_per_second.max(report.dirty_bytes_per_second))
-            }
+            Some(report) if self.move_state(record, job) == MoveState::Ready => steady(
+                report
+                    .copy_bytes_per_second
+                    .max(report.dirty_bytes_per_second),
+            ),
             _ => job.limit_bytes_per_second.unwrap_or(u64::MAX),
         };
         Demand { standbys: 0, moves }

@@ -19,13 +19,18 @@ impl Cluster {
             incoming += is(Role::Incoming);
         }
         let (presence, up) = (self.presence(name), self.is_up(name));
-        let guests =
-            presence.iter().flat_map(|it| it.guests.values()).map(|it| u64::from(*it)).sum();
+        let guests = presence
+            .iter()
+            .flat_map(|it| it.guests.values())
+            .map(|it| u64::from(*it))
+            .sum();
         // An agent that has just started doesn't know yet whether its guests will be back.
         let is_listening =
             |record: &Record| presence.is_some_and(|it| it.sockets.contains_key(&record.name));
-        let knows_guests =
-            self.catalog.on_host(name).all(|it| !it.attached.contains(name) || is_listening(it));
+        let knows_guests = self
+            .catalog
+            .on_host(name)
+            .all(|it| !it.attached.contains(name) || is_listening(it));
         let registration = &entry.registration;
         Host {
             name: name.clone(),
@@ -67,7 +72,10 @@ impl Cluster {
     }
 
     pub(crate) fn awaited_hosts(&self) -> impl Iterator<Item = &HostName> {
-        self.catalog.hosts.keys().filter(|host| self.catalog.awaits(host))
+        self.catalog
+            .hosts
+            .keys()
+            .filter(|host| self.catalog.awaits(host))
     }
 
     pub(crate) fn status(&self, leader: &str) -> Status {
@@ -78,7 +86,12 @@ impl Cluster {
             revision: mark.revision,
             awaited_hosts: self.awaited_hosts().cloned().collect(),
             hosts: self.catalog.hosts.len() as u64,
-            hosts_up: self.catalog.hosts.keys().filter(|host| self.is_up(host)).count() as u64,
+            hosts_up: self
+                .catalog
+                .hosts
+                .keys()
+                .filter(|host| self.is_up(host))
+                .count() as u64,
             disks: self.catalog.names.len() as u64,
             standbys: self.catalog.index.protected.len() as u64,
             moves: self.catalog.index.moving.len() as u64,

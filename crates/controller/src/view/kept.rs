@@ -12,7 +12,12 @@ use crate::store::Versioned;
 /// The change that keeps `holder`'s copy, whose newest writes are of the epoch `owned`.
 pub(crate) fn keep(holder: &Holder, owned: Epoch, reason: KeepReason) -> Change {
     let replacement = new_holder(&holder.host).copy;
-    Change::Keep { holder: holder.clone(), owned, reason, replacement }
+    Change::Keep {
+        holder: holder.clone(),
+        owned,
+        reason,
+        replacement,
+    }
 }
 
 /// Why a copy is kept, as a clause that follows "because".
@@ -38,20 +43,26 @@ impl Cluster {
     /// The changes that keep each replica which `after` no longer has, if the owner is waiting to
     /// learn whether that replica is newer.
     pub(super) fn keep_awaited_replicas(&self, before: &Record, after: &Record) -> Vec<Change> {
-        let Some(wait) = self.reported_wait(before) else { return Vec::new() };
+        let Some(wait) = self.reported_wait(before) else {
+            return Vec::new();
+        };
         let dropped = before.replicas().filter(|replica| {
             wait.hosts.contains(&replica.host)
                 && after.replicas().all(|remaining| remaining != *replica)
                 && after.keep_reason(replica.copy).is_none()
         });
-        dropped.map(|replica| keep(replica, before.epoch, KeepReason::AheadOfOwner)).collect()
+        dropped
+            .map(|replica| keep(replica, before.epoch, KeepReason::AheadOfOwner))
+            .collect()
     }
 
     /// The changes that delete a disk. An operator who deletes a disk on a dead host has given it
     /// up for lost, and may want it if that host returns. So the newest copies on hosts that are
     /// down are kept.
     pub(crate) fn deletion(&self, record: &Record) -> Vec<Change> {
-        let standbys = record.standby_holders().filter(|_| self.may_lack_owner(record));
+        let standbys = record
+            .standby_holders()
+            .filter(|_| self.may_lack_owner(record));
         let newest = std::iter::once(&record.owner).chain(standbys);
         let away = newest.filter(|holder| {
             record.epoch > Epoch::UNBORN
@@ -82,9 +93,13 @@ impl Cluster {
     pub(crate) fn kept_copies(
         &self,
     ) -> impl Iterator<Item = (&Versioned<Record>, &Retired, KeepReason)> {
-        self.catalog.records(&self.catalog.index.keeping).flat_map(|record| {
-            record.kept_copies().map(move |(retired, reason)| (record, retired, reason))
-        })
+        self.catalog
+            .records(&self.catalog.index.keeping)
+            .flat_map(|record| {
+                record
+                    .kept_copies()
+                    .map(move |(retired, reason)| (record, retired, reason))
+            })
     }
 
     /// The copy on `host` that is kept for a disk of this name, which may have been deleted. If

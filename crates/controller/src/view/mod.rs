@@ -48,7 +48,12 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     pub(crate) fn new(catalog: Catalog, leading: bool, uses_tls: bool) -> Self {
-        Self { fleet: Fleet::new(&catalog), catalog, leading, uses_tls }
+        Self {
+            fleet: Fleet::new(&catalog),
+            catalog,
+            leading,
+            uses_tls,
+        }
     }
 
     pub(crate) fn record(&self, name: &DiskName) -> Answer<&Versioned<Record>> {
@@ -68,7 +73,8 @@ impl Cluster {
     }
 
     pub(crate) fn is_up(&self, host: &HostName) -> bool {
-        self.presence(host).is_some_and(|presence| presence.is_up(self.fleet.now()))
+        self.presence(host)
+            .is_some_and(|presence| presence.is_up(self.fleet.now()))
     }
 
     /// How long this leader has been listening. Until a host has had time to report, its silence
@@ -87,7 +93,8 @@ impl Cluster {
     }
 
     pub(crate) fn is_missing(&self, holder: &Holder) -> bool {
-        self.copy_report(holder).is_some_and(|copy| copy.state == CopyState::Missing)
+        self.copy_report(holder)
+            .is_some_and(|copy| copy.state == CopyState::Missing)
     }
 
     pub(crate) fn is_serving(&self, record: &Record) -> bool {
@@ -97,7 +104,9 @@ impl Cluster {
 
     /// What the disk's owner is waiting for, unless that host has gone silent.
     pub(crate) fn owner_wait(&self, record: &Record) -> Option<OwnerWait> {
-        self.reported_wait(record).cloned().or_else(|| self.wait_after_restore(record))
+        self.reported_wait(record)
+            .cloned()
+            .or_else(|| self.wait_after_restore(record))
     }
 
     /// The wait that the owner's agent reports, and that only an order to that agent can end.
@@ -114,16 +123,23 @@ impl Cluster {
     }
 
     pub(crate) fn allocated_bytes(&self, holder: &Holder) -> u64 {
-        self.copy_report(holder).map_or(0, |copy| copy.allocated_bytes)
+        self.copy_report(holder)
+            .map_or(0, |copy| copy.allocated_bytes)
     }
 
     /// The highest position at which the copy has been seen, by this leader or an earlier one.
     pub(crate) fn witnessed(&self, holder: &Holder) -> Option<Position> {
-        self.stored_witness(holder).max(self.fleet.witnessed.get(&holder.copy).copied())
+        self.stored_witness(holder)
+            .max(self.fleet.witnessed.get(&holder.copy).copied())
     }
 
     fn stored_witness(&self, holder: &Holder) -> Option<Position> {
-        self.catalog.witnesses.get(&holder.host)?.0.get(&holder.copy).copied()
+        self.catalog
+            .witnesses
+            .get(&holder.host)?
+            .0
+            .get(&holder.copy)
+            .copied()
     }
 }
 

@@ -34,7 +34,13 @@ impl Cluster {
         entry: &MoveEntry,
     ) -> Option<(&Versioned<Record>, &ownership::Move)> {
         let record = self.catalog.disks.get(&entry.disk)?;
-        Some((record, record.moving.as_ref().filter(|job| job.id == entry.job.id)?))
+        Some((
+            record,
+            record
+                .moving
+                .as_ref()
+                .filter(|job| job.id == entry.job.id)?,
+        ))
     }
 
     pub(crate) fn moves_under_way(
@@ -58,9 +64,16 @@ impl Cluster {
     /// Whether this leader admitted the record's move, or has been told of it by its source. One that
     /// has just restarted says nothing of it.
     pub(crate) fn has_heard_of_move(&self, record: &Record) -> bool {
-        record.moving.as_ref().filter(|job| job.admitted).is_none_or(|job| {
-            self.fleet.progress.get(&job.id).is_some_and(|progress| progress.is_heard)
-        })
+        record
+            .moving
+            .as_ref()
+            .filter(|job| job.admitted)
+            .is_none_or(|job| {
+                self.fleet
+                    .progress
+                    .get(&job.id)
+                    .is_some_and(|progress| progress.is_heard)
+            })
     }
 
     pub(crate) fn move_state(&self, record: &Record, job: &ownership::Move) -> MoveState {
@@ -71,8 +84,14 @@ impl Cluster {
         let is_current = self
             .presence(&record.owner.host)
             .is_some_and(|it| it.is_fresh(self.fleet.now()))
-            && self.copy_report(&record.owner).is_some_and(|copy| copy.memory.won == record.epoch);
-        match self.move_report(record, job).filter(|_| is_current).map(|report| report.phase) {
+            && self
+                .copy_report(&record.owner)
+                .is_some_and(|copy| copy.memory.won == record.epoch);
+        match self
+            .move_report(record, job)
+            .filter(|_| is_current)
+            .map(|report| report.phase)
+        {
             None | Some(Phase::Copying) => MoveState::Copying,
             Some(Phase::Mirroring) => MoveState::Mirroring,
             Some(Phase::Ready) => MoveState::Ready,
@@ -86,7 +105,9 @@ impl Cluster {
             return 0.0;
         };
         let now = self.fleet.now();
-        let heard = self.presence(&record.owner.host).map_or(0.0, |source| source.received);
+        let heard = self
+            .presence(&record.owner.host)
+            .map_or(0.0, |source| source.received);
         let (reported, last_word) = match self.move_report(record, job) {
             Some(report) => (report.peer_silent_seconds, heard),
             None => (0.0, progress.contact),
@@ -111,14 +132,21 @@ impl Cluster {
 
     /// Whether this leader has had a report from the source of every current or recent move.
     pub(crate) fn has_heard_sources(&self) -> bool {
-        let mut entries = self.fleet.progress.keys().filter_map(|id| self.catalog.moves.get(id));
+        let mut entries = self
+            .fleet
+            .progress
+            .keys()
+            .filter_map(|id| self.catalog.moves.get(id));
         entries.all(|entry| self.presence(&entry.from).is_some())
     }
 
     fn is_unheard(&self, entry: &MoveEntry) -> bool {
         match self.under_way(entry) {
             Some((record, _)) => !self.has_heard_of_move(record),
-            None => entry.ending.as_ref().is_some_and(|ending| ending.is_unheard),
+            None => entry
+                .ending
+                .as_ref()
+                .is_some_and(|ending| ending.is_unheard),
         }
     }
 
@@ -126,40 +154,64 @@ impl Cluster {
     fn unsettled_moves(&self) -> impl Iterator<Item = (&Versioned<MoveEntry>, &Ending)> {
         self.fleet.progress.keys().filter_map(|id| {
             let entry = self.catalog.moves.get(id)?;
-            Some((entry, entry.ending.as_ref().filter(|ending| !ending.is_tally_final)?))
+            Some((
+                entry,
+                entry
+                    .ending
+                    .as_ref()
+                    .filter(|ending| !ending.is_tally_final)?,
+            ))
         })
     }
 
     fn store_tally(&self, entry: &Versioned<MoveEntry>, ending: &Ending, is_final: bool) -> Edit {
-        let ending =
-            Ending { tally: self.tally(entry), is_tally_final: is_final, ..ending.clone() };
-        let changed = MoveEntry { ending: Some(ending), ..entry.value.clone() };
+        let ending = Ending {
+            tally: self.tally(entry),
+            is_tally_final: is_final,
+            ..ending.clone()
+        };
+        let changed = MoveEntry {
+            ending: Some(ending),
+            ..entry.value.clone()
+        };
         self.edit().replace(&entry.job.id, Some(entry), &changed)
     }
 
     /// Stores what has been heard of moves since they ended: only the source knows the pause.
     pub(crate) fn late_tallies(&self) -> Vec<Edit> {
-        let raised = self.unsettled_moves().filter(|(entry, end)| self.tally(entry) != end.tally);
-        raised.map(|(entry, ending)| self.store_tally(entry, ending, false)).collect()
+        let raised = self
+            .unsettled_moves()
+            .filter(|(entry, end)| self.tally(entry) != end.tally);
+        raised
+            .map(|(entry, ending)| self.store_tally(entry, ending, false))
+            .collect()
     }
 
     /// Fixes the figures of the ended moves for good, or only those of the move `only`.
     pub(crate) fn final_tallies(&self, only: Option<MoveId>) -> Vec<Edit> {
         let moves = self.unsettled_moves();
         let wanted = moves.filter(|(entry, _)| only.is_none_or(|id| id == entry.job.id));
-        wanted.map(|(entry, ending)| self.store_tally(entry, ending, true)).collect()
+        wanted
+            .map(|(entry, ending)| self.store_tally(entry, ending, true))
+            .collect()
     }
 
     /// Whether any move, or the move `only`, has just completed and its source has yet to report.
     pub(crate) fn awaits_last_report(&self, only: Option<MoveId>) -> bool {
         let is_awaited = |progress: &Progress| {
-            let deadline = progress.ended.map(|ended| ended + LAST_REPORT_TIMEOUT.as_secs_f64());
+            let deadline = progress
+                .ended
+                .map(|ended| ended + LAST_REPORT_TIMEOUT.as_secs_f64());
             !progress.handed_over && deadline.is_some_and(|deadline| self.fleet.now() < deadline)
         };
         self.unsettled_moves().any(|(entry, ending)| {
             only.is_none_or(|id| id == entry.job.id)
                 && ending.state == MoveState::Completed
-                && self.fleet.progress.get(&entry.job.id).is_some_and(is_awaited)
+                && self
+                    .fleet
+                    .progress
+                    .get(&entry.job.id)
+                    .is_some_and(is_awaited)
         })
     }
 
@@ -193,12 +245,16 @@ impl Cluster {
             ended_at: ending.map(|ending| ending.at),
             dirty_map: Vec::new(),
         };
-        let Some((record, job)) = under_way else { return shown };
+        let Some((record, job)) = under_way else {
+            return shown;
+        };
         shown.state = self.move_state(record, job);
         shown.bytes_remaining = self.bytes_remaining(record, job);
         shown.waiting = self.why_waiting(record, job, shown.state);
         if let Some(report) = self.move_report(record, job) {
-            let gain = report.copy_bytes_per_second.saturating_sub(report.dirty_bytes_per_second);
+            let gain = report
+                .copy_bytes_per_second
+                .saturating_sub(report.dirty_bytes_per_second);
             shown.seconds_left = (gain > 0).then(|| report.bytes_remaining as f64 / gain as f64);
             shown.copy_bytes_per_second = report.copy_bytes_per_second;
             shown.dirty_bytes_per_second = report.dirty_bytes_per_second;
@@ -212,18 +268,24 @@ impl Cluster {
         // Until it has sent anything, a source may not have counted what there is to send.
         let has_begun = |it: &&MoveReport| it.bytes_remaining > 0 || it.tally.bytes_sent > 0;
         let report = self.move_report(record, job).filter(has_begun);
-        report.map_or_else(|| self.allocated_bytes(&record.owner), |report| report.bytes_remaining)
+        report.map_or_else(
+            || self.allocated_bytes(&record.owner),
+            |report| report.bytes_remaining,
+        )
     }
 
     /// An agent gives its link to one move after another, so that each is over sooner.
     fn is_crowded_out(&self, record: &Record, job: &ownership::Move) -> bool {
-        let own = self.move_report(record, job).filter(|_| job.limit_bytes_per_second.is_none());
-        own.zip(self.presence(&record.owner.host)).is_some_and(|(own, source)| {
-            source
-                .moves
-                .values()
-                .any(|it| it.copy_bytes_per_second / 10 > own.copy_bytes_per_second)
-        })
+        let own = self
+            .move_report(record, job)
+            .filter(|_| job.limit_bytes_per_second.is_none());
+        own.zip(self.presence(&record.owner.host))
+            .is_some_and(|(own, source)| {
+                source
+                    .moves
+                    .values()
+                    .any(|it| it.copy_bytes_per_second / 10 > own.copy_bytes_per_second)
+            })
     }
 
     fn why_waiting(
@@ -236,12 +298,23 @@ impl Cluster {
         if self.leading && self.is_known_down(&record.owner.host) {
             Some(format!("{} is down", record.owner.host))
         } else if self.leading && silent_seconds >= NO_CONTACT_SECONDS {
-            Some(format!("no contact with {} for {silent_seconds:.0} s", job.to.host))
-        } else if self.move_report(record, job).is_some_and(|report| report.is_yielding) {
+            Some(format!(
+                "no contact with {} for {silent_seconds:.0} s",
+                job.to.host
+            ))
+        } else if self
+            .move_report(record, job)
+            .is_some_and(|report| report.is_yielding)
+        {
             let (from, to) = (&record.owner.host, &job.to.host);
-            Some(format!("copying is slowed for guests that wait on the disk of {from} or {to}"))
+            Some(format!(
+                "copying is slowed for guests that wait on the disk of {from} or {to}"
+            ))
         } else if state == MoveState::Copying && self.is_crowded_out(record, job) {
-            Some(format!("other moves have the link of {} first", record.owner.host))
+            Some(format!(
+                "other moves have the link of {} first",
+                record.owner.host
+            ))
         } else {
             let held = (job.held && state == MoveState::Ready)
                 .then(|| format!("held until `tidewater move complete {}`", job.id));

@@ -36,7 +36,11 @@ impl Cluster {
                     stir.hosts.insert(name);
                 }
                 News::MoveEnded(id) => {
-                    let ending = self.catalog.moves.get(&id).and_then(|it| it.ending.as_ref());
+                    let ending = self
+                        .catalog
+                        .moves
+                        .get(&id)
+                        .and_then(|it| it.ending.as_ref());
                     if let Some(state) = ending.map(|ending| ending.state) {
                         self.announce_move(id, state);
                     }
@@ -49,7 +53,10 @@ impl Cluster {
                             state,
                             format!("evacuation {id} is {state}"),
                         );
-                        self.fleet.events.push(Event { evacuation: Some(id), ..event });
+                        self.fleet.events.push(Event {
+                            evacuation: Some(id),
+                            ..event
+                        });
                     }
                 }
                 News::Generation => {
@@ -70,7 +77,9 @@ impl Cluster {
             stir.hosts.extend(record.hosts().cloned());
             stir.planner |= record.moving.is_some();
         }
-        let (Some(before), Some(after)) = (before, after) else { return };
+        let (Some(before), Some(after)) = (before, after) else {
+            return;
+        };
         let state = if after.deleted && !before.deleted {
             "deleted"
         } else if before.epoch == Epoch::UNBORN && after.epoch > Epoch::UNBORN {
@@ -83,7 +92,11 @@ impl Cluster {
             return;
         };
         let (disk, host) = (after.name.clone(), after.owner.host.clone());
-        let event = event(EventKind::Disk, state, format!("disk {disk} was {state} ({host})"));
+        let event = event(
+            EventKind::Disk,
+            state,
+            format!("disk {disk} was {state} ({host})"),
+        );
         self.fleet.events.push(Event {
             disk: Some(disk),
             host: Some(host),
@@ -94,8 +107,9 @@ impl Cluster {
 
     /// Makes an event of each move and host whose state is not the one last announced.
     pub(crate) fn announce(&mut self) {
-        let states =
-            self.moves_under_way().map(|(record, job)| (job.id, self.move_state(record, job)));
+        let states = self
+            .moves_under_way()
+            .map(|(record, job)| (job.id, self.move_state(record, job)));
         for (id, state) in states.collect::<Vec<_>>() {
             let progress = self.fleet.progress.get_mut(&id);
             if progress.is_some_and(|it| it.announced.replace(state) != Some(state)) {
@@ -106,7 +120,13 @@ impl Cluster {
             true => self.is_known_down(host),
             false => self.is_up(host),
         };
-        let turned: Vec<_> = self.fleet.hosts.keys().filter(has_turned).cloned().collect();
+        let turned: Vec<_> = self
+            .fleet
+            .hosts
+            .keys()
+            .filter(has_turned)
+            .cloned()
+            .collect();
         for host in turned {
             let was_up = self.fleet.announced_up.remove(&host);
             if !was_up {
@@ -114,14 +134,26 @@ impl Cluster {
             }
             let state = if was_up { "down" } else { "up" };
             let event = event(EventKind::Host, state, format!("{host} is {state}"));
-            self.fleet.events.push(Event { host: Some(host), ..event });
+            self.fleet.events.push(Event {
+                host: Some(host),
+                ..event
+            });
         }
     }
 
     fn announce_move(&mut self, id: MoveId, state: MoveState) {
-        let Some(entry) = self.catalog.moves.get(&id) else { return };
-        let to = &self.under_way(entry).map_or(&entry.job, |(_, job)| job).to.host;
-        let message = format!("the move of {} from {} to {to} is {state}", entry.name, entry.from);
+        let Some(entry) = self.catalog.moves.get(&id) else {
+            return;
+        };
+        let to = &self
+            .under_way(entry)
+            .map_or(&entry.job, |(_, job)| job)
+            .to
+            .host;
+        let message = format!(
+            "the move of {} from {} to {to} is {state}",
+            entry.name, entry.from
+        );
         self.fleet.events.push(Event {
             disk: Some(entry.name.clone()),
             host: Some(to.clone()),

@@ -11,10 +11,17 @@ use super::Cluster;
 impl Cluster {
     /// The token is a hash of the contents, so it means the same to the next leader.
     pub(crate) fn orders(&self, host: &HostName) -> Orders {
-        let records: Vec<_> = self.catalog.on_host(host).map(|it| it.value.clone()).collect();
+        let records: Vec<_> = self
+            .catalog
+            .on_host(host)
+            .map(|it| it.value.clone())
+            .collect();
         let peers = self.catalog.peers(&records);
         let errands = self.fleet.errands.get(host).into_iter().flatten();
-        let held = self.presence(host).into_iter().flat_map(|it| it.copies.values());
+        let held = self
+            .presence(host)
+            .into_iter()
+            .flat_map(|it| it.copies.values());
         let tombstones = &self.catalog.tombstones;
         let (covered, spared): (Vec<_>, Vec<_>) = held
             .filter_map(|copy| Some((copy.disk, tombstones.get(&copy.disk)?.covers(copy))))
@@ -23,25 +30,50 @@ impl Cluster {
         let deleted = covered.into_iter().map(|(disk, _)| disk);
         let deleted = deleted.filter(|disk| spared.iter().all(|(other, _)| other != disk));
         let owners = records.iter().map(|record| &record.owner);
-        let owners = owners.filter(|owner| owner.host == *host).map(|owner| owner.copy);
+        let owners = owners
+            .filter(|owner| owner.host == *host)
+            .map(|owner| owner.copy);
         let mut orders = Orders {
             token: 0,
             mark: self.catalog.mark(),
             rack_grant: self.rack_grant(host, peers.keys()),
             witnessed: self.witnessed_on(host),
-            monitored: owners.clone().filter(|copy| self.fleet.has_monitored(*copy)).collect(),
-            vouched_for: owners.filter(|copy| self.fleet.has_heard_at_work(*copy)).collect(),
-            errands: errands.map(|(id, pending)| (*id, pending.errand.clone())).collect(),
-            revoked: self.catalog.revocations.values().map(|it| it.value.clone()).collect(),
+            monitored: owners
+                .clone()
+                .filter(|copy| self.fleet.has_monitored(*copy))
+                .collect(),
+            vouched_for: owners
+                .filter(|copy| self.fleet.has_heard_at_work(*copy))
+                .collect(),
+            errands: errands
+                .map(|(id, pending)| (*id, pending.errand.clone()))
+                .collect(),
+            revoked: self
+                .catalog
+                .revocations
+                .values()
+                .map(|it| it.value.clone())
+                .collect(),
             deleted: deleted.collect(),
             records,
             peers,
         };
         let mut hasher = DefaultHasher::new();
-        (orders.mark.generation, &orders.records, &orders.deleted, &orders.peers).hash(&mut hasher);
+        (
+            orders.mark.generation,
+            &orders.records,
+            &orders.deleted,
+            &orders.peers,
+        )
+            .hash(&mut hasher);
         let grant = orders.rack_grant.as_ref();
-        grant.map(|grant| (grant.bytes_per_second, &grant.other_racks)).hash(&mut hasher);
-        orders.errands.iter().for_each(|(id, _)| id.hash(&mut hasher));
+        grant
+            .map(|grant| (grant.bytes_per_second, &grant.other_racks))
+            .hash(&mut hasher);
+        orders
+            .errands
+            .iter()
+            .for_each(|(id, _)| id.hash(&mut hasher));
         orders.revoked.hash(&mut hasher);
         orders.token = hasher.finish();
         orders
@@ -52,7 +84,10 @@ impl Cluster {
         for record in self.catalog.on_host(host) {
             for (holder, role) in record.copies().filter(|(holder, _)| holder.host == *host) {
                 let replicas = record.standby_holders().filter(|_| role == Role::Owner);
-                let highest = replicas.chain([holder]).filter_map(|it| self.witnessed(it)).max();
+                let highest = replicas
+                    .chain([holder])
+                    .filter_map(|it| self.witnessed(it))
+                    .max();
                 witnessed.extend(highest.map(|position| (holder.copy, position)));
             }
         }

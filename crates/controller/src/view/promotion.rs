@@ -81,8 +81,11 @@ impl Cluster {
     /// Whether the standby reports a lower position than it has been seen at. The owner's reports
     /// run ahead of the standby's own, so this can be told only from one made after the owner's last.
     fn is_rolled_back(&self, record: &Record, standby: &Holder) -> bool {
-        let owner_heard_at = self.presence(&record.owner.host).map_or(0.0, |owner| owner.received);
-        self.presence(&standby.host).is_some_and(|host| host.measured_since(owner_heard_at))
+        let owner_heard_at = self
+            .presence(&record.owner.host)
+            .map_or(0.0, |owner| owner.received);
+        self.presence(&standby.host)
+            .is_some_and(|host| host.measured_since(owner_heard_at))
             && self
                 .copy_report(standby)
                 .is_some_and(|own| Some(own.durable) < self.witnessed(standby))

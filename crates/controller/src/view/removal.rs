@@ -46,13 +46,17 @@ impl Cluster {
                 epoch => keep(&record.owner, epoch, KeepReason::HostRemoved),
             }];
         }
-        if let Some(keep) = self.keep_unreached_copy(record).filter(|_| record.owner.host == *host)
+        if let Some(keep) = self
+            .keep_unreached_copy(record)
+            .filter(|_| record.owner.host == *host)
         {
             return vec![keep];
         }
         let may_be_newest = !record.deleted && self.may_lack_owner(record);
-        let mut retired =
-            record.retired.iter().filter(|retired| retired.discard || retired.kept.is_none());
+        let mut retired = record
+            .retired
+            .iter()
+            .filter(|retired| retired.discard || retired.kept.is_none());
         if let Some(retired) = retired.find(|retired| retired.holder.host == *host) {
             let copy = retired.holder.copy;
             return vec![match retired.owned {
@@ -63,16 +67,27 @@ impl Cluster {
                 _ => Change::Discard { copy },
             }];
         }
-        let Some(standby) = &record.standby else { return Vec::new() };
-        if standby.replacement.as_ref().is_some_and(|holder| holder.host == *host) {
+        let Some(standby) = &record.standby else {
+            return Vec::new();
+        };
+        if standby
+            .replacement
+            .as_ref()
+            .is_some_and(|holder| holder.host == *host)
+        {
             return vec![Change::RehomeStandby(None)];
         }
-        let is_destination = record.moving.as_ref().is_some_and(|job| record.is_promotion(job));
+        let is_destination = record
+            .moving
+            .as_ref()
+            .is_some_and(|job| record.is_promotion(job));
         if standby.holder.host != *host || is_destination {
             return Vec::new();
         }
         let mut changes = vec![match &standby.replacement {
-            Some(replacement) => Change::ReplaceStandby { with: replacement.copy },
+            Some(replacement) => Change::ReplaceStandby {
+                with: replacement.copy,
+            },
             None => Change::RemoveStandby,
         }];
         if may_be_newest {

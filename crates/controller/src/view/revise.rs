@@ -16,12 +16,19 @@ fn random_id() -> u64 {
 }
 
 pub(crate) fn new_holder(host: &HostName) -> Holder {
-    Holder { host: host.clone(), copy: CopyId(random_id()) }
+    Holder {
+        host: host.clone(),
+        copy: CopyId(random_id()),
+    }
 }
 
 /// An admitted move that ranks by its time of arrival. One to the standby's host uses that copy.
 pub(crate) fn new_move(record: &Record, to: &HostName) -> Move {
-    let standby = record.standby.as_ref().map(|it| &it.holder).filter(|it| it.host == *to);
+    let standby = record
+        .standby
+        .as_ref()
+        .map(|it| &it.holder)
+        .filter(|it| it.host == *to);
     Move {
         id: MoveId(random_id()),
         to: standby.cloned().unwrap_or_else(|| new_holder(to)),
@@ -51,7 +58,12 @@ impl Cluster {
         reason: Option<&str>,
     ) -> Result<(Edit, Record), Refusal> {
         let heard = |id| ReportedFigures {
-            tally: self.fleet.progress.get(&id).map(|progress| progress.tally).unwrap_or_default(),
+            tally: self
+                .fleet
+                .progress
+                .get(&id)
+                .map(|progress| progress.tally)
+                .unwrap_or_default(),
             is_from_source: self
                 .catalog
                 .moves
@@ -78,7 +90,10 @@ impl Cluster {
         let refuse = |why| Failure::conflict(format!("cannot change disk {}: {why}", record.name));
         let mut changes = changes.to_vec();
         let apply = |record: Record, change| record.apply(change, 0).map(|applied| applied.record);
-        let after = changes.iter().try_fold(record.value.clone(), apply).map_err(refuse)?;
+        let after = changes
+            .iter()
+            .try_fold(record.value.clone(), apply)
+            .map_err(refuse)?;
 
         changes.extend(self.keep_awaited_replicas(record, &after));
 
@@ -96,9 +111,13 @@ impl Cluster {
                     && retired.is_expendable()
                     && !self.may_lack_owner(record)
             });
-            changes.extend(seeds.map(|seed| Change::Discard { copy: seed.holder.copy }));
+            changes.extend(seeds.map(|seed| Change::Discard {
+                copy: seed.holder.copy,
+            }));
         }
-        let (edit, after) = self.change(edit, record, &changes, reason).map_err(refuse)?;
+        let (edit, after) = self
+            .change(edit, record, &changes, reason)
+            .map_err(refuse)?;
         for (holder, _) in after.copies().filter(|(_, role)| *role == Role::Discarded) {
             if let Some(recovery) = self.catalog.recovery_from(holder.copy) {
                 return Err(Failure::conflict(format!(

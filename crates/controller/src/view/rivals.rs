@@ -20,7 +20,10 @@ pub(crate) const RIVALS_MAX: usize = 16;
 impl Cluster {
     /// The replicas that the owner reports as its rivals, and that cannot be ruled out yet.
     pub(crate) fn reported_rivals(&self, record: &Record) -> Vec<Holder> {
-        let reported = self.copy_report(&record.owner).into_iter().flat_map(|copy| &copy.rivals);
+        let reported = self
+            .copy_report(&record.owner)
+            .into_iter()
+            .flat_map(|copy| &copy.rivals);
         reported
             .take(RIVALS_MAX)
             .filter(|rival| self.may_have_won(record, rival))
@@ -40,9 +43,17 @@ impl Cluster {
         if is_owner_unusable || self.catalog.was_removed_since_restore(&rival.host) {
             return false;
         }
-        let presence = self.testimony(&rival.host).filter(|_| !self.catalog.awaits(&rival.host));
-        let Some(presence) = presence else { return true };
-        if presence.copies.get(&rival.copy).is_some_and(|copy| copy.state != CopyState::Missing) {
+        let presence = self
+            .testimony(&rival.host)
+            .filter(|_| !self.catalog.awaits(&rival.host));
+        let Some(presence) = presence else {
+            return true;
+        };
+        if presence
+            .copies
+            .get(&rival.copy)
+            .is_some_and(|copy| copy.state != CopyState::Missing)
+        {
             return false;
         }
         // The copy is gone. It may have won, passed the disk on to any host, and been deleted.
@@ -60,22 +71,29 @@ impl Cluster {
         let is_blocked = (owner.is_claiming || owner.waiting.is_some())
             && self.is_up(&record.owner.host)
             && !self.catalog.awaits(&record.owner.host)
-            && record.resumed_from(self.catalog.mark().generation).is_none();
+            && record
+                .resumed_from(self.catalog.mark().generation)
+                .is_none();
         if !is_blocked {
             return None;
         }
         let named = record.copies().map(|(holder, _)| &holder.host);
         let rivals = record.rivals.iter().map(|rival| &rival.host);
-        let hosts: BTreeSet<_> =
-            named.filter(|host| self.catalog.awaits(host)).chain(rivals).cloned().collect();
+        let hosts: BTreeSet<_> = named
+            .filter(|host| self.catalog.awaits(host))
+            .chain(rivals)
+            .cloned()
+            .collect();
         let reason = if hosts.iter().any(|host| self.testimony(host).is_none()) {
             "the registry was restored, and the disk may have been taken over there before that"
         } else {
             "the registry was restored, and the disk may have been passed on from there to a host \
              that has not reported since"
         };
-        (!hosts.is_empty())
-            .then(|| OwnerWait { hosts: hosts.into_iter().collect(), reason: reason.to_owned() })
+        (!hosts.is_empty()).then(|| OwnerWait {
+            hosts: hosts.into_iter().collect(),
+            reason: reason.to_owned(),
+        })
     }
 
     /// Whether the reported copy acknowledges writes without depending on any other. Such a copy
@@ -89,22 +107,29 @@ impl Cluster {
     /// leads to nothing but an alert.
     pub(super) fn unknown_owners(&self, host: &HostName) -> impl Iterator<Item = &CopyReport> {
         let is_settled = !self.catalog.awaits(host) && self.seconds_listening() >= UP_SECONDS;
-        let presence = self.presence(host).filter(|_| is_settled && self.is_up(host));
-        presence.into_iter().flat_map(|presence| presence.copies.values()).filter(|copy| {
-            let won = copy.memory.won;
-            if won == Epoch::UNBORN || copy.memory.standing != Standing::Live {
-                return false;
-            }
-            match self.catalog.disks.get(&copy.disk) {
-                Some(record) => {
-                    record.owner.copy != copy.copy
-                        && record.role(copy.copy).is_none()
-                        && won >= record.first_epoch_of_owner()
+        let presence = self
+            .presence(host)
+            .filter(|_| is_settled && self.is_up(host));
+        presence
+            .into_iter()
+            .flat_map(|presence| presence.copies.values())
+            .filter(|copy| {
+                let won = copy.memory.won;
+                if won == Epoch::UNBORN || copy.memory.standing != Standing::Live {
+                    return false;
                 }
-                None => {
-                    !self.catalog.tombstones.get(&copy.disk).is_some_and(|end| end.covers(copy))
+                match self.catalog.disks.get(&copy.disk) {
+                    Some(record) => {
+                        record.owner.copy != copy.copy
+                            && record.role(copy.copy).is_none()
+                            && won >= record.first_epoch_of_owner()
+                    }
+                    None => !self
+                        .catalog
+                        .tombstones
+                        .get(&copy.disk)
+                        .is_some_and(|end| end.covers(copy)),
                 }
-            }
-        })
+            })
     }
 }

@@ -22,15 +22,23 @@ impl Cluster {
             expect(&job.to.host, self.planner_disk(record).bytes_incoming());
         }
         for (copy, disk) in &self.fleet.seeding {
-            let Some(record) = self.catalog.disks.get(disk) else { continue };
-            for holder in record.standby_holders().filter(|holder| holder.copy == *copy) {
+            let Some(record) = self.catalog.disks.get(disk) else {
+                continue;
+            };
+            for holder in record
+                .standby_holders()
+                .filter(|holder| holder.copy == *copy)
+            {
                 let lacking = self
                     .allocated_bytes(&record.owner)
                     .saturating_sub(self.allocated_bytes(holder));
                 expect(&holder.host, lacking);
             }
         }
-        mark_evacuating(&mut sites, self.catalog.active_evacuations().flat_map(|it| &it.hosts));
+        mark_evacuating(
+            &mut sites,
+            self.catalog.active_evacuations().flat_map(|it| &it.hosts),
+        );
         sites
     }
 
@@ -56,15 +64,28 @@ impl Cluster {
             };
             Some((host.clone(), site))
         };
-        let caps =
-            self.catalog.racks.iter().map(|(name, it)| (name.clone(), it.uplink_bytes_per_second));
-        Sites { hosts: hosts.filter_map(site).collect(), rack_uplinks: caps.collect() }
+        let caps = self
+            .catalog
+            .racks
+            .iter()
+            .map(|(name, it)| (name.clone(), it.uplink_bytes_per_second));
+        Sites {
+            hosts: hosts.filter_map(site).collect(),
+            rack_uplinks: caps.collect(),
+        }
     }
 
     /// A disk by itself, with no evacuation's wishes.
     pub(crate) fn planner_disk(&self, record: &Record) -> Disk {
-        let reusable = || record.retired.iter().filter(|retired| retired.is_expendable());
-        let seeds = reusable().filter(|retired| retired.owned.is_some()).map(|it| &it.holder);
+        let reusable = || {
+            record
+                .retired
+                .iter()
+                .filter(|retired| retired.is_expendable())
+        };
+        let seeds = reusable()
+            .filter(|retired| retired.owned.is_some())
+            .map(|it| &it.holder);
         let abandoned = reusable().filter(|retired| retired.owned.is_none());
         let (owner, standby) = (self.copy_report(&record.owner), record.standby.as_ref());
         let job = record.moving.as_ref().map(|job| Job {
@@ -88,9 +109,13 @@ impl Cluster {
                 .get(&job.id)
                 .map_or(0.0, |it| self.fleet.now() - it.since),
             // While there was no leader, the destination may have had no orders.
-            silent_seconds: self.silent_seconds(record, job).min(self.seconds_listening()),
+            silent_seconds: self
+                .silent_seconds(record, job)
+                .min(self.seconds_listening()),
             waits_for_space: self.is_short_of_space(&job.to.host)
-                && self.move_report(record, job).is_some_and(|report| report.error.is_some()),
+                && self
+                    .move_report(record, job)
+                    .is_some_and(|report| report.error.is_some()),
         });
         Disk {
             id: record.id,
@@ -105,7 +130,9 @@ impl Cluster {
             seeds: seeds
                 .map(|holder| (holder.host.clone(), self.allocated_bytes(holder)))
                 .collect(),
-            abandoned: abandoned.map(|retired| retired.holder.host.clone()).collect(),
+            abandoned: abandoned
+                .map(|retired| retired.holder.host.clone())
+                .collect(),
             siblings: self.siblings_host(record),
             order: None,
             standby_must_leave: false,
@@ -114,38 +141,57 @@ impl Cluster {
     }
 
     fn siblings_host(&self, record: &Record) -> Option<HostName> {
-        let siblings = self.catalog.of_vm(record.vm.as_ref()?).filter(|it| it.id != record.id);
+        let siblings = self
+            .catalog
+            .of_vm(record.vm.as_ref()?)
+            .filter(|it| it.id != record.id);
         let hosts = siblings.map(|sibling| match &sibling.moving {
             Some(job) if job.admitted => &job.to.host,
             _ => &sibling.owner.host,
         });
-        hosts.filter(|host| **host != record.owner.host).min().cloned()
+        hosts
+            .filter(|host| **host != record.owner.host)
+            .min()
+            .cloned()
     }
 
     /// All that the planner needs for the evacuations under way, and for `proposed` as well.
     pub(crate) fn snapshot(&self, proposed: Option<&EvacuationEntry>) -> (Sites, Vec<Disk>) {
         let mut sites = self.sites(self.catalog.hosts.keys());
         mark_evacuating(&mut sites, proposed.iter().flat_map(|it| &it.hosts));
-        let moving =
-            self.moves_under_way().map(|(record, _)| (record.id, self.planner_disk(record)));
+        let moving = self
+            .moves_under_way()
+            .map(|(record, _)| (record.id, self.planner_disk(record)));
         let mut disks: BTreeMap<_, _> = moving.collect();
-        for evacuation in self.catalog.active_evacuations().map(|it| &it.value).chain(proposed) {
+        for evacuation in self
+            .catalog
+            .active_evacuations()
+            .map(|it| &it.value)
+            .chain(proposed)
+        {
             let paused = evacuation.state == EvacuationState::Paused;
-            let order =
-                Order { paused, hold: evacuation.hold, all_at_once: evacuation.all_at_once };
+            let order = Order {
+                paused,
+                hold: evacuation.hold,
+                all_at_once: evacuation.all_at_once,
+            };
             let remains = self.remains(evacuation);
             for (id, record) in remains.disks {
                 if evacuation.hosts.contains(&record.owner.host)
                     && record.epoch > Epoch::UNBORN
                     && !self.is_spared(&evacuation.id, id)
                 {
-                    disks.entry(id).or_insert_with(|| self.planner_disk(record)).order =
-                        Some(order);
+                    disks
+                        .entry(id)
+                        .or_insert_with(|| self.planner_disk(record))
+                        .order = Some(order);
                 }
             }
             for (id, record) in remains.standbys.into_iter().filter(|_| !paused) {
-                disks.entry(id).or_insert_with(|| self.planner_disk(record)).standby_must_leave =
-                    true;
+                disks
+                    .entry(id)
+                    .or_insert_with(|| self.planner_disk(record))
+                    .standby_must_leave = true;
             }
         }
         (sites, disks.into_values().collect())
@@ -154,6 +200,9 @@ impl Cluster {
 
 fn mark_evacuating<'a>(sites: &mut Sites, hosts: impl Iterator<Item = &'a HostName>) {
     for host in hosts {
-        sites.hosts.entry(host.clone()).and_modify(|site| site.evacuating = true);
+        sites
+            .hosts
+            .entry(host.clone())
+            .and_modify(|site| site.evacuating = true);
     }
 }

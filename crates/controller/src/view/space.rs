@@ -16,7 +16,11 @@ const FULL_BYTES: u64 = 16 << 20;
 
 /// The alert that a file system's figures call for. `was_short` says whether one is firing already.
 fn shortage(free_bytes: u64, capacity_bytes: u64, was_short: bool) -> Option<AlertKind> {
-    let percent = if was_short { RECOVERED_PERCENT } else { LOW_PERCENT };
+    let percent = if was_short {
+        RECOVERED_PERCENT
+    } else {
+        LOW_PERCENT
+    };
     // A capacity of zero means that the agent could not measure it, and raises neither alert.
     if free_bytes < FULL_BYTES.min(capacity_bytes / 100) {
         Some(AlertKind::HostFull)
@@ -28,14 +32,20 @@ fn shortage(free_bytes: u64, capacity_bytes: u64, was_short: bool) -> Option<Ale
 impl Cluster {
     /// Whether `host` was low on space, or full, when it last reported.
     pub(super) fn is_short_of_space(&self, host: &HostName) -> bool {
-        let Some(presence) = self.presence(host) else { return false };
+        let Some(presence) = self.presence(host) else {
+            return false;
+        };
         shortage(presence.free_bytes, presence.capacity_bytes, false).is_some()
     }
 
     /// The alert about the free space of `host`, and its message, if one is due.
     pub(super) fn space_alert(&self, host: &HostName) -> Option<(AlertKind, String)> {
         let presence = self.presence(host).filter(|_| !self.is_known_down(host))?;
-        let is_firing = |kind| self.fleet.alerts.contains_key(&(kind, None, Some(host.clone())));
+        let is_firing = |kind| {
+            self.fleet
+                .alerts
+                .contains_key(&(kind, None, Some(host.clone())))
+        };
         let was_short = is_firing(AlertKind::HostFull) || is_firing(AlertKind::HostSpaceLow);
         let kind = shortage(presence.free_bytes, presence.capacity_bytes, was_short)?;
         let problem = if kind == AlertKind::HostFull {
@@ -68,9 +78,18 @@ mod tests {
     #[test]
     fn a_host_is_low_on_space_before_it_is_full_and_recovers_with_a_margin() {
         assert_eq!(shortage(110 * GIB, 1000 * GIB, false), None);
-        assert_eq!(shortage(90 * GIB, 1000 * GIB, false), Some(AlertKind::HostSpaceLow));
-        assert_eq!(shortage(1 << 20, 1000 * GIB, true), Some(AlertKind::HostFull));
-        assert_eq!(shortage(110 * GIB, 1000 * GIB, true), Some(AlertKind::HostSpaceLow));
+        assert_eq!(
+            shortage(90 * GIB, 1000 * GIB, false),
+            Some(AlertKind::HostSpaceLow)
+        );
+        assert_eq!(
+            shortage(1 << 20, 1000 * GIB, true),
+            Some(AlertKind::HostFull)
+        );
+        assert_eq!(
+            shortage(110 * GIB, 1000 * GIB, true),
+            Some(AlertKind::HostSpaceLow)
+        );
         assert_eq!(shortage(130 * GIB, 1000 * GIB, true), None);
     }
 

@@ -21,19 +21,31 @@ impl Cluster {
         let records = self.catalog.records(&self.catalog.index.protected);
         let mut all: Vec<_> = records
             .filter_map(|it| {
-                Some(DiskStandby { disk: it.name.clone(), standby: self.standby(it)? })
+                Some(DiskStandby {
+                    disk: it.name.clone(),
+                    standby: self.standby(it)?,
+                })
             })
             .collect();
         let count = |state| all.iter().filter(|it| it.standby.state == state).count() as u64;
-        let [seeding, current, behind] =
-            [StandbyState::Seeding, StandbyState::Current, StandbyState::Behind].map(count);
+        let [seeding, current, behind] = [
+            StandbyState::Seeding,
+            StandbyState::Current,
+            StandbyState::Behind,
+        ]
+        .map(count);
         let urgency = |DiskStandby { standby, .. }: &DiskStandby| match standby.state {
             StandbyState::Seeding => -1.0,
             StandbyState::Current | StandbyState::Behind => standby.lag_seconds,
         };
         all.sort_by(|one, other| urgency(other).total_cmp(&urgency(one)));
         all.truncate(WORST_SHOWN);
-        Standbys { seeding, current, behind, worst: all }
+        Standbys {
+            seeding,
+            current,
+            behind,
+            worst: all,
+        }
     }
 
     pub(crate) fn standby(&self, record: &Record) -> Option<Standby> {
@@ -61,7 +73,10 @@ impl Cluster {
             bytes_per_second: report
                 .filter(|_| self.is_up(&record.owner.host))
                 .map_or(0, |report| report.bytes_per_second),
-            moving_to: standby.replacement.as_ref().map(|holder| holder.host.clone()),
+            moving_to: standby
+                .replacement
+                .as_ref()
+                .map(|holder| holder.host.clone()),
             error: self.standby_error(record, holder).cloned(),
         })
     }
@@ -72,12 +87,17 @@ impl Cluster {
         record: &Record,
         standby: &Holder,
     ) -> Option<&StandbyReport> {
-        let report = self.presence(&record.owner.host)?.standbys.get(&standby.copy)?;
+        let report = self
+            .presence(&record.owner.host)?
+            .standbys
+            .get(&standby.copy)?;
         (report.epoch == record.epoch).then_some(report)
     }
 
     pub(super) fn standby_error(&self, record: &Record, standby: &Holder) -> Option<&String> {
-        let own = self.copy_report(standby).and_then(|copy| copy.error.as_ref());
+        let own = self
+            .copy_report(standby)
+            .and_then(|copy| copy.error.as_ref());
         own.or_else(|| self.standby_report(record, standby)?.error.as_ref())
     }
 
@@ -90,8 +110,11 @@ impl Cluster {
                 own.is_fresh(self.fleet.now()) || says_owner != Some(false)
             }
             Some((own, _)) => {
-                let caught_up_at =
-                    self.fleet.lags.get(&standby.copy).and_then(|lag| lag.caught_up_at);
+                let caught_up_at = self
+                    .fleet
+                    .lags
+                    .get(&standby.copy)
+                    .and_then(|lag| lag.caught_up_at);
                 // That news stands even if the owner has restarted since, and says nothing.
                 says_owner != Some(false) && caught_up_at >= Some(own.received)
             }
@@ -103,7 +126,11 @@ impl Cluster {
     /// Whether the standby is shown as seeding. That includes the moment after it gets its point,
     /// until its owner has had time to report the lag.
     pub(super) fn is_seeding(&self, record: &Record, standby: &Holder) -> bool {
-        let seeded_at = self.fleet.lags.get(&standby.copy).and_then(|lag| lag.seeded_at);
+        let seeded_at = self
+            .fleet
+            .lags
+            .get(&standby.copy)
+            .and_then(|lag| lag.seeded_at);
         let is_just_seeded = seeded_at.is_some_and(|at| self.fleet.now() - at < UP_SECONDS);
         !self.is_seeded(record, standby)
             || (is_just_seeded && self.measured_lag(record, standby).is_none())
@@ -118,7 +145,11 @@ impl Cluster {
     /// point. It does unless it crashed, which only it can tell.
     pub(crate) fn awaits_successor(&self, record: &Record) -> bool {
         record.standby.as_ref().is_some_and(|standby| {
-            let since = self.fleet.lags.get(&standby.holder.copy).and_then(|lag| lag.inherited_at);
+            let since = self
+                .fleet
+                .lags
+                .get(&standby.holder.copy)
+                .and_then(|lag| lag.inherited_at);
             since.is_some_and(|since| self.fleet.now() - since < SUCCESSOR_SECONDS)
                 && self.is_up(&standby.holder.host)
                 && self.copy_report(&standby.holder).is_none()
@@ -126,29 +157,49 @@ impl Cluster {
     }
 
     fn had_point(&self, standby: &Holder) -> Option<bool> {
-        let known = self.fleet.lags.get(&standby.copy).and_then(|lag| lag.had_point);
+        let known = self
+            .fleet
+            .lags
+            .get(&standby.copy)
+            .and_then(|lag| lag.had_point);
         known.or(self.stored_witness(standby).map(|_| true))
     }
 
     pub(crate) fn is_caught_up(&self, record: &Record, standby: &Holder) -> bool {
-        self.presence(&record.owner.host).is_some_and(|owner| owner.is_fresh(self.fleet.now()))
-            && self.standby_report(record, standby).is_some_and(|report| report.caught_up)
+        self.presence(&record.owner.host)
+            .is_some_and(|owner| owner.is_fresh(self.fleet.now()))
+            && self
+                .standby_report(record, standby)
+                .is_some_and(|report| report.caught_up)
             && self.is_up(&standby.host)
-            && self.measured_lag(record, standby).is_some_and(|lag| lag < LAG_SECONDS_MAX)
+            && self
+                .measured_lag(record, standby)
+                .is_some_and(|lag| lag < LAG_SECONDS_MAX)
     }
 
     /// An upper bound on the standby's lag, if it has a point and a measurement holds for it.
     pub(crate) fn measured_lag(&self, record: &Record, standby: &Holder) -> Option<f64> {
         let own = self.copy_report(standby);
-        let own = own.map(|copy| Footing { opening: copy.opening, durable: copy.durable });
-        let seconds = self.fleet.lags.get(&standby.copy)?.seconds(self.fleet.now(), own)?;
+        let own = own.map(|copy| Footing {
+            opening: copy.opening,
+            durable: copy.durable,
+        });
+        let seconds = self
+            .fleet
+            .lags
+            .get(&standby.copy)?
+            .seconds(self.fleet.now(), own)?;
         self.is_seeded(record, standby).then_some(seconds)
     }
 
     /// The number that is shown as [`Standby::lag_seconds`].
     pub(super) fn lag_seconds(&self, record: &Record, standby: &Holder) -> f64 {
         self.measured_lag(record, standby).unwrap_or_else(|| {
-            let since = self.fleet.lags.get(&standby.copy).map_or(0.0, |lag| lag.since);
+            let since = self
+                .fleet
+                .lags
+                .get(&standby.copy)
+                .map_or(0.0, |lag| lag.since);
             let is_new = self.is_seeding(record, standby) && !self.has_lost_point(record, standby);
             self.fleet.now() - since + if is_new { 0.0 } else { UNKNOWN_LAG_SECONDS }
         })
@@ -176,6 +227,8 @@ impl Cluster {
 
     /// When the standby's point was taken, by its owner's wall clock.
     pub(crate) fn point_taken_at(&self, standby: &Holder) -> Option<Timestamp> {
-        self.copy_report(standby)?.point_taken_at.map(clock::from_unix_millis)
+        self.copy_report(standby)?
+            .point_taken_at
+            .map(clock::from_unix_millis)
     }
 }

@@ -23,11 +23,14 @@ pub(crate) enum Credit {
 impl Cluster {
     /// An older report may predate an epoch that the lost registry gave out.
     pub(crate) fn testimony(&self, host: &HostName) -> Option<&Presence> {
-        self.presence(host).filter(|it| it.measured_since(self.fleet.generation_since))
+        self.presence(host)
+            .filter(|it| it.measured_since(self.fleet.generation_since))
     }
 
     pub(crate) fn credit(&self, host: &HostName, copy: &CopyReport) -> Credit {
-        let Some(record) = self.contested(host, copy) else { return Credit::Believed };
+        let Some(record) = self.contested(host, copy) else {
+            return Credit::Believed;
+        };
         let is_same_disk = record.id == copy.disk;
         let is_newer = self.reign(copy).epoch > record.epoch && copy.kept.is_none();
         let is_a_claim = is_newer || !is_same_disk;
@@ -38,15 +41,26 @@ impl Cluster {
         }
         let Some(owner) = self.testimony(&record.owner.host) else {
             let is_removed = self.catalog.is_removed(&record.owner.host);
-            return if is_removed { Credit::Believed } else { Credit::Pending };
+            return if is_removed {
+                Credit::Believed
+            } else {
+                Credit::Pending
+            };
         };
-        let named = record.copies().find(|(it, _)| it.copy == copy.copy).map(|(it, _)| &it.host);
+        let named = record
+            .copies()
+            .find(|(it, _)| it.copy == copy.copy)
+            .map(|(it, _)| &it.host);
         let is_named = is_same_disk && named == Some(host);
         // Only its standby can have won without a serving owner's knowing.
         let is_standby = owner.standbys.contains_key(&copy.copy)
             && (is_named || (is_same_disk && named.is_none()));
         // The owner has also noted which replicas could have taken the disk from it.
-        let noted = owner.copies.get(&record.owner.copy).into_iter().flat_map(|copy| &copy.rivals);
+        let noted = owner
+            .copies
+            .get(&record.owner.copy)
+            .into_iter()
+            .flat_map(|copy| &copy.rivals);
         let is_rival = is_same_disk
             && noted
                 .chain(&record.rivals)
@@ -65,7 +79,10 @@ impl Cluster {
     /// counts, or the owner would thaw whenever it was the first of the two to report again.
     pub(crate) fn disputes(&self) -> impl Iterator<Item = (&Record, &HostName)> {
         self.awaited_hosts().flat_map(move |host| {
-            let copies = self.presence(host).into_iter().flat_map(|it| it.copies.values());
+            let copies = self
+                .presence(host)
+                .into_iter()
+                .flat_map(|it| it.copies.values());
             let disputed = copies.filter(move |copy| self.credit(host, copy) == Credit::Disputed);
             disputed.filter_map(move |copy| Some((self.contested(host, copy)?, host)))
         })
@@ -73,8 +90,17 @@ impl Cluster {
 
     /// The record of another host's disk that `copy` bears on, if the restore is hearsay.
     fn contested(&self, host: &HostName, copy: &CopyReport) -> Option<&Record> {
-        self.catalog.generation.as_ref().filter(|it| it.on_hearsay)?;
-        let record = self.catalog.disks.get(&copy.disk).or_else(|| self.catalog.named(&copy.name));
-        record.map(|it| &it.value).filter(|it| it.owner.host != *host && !it.deleted)
+        self.catalog
+            .generation
+            .as_ref()
+            .filter(|it| it.on_hearsay)?;
+        let record = self
+            .catalog
+            .disks
+            .get(&copy.disk)
+            .or_else(|| self.catalog.named(&copy.name));
+        record
+            .map(|it| &it.value)
+            .filter(|it| it.owner.host != *host && !it.deleted)
     }
 }

@@ -35,12 +35,19 @@ impl Cluster {
             return None;
         }
         let hosts = || self.catalog.hosts.keys();
-        let copies =
-            hosts().filter_map(|host| self.testimony(host)).flat_map(|it| it.copies.values());
+        let copies = hosts()
+            .filter_map(|host| self.testimony(host))
+            .flat_map(|it| it.copies.values());
         let kin: Vec<_> = copies.filter(|it| it.disk == copy.disk).collect();
 
-        let heard = kin.iter().filter_map(|it| it.last_heard).max_by_key(|it| it.epoch);
-        let last_won = kin.iter().map(|it| it.memory.won).fold(recorded, Epoch::max);
+        let heard = kin
+            .iter()
+            .filter_map(|it| it.last_heard)
+            .max_by_key(|it| it.epoch);
+        let last_won = kin
+            .iter()
+            .map(|it| it.memory.won)
+            .fold(recorded, Epoch::max);
         let is_source = |it: &&CopyReport| {
             matches!(it.state, CopyState::Serving | CopyState::Closed)
                 && it.memory.won > Epoch::UNBORN
@@ -48,13 +55,17 @@ impl Cluster {
         };
         // A registry that started empty knows only the hosts that have come so far.
         let has_heard_all = self.seconds_listening() >= UP_SECONDS
-            && self.awaited_hosts().all(|host| self.testimony(host).is_some());
-        Some(match heard.filter(|it| it.owner == copy.copy && it.epoch > last_won) {
-            Some(reign) => Verdict::Won(reign),
-            None if kin.iter().any(is_source) => Verdict::Moot,
-            None if has_heard_all => Verdict::Unknown,
-            None => Verdict::Pending,
-        })
+            && self
+                .awaited_hosts()
+                .all(|host| self.testimony(host).is_some());
+        Some(
+            match heard.filter(|it| it.owner == copy.copy && it.epoch > last_won) {
+                Some(reign) => Verdict::Won(reign),
+                None if kin.iter().any(is_source) => Verdict::Moot,
+                None if has_heard_all => Verdict::Unknown,
+                None => Verdict::Pending,
+            },
+        )
     }
 
     /// The last epoch that `copy` has won, whether or not it knows.
@@ -65,6 +76,10 @@ impl Cluster {
         let epoch = copy.memory.won;
         // A later epoch than the true one would drop guests that have lost nothing.
         let unbroken_since = copy.unbroken_since.unwrap_or(epoch).min(epoch);
-        Reign { owner: copy.copy, epoch, unbroken_since }
+        Reign {
+            owner: copy.copy,
+            epoch,
+            unbroken_since,
+        }
     }
 }

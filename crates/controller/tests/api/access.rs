@@ -11,8 +11,15 @@ use crate::cluster::{Cluster, Kind, assert_refused, name, patiently, until};
 
 fn issue(directory: &Path, role: Role, holder: &str) -> Security {
     let out = directory.join(format!("{role}-{holder}-{}", fastrand::u32(..)));
-    authority::issue(&directory.join("ca"), role, holder, &[], authority::DEFAULT_VALIDITY, &out)
-        .unwrap();
+    authority::issue(
+        &directory.join("ca"),
+        role,
+        holder,
+        &[],
+        authority::DEFAULT_VALIDITY,
+        &out,
+    )
+    .unwrap();
     Security::load(out).unwrap()
 }
 
@@ -22,8 +29,11 @@ async fn start(directory: &Path) -> Cluster {
         Cluster::without_hosts(Kind::Etcd, issue(directory, Role::Controller, "one")).await;
     cluster.client = cluster.new_client(&issue(directory, Role::Operator, "olga"));
     for host in ["ash", "birch"] {
-        let mut agent =
-            Agent::new(host, "a", cluster.new_client(&issue(directory, Role::Host, host)));
+        let mut agent = Agent::new(
+            host,
+            "a",
+            cluster.new_client(&issue(directory, Role::Host, host)),
+        );
         agent.start();
         cluster.agents.insert(host, agent);
     }
@@ -52,7 +62,9 @@ async fn each_role_may_do_only_its_part() {
     assert_refused(birch.orders(&ash, None).await, "may not");
     for impostor in [birch, cluster.client.clone(), client(Role::Viewer, "ash")] {
         assert_refused(
-            Agent::new("ash", "a", impostor).swap(&record, claim(&record), &[]).await,
+            Agent::new("ash", "a", impostor)
+                .swap(&record, claim(&record), &[])
+                .await,
             "may not",
         );
     }
@@ -62,8 +74,11 @@ async fn each_role_may_do_only_its_part() {
         .delete(format!("https://{}/v1/disks/db", cluster.addresses[0]))
         .header("tidewater-caller", "operator olga");
     assert_eq!(posing.send().await.unwrap().status(), StatusCode::FORBIDDEN);
-    let oversized =
-        cluster.request(Method::POST, "/v1/disks").body(vec![b' '; 513 << 10]).send().await;
+    let oversized = cluster
+        .request(Method::POST, "/v1/disks")
+        .body(vec![b' '; 513 << 10])
+        .send()
+        .await;
     assert!(oversized.map_or(true, |answer| answer.status() == StatusCode::BAD_REQUEST));
     assert_eq!(cluster.record("db").await, record);
 }
@@ -74,7 +89,16 @@ async fn a_revoked_host_is_shut_out_until_it_has_a_new_certificate() {
     patiently(async {
         let cluster = start(directory.path()).await;
         cluster.client.revoke_host(&name("birch")).await.unwrap();
-        until(async || cluster.agents["ash"].state.lock().orders.revoked.first().cloned()).await;
+        until(async || {
+            cluster.agents["ash"]
+                .state
+                .lock()
+                .orders
+                .revoked
+                .first()
+                .cloned()
+        })
+        .await;
         let refusal = until(async || cluster.agents["birch"].state.lock().refusal.clone()).await;
         assert_refused::<()>(Err(refusal), "revoked");
 

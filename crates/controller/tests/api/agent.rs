@@ -52,14 +52,23 @@ impl Agent {
             uplink_bytes_per_second: Some(100_000_000),
         };
         let name = name.parse().unwrap();
-        Self { name, registration, state: Arc::default(), client, tasks: JoinSet::new() }
+        Self {
+            name,
+            registration,
+            state: Arc::default(),
+            client,
+            tasks: JoinSet::new(),
+        }
     }
 
     pub(crate) fn start(&mut self) {
         let (name, state, client) = (self.name.clone(), self.state.clone(), self.client.clone());
-        self.tasks.spawn(follow_orders(name.clone(), state.clone(), client.clone()));
-        self.tasks.spawn(act(name.clone(), state.clone(), client.clone()));
-        self.tasks.spawn(report(name, self.registration.clone(), state, client));
+        self.tasks
+            .spawn(follow_orders(name.clone(), state.clone(), client.clone()));
+        self.tasks
+            .spawn(act(name.clone(), state.clone(), client.clone()));
+        self.tasks
+            .spawn(report(name, self.registration.clone(), state, client));
     }
 
     pub(crate) async fn stop(&mut self) {
@@ -95,7 +104,12 @@ impl Agent {
 
 pub(crate) fn claim(record: &Record) -> Change {
     let size_bytes = record.size_bytes.max(512);
-    Change::Claim { copy: record.owner.copy, from: record.epoch, lost_writes: false, size_bytes }
+    Change::Claim {
+        copy: record.owner.copy,
+        from: record.epoch,
+        lost_writes: false,
+        size_bytes,
+    }
 }
 
 async fn follow_orders(name: HostName, state: Arc<Mutex<State>>, client: Client) {
@@ -115,7 +129,9 @@ async fn act(name: HostName, state: Arc<Mutex<State>>, client: Client) {
     loop {
         let swaps = state.lock().swaps(&name);
         for request in swaps {
-            let Ok(answer) = client.swap(&name, &request).await else { continue };
+            let Ok(answer) = client.swap(&name, &request).await else {
+                continue;
+            };
             let mut state = state.lock();
             state.seen = state.seen.max(answer.located.mark);
             let asker = request.change.asker().unwrap();
@@ -139,10 +155,14 @@ async fn report(
     let mut receipt: Option<(Stamp, Instant)> = None;
     for number in 1.. {
         let echo = receipt.map(|(stamp, at)| (stamp, at.elapsed().as_micros().try_into().unwrap()));
-        let report = state.lock().report(&name, registration.clone(), (incarnation, number), echo);
+        let report = state
+            .lock()
+            .report(&name, registration.clone(), (incarnation, number), echo);
         let sent_at = Instant::now();
         match client.report(&name, &report).await {
-            Ok(Receipt { stamp, lag_bounds, .. }) => {
+            Ok(Receipt {
+                stamp, lag_bounds, ..
+            }) => {
                 receipt = Some((stamp, Instant::now()));
                 let mut state = state.lock();
                 for (copy, bound) in lag_bounds {
@@ -161,13 +181,28 @@ impl State {
         if orders.mark < self.seen {
             return;
         }
-        for old in self.orders.records.iter().filter(|old| old.owner.host == *name) {
-            let has_left =
-                orders.records.iter().any(|new| new.id == old.id && new.owner != old.owner);
-            self.handed_over.extend(move_report(old).filter(|_| has_left).map(|report| {
-                let tally = Tally { pause_micros: PAUSE_MICROS, ..report.tally };
-                MoveReport { phase: Phase::HandedOver, tally, ..report }
-            }));
+        for old in self
+            .orders
+            .records
+            .iter()
+            .filter(|old| old.owner.host == *name)
+        {
+            let has_left = orders
+                .records
+                .iter()
+                .any(|new| new.id == old.id && new.owner != old.owner);
+            self.handed_over
+                .extend(move_report(old).filter(|_| has_left).map(|report| {
+                    let tally = Tally {
+                        pause_micros: PAUSE_MICROS,
+                        ..report.tally
+                    };
+                    MoveReport {
+                        phase: Phase::HandedOver,
+                        tally,
+                        ..report
+                    }
+                }));
         }
         for record in &orders.records {
             for (holder, role) in record.copies().filter(|(holder, _)| holder.host == *name) {
@@ -208,26 +243,45 @@ impl State {
             for (holder, role) in record.copies().filter(|(holder, _)| holder.host == *name) {
                 let copy = holder.copy;
                 let won = self.copies.get(&copy).map(|it| it.memory.won);
-                let job = record.moving.as_ref().filter(|job| job.to.copy == copy && !job.held);
+                let job = record
+                    .moving
+                    .as_ref()
+                    .filter(|job| job.to.copy == copy && !job.held);
                 let unlisted = record
                     .standby
                     .as_ref()
                     .filter(|it| it.mode == Mode::Sync && it.in_sync_from.is_none());
-                let is_listed = record.standby.as_ref().is_some_and(|it| it.in_sync_from.is_some());
+                let is_listed = record
+                    .standby
+                    .as_ref()
+                    .is_some_and(|it| it.in_sync_from.is_some());
                 changes.push(match (role, job, unlisted) {
                     (Role::Discarded, ..) => Change::Release { copy },
                     _ if self.declines => continue,
                     (Role::Owner, ..) if won == Some(Epoch::UNBORN) => claim(record),
                     (Role::Owner, _, Some(standby)) => {
-                        let from = Position { epoch: from, sequence: 1 };
-                        Change::Enrol { copy, standby: standby.holder.copy, from }
+                        let from = Position {
+                            epoch: from,
+                            sequence: 1,
+                        };
+                        Change::Enrol {
+                            copy,
+                            standby: standby.holder.copy,
+                            from,
+                        }
                     }
-                    (Role::Standby, Some(job), _) if job.may_seize && is_listed => {
-                        Change::Seize { copy, from, id: job.id, lost_writes: false }
-                    }
-                    (Role::Incoming | Role::Standby, Some(job), _) => {
-                        Change::Commit { copy, from, id: job.id, tally: Tally::default() }
-                    }
+                    (Role::Standby, Some(job), _) if job.may_seize && is_listed => Change::Seize {
+                        copy,
+                        from,
+                        id: job.id,
+                        lost_writes: false,
+                    },
+                    (Role::Incoming | Role::Standby, Some(job), _) => Change::Commit {
+                        copy,
+                        from,
+                        id: job.id,
+                        tally: Tally::default(),
+                    },
                     _ => continue,
                 });
             }
@@ -250,7 +304,12 @@ impl State {
         (incarnation, number): (u64, u64),
         echo: Option<(Stamp, u64)>,
     ) -> Report {
-        let owned = || self.orders.records.iter().filter(|record| record.owner.host == *name);
+        let owned = || {
+            self.orders
+                .records
+                .iter()
+                .filter(|record| record.owner.host == *name)
+        };
         let standbys = owned().flat_map(|record| {
             record.standby_holders().map(|holder| StandbyReport {
                 disk: record.id,
@@ -267,7 +326,13 @@ impl State {
             })
         });
         let lag_bounds = self.lag_bounds.iter().map(|(copy, (bound, since))| {
-            (*copy, LagBound { seconds: bound.seconds + since.elapsed().as_secs_f64(), ..*bound })
+            (
+                *copy,
+                LagBound {
+                    seconds: bound.seconds + since.elapsed().as_secs_f64(),
+                    ..*bound
+                },
+            )
         });
         let mut report = Report {
             lag_bounds: lag_bounds.collect(),
@@ -312,7 +377,11 @@ fn new_copy(record: &Record, copy: CopyId, role: Role) -> CopyReport {
         copy,
         size_bytes: record.size_bytes,
         imported_path: record.imported_path(copy).cloned(),
-        state: if role == Role::Owner { CopyState::Closed } else { CopyState::Replica },
+        state: if role == Role::Owner {
+            CopyState::Closed
+        } else {
+            CopyState::Replica
+        },
         memory: Memory::default(),
         durable: Position::default(),
         opening: 0,
@@ -345,8 +414,16 @@ fn move_report(record: &Record) -> Option<MoveReport> {
         disk: record.id,
         id: job.id,
         to: job.to.copy,
-        phase: if job.held { Phase::Ready } else { Phase::Copying },
-        tally: Tally { passes: 1, bytes_sent: 1000, pause_micros: 0 },
+        phase: if job.held {
+            Phase::Ready
+        } else {
+            Phase::Copying
+        },
+        tally: Tally {
+            passes: 1,
+            bytes_sent: 1000,
+            pause_micros: 0,
+        },
         bytes_remaining: if job.held { 0 } else { ALLOCATED_BYTES },
         copy_bytes_per_second: if job.held { 0 } else { 50_000_000 },
         dirty_bytes_per_second: 0,

@@ -37,12 +37,25 @@ impl Browser {
             .arg(format!("--port={port}"))
             .envs(["HOME", "TMPDIR"].map(|name| (name, home.path())))
             .process_group(0);
-        let mut driver = command.stdout(Stdio::piped()).spawn().expect("Debian's chromium-driver");
+        let mut driver = command
+            .stdout(Stdio::piped())
+            .spawn()
+            .expect("Debian's chromium-driver");
         let output = tokio::process::ChildStdout::from_std(driver.stdout.take().unwrap()).unwrap();
         let url = format!("http://127.0.0.1:{port}/session");
-        let browser = Self { driver, url, http: http_client(&Security::insecure()), home };
+        let browser = Self {
+            driver,
+            url,
+            http: http_client(&Security::insecure()),
+            home,
+        };
         let mut lines = BufReader::new(output).lines();
-        while !lines.next_line().await.unwrap()?.contains("started successfully") {}
+        while !lines
+            .next_line()
+            .await
+            .unwrap()?
+            .contains("started successfully")
+        {}
         Some(browser)
     }
 
@@ -52,8 +65,10 @@ impl Browser {
     }
 
     pub(crate) async fn open(&mut self, cluster: &Cluster) {
-        let names =
-            format!("--host-resolver-rules=MAP {HOST} {}, MAP * ~NOTFOUND", cluster.addresses[0]);
+        let names = format!(
+            "--host-resolver-rules=MAP {HOST} {}, MAP * ~NOTFOUND",
+            cluster.addresses[0]
+        );
         let profile = format!("--user-data-dir={}/profile", self.home.path().display());
         let any_certificate = json!({ "*,*": { "setting": { "filters": [{}] } } });
         let options = json!({
@@ -63,14 +78,20 @@ impl Browser {
         });
         let wishes =
             json!({ "goog:chromeOptions": options, "goog:loggingPrefs": { "browser": "SEVERE" } });
-        let session = self.call("", json!({ "capabilities": { "alwaysMatch": wishes } })).await;
+        let session = self
+            .call("", json!({ "capabilities": { "alwaysMatch": wishes } }))
+            .await;
         self.url = format!("{}/{}", self.url, session["sessionId"].as_str().unwrap());
-        self.call("/url", json!({ "url": base_url(HOST, &cluster.security) })).await;
+        self.call("/url", json!({ "url": base_url(HOST, &cluster.security) }))
+            .await;
     }
 
     pub(crate) async fn evaluate(&self, expression: &str) -> Value {
-        self.call("/execute/sync", json!({ "script": format!("return {expression}"), "args": [] }))
-            .await
+        self.call(
+            "/execute/sync",
+            json!({ "script": format!("return {expression}"), "args": [] }),
+        )
+        .await
     }
 
     /// The text of whatever matches `selector`, once that includes `wanted`.
@@ -87,15 +108,28 @@ impl Browser {
     }
 
     pub(crate) async fn count(&self, selector: &str) -> u64 {
-        let count = self.evaluate(&format!("document.querySelectorAll({selector:?}).length")).await;
+        let count = self
+            .evaluate(&format!("document.querySelectorAll({selector:?}).length"))
+            .await;
         count.as_u64().unwrap()
     }
 
     /// Does `action`, such as `click`, as a person would.
     pub(crate) async fn act(&self, selector: &str, action: &str, details: Value) {
-        let found =
-            self.call("/element", json!({ "using": "css selector", "value": selector })).await;
-        let id = found.as_object().unwrap().values().next().unwrap().as_str().unwrap();
+        let found = self
+            .call(
+                "/element",
+                json!({ "using": "css selector", "value": selector }),
+            )
+            .await;
+        let id = found
+            .as_object()
+            .unwrap()
+            .values()
+            .next()
+            .unwrap()
+            .as_str()
+            .unwrap();
         self.call(&format!("/element/{id}/{action}"), details).await;
     }
 
@@ -106,18 +140,33 @@ impl Browser {
 
     /// For looking at, if `TIDEWATER_SCREENSHOTS` names a directory.
     pub(crate) async fn screenshot(&self, name: &str) {
-        let Some(directory) = std::env::var_os("TIDEWATER_SCREENSHOTS") else { return };
+        let Some(directory) = std::env::var_os("TIDEWATER_SCREENSHOTS") else {
+            return;
+        };
         let request = json!({ "cmd": "Page.captureScreenshot", "params": {} });
         let image = self.call("/goog/cdp/execute", request).await;
         let encoded = self.home.path().join("screenshot");
         std::fs::write(&encoded, image["data"].as_str().unwrap()).unwrap();
-        let decoded = Command::new("base64").arg("--decode").arg(encoded).output().unwrap();
-        std::fs::write(Path::new(&directory).join(format!("{name}.png")), decoded.stdout).unwrap();
+        let decoded = Command::new("base64")
+            .arg("--decode")
+            .arg(encoded)
+            .output()
+            .unwrap();
+        std::fs::write(
+            Path::new(&directory).join(format!("{name}.png")),
+            decoded.stdout,
+        )
+        .unwrap();
     }
 
     async fn call(&self, path: &str, body: Value) -> Value {
-        let answer =
-            self.http.post(format!("{}{path}", self.url)).json(&body).send().await.unwrap();
+        let answer = self
+            .http
+            .post(format!("{}{path}", self.url))
+            .json(&body)
+            .send()
+            .await
+            .unwrap();
         let (status, mut answer) = (answer.status(), answer.json::<Value>().await.unwrap());
         assert!(status.is_success(), "{path} {body}: {answer}");
         answer["value"].take()

@@ -43,7 +43,9 @@ pub(crate) struct Cluster {
 
 /// Turns a hang into a failure. It is no claim about speed.
 pub(crate) async fn patiently<T>(work: impl Future<Output = T>) -> T {
-    tokio::time::timeout(Duration::from_secs(180), work).await.expect("waited three minutes")
+    tokio::time::timeout(Duration::from_secs(180), work)
+        .await
+        .expect("waited three minutes")
 }
 
 pub(crate) async fn until<T>(look: impl AsyncFn() -> Option<T>) -> T {
@@ -63,12 +65,21 @@ pub(crate) fn name<T: FromStr<Err: Debug>>(text: &str) -> T {
 pub(crate) fn assert_refused<T: Debug>(answer: Result<T, ClientError>, saying: &str) {
     let is_so =
         matches!(&answer, Err(ClientError::Refused { message, .. }) if message.contains(saying));
-    assert!(is_so, "expected a refusal that says {saying:?}, not {answer:?}");
+    assert!(
+        is_so,
+        "expected a refusal that says {saying:?}, not {answer:?}"
+    );
 }
 
 pub(crate) fn move_to(disk: &str, to: &str) -> StartMove {
     let (disk, to) = (name(disk), Some(name(to)));
-    StartMove { disk, to, limit_bytes_per_second: None, hold: false, give_up_seconds: None }
+    StartMove {
+        disk,
+        to,
+        limit_bytes_per_second: None,
+        hold: false,
+        give_up_seconds: None,
+    }
 }
 
 impl Cluster {
@@ -86,9 +97,20 @@ impl Cluster {
 
     pub(crate) async fn without_hosts(kind: Kind, security: Security) -> Self {
         // An address of its own, so that nobody takes the port while a controller restarts.
-        let ip = Ipv4Addr::new(127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
-        let ports = if kind == Kind::Etcd { 7000..7002 } else { 7000..7001 };
-        let addresses: Vec<_> = ports.map(|port| SocketAddr::from((ip, port + 20_000))).collect();
+        let ip = Ipv4Addr::new(
+            127,
+            fastrand::u8(1..),
+            fastrand::u8(..),
+            fastrand::u8(1..255),
+        );
+        let ports = if kind == Kind::Etcd {
+            7000..7002
+        } else {
+            7000..7001
+        };
+        let addresses: Vec<_> = ports
+            .map(|port| SocketAddr::from((ip, port + 20_000)))
+            .collect();
         let directory = TempDir::new().unwrap();
         let (etcd, location) = new_store(kind, &directory).await;
         let mut cluster = Self {
@@ -111,14 +133,25 @@ impl Cluster {
     }
 
     pub(crate) fn new_client(&self, security: &Security) -> Client {
-        Client::new(self.addresses.iter().rev().map(ToString::to_string).collect(), security)
+        Client::new(
+            self.addresses
+                .iter()
+                .rev()
+                .map(ToString::to_string)
+                .collect(),
+            security,
+        )
     }
 
     /// The first one leads.
     pub(crate) async fn start_controllers(&mut self) {
         for (address, slot) in self.addresses.iter().zip(&mut self.controllers) {
-            let arguments =
-                ["controller", "--store=given", &format!("--listen={address}")].map(str::to_owned);
+            let arguments = [
+                "controller",
+                "--store=given",
+                &format!("--listen={address}"),
+            ]
+            .map(str::to_owned);
             let command = Config::augment_args(clap::Command::new("controller"));
             let matches = command.get_matches_from(arguments.iter().chain(&self.flags));
             let run = tidewater_controller::run_on(
@@ -162,7 +195,9 @@ impl Cluster {
         let (etcd, location) = new_store(self.kind, &self.directory).await;
         if let Some(backup) = backup {
             let json = serde_json::to_vec(backup).unwrap();
-            tidewater_controller::restore(&location, &Security::insecure(), &json).await.unwrap();
+            tidewater_controller::restore(&location, &Security::insecure(), &json)
+                .await
+                .unwrap();
         }
         self.registry = tidewater_registry::open(&location, None).await.unwrap();
         self.etcd = etcd;
@@ -174,7 +209,9 @@ impl Cluster {
     }
 
     pub(crate) fn decline_handoffs(&self, declines: bool) {
-        self.agents.values().for_each(|agent| agent.state.lock().declines = declines);
+        self.agents
+            .values()
+            .for_each(|agent| agent.state.lock().declines = declines);
     }
 
     pub(crate) async fn create(&self, disk: &str, host: &str) -> Disk {
@@ -183,15 +220,30 @@ impl Cluster {
 
     pub(crate) async fn create_for(&self, vm: Option<&str>, disk: &str, host: &str) -> Disk {
         let vm = vm.map(str::to_owned);
-        let request = CreateDisk { name: name(disk), size_bytes: 2 << 40, host: name(host), vm };
+        let request = CreateDisk {
+            name: name(disk),
+            size_bytes: 2 << 40,
+            host: name(host),
+            vm,
+        };
         self.client.create_disk(&request).await.unwrap();
         self.disk_until(disk, |disk| disk.serving).await
     }
 
     /// Waits until the standby is current.
     pub(crate) async fn protect(&self, disk: &str, to: Option<&str>, sync: bool) -> Standby {
-        self.client.add_standby(&name(disk), &AddStandby { to: to.map(name), sync }).await.unwrap();
-        self.standby_until(disk, |standby| standby.state == StandbyState::Current).await
+        self.client
+            .add_standby(
+                &name(disk),
+                &AddStandby {
+                    to: to.map(name),
+                    sync,
+                },
+            )
+            .await
+            .unwrap();
+        self.standby_until(disk, |standby| standby.state == StandbyState::Current)
+            .await
     }
 
     pub(crate) async fn relocate(&self, disk: &str, to: &str) -> Move {
@@ -202,7 +254,9 @@ impl Cluster {
     }
 
     pub(crate) async fn record(&self, disk: &str) -> Record {
-        until(async || self.client.locate(&name(disk)).await.ok()).await.record
+        until(async || self.client.locate(&name(disk)).await.ok())
+            .await
+            .record
     }
 
     pub(crate) async fn disk_until(&self, disk: &str, is_so: impl Fn(&Disk) -> bool) -> Disk {
@@ -221,11 +275,23 @@ impl Cluster {
     }
 
     pub(crate) async fn move_until(&self, id: MoveId, state: MoveState) -> Move {
-        until(async || self.client.show_move(id).await.ok().filter(|it| it.state == state)).await
+        until(async || {
+            self.client
+                .show_move(id)
+                .await
+                .ok()
+                .filter(|it| it.state == state)
+        })
+        .await
     }
 
     pub(crate) async fn alert(&self, kind: AlertKind) -> Option<Alert> {
-        self.client.alerts().await.unwrap().into_iter().find(|alert| alert.kind == kind)
+        self.client
+            .alerts()
+            .await
+            .unwrap()
+            .into_iter()
+            .find(|alert| alert.kind == kind)
     }
 
     pub(crate) async fn stop_until_down(&mut self, host: &str) {
@@ -235,7 +301,10 @@ impl Cluster {
 
     pub(crate) async fn host(&self, host: &str) -> Host {
         let hosts = self.client.hosts(&HostFilter::default()).await.unwrap();
-        hosts.into_iter().find(|it| it.name.as_str() == host).unwrap()
+        hosts
+            .into_iter()
+            .find(|it| it.name.as_str() == host)
+            .unwrap()
     }
 
     /// A request to the first controller, without the client's help.
@@ -247,7 +316,10 @@ impl Cluster {
 
 async fn new_store(kind: Kind, directory: &TempDir) -> (Option<Etcd>, String) {
     if kind == Kind::Embedded {
-        return (None, format!("{}/{}", directory.path().display(), fastrand::u64(..)));
+        return (
+            None,
+            format!("{}/{}", directory.path().display(), fastrand::u64(..)),
+        );
     }
     let etcd = tokio::task::block_in_place(|| Etcd::start(1));
     let url = etcd.url();

@@ -29,7 +29,9 @@ async fn an_empty_cluster_says_what_to_do_and_a_lost_controller_is_admitted() {
         browser.screenshot("empty").await;
 
         cluster.kill_controllers().await;
-        browser.see("#trouble", "the controller does not answer").await;
+        browser
+            .see("#trouble", "the controller does not answer")
+            .await;
         browser.see(".stale", "Nothing is moving").await;
         browser.screenshot("error").await;
         cluster.start_controllers().await;
@@ -60,14 +62,24 @@ async fn an_evacuation_is_followed_live_and_no_message_becomes_markup() {
             report.standbys[0].lag_seconds = Some(6.0);
             report.copies[0].error = Some(HOSTILE.into());
         });
-        let request = StartEvacuation { hosts: vec![name("ash")], ..Default::default() };
+        let request = StartEvacuation {
+            hosts: vec![name("ash")],
+            ..Default::default()
+        };
         cluster.client.evacuate(&request).await.unwrap();
 
-        browser.see("#evacuations", "1 disk, 0 standbys and 1.0 GiB to go").await;
+        browser
+            .see("#evacuations", "1 disk, 0 standbys and 1.0 GiB to go")
+            .await;
         browser.see("#evacuations", " s left").await;
         browser.see("#moves h2", "guests dirty 20 MB/s").await;
         browser.act("#moves tbody a", "click", json!({})).await;
-        assert!(browser.see("#move", "holding the guest back 25%").await.contains(HOSTILE));
+        assert!(
+            browser
+                .see("#move", "holding the guest back 25%")
+                .await
+                .contains(HOSTILE)
+        );
         browser.see("#move [aria-current=true]", "copying").await;
         until(async || {
             (browser.count("#move-chart:not([hidden]) canvas").await == 1).then_some(())
@@ -104,7 +116,10 @@ fn enlarge(backup: &mut Value, model: &Record) {
         entry["registration"]["rack"] = format!("rack-{}", index / 40).into();
         entries.insert(format!("host/{}", host(index)), entry);
     }
-    let holder = |index| Holder { host: name(&host(index)), copy: CopyId(fastrand::u64(..)) };
+    let holder = |index| Holder {
+        host: name(&host(index)),
+        copy: CopyId(fastrand::u64(..)),
+    };
     for index in 0..DISKS {
         let mut record = model.clone();
         (record.id, record.name) = (DiskId::now_v7(), name(&format!("disk-{index:05}")));
@@ -132,17 +147,23 @@ async fn the_page_stays_small_with_40_000_disks_and_finds_any_of_them() {
 
         let browser = watch(&cluster).await;
         browser.see("#status", "40,001").await;
-        browser.see("#alerts", "more, which tidewater alerts lists").await;
+        browser
+            .see("#alerts", "more, which tidewater alerts lists")
+            .await;
         browser.see("#standbys", "disk-").await;
         browser.see("#hosts", "rack-49").await;
         browser.see("#disks", "disk-00000").await;
         assert!(browser.count("*").await < 3 * HOSTS);
         browser.screenshot("large").await;
 
-        browser.act("#search", "value", json!({ "text": "disk-3999" })).await;
+        browser
+            .act("#search", "value", json!({ "text": "disk-3999" }))
+            .await;
         browser.see("#disks", "disk-39999").await;
         browser.act("a[href$=host-1995]", "click", json!({})).await;
-        browser.see("#disks tbody tr:only-child", "disk-39995").await;
+        browser
+            .see("#disks tbody tr:only-child", "disk-39995")
+            .await;
     })
     .await;
 }

@@ -19,45 +19,105 @@ on_both_registries! {
 }
 
 fn request(disk: &str, size_bytes: u64, host: &str) -> CreateDisk {
-    CreateDisk { name: name(disk), size_bytes, host: name(host), vm: None }
+    CreateDisk {
+        name: name(disk),
+        size_bytes,
+        host: name(host),
+        vm: None,
+    }
 }
 
 async fn a_disk_is_made_grown_and_deleted_and_its_name_is_free_again(cluster: Cluster) {
     let disk = cluster.create("db", "ash").await;
-    assert_eq!((disk.epoch, disk.attach_uri.as_str()), (Epoch(1), "nbd://ash:10809/follow/db"));
+    assert_eq!(
+        (disk.epoch, disk.attach_uri.as_str()),
+        (Epoch(1), "nbd://ash:10809/follow/db")
+    );
     assert_eq!(disk.copies[0].uri, "nbd://ash:10809/db");
     assert!(disk.copies[0].path.starts_with("/data/ash/copies"));
 
-    assert_eq!(cluster.client.resize_disk(&disk.name, 4 << 40).await.unwrap().size_bytes, 4 << 40);
-    assert_refused(cluster.client.resize_disk(&disk.name, 512).await, "only grow");
+    assert_eq!(
+        cluster
+            .client
+            .resize_disk(&disk.name, 4 << 40)
+            .await
+            .unwrap()
+            .size_bytes,
+        4 << 40
+    );
+    assert_refused(
+        cluster.client.resize_disk(&disk.name, 512).await,
+        "only grow",
+    );
 
     let record = cluster.record("db").await;
     cluster.client.delete_disk(&disk.name).await.unwrap();
-    assert!(cluster.client.disk(&disk.name).await.unwrap_err().is_not_found());
+    assert!(
+        cluster
+            .client
+            .disk(&disk.name)
+            .await
+            .unwrap_err()
+            .is_not_found()
+    );
     assert_ne!(cluster.create("db", "birch").await.id, disk.id);
-    let late_claim = async || cluster.agents["ash"].swap(&record, claim(&record), &[]).await.err();
+    let late_claim = async || {
+        cluster.agents["ash"]
+            .swap(&record, claim(&record), &[])
+            .await
+            .err()
+    };
     until(async || late_claim().await.filter(ClientError::is_not_found)).await;
 }
 
 async fn bad_input_is_refused_and_changes_nothing(cluster: Cluster) {
     cluster.create("db", "ash").await;
     let client = &cluster.client;
-    assert_refused(client.create_disk(&request("db", 512, "birch")).await, "already exists");
-    assert_refused(client.create_disk(&request("new", 0, "ash")).await, "multiple of 512");
-    assert_refused(client.create_disk(&request("new", 1000, "ash")).await, "multiple of 512");
-    assert_refused(client.create_disk(&request("new", 65 << 40, "ash")).await, "64T");
-    assert_refused(client.create_disk(&request("new", 512, "oak")).await, "no host oak");
+    assert_refused(
+        client.create_disk(&request("db", 512, "birch")).await,
+        "already exists",
+    );
+    assert_refused(
+        client.create_disk(&request("new", 0, "ash")).await,
+        "multiple of 512",
+    );
+    assert_refused(
+        client.create_disk(&request("new", 1000, "ash")).await,
+        "multiple of 512",
+    );
+    assert_refused(
+        client.create_disk(&request("new", 65 << 40, "ash")).await,
+        "64T",
+    );
+    assert_refused(
+        client.create_disk(&request("new", 512, "oak")).await,
+        "no host oak",
+    );
     let body = serde_json::json!({ "name": "../x", "size_bytes": 512, "host": "ash" });
-    let answer =
-        cluster.request(reqwest::Method::POST, "/v1/disks").json(&body).send().await.unwrap();
-    assert!(answer.json::<Problem>().await.unwrap().message.contains("not a valid name"));
+    let answer = cluster
+        .request(reqwest::Method::POST, "/v1/disks")
+        .json(&body)
+        .send()
+        .await
+        .unwrap();
+    assert!(
+        answer
+            .json::<Problem>()
+            .await
+            .unwrap()
+            .message
+            .contains("not a valid name")
+    );
     assert_eq!(client.disks(&DiskFilter::default()).await.unwrap().len(), 1);
 }
 
 async fn a_disk_that_its_host_cannot_make_leaves_no_trace(cluster: Cluster) {
     cluster.decline_handoffs(true);
     cluster.agents["ash"].script(|report| {
-        report.copies.iter_mut().for_each(|copy| copy.error = Some("no such file".to_owned()));
+        report
+            .copies
+            .iter_mut()
+            .for_each(|copy| copy.error = Some("no such file".to_owned()));
     });
     let import = ImportDisk {
         name: name("db"),
@@ -67,7 +127,10 @@ async fn a_disk_that_its_host_cannot_make_leaves_no_trace(cluster: Cluster) {
         is_declared_raw: false,
     };
     assert_refused(cluster.client.import_disk(&import).await, "no such file");
-    assert_eq!(cluster.client.disks(&DiskFilter::default()).await.unwrap(), []);
+    assert_eq!(
+        cluster.client.disks(&DiskFilter::default()).await.unwrap(),
+        []
+    );
 }
 
 async fn of_racing_swaps_exactly_one_wins(cluster: Cluster) {
@@ -78,7 +141,12 @@ async fn of_racing_swaps_exactly_one_wins(cluster: Cluster) {
         let answers = futures_util::future::join_all(swaps).await;
         // A try that the client repeated elsewhere may have won unheard.
         assert!(answers.iter().flatten().filter(|answer| answer.won).count() <= 1);
-        assert!(answers.iter().flatten().all(|it| it.located.record.epoch == record.epoch.next()));
+        assert!(
+            answers
+                .iter()
+                .flatten()
+                .all(|it| it.located.record.epoch == record.epoch.next())
+        );
         assert_eq!(cluster.record("db").await.epoch, record.epoch.next());
     }
 }
@@ -86,8 +154,18 @@ async fn of_racing_swaps_exactly_one_wins(cluster: Cluster) {
 async fn a_host_can_swap_only_for_its_own_copies(cluster: Cluster) {
     cluster.create("db", "ash").await;
     let record = cluster.record("db").await;
-    assert_refused(cluster.agents["birch"].swap(&record, claim(&record), &[]).await, "own copies");
-    assert_refused(cluster.agents["ash"].swap(&record, Change::Delete, &[]).await, "own copies");
+    assert_refused(
+        cluster.agents["birch"]
+            .swap(&record, claim(&record), &[])
+            .await,
+        "own copies",
+    );
+    assert_refused(
+        cluster.agents["ash"]
+            .swap(&record, Change::Delete, &[])
+            .await,
+        "own copies",
+    );
     assert_eq!(cluster.record("db").await, record);
 }
 
@@ -96,12 +174,23 @@ async fn lists_are_paged_and_filtered(cluster: Cluster) {
         cluster.create(disk, host).await;
     }
     let page = async |query: &str| {
-        let answer =
-            cluster.request(reqwest::Method::GET, &format!("/v1/disks?{query}")).send().await;
+        let answer = cluster
+            .request(reqwest::Method::GET, &format!("/v1/disks?{query}"))
+            .send()
+            .await;
         let page: Page<Disk> = answer.unwrap().json().await.unwrap();
-        (page.items.iter().map(|disk| disk.name.as_str()).collect::<String>(), page.next)
+        (
+            page.items
+                .iter()
+                .map(|disk| disk.name.as_str())
+                .collect::<String>(),
+            page.next,
+        )
     };
-    assert_eq!(page("limit=2").await, ("ab".to_owned(), Some("b".to_owned())));
+    assert_eq!(
+        page("limit=2").await,
+        ("ab".to_owned(), Some("b".to_owned()))
+    );
     assert_eq!(page("limit=2&after=b").await, ("c".to_owned(), None));
     assert_eq!(page("host=ash").await, ("ac".to_owned(), None));
 }
@@ -110,13 +199,28 @@ async fn verification_is_an_errand_for_the_owner(cluster: Cluster) {
     cluster.create("db", "ash").await;
     assert!(cluster.client.verify_disk(&name("db")).await.unwrap().equal);
     cluster.agents["ash"].script(|report| {
-        let compared =
-            vec![Comparison { host: name("birch"), bytes_compared: 8192, bytes_different: 4096 }];
-        report.errands.iter_mut().for_each(|it| it.1 = Ok(Verified { compared: compared.clone() }));
+        let compared = vec![Comparison {
+            host: name("birch"),
+            bytes_compared: 8192,
+            bytes_different: 4096,
+        }];
+        report.errands.iter_mut().for_each(|it| {
+            it.1 = Ok(Verified {
+                compared: compared.clone(),
+            })
+        });
     });
     assert!(!cluster.client.verify_disk(&name("db")).await.unwrap().equal);
-    until(async || cluster.agents["ash"].state.lock().orders.errands.is_empty().then_some(()))
-        .await;
+    until(async || {
+        cluster.agents["ash"]
+            .state
+            .lock()
+            .orders
+            .errands
+            .is_empty()
+            .then_some(())
+    })
+    .await;
 }
 
 async fn a_second_agent_under_one_name_is_refused_but_a_restarted_one_is_welcome(
@@ -135,18 +239,26 @@ async fn a_second_agent_under_one_name_is_refused_but_a_restarted_one_is_welcome
     until(async || (cluster.host("ash").await.free_bytes == 42).then_some(())).await;
     assert_eq!(cluster.agents["ash"].state.lock().refusal, None);
 
-    cluster.agent("ash").script(|report| report.protocol_version = PROTOCOL_VERSION + 1);
+    cluster
+        .agent("ash")
+        .script(|report| report.protocol_version = PROTOCOL_VERSION + 1);
     let refusal = until(async || cluster.agents["ash"].state.lock().refusal.clone()).await;
     assert_refused::<()>(Err(refusal), "Upgrade");
 }
 
 async fn heartbeats_write_nothing_and_witnessed_positions_never_fall(cluster: Cluster) {
     cluster.create("db", "ash").await;
-    let (ash, copy) = (&cluster.agents["ash"], cluster.record("db").await.owner.copy);
+    let (ash, copy) = (
+        &cluster.agents["ash"],
+        cluster.record("db").await.owner.copy,
+    );
     let before = cluster.client.status().await.unwrap().revision;
     for sequence in (1..=30).chain([7]) {
         ash.script(move |report| {
-            report.copies[0].durable = Position { epoch: Epoch(1), sequence };
+            report.copies[0].durable = Position {
+                epoch: Epoch(1),
+                sequence,
+            };
             report.free_bytes = sequence;
         });
         until(async || (cluster.host("ash").await.free_bytes == sequence).then_some(())).await;

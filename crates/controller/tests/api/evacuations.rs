@@ -15,7 +15,10 @@ on_both_registries! {
 }
 
 fn of(host: &str) -> StartEvacuation {
-    StartEvacuation { hosts: vec![name(host)], ..Default::default() }
+    StartEvacuation {
+        hosts: vec![name(host)],
+        ..Default::default()
+    }
 }
 
 async fn evacuation_until(
@@ -27,7 +30,11 @@ async fn evacuation_until(
 }
 
 fn count(evacuation: &Evacuation, state: MoveState) -> usize {
-    evacuation.moves.iter().filter(|it| it.state == state).count()
+    evacuation
+        .moves
+        .iter()
+        .filter(|it| it.state == state)
+        .count()
 }
 
 async fn an_evacuation_outlives_its_leader_and_empties_a_rack_of_disks_and_standbys(
@@ -40,26 +47,65 @@ async fn an_evacuation_outlives_its_leader_and_empties_a_rack_of_disks_and_stand
     cluster.create("guarded", "birch").await;
     cluster.protect("guarded", Some("aspen"), false).await;
     cluster.decline_handoffs(true);
-    cluster.agent("ash").script(|report| _ = report.guests.insert(name("disk-1"), 1));
+    cluster
+        .agent("ash")
+        .script(|report| _ = report.guests.insert(name("disk-1"), 1));
 
-    let order = StartEvacuation { racks: vec!["a".to_owned()], ..Default::default() };
+    let order = StartEvacuation {
+        racks: vec!["a".to_owned()],
+        ..Default::default()
+    };
     let ordered = cluster.client.evacuate(&order).await.unwrap();
     assert_eq!(ordered.moves.len(), 6);
-    assert!(ordered.moves[5].waiting.as_ref().unwrap().contains("fill the link of ash"));
-    assert_eq!(cluster.client.evacuate(&of("ash")).await.unwrap().id, ordered.id);
-    assert_refused(cluster.client.start_move(&move_to("guarded", "ash")).await, "being evacuated");
+    assert!(
+        ordered.moves[5]
+            .waiting
+            .as_ref()
+            .unwrap()
+            .contains("fill the link of ash")
+    );
+    assert_eq!(
+        cluster.client.evacuate(&of("ash")).await.unwrap().id,
+        ordered.id
+    );
+    assert_refused(
+        cluster.client.start_move(&move_to("guarded", "ash")).await,
+        "being evacuated",
+    );
 
     cluster.replace_leader().await;
     cluster.decline_handoffs(false);
     let ended = evacuation_until(&cluster, &ordered.id, |it| it.state.is_final()).await;
-    assert_eq!((ended.state, count(&ended, MoveState::Completed)), (EvacuationState::Completed, 6));
-    assert!(ordered.moves.iter().all(|first| ended.moves.iter().any(|last| last.id == first.id)));
+    assert_eq!(
+        (ended.state, count(&ended, MoveState::Completed)),
+        (EvacuationState::Completed, 6)
+    );
+    assert!(
+        ordered
+            .moves
+            .iter()
+            .all(|first| ended.moves.iter().any(|last| last.id == first.id))
+    );
     assert_eq!(cluster.record("disk-0").await.owner.host.as_str(), "beech");
-    assert_eq!(cluster.standby_until("guarded", |_| true).await.host.as_str(), "beech");
+    assert_eq!(
+        cluster
+            .standby_until("guarded", |_| true)
+            .await
+            .host
+            .as_str(),
+        "beech"
+    );
 
     let (ash, aspen) = (cluster.host("ash").await, cluster.host("aspen").await);
     assert!(ash.cordoned && !ash.safe_to_power_off && aspen.safe_to_power_off);
-    assert!(!cluster.client.uncordon_host(&ash.name).await.unwrap().cordoned);
+    assert!(
+        !cluster
+            .client
+            .uncordon_host(&ash.name)
+            .await
+            .unwrap()
+            .cordoned
+    );
 }
 
 async fn a_dry_run_plans_and_an_impossible_order_is_refused_and_neither_changes_anything(
@@ -67,14 +113,28 @@ async fn a_dry_run_plans_and_an_impossible_order_is_refused_and_neither_changes_
 ) {
     cluster.create("db", "ash").await;
     cluster.create("log", "ash").await;
-    let plan =
-        cluster.client.evacuate(&StartEvacuation { dry_run: true, ..of("ash") }).await.unwrap();
-    assert_eq!((plan.state, count(&plan, MoveState::Queued)), (EvacuationState::Planned, 2));
+    let plan = cluster
+        .client
+        .evacuate(&StartEvacuation {
+            dry_run: true,
+            ..of("ash")
+        })
+        .await
+        .unwrap();
+    assert_eq!(
+        (plan.state, count(&plan, MoveState::Queued)),
+        (EvacuationState::Planned, 2)
+    );
     assert_eq!(plan.seconds_left.unwrap().round(), 21.0);
 
-    let everything =
-        StartEvacuation { racks: vec!["a".to_owned(), "b".to_owned()], ..Default::default() };
-    assert_refused(cluster.client.evacuate(&everything).await, "no host can take it");
+    let everything = StartEvacuation {
+        racks: vec!["a".to_owned(), "b".to_owned()],
+        ..Default::default()
+    };
+    assert_refused(
+        cluster.client.evacuate(&everything).await,
+        "no host can take it",
+    );
     assert_refused(cluster.client.evacuate(&of("oak")).await, "no host oak");
     assert_eq!(cluster.client.evacuations().await.unwrap(), []);
     assert!(!cluster.host("ash").await.cordoned);
@@ -86,15 +146,23 @@ async fn an_evacuation_is_paused_resumed_and_cancelled(cluster: Cluster) {
     }
     cluster.decline_handoffs(true);
     let id = cluster.client.evacuate(&of("ash")).await.unwrap().id;
-    let queued = count(&cluster.client.pause_evacuation(&id).await.unwrap(), MoveState::Queued);
+    let queued = count(
+        &cluster.client.pause_evacuation(&id).await.unwrap(),
+        MoveState::Queued,
+    );
     cluster.decline_handoffs(false);
-    let paused =
-        evacuation_until(&cluster, &id, |it| count(it, MoveState::Completed) == 10 - queued).await;
+    let paused = evacuation_until(&cluster, &id, |it| {
+        count(it, MoveState::Completed) == 10 - queued
+    })
+    .await;
     assert_eq!(count(&paused, MoveState::Queued), queued);
 
     cluster.decline_handoffs(true);
     assert!(
-        count(&cluster.client.resume_evacuation(&id).await.unwrap(), MoveState::Queued) < queued
+        count(
+            &cluster.client.resume_evacuation(&id).await.unwrap(),
+            MoveState::Queued
+        ) < queued
     );
     let cancelled = cluster.client.cancel_evacuation(&id).await.unwrap();
     assert!(
@@ -109,13 +177,22 @@ async fn what_has_not_left_is_still_counted_after_the_end(cluster: Cluster) {
     cluster.decline_handoffs(true);
     let id = cluster.client.evacuate(&of("ash")).await.unwrap().id;
     let cancelled = cluster.client.cancel_evacuation(&id).await.unwrap();
-    assert_eq!((cancelled.disks_left, cancelled.bytes_remaining), (1, ALLOCATED_BYTES));
+    assert_eq!(
+        (cancelled.disks_left, cancelled.bytes_remaining),
+        (1, ALLOCATED_BYTES)
+    );
 
     let second = cluster.client.evacuate(&of("ash")).await.unwrap();
-    assert_eq!(cluster.client.evacuation(&id).await.unwrap().moves, cancelled.moves);
+    assert_eq!(
+        cluster.client.evacuation(&id).await.unwrap().moves,
+        cancelled.moves
+    );
     cluster.client.abort_move(second.moves[0].id).await.unwrap();
     let failed = evacuation_until(&cluster, &second.id, |it| it.state.is_final()).await;
-    assert_eq!((failed.state, failed.disks_left), (EvacuationState::Failed, 1));
+    assert_eq!(
+        (failed.state, failed.disks_left),
+        (EvacuationState::Failed, 1)
+    );
     assert_eq!(failed.seconds_left, None);
 }
 
@@ -125,12 +202,25 @@ async fn a_disk_whose_standby_must_leave_too_is_blocked_once(cluster: Cluster) {
     cluster.protect("db", Some("aspen"), false).await;
     cluster.agents["ash"].script(|it| it.standbys.iter_mut().for_each(|it| it.caught_up = false));
     cluster.decline_handoffs(true);
-    let order = StartEvacuation { racks: vec!["a".to_owned()], ..Default::default() };
+    let order = StartEvacuation {
+        racks: vec!["a".to_owned()],
+        ..Default::default()
+    };
     let id = cluster.client.evacuate(&order).await.unwrap().id;
-    cluster.client.abort_move(cluster.record("db").await.moving.unwrap().id).await.unwrap();
+    cluster
+        .client
+        .abort_move(cluster.record("db").await.moving.unwrap().id)
+        .await
+        .unwrap();
 
     let blocked = cluster.client.evacuation(&id).await.unwrap().blocked;
-    assert_eq!(blocked, [Blocked { disk: name("db"), reason: "its move was aborted".to_owned() }]);
+    assert_eq!(
+        blocked,
+        [Blocked {
+            disk: name("db"),
+            reason: "its move was aborted".to_owned()
+        }]
+    );
 }
 
 async fn cancelling_again_leaves_a_later_evacuation_alone(cluster: Cluster) {
@@ -160,19 +250,28 @@ async fn a_silent_destination_is_replaced(cluster: Cluster) {
             .filter(|it| it.to == first_try)
             .for_each(|it| it.peer_silent_seconds = 11.0);
     });
-    let turned =
-        evacuation_until(&cluster, &ordered.id, |it| it.moves[0].to != ordered.moves[0].to).await;
+    let turned = evacuation_until(&cluster, &ordered.id, |it| {
+        it.moves[0].to != ordered.moves[0].to
+    })
+    .await;
     cluster.decline_handoffs(false);
     assert_eq!(
-        cluster.move_until(ordered.moves[0].id, MoveState::Completed).await.to,
+        cluster
+            .move_until(ordered.moves[0].id, MoveState::Completed)
+            .await
+            .to,
         turned.moves[0].to
     );
 }
 
 async fn a_vms_disks_go_to_one_host_and_stay_if_one_of_them_does(cluster: Cluster) {
-    for (vm, disk) in
-        [("web", "web-0"), ("web", "web-1"), ("web", "web-2"), ("db", "db-0"), ("db", "db-1")]
-    {
+    for (vm, disk) in [
+        ("web", "web-0"),
+        ("web", "web-1"),
+        ("web", "web-2"),
+        ("db", "db-0"),
+        ("db", "db-1"),
+    ] {
         cluster.create_for(Some(vm), disk, "ash").await;
     }
     let late = cluster.record("db-1").await.id;
@@ -194,5 +293,8 @@ async fn a_vms_disks_go_to_one_host_and_stay_if_one_of_them_does(cluster: Cluste
 
     cluster.client.abort_move(db[0].id).await.unwrap();
     let ended = evacuation_until(&cluster, &id, |it| it.state.is_final()).await;
-    assert_eq!((ended.state, count(&ended, MoveState::Aborted)), (EvacuationState::Failed, 2));
+    assert_eq!(
+        (ended.state, count(&ended, MoveState::Aborted)),
+        (EvacuationState::Failed, 2)
+    );
 }

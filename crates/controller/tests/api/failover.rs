@@ -21,20 +21,35 @@ async fn a_client_gets_past_dead_and_paused_controllers(mut cluster: Cluster) {
         cluster.addresses[0].to_string(),
     ];
     let client = || Client::new(list.clone(), &cluster.security);
-    let create = CreateDisk { name: name("db"), size_bytes: 512, host: name("ash"), vm: None };
+    let create = CreateDisk {
+        name: name("db"),
+        size_bytes: 512,
+        host: name("ash"),
+        vm: None,
+    };
     client().create_disk(&create).await.unwrap();
-    assert_eq!(client().locate(&create.name).await.unwrap().peers[&create.host], "ash:7001");
+    assert_eq!(
+        client().locate(&create.name).await.unwrap().peers[&create.host],
+        "ash:7001"
+    );
 
     cluster.kill_controllers().await;
     let unanswered = cluster.client.delete_disk(&create.name).await;
-    assert!(matches!(unanswered, Err(ClientError::Unknown(_))), "{unanswered:?}");
+    assert!(
+        matches!(unanswered, Err(ClientError::Unknown(_))),
+        "{unanswered:?}"
+    );
 }
 
 async fn a_request_that_arrives_twice_is_obeyed_once(cluster: Cluster) {
     cluster.create("db", "ash").await;
     let id = uuid::Uuid::new_v4().to_string();
-    let delete =
-        || cluster.request(Method::DELETE, "/v1/disks/db").header(REQUEST_ID_HEADER, &id).send();
+    let delete = || {
+        cluster
+            .request(Method::DELETE, "/v1/disks/db")
+            .header(REQUEST_ID_HEADER, &id)
+            .send()
+    };
     let first: Disk = delete().await.unwrap().json().await.unwrap();
     let namesake = cluster.create("db", "birch").await;
     let second: Disk = delete().await.unwrap().json().await.unwrap();
@@ -51,22 +66,37 @@ async fn a_refused_retry_keeps_the_first_try_from_landing_later(cluster: Cluster
             .json(&move_to("db", "birch"))
     };
     assert_eq!(
-        start().header(RETRY_HEADER, "1").send().await.unwrap().status(),
+        start()
+            .header(RETRY_HEADER, "1")
+            .send()
+            .await
+            .unwrap()
+            .status(),
         StatusCode::NOT_FOUND
     );
     cluster.create("db", "ash").await;
-    assert_eq!(start().send().await.unwrap().status(), StatusCode::NOT_FOUND);
-    assert_eq!(cluster.client.moves(&MoveFilter::default()).await.unwrap(), []);
+    assert_eq!(
+        start().send().await.unwrap().status(),
+        StatusCode::NOT_FOUND
+    );
+    assert_eq!(
+        cluster.client.moves(&MoveFilter::default()).await.unwrap(),
+        []
+    );
 }
 
 async fn a_repeated_detach_is_not_refused_because_a_guest_has_come_since(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
     let id = uuid::Uuid::new_v4().to_string();
     let path = "/v1/disks/db/attachments/ash";
-    let first = cluster.request(Method::DELETE, path).header(REQUEST_ID_HEADER, &id);
+    let first = cluster
+        .request(Method::DELETE, path)
+        .header(REQUEST_ID_HEADER, &id);
     let retry = first.try_clone().unwrap().header(RETRY_HEADER, "1");
     assert_eq!(first.send().await.unwrap().status(), StatusCode::OK);
 
-    cluster.agent("ash").script(|report| _ = report.guests.insert(name("db"), 1));
+    cluster
+        .agent("ash")
+        .script(|report| _ = report.guests.insert(name("db"), 1));
     assert_eq!(retry.send().await.unwrap().status(), StatusCode::OK);
 }

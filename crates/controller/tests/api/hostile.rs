@@ -34,8 +34,12 @@ fn exaggerate(report: &mut Report, random: &mut fastrand::Rng) {
         counts.extend([&mut standby.bytes_per_second, &mut standby.bytes_remaining]);
         measures.push(standby.lag_seconds.insert(0.0));
     }
-    counts.into_iter().for_each(|count| *count = [0, 1, u64::MAX, u64::MAX][random.usize(..4)]);
-    measures.into_iter().for_each(|it| *it = [f64::MIN, 0.0, f64::MAX][random.usize(..3)]);
+    counts
+        .into_iter()
+        .for_each(|count| *count = [0, 1, u64::MAX, u64::MAX][random.usize(..4)]);
+    measures
+        .into_iter()
+        .for_each(|it| *it = [f64::MIN, 0.0, f64::MAX][random.usize(..3)]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -49,8 +53,15 @@ async fn no_number_in_a_report_stops_the_controller() {
             cluster.protect(disk, None, false).await;
         }
         cluster.decline_handoffs(true);
-        cluster.client.set_rack_uplink("a", Some(1 << 30)).await.unwrap();
-        let order = StartEvacuation { hosts: vec![name("ash")], ..Default::default() };
+        cluster
+            .client
+            .set_rack_uplink("a", Some(1 << 30))
+            .await
+            .unwrap();
+        let order = StartEvacuation {
+            hosts: vec![name("ash")],
+            ..Default::default()
+        };
         let evacuation = cluster.client.evacuate(&order).await.unwrap();
         let lies = Arc::new(AtomicU64::new(0));
         for agent in cluster.agents.values() {
@@ -62,22 +73,42 @@ async fn no_number_in_a_report_stops_the_controller() {
                 );
             });
         }
-        let views =
-            ["hosts", "racks", "disks", "moves", "evacuations", "alerts", "events", "status"];
+        let views = [
+            "hosts",
+            "racks",
+            "disks",
+            "moves",
+            "evacuations",
+            "alerts",
+            "events",
+            "status",
+        ];
         while lies.load(Relaxed) < 400 {
-            for path in
-                views.map(|view| format!("/v1/{view}")).into_iter().chain(["/metrics".into()])
+            for path in views
+                .map(|view| format!("/v1/{view}"))
+                .into_iter()
+                .chain(["/metrics".into()])
             {
                 let answer = cluster.request(Method::GET, &path).send().await.unwrap();
                 assert!(answer.status().is_success(), "{path}: {answer:?}");
             }
         }
 
-        cluster.agents.values().for_each(|agent| agent.script(|_| {}));
+        cluster
+            .agents
+            .values()
+            .for_each(|agent| agent.script(|_| {}));
         cluster.decline_handoffs(false);
         let has_ended = |it: &Evacuation| it.state.is_final();
-        until(async || cluster.client.evacuation(&evacuation.id).await.ok().filter(has_ended))
-            .await;
+        until(async || {
+            cluster
+                .client
+                .evacuation(&evacuation.id)
+                .await
+                .ok()
+                .filter(has_ended)
+        })
+        .await;
     })
     .await;
 }

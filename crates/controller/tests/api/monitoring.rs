@@ -24,9 +24,17 @@ fn repository() -> &'static Path {
 
 fn promtool(arguments: &[&str], input: &str) {
     let mut command = Command::new("promtool");
-    command.args(arguments).current_dir(repository().join("deploy")).stdin(Stdio::piped());
+    command
+        .args(arguments)
+        .current_dir(repository().join("deploy"))
+        .stdin(Stdio::piped());
     let mut child = command.spawn().expect("promtool, from Debian's prometheus");
-    child.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
+    child
+        .stdin
+        .take()
+        .unwrap()
+        .write_all(input.as_bytes())
+        .unwrap();
     assert!(child.wait().unwrap().success(), "promtool {arguments:?}");
 }
 
@@ -36,13 +44,26 @@ async fn events_tell_a_moves_story_and_admit_to_gaps(mut cluster: Cluster) {
     let id = cluster.relocate("db", "birch").await.id;
     let news = cluster.client.events(Some(&cursor)).await.unwrap();
     assert!(!news.missed);
-    assert!(news.events.iter().any(|it| it.move_id == Some(id) && it.state == "completed"));
     assert!(
-        news.events.iter().any(|it| it.kind == EventKind::Disk && it.host == Some(name("birch")))
+        news.events
+            .iter()
+            .any(|it| it.move_id == Some(id) && it.state == "completed")
+    );
+    assert!(
+        news.events
+            .iter()
+            .any(|it| it.kind == EventKind::Disk && it.host == Some(name("birch")))
     );
 
     cluster.replace_leader().await;
-    assert!(cluster.client.events(Some(&news.cursor)).await.unwrap().missed);
+    assert!(
+        cluster
+            .client
+            .events(Some(&news.cursor))
+            .await
+            .unwrap()
+            .missed
+    );
 }
 
 async fn a_disk_that_is_rebuilt_in_place_is_not_said_to_have_moved(cluster: Cluster) {
@@ -52,13 +73,27 @@ async fn a_disk_that_is_rebuilt_in_place_is_not_said_to_have_moved(cluster: Clus
     let cursor = cluster.client.events(None).await.unwrap().cursor;
     let record = cluster.record("db").await;
     cluster.agents["ash"].script(move |report| {
-        let owner = report.copies.iter_mut().filter(|it| it.copy == record.owner.copy);
+        let owner = report
+            .copies
+            .iter_mut()
+            .filter(|it| it.copy == record.owner.copy);
         owner.for_each(|it| it.state = CopyState::Missing);
     });
-    let copy = until(async || cluster.record("db").await.rebuilding).await.copy;
+    let copy = until(async || cluster.record("db").await.rebuilding)
+        .await
+        .copy;
     let record = cluster.record("db").await;
-    let supplant = Change::Supplant { copy, from: record.epoch };
-    assert!(cluster.agents["ash"].swap(&record, supplant, &[]).await.unwrap().won);
+    let supplant = Change::Supplant {
+        copy,
+        from: record.epoch,
+    };
+    assert!(
+        cluster.agents["ash"]
+            .swap(&record, supplant, &[])
+            .await
+            .unwrap()
+            .won
+    );
 
     let event = until(async || {
         let events = cluster.client.events(Some(&cursor)).await.unwrap().events;
@@ -79,10 +114,22 @@ async fn alerts_say_what_to_do_and_reach_the_metrics(cluster: Cluster) {
     assert!(alert.message.contains("disk recover db"));
     assert!(cluster.alert(AlertKind::CertificateExpiry).await.is_some());
 
-    let metrics =
-        cluster.request(Method::GET, "/metrics").send().await.unwrap().text().await.unwrap();
-    assert!(metrics.contains("tidewater_alerts{kind=\"copy_quarantined\"} 1"), "{metrics}");
-    assert!(metrics.contains("tidewater_standby_lag_seconds{disk=\"db\"}"), "{metrics}");
+    let metrics = cluster
+        .request(Method::GET, "/metrics")
+        .send()
+        .await
+        .unwrap()
+        .text()
+        .await
+        .unwrap();
+    assert!(
+        metrics.contains("tidewater_alerts{kind=\"copy_quarantined\"} 1"),
+        "{metrics}"
+    );
+    assert!(
+        metrics.contains("tidewater_standby_lag_seconds{disk=\"db\"}"),
+        "{metrics}"
+    );
     promtool(&["check", "metrics"], &metrics);
 }
 
@@ -100,9 +147,19 @@ async fn a_host_that_is_down_is_listed_before_the_alerts_that_it_causes(mut clus
 async fn a_disk_on_a_host_that_is_down_shows_no_write_rate(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
     cluster.agents["ash"].script(|report| report.copies[0].write_bytes_per_second = 1000);
-    cluster.disk_until("db", |disk| disk.write_bytes_per_second == 1000).await;
+    cluster
+        .disk_until("db", |disk| disk.write_bytes_per_second == 1000)
+        .await;
     cluster.stop_until_down("ash").await;
-    assert_eq!(cluster.client.disk(&name("db")).await.unwrap().write_bytes_per_second, 0);
+    assert_eq!(
+        cluster
+            .client
+            .disk(&name("db"))
+            .await
+            .unwrap()
+            .write_bytes_per_second,
+        0
+    );
 }
 
 async fn a_finished_moves_figures_do_not_change_once_they_have_been_shown(mut cluster: Cluster) {
@@ -110,13 +167,19 @@ async fn a_finished_moves_figures_do_not_change_once_they_have_been_shown(mut cl
     let shown = cluster.relocate("db", "birch").await;
     cluster.agents["ash"].script(|report| {
         report.free_bytes = 7;
-        report.moves.iter_mut().for_each(|late| late.tally.bytes_sent += 1);
+        report
+            .moves
+            .iter_mut()
+            .for_each(|late| late.tally.bytes_sent += 1);
     });
     until(async || (cluster.host("ash").await.free_bytes == 7).then_some(())).await;
     assert_eq!(cluster.client.show_move(shown.id).await.unwrap(), shown);
 
     cluster.replace_leader().await;
-    assert_eq!(cluster.move_until(shown.id, MoveState::Completed).await, shown);
+    assert_eq!(
+        cluster.move_until(shown.id, MoveState::Completed).await,
+        shown
+    );
 }
 
 #[test]
@@ -127,8 +190,10 @@ fn the_shipped_rules_fire_as_described() {
 
 #[test]
 fn the_checked_in_description_is_that_of_the_api() {
-    let (path, actual) =
-        (repository().join("docs/openapi.json"), tidewater_controller::openapi_json() + "\n");
+    let (path, actual) = (
+        repository().join("docs/openapi.json"),
+        tidewater_controller::openapi_json() + "\n",
+    );
     if std::env::var_os("UPDATE_OPENAPI").is_some() {
         std::fs::write(&path, &actual).unwrap();
     }
@@ -142,15 +207,21 @@ fn the_checked_in_description_is_that_of_the_api() {
 async fn an_alertmanager_is_told_when_an_alert_fires_and_when_it_clears() {
     patiently(async {
         let mut cluster = Cluster::start(Kind::Embedded).await;
-        let (directory, address) =
-            (cluster.directory.path(), format!("{}:29093", cluster.addresses[0].ip()));
+        let (directory, address) = (
+            cluster.directory.path(),
+            format!("{}:29093", cluster.addresses[0].ip()),
+        );
         std::fs::write(
             directory.join("config.yml"),
             "route: {receiver: nobody}\nreceivers: [{name: nobody}]",
         )
         .unwrap();
         let _alertmanager = tokio::process::Command::new("prometheus-alertmanager")
-            .args(["--config.file=config.yml", "--storage.path=.", "--cluster.listen-address="])
+            .args([
+                "--config.file=config.yml",
+                "--storage.path=.",
+                "--cluster.listen-address=",
+            ])
             .arg(format!("--web.listen-address={address}"))
             .current_dir(directory)
             .stderr(Stdio::null())
@@ -158,21 +229,26 @@ async fn an_alertmanager_is_told_when_an_alert_fires_and_when_it_clears() {
             .spawn()
             .expect("Debian's prometheus-alertmanager");
         cluster.kill_controllers().await;
-        cluster.flags.push(format!("--alertmanager=http://{address}"));
+        cluster
+            .flags
+            .push(format!("--alertmanager=http://{address}"));
         cluster.start_controllers().await;
         cluster.create("db", "ash").await;
         cluster.protect("db", Some("birch"), false).await;
 
         let http = wire::http_client(&cluster.security);
-        let is_firing = async || {
-            let answer = http.get(format!("http://{address}/api/v2/alerts")).send().await.ok()?;
-            let alerts: Vec<serde_json::Value> = answer.json().await.ok()?;
-            Some(
-                alerts.iter().any(|it| {
+        let is_firing =
+            async || {
+                let answer = http
+                    .get(format!("http://{address}/api/v2/alerts"))
+                    .send()
+                    .await
+                    .ok()?;
+                let alerts: Vec<serde_json::Value> = answer.json().await.ok()?;
+                Some(alerts.iter().any(|it| {
                     it["labels"]["kind"] == "standby_lag" && it["labels"]["disk"] == "db"
-                }),
-            )
-        };
+                }))
+            };
         cluster.agents["ash"].script(|report| report.standbys[0].lag_seconds = None);
         until(async || is_firing().await.filter(|firing| *firing)).await;
         cluster.agents["ash"].script(|_| ());

@@ -22,23 +22,43 @@ on_both_registries! {
 }
 
 fn held(disk: &str, to: &str) -> StartMove {
-    StartMove { hold: true, ..move_to(disk, to) }
+    StartMove {
+        hold: true,
+        ..move_to(disk, to)
+    }
 }
 
 async fn a_held_move_waits_in_ready_and_its_tally_outlives_the_leader(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
-    let id = cluster.client.start_move(&held("db", "birch")).await.unwrap().id;
+    let id = cluster
+        .client
+        .start_move(&held("db", "birch"))
+        .await
+        .unwrap()
+        .id;
     cluster.move_until(id, MoveState::Ready).await;
-    assert_refused(cluster.client.start_move(&move_to("db", "beech")).await, "under way");
+    assert_refused(
+        cluster.client.start_move(&move_to("db", "beech")).await,
+        "under way",
+    );
     let limited = cluster.client.limit_move(id, Some(1000)).await.unwrap();
     assert_eq!(limited.limit_bytes_per_second, Some(1000));
 
     cluster.client.complete_move(id).await.unwrap();
     cluster.move_until(id, MoveState::Completed).await;
     let disk = cluster.client.disk(&name("db")).await.unwrap();
-    let copies: Vec<_> =
-        disk.copies.iter().map(|it| (it.host.as_str(), it.role, it.epoch)).collect();
-    assert_eq!(copies, [("birch", CopyRole::Owner, Epoch(2)), ("ash", CopyRole::Stale, Epoch(1))]);
+    let copies: Vec<_> = disk
+        .copies
+        .iter()
+        .map(|it| (it.host.as_str(), it.role, it.epoch))
+        .collect();
+    assert_eq!(
+        copies,
+        [
+            ("birch", CopyRole::Owner, Epoch(2)),
+            ("ash", CopyRole::Stale, Epoch(1))
+        ]
+    );
     assert_refused(cluster.client.abort_move(id).await, "already handed");
 
     let stored = async || {
@@ -51,7 +71,11 @@ async fn a_held_move_waits_in_ready_and_its_tally_outlives_the_leader(mut cluste
     cluster.replace_leader().await;
     let listed = cluster.client.moves(&MoveFilter::default()).await.unwrap();
     assert_eq!(
-        (listed[0].pause_ms, listed[0].bytes_sent, listed[0].from.as_str()),
+        (
+            listed[0].pause_ms,
+            listed[0].bytes_sent,
+            listed[0].from.as_str()
+        ),
         (4.0, 1000, "ash")
     );
 }
@@ -61,11 +85,25 @@ async fn an_abort_and_a_handoff_never_both_win(cluster: Cluster) {
     cluster.decline_handoffs(true);
     for _ in 0..20 {
         let from = cluster.record("db").await.owner.host;
-        let to = if from.as_str() == "ash" { "birch" } else { "ash" };
-        let id = cluster.client.start_move(&move_to("db", to)).await.unwrap().id;
+        let to = if from.as_str() == "ash" {
+            "birch"
+        } else {
+            "ash"
+        };
+        let id = cluster
+            .client
+            .start_move(&move_to("db", to))
+            .await
+            .unwrap()
+            .id;
         let record = cluster.record("db").await;
         let copy = record.moving.as_ref().unwrap().to.copy;
-        let commit = Change::Commit { copy, from: record.epoch, id, tally: Tally::default() };
+        let commit = Change::Commit {
+            copy,
+            from: record.epoch,
+            id,
+            tally: Tally::default(),
+        };
         let (_, aborted) = tokio::join!(
             cluster.agents[to].swap(&record, commit, &[]),
             cluster.client.abort_move(id)
@@ -83,7 +121,12 @@ async fn an_abort_and_a_handoff_never_both_win(cluster: Cluster) {
 
 async fn ready_is_never_shown_from_an_old_report_and_bytes_sent_never_falls(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
-    let id = cluster.client.start_move(&held("db", "birch")).await.unwrap().id;
+    let id = cluster
+        .client
+        .start_move(&held("db", "birch"))
+        .await
+        .unwrap()
+        .id;
     cluster.move_until(id, MoveState::Ready).await;
 
     // The reports still arrive, but each could have been on its way for any length of time.
@@ -92,28 +135,60 @@ async fn ready_is_never_shown_from_an_old_report_and_bytes_sent_never_falls(mut 
     cluster.agent("ash").script(|report| {
         (report.moves[0].phase, report.moves[0].tally.bytes_sent) = (Phase::Mirroring, 10);
     });
-    assert_eq!(cluster.move_until(id, MoveState::Mirroring).await.bytes_sent, 1000);
+    assert_eq!(
+        cluster
+            .move_until(id, MoveState::Mirroring)
+            .await
+            .bytes_sent,
+        1000
+    );
     cluster.agent("ash").stop().await;
     cluster.move_until(id, MoveState::Copying).await;
-    assert_eq!(cluster.client.abort_move(id).await.unwrap().bytes_sent, 1000);
+    assert_eq!(
+        cluster.client.abort_move(id).await.unwrap().bytes_sent,
+        1000
+    );
     cluster.replace_leader().await;
-    assert_eq!(until(async || cluster.client.show_move(id).await.ok()).await.bytes_sent, 1000);
+    assert_eq!(
+        until(async || cluster.client.show_move(id).await.ok())
+            .await
+            .bytes_sent,
+        1000
+    );
 }
 
 async fn the_destination_counts_for_a_source_that_is_out_of_reach(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
-    let id = cluster.client.start_move(&held("db", "birch")).await.unwrap().id;
+    let id = cluster
+        .client
+        .start_move(&held("db", "birch"))
+        .await
+        .unwrap()
+        .id;
     cluster.move_until(id, MoveState::Ready).await;
     cluster.agent("ash").stop().await;
     cluster.agent("birch").script(|report| {
-        report.copies.iter_mut().for_each(|copy| copy.bytes_received = 2000);
+        report
+            .copies
+            .iter_mut()
+            .for_each(|copy| copy.bytes_received = 2000);
     });
-    let shown = async || cluster.client.show_move(id).await.ok().filter(|it| it.bytes_sent == 2000);
+    let shown = async || {
+        cluster
+            .client
+            .show_move(id)
+            .await
+            .ok()
+            .filter(|it| it.bytes_sent == 2000)
+    };
     assert!(!until(shown).await.is_unheard);
 
     cluster.replace_leader().await;
     let shown = until(async || cluster.client.show_move(id).await.ok()).await;
-    assert_eq!((shown.bytes_sent, shown.passes, shown.is_unheard), (2000, 1, true));
+    assert_eq!(
+        (shown.bytes_sent, shown.passes, shown.is_unheard),
+        (2000, 1, true)
+    );
 }
 
 async fn a_sources_last_word_counts_with_the_next_leader(mut cluster: Cluster) {
@@ -121,21 +196,39 @@ async fn a_sources_last_word_counts_with_the_next_leader(mut cluster: Cluster) {
     cluster.agent("ash").script(|report| report.moves.clear());
     // The finished move is not looked at yet, since that would make its figures final.
     cluster.decline_handoffs(true);
-    let id = cluster.client.start_move(&move_to("db", "birch")).await.unwrap().id;
+    let id = cluster
+        .client
+        .start_move(&move_to("db", "birch"))
+        .await
+        .unwrap()
+        .id;
     cluster.decline_handoffs(false);
-    cluster.disk_until("db", |disk| disk.owner.as_str() == "birch").await;
+    cluster
+        .disk_until("db", |disk| disk.owner.as_str() == "birch")
+        .await;
 
     cluster.kill_controllers().await;
     cluster.agent("ash").script(|_| {});
     cluster.start_controllers().await;
-    assert_eq!(cluster.move_until(id, MoveState::Completed).await.bytes_sent, 1000);
+    assert_eq!(
+        cluster
+            .move_until(id, MoveState::Completed)
+            .await
+            .bytes_sent,
+        1000
+    );
 }
 
 async fn an_ending_without_word_from_the_source_is_flagged_and_its_figures_stand(
     mut cluster: Cluster,
 ) {
     cluster.create("db", "ash").await;
-    let id = cluster.client.start_move(&held("db", "birch")).await.unwrap().id;
+    let id = cluster
+        .client
+        .start_move(&held("db", "birch"))
+        .await
+        .unwrap()
+        .id;
     cluster.move_until(id, MoveState::Ready).await;
     for host in ["ash", "birch"] {
         cluster.agent(host).stop().await;
@@ -153,26 +246,61 @@ async fn an_ending_without_word_from_the_source_is_flagged_and_its_figures_stand
 async fn a_move_needs_a_destination_with_room(cluster: Cluster) {
     cluster.create("db", "ash").await;
     cluster.create("log", "ash").await;
-    for (host, free_bytes) in [("aspen", 1), ("birch", 1), ("beech", ALLOCATED_BYTES * 3 / 2)] {
+    for (host, free_bytes) in [
+        ("aspen", 1),
+        ("birch", 1),
+        ("beech", ALLOCATED_BYTES * 3 / 2),
+    ] {
         cluster.agents[host].script(move |report| report.free_bytes = free_bytes);
         until(async || (cluster.host(host).await.free_bytes == free_bytes).then_some(())).await;
     }
     cluster.decline_handoffs(true);
-    let anywhere = |disk| StartMove { to: None, ..move_to(disk, "ash") };
-    assert_refused(cluster.client.start_move(&move_to("db", "ash")).await, "already on ash");
-    assert_refused(cluster.client.start_move(&move_to("db", "birch")).await, "no room");
-    assert_eq!(cluster.client.start_move(&anywhere("db")).await.unwrap().to.as_str(), "beech");
-    assert_refused(cluster.client.start_move(&anywhere("log")).await, "3 without room");
+    let anywhere = |disk| StartMove {
+        to: None,
+        ..move_to(disk, "ash")
+    };
+    assert_refused(
+        cluster.client.start_move(&move_to("db", "ash")).await,
+        "already on ash",
+    );
+    assert_refused(
+        cluster.client.start_move(&move_to("db", "birch")).await,
+        "no room",
+    );
+    assert_eq!(
+        cluster
+            .client
+            .start_move(&anywhere("db"))
+            .await
+            .unwrap()
+            .to
+            .as_str(),
+        "beech"
+    );
+    assert_refused(
+        cluster.client.start_move(&anywhere("log")).await,
+        "3 without room",
+    );
 }
 
 async fn a_move_without_its_peer_fails_after_its_time(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
     cluster.create("log", "aspen").await;
-    cluster
-        .agent("ash")
-        .script(|report| report.moves.iter_mut().for_each(|it| it.peer_silent_seconds = 600.0));
-    let silent = cluster.client.start_move(&held("db", "birch")).await.unwrap();
-    let orphan = StartMove { give_up_seconds: Some(4), ..held("log", "birch") };
+    cluster.agent("ash").script(|report| {
+        report
+            .moves
+            .iter_mut()
+            .for_each(|it| it.peer_silent_seconds = 600.0)
+    });
+    let silent = cluster
+        .client
+        .start_move(&held("db", "birch"))
+        .await
+        .unwrap();
+    let orphan = StartMove {
+        give_up_seconds: Some(4),
+        ..held("log", "birch")
+    };
     let orphan = cluster.client.start_move(&orphan).await.unwrap();
     cluster.agent("aspen").stop().await;
     for started in [silent, orphan] {
@@ -184,29 +312,60 @@ async fn a_move_without_its_peer_fails_after_its_time(mut cluster: Cluster) {
                 .unwrap()
                 .contains("gave up")
         );
-        assert_eq!(cluster.client.disk(&started.disk).await.unwrap().owner, started.from);
+        assert_eq!(
+            cluster.client.disk(&started.disk).await.unwrap().owner,
+            started.from
+        );
     }
 }
 
 async fn a_stale_copy_seeds_the_trip_back_or_a_recovery_and_expires(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
     cluster.relocate("db", "birch").await;
-    let recover = |from: &str| RecoverDisk { new_name: name("old"), from: Some(name(from)) };
-    assert_refused(cluster.client.recover_disk(&name("db"), &recover("beech")).await, "on ash");
+    let recover = |from: &str| RecoverDisk {
+        new_name: name("old"),
+        from: Some(name(from)),
+    };
+    assert_refused(
+        cluster
+            .client
+            .recover_disk(&name("db"), &recover("beech"))
+            .await,
+        "on ash",
+    );
 
     cluster.decline_handoffs(true);
     let (db, from_ash) = (name("db"), recover("ash"));
     let (recovered, ()) = tokio::join!(cluster.client.recover_disk(&db, &from_ash), async {
         cluster.record("old").await;
         assert_refused(cluster.client.delete_disk(&db).await, "being recovered");
-        assert_refused(cluster.client.start_move(&move_to("db", "ash")).await, "being recovered");
+        assert_refused(
+            cluster.client.start_move(&move_to("db", "ash")).await,
+            "being recovered",
+        );
         cluster.decline_handoffs(false);
     });
-    assert_eq!(recovered.unwrap().recovered_from.unwrap().role, CopyRole::Stale);
+    assert_eq!(
+        recovered.unwrap().recovered_from.unwrap().role,
+        CopyRole::Stale
+    );
 
-    let back =
-        cluster.client.start_move(&StartMove { to: None, ..move_to("db", "ash") }).await.unwrap();
-    assert_eq!(cluster.move_until(back.id, MoveState::Completed).await.to.as_str(), "ash");
+    let back = cluster
+        .client
+        .start_move(&StartMove {
+            to: None,
+            ..move_to("db", "ash")
+        })
+        .await
+        .unwrap();
+    assert_eq!(
+        cluster
+            .move_until(back.id, MoveState::Completed)
+            .await
+            .to
+            .as_str(),
+        "ash"
+    );
     assert_eq!(cluster.client.disk(&db).await.unwrap().copies.len(), 2);
 
     cluster.kill_controllers().await;
@@ -219,14 +378,29 @@ async fn a_capped_rack_grants_its_uplink_to_those_who_send(cluster: Cluster) {
     cluster.create("db", "ash").await;
     cluster.create("log", "aspen").await;
     cluster.decline_handoffs(true);
-    cluster.client.set_rack_uplink("a", Some(10_000_000)).await.unwrap();
+    cluster
+        .client
+        .set_rack_uplink("a", Some(10_000_000))
+        .await
+        .unwrap();
     let granted = async |host: &str, rate: u64| {
         let grant = || cluster.agents[host].state.lock().orders.rack_grant.clone();
         until(async || grant().filter(|grant| grant.bytes_per_second == rate)).await
     };
-    cluster.client.start_move(&move_to("db", "birch")).await.unwrap();
-    assert_eq!(granted("ash", 10_000_000).await.other_racks, [name("birch")]);
-    cluster.client.start_move(&move_to("log", "beech")).await.unwrap();
+    cluster
+        .client
+        .start_move(&move_to("db", "birch"))
+        .await
+        .unwrap();
+    assert_eq!(
+        granted("ash", 10_000_000).await.other_racks,
+        [name("birch")]
+    );
+    cluster
+        .client
+        .start_move(&move_to("log", "beech"))
+        .await
+        .unwrap();
     granted("ash", 5_000_000).await;
     granted("aspen", 5_000_000).await;
 }
@@ -238,17 +412,26 @@ async fn a_move_to_a_host_that_is_removed_fails_only_when_it_gives_up(mut cluste
     cluster.decline_handoffs(true);
     let mut ids = Vec::new();
     for disk in ["db", "log"] {
-        let request = StartMove { give_up_seconds: Some(1000), ..move_to(disk, "birch") };
+        let request = StartMove {
+            give_up_seconds: Some(1000),
+            ..move_to(disk, "birch")
+        };
         ids.push(cluster.client.start_move(&request).await.unwrap().id);
     }
     cluster.stop_until_down("birch").await;
     cluster.client.remove_host(&name("birch")).await.unwrap();
     for id in &ids {
-        assert_eq!(cluster.client.show_move(*id).await.unwrap().state, MoveState::Copying);
+        assert_eq!(
+            cluster.client.show_move(*id).await.unwrap().state,
+            MoveState::Copying
+        );
     }
 
     cluster.agents["ash"].script(|report| {
-        report.moves.iter_mut().for_each(|job| job.peer_silent_seconds = 1000.0);
+        report
+            .moves
+            .iter_mut()
+            .for_each(|job| job.peer_silent_seconds = 1000.0);
     });
     for id in ids {
         cluster.move_until(id, MoveState::Failed).await;
@@ -265,20 +448,45 @@ async fn a_destination_that_its_owner_waits_for_outlasts_the_give_up_time_and_an
     cluster.create("log", "ash").await;
     let mut ids = Vec::new();
     for disk in ["db", "log"] {
-        let held = StartMove { hold: true, ..move_to(disk, "birch") };
+        let held = StartMove {
+            hold: true,
+            ..move_to(disk, "birch")
+        };
         ids.push(cluster.client.start_move(&held).await.unwrap().id);
     }
     let record = cluster.record("db").await;
     cluster.agents["ash"].script(move |report| {
-        report.moves.iter_mut().for_each(|job| job.peer_silent_seconds = 1e6);
-        let owner = report.copies.iter_mut().find(|copy| copy.disk == record.id).unwrap();
-        owner.waiting = Some(OwnerWait { hosts: vec![name("birch")], reason: String::new() });
+        report
+            .moves
+            .iter_mut()
+            .for_each(|job| job.peer_silent_seconds = 1e6);
+        let owner = report
+            .copies
+            .iter_mut()
+            .find(|copy| copy.disk == record.id)
+            .unwrap();
+        owner.waiting = Some(OwnerWait {
+            hosts: vec![name("birch")],
+            reason: String::new(),
+        });
     });
     cluster.move_until(ids[1], MoveState::Failed).await;
 
-    let destination = cluster.record("db").await.moving.expect("it has not failed").to.copy;
+    let destination = cluster
+        .record("db")
+        .await
+        .moving
+        .expect("it has not failed")
+        .to
+        .copy;
     cluster.client.abort_move(ids[0]).await.unwrap();
-    assert!(cluster.record("db").await.keep_reason(destination).is_some());
+    assert!(
+        cluster
+            .record("db")
+            .await
+            .keep_reason(destination)
+            .is_some()
+    );
 }
 
 async fn a_stale_copy_is_no_seed_while_the_owners_copy_is_unusable(cluster: Cluster) {
@@ -288,7 +496,17 @@ async fn a_stale_copy_is_no_seed_while_the_owners_copy_is_unusable(cluster: Clus
     cluster.agents["birch"].script(|report| report.copies[0].state = agent::CopyState::Quarantined);
     until(async || cluster.alert(AlertKind::CopyQuarantined).await).await;
 
-    let request = AddStandby { to: Some(name("ash")), sync: false };
-    cluster.client.add_standby(&name("db"), &request).await.unwrap();
-    assert_eq!(cluster.record("db").await.role(stale), Some(tidewater_ownership::Role::Retired));
+    let request = AddStandby {
+        to: Some(name("ash")),
+        sync: false,
+    };
+    cluster
+        .client
+        .add_standby(&name("db"), &request)
+        .await
+        .unwrap();
+    assert_eq!(
+        cluster.record("db").await.role(stale),
+        Some(tidewater_ownership::Role::Retired)
+    );
 }

@@ -33,7 +33,12 @@ async fn thawed(cluster: &Cluster, former_generation: u64) {
 
 async fn awaits_only(cluster: &Cluster, host: &str) {
     until(async || {
-        cluster.client.status().await.ok().filter(|it| it.awaited_hosts == [name(host)])
+        cluster
+            .client
+            .status()
+            .await
+            .ok()
+            .filter(|it| it.awaited_hosts == [name(host)])
     })
     .await;
 }
@@ -41,8 +46,10 @@ async fn awaits_only(cluster: &Cluster, host: &str) {
 async fn a_former_owner_wins_nothing_from_a_restored_registry(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
     cluster.create("reused", "aspen").await;
-    let (old, generation) =
-        (cluster.record("db").await, cluster.client.status().await.unwrap().generation);
+    let (old, generation) = (
+        cluster.record("db").await,
+        cluster.client.status().await.unwrap().generation,
+    );
     let backup = cluster.client.backup_registry().await.unwrap();
     cluster.relocate("db", "birch").await;
     cluster.client.delete_disk(&name("reused")).await.unwrap();
@@ -52,15 +59,25 @@ async fn a_former_owner_wins_nothing_from_a_restored_registry(mut cluster: Clust
     cluster.restore(Some(&backup)).await;
     awaits_only(&cluster, "birch").await;
     assert!(cluster.alert(AlertKind::RegistryFrozen).await.is_some());
-    let frozen = cluster.agents["ash"].swap(&old, claim(&old), &["birch"]).await;
+    let frozen = cluster.agents["ash"]
+        .swap(&old, claim(&old), &["birch"])
+        .await;
     assert!(matches!(frozen, Err(ClientError::Unknown(_))), "{frozen:?}");
 
     cluster.agent("birch").start();
     thawed(&cluster, generation).await;
-    let answer =
-        until(async || cluster.agents["ash"].swap(&old, claim(&old), &["birch"]).await.ok()).await;
+    let answer = until(async || {
+        cluster.agents["ash"]
+            .swap(&old, claim(&old), &["birch"])
+            .await
+            .ok()
+    })
+    .await;
     let record = answer.located.record;
-    assert_eq!((answer.won, record.owner.host.as_str(), record.epoch), (false, "birch", Epoch(2)));
+    assert_eq!(
+        (answer.won, record.owner.host.as_str(), record.epoch),
+        (false, "birch", Epoch(2))
+    );
     assert_eq!(cluster.record("reused").await.id, reused.id);
 }
 
@@ -75,7 +92,10 @@ async fn a_restored_listing_in_sync_allows_no_promotion(mut cluster: Cluster) {
     assert_refused(cluster.client.delete_disk(&name("db")).await, "frozen");
 
     cluster.client.remove_host(&name("ash")).await.unwrap();
-    assert_refused(cluster.client.promote_standby(&name("db")).await, "not in sync");
+    assert_refused(
+        cluster.client.promote_standby(&name("db")).await,
+        "not in sync",
+    );
     cluster.client.delete_disk(&name("db")).await.unwrap();
 }
 
@@ -83,21 +103,41 @@ async fn a_registry_that_is_lost_for_good_is_rebuilt_from_the_hosts(mut cluster:
     let disk = cluster.create("db", "ash").await;
     cluster.relocate("db", "birch").await;
     cluster.restore(None).await;
-    let rebuilt = cluster.disk_until("db", |it| it.serving && it.copies.len() == 2).await;
-    assert_eq!((rebuilt.id, rebuilt.owner.as_str(), rebuilt.epoch), (disk.id, "birch", Epoch(2)));
+    let rebuilt = cluster
+        .disk_until("db", |it| it.serving && it.copies.len() == 2)
+        .await;
+    assert_eq!(
+        (rebuilt.id, rebuilt.owner.as_str(), rebuilt.epoch),
+        (disk.id, "birch", Epoch(2))
+    );
 }
 
 async fn a_stale_copy_rejoins_a_record_that_was_rebuilt_without_it(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
     cluster.relocate("db", "birch").await;
     let is_stale = |copy: &agent::CopyReport| copy.state == agent::CopyState::Stale;
-    until(async || cluster.agents["ash"].state.lock().copies.values().any(is_stale).then_some(()))
-        .await;
+    until(async || {
+        cluster.agents["ash"]
+            .state
+            .lock()
+            .copies
+            .values()
+            .any(is_stale)
+            .then_some(())
+    })
+    .await;
     cluster.agent("ash").stop().await;
     cluster.restore(None).await;
     cluster.disk_until("db", |it| it.serving).await;
     cluster.agent("ash").start();
-    assert_eq!(cluster.disk_until("db", |it| it.copies.len() == 2).await.owner.as_str(), "birch");
+    assert_eq!(
+        cluster
+            .disk_until("db", |it| it.copies.len() == 2)
+            .await
+            .owner
+            .as_str(),
+        "birch"
+    );
 }
 
 async fn a_rollback_that_keeps_the_stores_identity_is_noticed(cluster: Cluster) {
@@ -105,17 +145,23 @@ async fn a_rollback_that_keeps_the_stores_identity_is_noticed(cluster: Cluster) 
     let generation = cluster.client.status().await.unwrap().generation;
     let id = cluster
         .client
-        .start_move(&StartMove { hold: true, ..move_to("db", "birch") })
+        .start_move(&StartMove {
+            hold: true,
+            ..move_to("db", "birch")
+        })
         .await
         .unwrap()
         .id;
     let old = cluster.record("db").await;
     cluster.client.complete_move(id).await.unwrap();
-    cluster.disk_until("db", |disk| disk.epoch == Epoch(2) && disk.serving).await;
+    cluster
+        .disk_until("db", |disk| disk.epoch == Epoch(2) && disk.serving)
+        .await;
 
-    let rollback = Transaction::new()
-        .put("head", "")
-        .put(format!("disk/{}", old.id), serde_json::to_vec(&old).unwrap());
+    let rollback = Transaction::new().put("head", "").put(
+        format!("disk/{}", old.id),
+        serde_json::to_vec(&old).unwrap(),
+    );
     let _ = cluster.registry.commit(rollback).await.unwrap();
     thawed(&cluster, generation).await;
     assert_eq!(cluster.record("db").await.owner.host.as_str(), "birch");
@@ -123,38 +169,77 @@ async fn a_rollback_that_keeps_the_stores_identity_is_noticed(cluster: Cluster) 
 
 async fn a_stranger_gets_the_disk_of_a_closed_owner_only_on_an_operators_word(cluster: Cluster) {
     cluster.create("db", "ash").await;
-    let (record, status) = (cluster.record("db").await, cluster.client.status().await.unwrap());
+    let (record, status) = (
+        cluster.record("db").await,
+        cluster.client.status().await.unwrap(),
+    );
     cluster.agents["ash"].script(|report| report.copies[0].state = agent::CopyState::Closed);
     let mut claimed = cluster.agents["ash"].state.lock().copies[&record.owner.copy].clone();
     (claimed.copy, claimed.memory.won) = (CopyId(1), Epoch(9));
-    let seen = agent::RegistryMark { generation: status.generation, revision: u64::MAX };
+    let seen = agent::RegistryMark {
+        generation: status.generation,
+        revision: u64::MAX,
+    };
     cluster.agents["birch"].script(move |report| {
         (report.seen, report.copies) = (seen, vec![claimed.clone()]);
     });
 
     let is_dispute = |alert: &Alert| alert.message.contains("birch claims db");
-    until(async || cluster.alert(AlertKind::RegistryFrozen).await.filter(is_dispute)).await;
+    until(async || {
+        cluster
+            .alert(AlertKind::RegistryFrozen)
+            .await
+            .filter(is_dispute)
+    })
+    .await;
     let waiting = [name("ash"), name("birch")];
-    until(async || cluster.client.status().await.ok().filter(|it| it.awaited_hosts == waiting))
-        .await;
+    until(async || {
+        cluster
+            .client
+            .status()
+            .await
+            .ok()
+            .filter(|it| it.awaited_hosts == waiting)
+    })
+    .await;
     assert_eq!(cluster.record("db").await, record);
 
     cluster.client.new_generation().await.unwrap();
-    cluster.disk_until("db", |disk| disk.owner.as_str() == "birch").await;
+    cluster
+        .disk_until("db", |disk| disk.owner.as_str() == "birch")
+        .await;
 }
 
 async fn the_next_leader_knows_where_a_silent_hosts_copy_was_seen(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
     let copy = cluster.record("db").await.owner.copy;
-    let seen = Position { epoch: Epoch(1), sequence: 7_654_321 };
+    let seen = Position {
+        epoch: Epoch(1),
+        sequence: 7_654_321,
+    };
     cluster.agents["ash"].script(move |report| report.copies[0].durable = seen);
     let client = cluster.agents["ash"].client.clone();
-    let witnessed = async || client.orders(&name("ash"), None).await.ok()?.witnessed.remove(&copy);
+    let witnessed = async || {
+        client
+            .orders(&name("ash"), None)
+            .await
+            .ok()?
+            .witnessed
+            .remove(&copy)
+    };
     until(async || witnessed().await.filter(|at| *at == seen)).await;
 
     cluster.agent("ash").stop().await;
     let is_stored = |backup: &serde_json::Value| backup.to_string().contains("7654321");
-    until(async || cluster.client.backup_registry().await.ok().filter(is_stored)).await;
+    until(async || {
+        cluster
+            .client
+            .backup_registry()
+            .await
+            .ok()
+            .filter(is_stored)
+    })
+    .await;
     cluster.kill_controllers().await;
     cluster.start_controllers().await;
     assert_eq!(until(witnessed).await, seen);
@@ -197,12 +282,21 @@ async fn a_destination_that_may_have_won_is_kept_until_a_witness_reports(mut clu
     cluster.agent("birch").start();
     let is_ash_missed = |alert: &Alert| alert.message.contains("2 hosts, such as ash");
     until(async || cluster.alert(AlertKind::HostDown).await).await;
-    until(async || cluster.alert(AlertKind::RegistryFrozen).await.filter(is_ash_missed)).await;
+    until(async || {
+        cluster
+            .alert(AlertKind::RegistryFrozen)
+            .await
+            .filter(is_ash_missed)
+    })
+    .await;
 
     cluster.agent("ash").start();
     cluster.disk_until("db", |disk| disk.serving).await;
     let record = cluster.record("db").await;
-    assert_eq!((record.owner, record.unbroken_since), (lost.owner, lost.unbroken_since));
+    assert_eq!(
+        (record.owner, record.unbroken_since),
+        (lost.owner, lost.unbroken_since)
+    );
 }
 
 async fn a_destination_that_only_asked_is_not_given_the_disk(mut cluster: Cluster) {
@@ -213,7 +307,10 @@ async fn a_destination_that_only_asked_is_not_given_the_disk(mut cluster: Cluste
     cluster.agent("birch").start();
     thawed(&cluster, generation).await;
     let record = cluster.record("db").await;
-    assert_eq!((record.epoch, record.role(lost.owner.copy)), (Epoch(1), Some(Role::Retired)));
+    assert_eq!(
+        (record.epoch, record.role(lost.owner.copy)),
+        (Epoch(1), Some(Role::Retired))
+    );
 }
 
 async fn a_standby_that_has_owned_the_disk_since_starts_over(mut cluster: Cluster) {
@@ -238,7 +335,10 @@ async fn a_standby_that_has_owned_the_disk_since_starts_over(mut cluster: Cluste
 
 async fn a_move_that_was_aborted_after_the_backup_is_aborted_again(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
-    let held = StartMove { hold: true, ..move_to("db", "birch") };
+    let held = StartMove {
+        hold: true,
+        ..move_to("db", "birch")
+    };
     let id = cluster.client.start_move(&held).await.unwrap().id;
     let destination = cluster.record("db").await.moving.unwrap().to.copy;
     let (generation, backup) = generation_and_backup(&cluster).await;
@@ -249,7 +349,10 @@ async fn a_move_that_was_aborted_after_the_backup_is_aborted_again(mut cluster: 
     cluster.agents["ash"].script(|report| report.copies[0].state = agent::CopyState::Closed);
     cluster.restore(Some(&backup)).await;
     thawed(&cluster, generation).await;
-    assert_eq!(cluster.client.show_move(id).await.unwrap().state, MoveState::Aborted);
+    assert_eq!(
+        cluster.client.show_move(id).await.unwrap().state,
+        MoveState::Aborted
+    );
 }
 
 async fn a_promotion_that_is_committed_anew_does_not_revive_its_first_successor(
@@ -258,12 +361,25 @@ async fn a_promotion_that_is_committed_anew_does_not_revive_its_first_successor(
     cluster.create("db", "ash").await;
     cluster.protect("db", Some("birch"), false).await;
     cluster.decline_handoffs(true);
-    let id = cluster.client.start_move(&move_to("db", "birch")).await.unwrap().id;
+    let id = cluster
+        .client
+        .start_move(&move_to("db", "birch"))
+        .await
+        .unwrap()
+        .id;
     let first = cluster.record("db").await.moving.unwrap().successor;
     let (_, backup) = generation_and_backup(&cluster).await;
     cluster.decline_handoffs(false);
     cluster.move_until(id, MoveState::Completed).await;
-    until(async || cluster.agents["ash"].state.lock().copies.get(&first).map(drop)).await;
+    until(async || {
+        cluster.agents["ash"]
+            .state
+            .lock()
+            .copies
+            .get(&first)
+            .map(drop)
+    })
+    .await;
 
     cluster.agent("birch").stop().await;
     cluster.restore(Some(&backup)).await;
@@ -286,7 +402,10 @@ async fn no_guest_is_told_of_a_loss_while_its_disks_owner_has_yet_to_report(mut 
     cluster.restore(Some(&backup)).await;
     awaits_only(&cluster, "beech").await;
     let record = cluster.record("db").await;
-    assert_eq!((record.reign(), record.continuity()), (between.reign(), between.continuity()));
+    assert_eq!(
+        (record.reign(), record.continuity()),
+        (between.reign(), between.continuity())
+    );
     let later = cluster.agents["ash"].client.locate(&name("later")).await;
     assert!(matches!(later, Err(ClientError::Unknown(_))), "{later:?}");
 }
@@ -310,20 +429,36 @@ async fn a_disk_that_the_backup_has_unborn_is_not_made_again(mut cluster: Cluste
     cluster.restore(Some(&backup)).await;
     cluster.agent("ash").start();
     awaits_only(&cluster, "birch").await;
-    let answer =
-        until(async || cluster.agents["ash"].swap(&unborn, claim(&unborn), &[]).await.ok()).await;
+    let answer = until(async || {
+        cluster.agents["ash"]
+            .swap(&unborn, claim(&unborn), &[])
+            .await
+            .ok()
+    })
+    .await;
     let record = answer.located.record;
-    assert_eq!((answer.won, record.role(unborn.owner.copy)), (false, Some(Role::Retired)));
-    assert!(record.epoch > Epoch::UNBORN, "an agent makes an unborn disk's copy");
+    assert_eq!(
+        (answer.won, record.role(unborn.owner.copy)),
+        (false, Some(Role::Retired))
+    );
+    assert!(
+        record.epoch > Epoch::UNBORN,
+        "an agent makes an unborn disk's copy"
+    );
 
     cluster.agent("birch").start();
-    cluster.disk_until("db", |disk| disk.owner == owner.host && disk.serving).await;
+    cluster
+        .disk_until("db", |disk| disk.owner == owner.host && disk.serving)
+        .await;
     assert_eq!(cluster.record("db").await.owner, owner);
 }
 
 async fn a_move_that_is_under_way_at_the_backup_carries_on_with_a_new_copy(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
-    let held = StartMove { hold: true, ..move_to("db", "birch") };
+    let held = StartMove {
+        hold: true,
+        ..move_to("db", "birch")
+    };
     let id = cluster.client.start_move(&held).await.unwrap().id;
     cluster.move_until(id, MoveState::Ready).await;
     let first = cluster.record("db").await.moving.unwrap().to;
@@ -352,7 +487,9 @@ async fn a_removed_host_that_returns_with_the_disk_gets_it_if_nobody_has_served_
     cluster.client.remove_host(&name("birch")).await.unwrap();
 
     cluster.agent("birch").start();
-    cluster.disk_until("db", |disk| disk.owner.as_str() == "birch" && disk.serving).await;
+    cluster
+        .disk_until("db", |disk| disk.owner.as_str() == "birch" && disk.serving)
+        .await;
 }
 
 async fn a_second_winner_of_an_epoch_is_kept_though_nobody_tells_of_the_rollback(cluster: Cluster) {
@@ -360,14 +497,30 @@ async fn a_second_winner_of_an_epoch_is_kept_though_nobody_tells_of_the_rollback
     cluster.protect("db", Some("birch"), false).await;
     let record = cluster.record("db").await;
     let standby = record.standby.as_ref().unwrap().holder.copy;
-    assert!(cluster.agents["ash"].swap(&record, claim(&record), &[]).await.unwrap().won);
+    assert!(
+        cluster.agents["ash"]
+            .swap(&record, claim(&record), &[])
+            .await
+            .unwrap()
+            .won
+    );
     let won = record.epoch.next();
-    cluster.agents["ash"].state.lock().copies.get_mut(&record.owner.copy).unwrap().memory.won = won;
+    cluster.agents["ash"]
+        .state
+        .lock()
+        .copies
+        .get_mut(&record.owner.copy)
+        .unwrap()
+        .memory
+        .won = won;
 
     // The standby won the same epoch, before the store was rolled back.
     until(async || {
         let mut birch = cluster.agents["birch"].state.lock();
-        birch.copies.get_mut(&standby).map(|copy| copy.memory.won = won)
+        birch
+            .copies
+            .get_mut(&standby)
+            .map(|copy| copy.memory.won = won)
     })
     .await;
     until(async || cluster.alert(AlertKind::CopyKept).await).await;
@@ -379,7 +532,11 @@ async fn an_owner_that_no_record_knows_raises_an_alert(cluster: Cluster) {
     let record = cluster.record("db").await;
     let mut stranger = cluster.agents["ash"].state.lock().copies[&record.owner.copy].clone();
     stranger.copy = CopyId(1);
-    cluster.agents["birch"].state.lock().copies.insert(stranger.copy, stranger);
+    cluster.agents["birch"]
+        .state
+        .lock()
+        .copies
+        .insert(stranger.copy, stranger);
     until(async || cluster.alert(AlertKind::CopyUnknown).await).await;
     assert_eq!(cluster.record("db").await, record);
 

@@ -25,18 +25,32 @@ on_both_registries! {
 
 async fn a_standby_goes_to_another_rack_and_swaps_roles_on_promotion(cluster: Cluster) {
     cluster.create("db", "ash").await;
-    assert_refused(cluster.client.promote_standby(&name("db")).await, "no standby");
+    assert_refused(
+        cluster.client.promote_standby(&name("db")).await,
+        "no standby",
+    );
     let standby = cluster.protect("db", None, false).await;
     assert_eq!(cluster.host(standby.host.as_str()).await.rack, "b");
     assert_refused(
-        cluster.client.add_standby(&name("db"), &AddStandby::default()).await,
+        cluster
+            .client
+            .add_standby(&name("db"), &AddStandby::default())
+            .await,
         "already has",
     );
 
     let disk = cluster.client.promote_standby(&name("db")).await.unwrap();
     assert_eq!((disk.owner, disk.epoch), (standby.host, Epoch(2)));
     assert_eq!(disk.standby.unwrap().host.as_str(), "ash");
-    assert_eq!(cluster.client.remove_standby(&name("db")).await.unwrap().standby, None);
+    assert_eq!(
+        cluster
+            .client
+            .remove_standby(&name("db"))
+            .await
+            .unwrap()
+            .standby,
+        None
+    );
 }
 
 async fn lag_grows_in_silence_and_through_a_change_of_leader_and_its_alert_clears(
@@ -54,12 +68,24 @@ async fn lag_grows_in_silence_and_through_a_change_of_leader_and_its_alert_clear
             standby.lag_seconds >= silent_seconds.max(5.0),
             "{standby:?} after {silent_seconds}"
         );
-        assert_eq!((standby.state, alert.disk), (StandbyState::Behind, Some(name("db"))));
+        assert_eq!(
+            (standby.state, alert.disk),
+            (StandbyState::Behind, Some(name("db")))
+        );
         cluster.kill_controllers().await;
         cluster.start_controllers().await;
     }
     cluster.agent("ash").start();
-    until(async || cluster.client.alerts().await.unwrap().is_empty().then_some(())).await;
+    until(async || {
+        cluster
+            .client
+            .alerts()
+            .await
+            .unwrap()
+            .is_empty()
+            .then_some(())
+    })
+    .await;
 }
 
 /// An agent's first report is such a one, and a new leader has no other way to know the lag.
@@ -70,14 +96,22 @@ async fn a_lag_alert_outlasts_a_report_of_unknown_age(mut cluster: Cluster) {
     cluster.agents["ash"].script(lagging);
     cluster.kill_controllers().await;
     cluster.start_controllers().await;
-    let since = until(async || cluster.alert(AlertKind::StandbyLag).await).await.since;
+    let since = until(async || cluster.alert(AlertKind::StandbyLag).await)
+        .await
+        .since;
 
     cluster.agents["ash"].script(move |report| {
         lagging(report);
         (report.echo, report.standbys[0].error) = (None, Some("restarted".to_owned()));
     });
     until(async || cluster.alert(AlertKind::StandbyError).await).await;
-    assert_eq!(cluster.alert(AlertKind::StandbyLag).await.map(|it| it.since), Some(since));
+    assert_eq!(
+        cluster
+            .alert(AlertKind::StandbyLag)
+            .await
+            .map(|it| it.since),
+        Some(since)
+    );
 }
 
 async fn no_leader_credits_a_rolled_back_standby_with_the_lag_that_its_owner_still_reports(
@@ -114,9 +148,17 @@ async fn a_standby_that_lost_its_point_is_seeding_and_offers_nothing(cluster: Cl
     cluster.agents["ash"].script(|report| report.standbys[0].caught_up = false);
     cluster.agents["birch"].script(|report| report.copies[0].point_taken_at = None);
     until(async || cluster.alert(AlertKind::StandbyReseeding).await).await;
-    cluster.standby_until("db", |standby| standby.state == StandbyState::Seeding).await;
-    let recover = RecoverDisk { new_name: name("new"), from: None };
-    assert_refused(cluster.client.recover_disk(&name("db"), &recover).await, "seeding");
+    cluster
+        .standby_until("db", |standby| standby.state == StandbyState::Seeding)
+        .await;
+    let recover = RecoverDisk {
+        new_name: name("new"),
+        from: None,
+    };
+    assert_refused(
+        cluster.client.recover_disk(&name("db"), &recover).await,
+        "seeding",
+    );
 }
 
 async fn a_standby_that_fell_silent_while_seeding_stays_seeded_when_its_owner_forgets_it(
@@ -124,14 +166,24 @@ async fn a_standby_that_fell_silent_while_seeding_stays_seeded_when_its_owner_fo
 ) {
     cluster.create("db", "ash").await;
     cluster.protect("db", Some("birch"), true).await;
-    cluster.agent("ash").script(|report| report.standbys[0].caught_up = false);
-    cluster.agent("birch").script(|report| report.copies[0].point_taken_at = None);
-    cluster.standby_until("db", |it| it.state == StandbyState::Seeding).await;
+    cluster
+        .agent("ash")
+        .script(|report| report.standbys[0].caught_up = false);
+    cluster
+        .agent("birch")
+        .script(|report| report.copies[0].point_taken_at = None);
+    cluster
+        .standby_until("db", |it| it.state == StandbyState::Seeding)
+        .await;
     cluster.stop_until_down("birch").await;
     cluster.agent("ash").script(|_| {});
-    cluster.standby_until("db", |it| it.state == StandbyState::Behind).await;
+    cluster
+        .standby_until("db", |it| it.state == StandbyState::Behind)
+        .await;
 
-    cluster.agent("ash").script(|report| report.standbys.clear());
+    cluster
+        .agent("ash")
+        .script(|report| report.standbys.clear());
     let standby = cluster.standby_until("db", |it| it.lag_seconds > 2.0).await;
     assert_eq!(standby.state, StandbyState::Behind);
 }
@@ -142,11 +194,24 @@ async fn without_its_owner_an_async_standby_is_recovered_from_and_never_promoted
     cluster.create("db", "ash").await;
     cluster.protect("db", Some("birch"), false).await;
     cluster.stop_until_down("ash").await;
-    assert_refused(cluster.client.promote_standby(&name("db")).await, "disk recover db --as");
-    assert_eq!(cluster.client.moves(&MoveFilter::default()).await.unwrap(), []);
+    assert_refused(
+        cluster.client.promote_standby(&name("db")).await,
+        "disk recover db --as",
+    );
+    assert_eq!(
+        cluster.client.moves(&MoveFilter::default()).await.unwrap(),
+        []
+    );
 
-    let recover = RecoverDisk { new_name: name("new"), from: None };
-    let new = cluster.client.recover_disk(&name("db"), &recover).await.unwrap();
+    let recover = RecoverDisk {
+        new_name: name("new"),
+        from: None,
+    };
+    let new = cluster
+        .client
+        .recover_disk(&name("db"), &recover)
+        .await
+        .unwrap();
     assert_eq!(new.owner.as_str(), "birch");
     assert!(new.recovered_from.unwrap().age_seconds.unwrap() >= 4.0);
     assert_eq!(cluster.record("db").await.owner.host.as_str(), "ash");
@@ -157,14 +222,32 @@ async fn a_sync_standby_is_promoted_over_a_dead_owner_and_its_move(mut cluster: 
     cluster.protect("db", Some("birch"), true).await;
     let held = cluster
         .client
-        .start_move(&StartMove { hold: true, ..move_to("db", "beech") })
+        .start_move(&StartMove {
+            hold: true,
+            ..move_to("db", "beech")
+        })
         .await
         .unwrap();
-    assert_refused(cluster.client.promote_standby(&name("db")).await, "under way");
+    assert_refused(
+        cluster.client.promote_standby(&name("db")).await,
+        "under way",
+    );
 
     cluster.agent("ash").stop().await;
-    assert_eq!(cluster.client.promote_standby(&name("db")).await.unwrap().owner.as_str(), "birch");
-    assert_eq!(cluster.client.show_move(held.id).await.unwrap().state, MoveState::Aborted);
+    assert_eq!(
+        cluster
+            .client
+            .promote_standby(&name("db"))
+            .await
+            .unwrap()
+            .owner
+            .as_str(),
+        "birch"
+    );
+    assert_eq!(
+        cluster.client.show_move(held.id).await.unwrap().state,
+        MoveState::Aborted
+    );
 }
 
 async fn a_promotion_that_loses_its_owner_is_withdrawn_even_if_nobody_waits(mut cluster: Cluster) {
@@ -179,7 +262,12 @@ async fn a_promotion_that_loses_its_owner_is_withdrawn_even_if_nobody_waits(mut 
     cluster.agent("ash").stop().await;
     cluster.replace_leader().await;
     assert!(
-        cluster.move_until(id, MoveState::Aborted).await.error.unwrap().contains("flushed writes")
+        cluster
+            .move_until(id, MoveState::Aborted)
+            .await
+            .error
+            .unwrap()
+            .contains("flushed writes")
     );
 }
 
@@ -197,12 +285,17 @@ async fn the_second_of_two_overlapping_promotions_succeeds_and_promotes_nothing_
     // The second waits to hear from the silent owner, and meanwhile the first completes.
     cluster.agent("ash").stop().await;
     let second = promote(cluster.client.clone());
-    cluster.standby_until("db", |standby| standby.lag_seconds > 1.5).await;
+    cluster
+        .standby_until("db", |standby| standby.lag_seconds > 1.5)
+        .await;
     cluster.decline_handoffs(false);
 
     for promotion in [first, second] {
         let disk = promotion.await.unwrap().unwrap();
-        assert_eq!((disk.owner.as_str(), disk.epoch, disk.moving), ("birch", Epoch(2), None));
+        assert_eq!(
+            (disk.owner.as_str(), disk.epoch, disk.moving),
+            ("birch", Epoch(2), None)
+        );
     }
 }
 
@@ -221,11 +314,28 @@ async fn lag_is_unknown_when_no_host_has_measured_it_whatever_the_point_is_dated
     cluster.replace_leader().await;
 
     let standby = cluster.standby_until("db", |_| true).await;
-    assert!(standby.lag_seconds >= 1e9 && !standby.lag_is_known, "{standby:?}");
+    assert!(
+        standby.lag_seconds >= 1e9 && !standby.lag_is_known,
+        "{standby:?}"
+    );
     assert_eq!(standby.state, StandbyState::Behind);
-    assert!(cluster.alert(AlertKind::StandbyLag).await.unwrap().message.contains("unknown"));
-    let recover = RecoverDisk { new_name: name("new"), from: None };
-    let new = cluster.client.recover_disk(&name("db"), &recover).await.unwrap();
+    assert!(
+        cluster
+            .alert(AlertKind::StandbyLag)
+            .await
+            .unwrap()
+            .message
+            .contains("unknown")
+    );
+    let recover = RecoverDisk {
+        new_name: name("new"),
+        from: None,
+    };
+    let new = cluster
+        .client
+        .recover_disk(&name("db"), &recover)
+        .await
+        .unwrap();
     assert_eq!(new.recovered_from.unwrap().age_seconds, None);
 }
 
@@ -236,26 +346,47 @@ async fn a_standby_that_is_down_is_behind_if_it_has_a_point_and_seeding_if_not_u
     cluster.agents["birch"].script(|report| {
         for copy in &mut report.copies {
             copy.durable.sequence = 9;
-            copy.point_taken_at.take_if(|_| copy.name.as_str() == "empty");
+            copy.point_taken_at
+                .take_if(|_| copy.name.as_str() == "empty");
         }
     });
     for disk in ["empty", "seeded"] {
         cluster.create(disk, "ash").await;
-        let request = AddStandby { to: Some(name("birch")), sync: false };
-        cluster.client.add_standby(&name(disk), &request).await.unwrap();
+        let request = AddStandby {
+            to: Some(name("birch")),
+            sync: false,
+        };
+        cluster
+            .client
+            .add_standby(&name(disk), &request)
+            .await
+            .unwrap();
     }
     until(async || cluster.registry.get("witness/birch").await.unwrap()).await;
     cluster.agent("birch").stop().await;
     cluster.replace_leader().await;
 
-    assert_eq!(cluster.standby_until("empty", |_| true).await.state, StandbyState::Seeding);
-    assert_eq!(cluster.standby_until("seeded", |_| true).await.state, StandbyState::Behind);
+    assert_eq!(
+        cluster.standby_until("empty", |_| true).await.state,
+        StandbyState::Seeding
+    );
+    assert_eq!(
+        cluster.standby_until("seeded", |_| true).await.state,
+        StandbyState::Behind
+    );
 }
 
 async fn a_standby_says_whether_it_can_be_promoted_and_promotion_agrees(mut cluster: Cluster) {
-    let standbys = [("safe", "birch", true), ("async", "birch", false), ("older", "beech", true)];
+    let standbys = [
+        ("safe", "birch", true),
+        ("async", "birch", false),
+        ("older", "beech", true),
+    ];
     cluster.agents["beech"].script(|report| {
-        report.copies.iter_mut().for_each(|copy| copy.durable.sequence = 9);
+        report
+            .copies
+            .iter_mut()
+            .for_each(|copy| copy.durable.sequence = 9);
     });
     for (disk, host, sync) in standbys {
         cluster.create(disk, "ash").await;
@@ -265,15 +396,23 @@ async fn a_standby_says_whether_it_can_be_promoted_and_promotion_agrees(mut clus
     cluster.agents["beech"].script(|report| report.copies[0].opening += 1);
 
     for (disk, why) in [("async", "asynchronous"), ("older", "rolled back")] {
-        let standby = cluster.standby_until(disk, |standby| !standby.can_promote).await;
+        let standby = cluster
+            .standby_until(disk, |standby| !standby.can_promote)
+            .await;
         let obstacle = standby.promotion_obstacle.unwrap();
         assert!(obstacle.contains(why), "{obstacle}");
         assert_refused(cluster.client.promote_standby(&name(disk)).await, &obstacle);
     }
     let standby = cluster.standby_until("safe", |_| true).await;
-    assert_eq!((standby.state, standby.can_promote), (StandbyState::Behind, true));
+    assert_eq!(
+        (standby.state, standby.can_promote),
+        (StandbyState::Behind, true)
+    );
     let promoted = cluster.client.promote_standby(&name("safe")).await.unwrap();
-    assert_eq!(promoted.standby.unwrap().promotion_obstacle.unwrap(), "ash is down");
+    assert_eq!(
+        promoted.standby.unwrap().promotion_obstacle.unwrap(),
+        "ash is down"
+    );
 }
 
 async fn a_standby_that_goes_with_its_host_raises_an_alert_until_an_operator_acts(
@@ -292,7 +431,11 @@ async fn a_standby_that_goes_with_its_host_raises_an_alert_until_an_operator_act
 
     cluster.client.delete_disk(&name("deleted")).await.unwrap();
     cluster.protect("protected", Some("beech"), false).await;
-    cluster.client.remove_standby(&name("spared")).await.unwrap();
+    cluster
+        .client
+        .remove_standby(&name("spared"))
+        .await
+        .unwrap();
     assert_eq!(cluster.alert(AlertKind::StandbyLost).await, None);
 }
 
@@ -301,5 +444,12 @@ async fn a_standby_in_its_owners_rack_raises_an_alert(cluster: Cluster) {
     cluster.protect("db", Some("birch"), false).await;
     assert_eq!(cluster.alert(AlertKind::StandbySharesRack).await, None);
     cluster.relocate("db", "beech").await;
-    assert_eq!(cluster.alert(AlertKind::StandbySharesRack).await.unwrap().disk, Some(name("db")));
+    assert_eq!(
+        cluster
+            .alert(AlertKind::StandbySharesRack)
+            .await
+            .unwrap()
+            .disk,
+        Some(name("db"))
+    );
 }

@@ -29,7 +29,11 @@ fn compare(case: &str, fleet: &Fleet) -> Outcome {
 
 /// One disk in eight has a standby.
 fn protected(mut fleet: Fleet) -> Fleet {
-    fleet.disks.iter_mut().step_by(8).for_each(|disk| disk.standby = Some(host("d0")));
+    fleet
+        .disks
+        .iter_mut()
+        .step_by(8)
+        .for_each(|disk| disk.standby = Some(host("d0")));
     fleet
 }
 

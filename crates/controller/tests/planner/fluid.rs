@@ -77,30 +77,57 @@ impl Fleet {
             .zip(0..)
             .flat_map(|(name, n)| disks(&name, n * 20..n * 20 + 20))
             .collect();
-        let guests = all.iter_mut().zip(sizes.iter().cycle()).map(|(disk, &bytes)| {
-            (disk.allocated_bytes, disk.write_bytes_per_second) = (bytes, guest);
-            let (size_bytes, bytes_per_second) = (bytes as f64, guest as f64);
-            Guest { bytes_per_second, size_bytes, allocated_bytes: size_bytes, copied_bytes: 0.0 }
-        });
+        let guests = all
+            .iter_mut()
+            .zip(sizes.iter().cycle())
+            .map(|(disk, &bytes)| {
+                (disk.allocated_bytes, disk.write_bytes_per_second) = (bytes, guest);
+                let (size_bytes, bytes_per_second) = (bytes as f64, guest as f64);
+                Guest {
+                    bytes_per_second,
+                    size_bytes,
+                    allocated_bytes: size_bytes,
+                    copied_bytes: 0.0,
+                }
+            });
         let guests = guests.collect();
         let mut sites = sites(names.chain((0..destinations).map(|n| format!("d{n}"))));
-        sites.hosts.values_mut().for_each(|site| site.uplink = Some(link));
-        Self { sites, disks: all, guests, link: link as f64 }
+        sites
+            .hosts
+            .values_mut()
+            .for_each(|site| site.uplink = Some(link));
+        Self {
+            sites,
+            disks: all,
+            guests,
+            link: link as f64,
+        }
     }
 
     pub(crate) fn behind_uplink(mut self, links: u64) -> Self {
-        self.sites.rack_uplinks.insert("s".to_owned(), links * whole(self.link));
+        self.sites
+            .rack_uplinks
+            .insert("s".to_owned(), links * whole(self.link));
         self
     }
 
     pub(crate) fn evacuate(mut self, case: &str, policy: Policy) -> Outcome {
-        let sources = self.sites.hosts.values().filter(|site| site.evacuating).count();
+        let sources = self
+            .sites
+            .hosts
+            .values()
+            .filter(|site| site.evacuating)
+            .count();
         let links = sources.min(self.sites.hosts.len() - sources) as f64 * self.link;
         let bytes: f64 = self.guests.iter().map(|guest| guest.allocated_bytes).sum();
         let wire_limit = bytes / links.min(self.rack_uplink());
         // All at once takes several times as long, and leaves the planner nothing to time.
-        let step_seconds =
-            wire_limit / STEPS * if policy == Policy::AllAtOnce { 20.0 } else { 1.0 };
+        let step_seconds = wire_limit / STEPS
+            * if policy == Policy::AllAtOnce {
+                20.0
+            } else {
+                1.0
+            };
         let (mut seconds, mut guest_share) = (0.0, 1.0);
         for order in self.disks.iter_mut().flat_map(|disk| &mut disk.order) {
             order.all_at_once = policy == Policy::AllAtOnce;
@@ -111,28 +138,41 @@ impl Fleet {
             self.disks.retain(|disk| disk.bytes_remaining() > 0);
             seconds += step_seconds;
         }
-        let outcome = Outcome { seconds, over_wire_limit: seconds / wire_limit, guest_share };
+        let outcome = Outcome {
+            seconds,
+            over_wire_limit: seconds / wire_limit,
+            guest_share,
+        };
         println!("{case}, {policy:?}: {outcome:.3?}");
         outcome
     }
 
     fn rack_uplink(&self) -> f64 {
-        self.sites.rack_uplinks.get("s").map_or(f64::MAX, |cap| *cap as f64)
+        self.sites
+            .rack_uplinks
+            .get("s")
+            .map_or(f64::MAX, |cap| *cap as f64)
     }
 
     /// Lets `seconds` pass, and returns the worst guest's share in them.
     fn advance(&mut self, seconds: f64, policy: Policy) -> f64 {
         let rack_uplink = self.rack_uplink();
-        self.disks.sort_by_key(|disk| disk.job.as_ref().map(|job| job.rank));
+        self.disks
+            .sort_by_key(|disk| disk.job.as_ref().map(|job| job.rank));
         let mut by_source = BTreeMap::<HostName, Vec<&mut Disk>>::new();
         for disk in &mut self.disks {
             by_source.entry(disk.owner.clone()).or_default().push(disk);
         }
-        let senders = by_source.values().filter(|all| all.iter().any(|it| is_admitted(it))).count();
+        let senders = by_source
+            .values()
+            .filter(|all| all.iter().any(|it| is_admitted(it)))
+            .count();
         let link_bytes = self.link.min(rack_uplink / senders as f64) * seconds;
         let (mut inbound, mut worst_share) = (BTreeMap::new(), 1.0);
         for disks in by_source.into_values() {
-            let urgent = disks.iter().map(|disk| self.guests[index(disk)].urgent_rate(disk));
+            let urgent = disks
+                .iter()
+                .map(|disk| self.guests[index(disk)].urgent_rate(disk));
             let urgent = urgent.sum::<f64>() * seconds;
             let share = (link_bytes * (1.0 - BULK_SHARE_MIN) / urgent).min(1.0);
             worst_share = share.min(worst_share);
@@ -152,11 +192,17 @@ impl Fleet {
                 let job = disk.job.as_mut().unwrap();
                 let room = inbound.entry(job.to.clone()).or_insert(self.link * seconds);
                 *room = (*room - mirrored).max(0.0);
-                let sent = (guest.allocated_bytes - guest.copied_bytes).min(offered).min(*room);
+                let sent = (guest.allocated_bytes - guest.copied_bytes)
+                    .min(offered)
+                    .min(*room);
                 (bulk, *room, sharers) = (bulk - sent, *room - sent, sharers - 1);
                 guest.copied_bytes += sent;
                 job.bytes_per_second = whole((sent + mirrored) / seconds);
-                job.seconds_admitted += if job.stage == Stage::Queued { 0.0 } else { seconds };
+                job.seconds_admitted += if job.stage == Stage::Queued {
+                    0.0
+                } else {
+                    seconds
+                };
                 job.bytes_remaining = whole(guest.allocated_bytes - guest.copied_bytes);
             }
         }
@@ -165,7 +211,9 @@ impl Fleet {
 }
 
 fn is_admitted(disk: &Disk) -> bool {
-    disk.job.as_ref().is_some_and(|job| job.stage != Stage::Queued)
+    disk.job
+        .as_ref()
+        .is_some_and(|job| job.stage != Stage::Queued)
 }
 
 impl Guest {

@@ -26,8 +26,13 @@ fn sites<S: AsRef<str>>(names: impl IntoIterator<Item = S>) -> Sites {
         uplink: Some(LINK),
         ..Site::default()
     };
-    let hosts = names.into_iter().map(|name| (host(name.as_ref()), site(name.as_ref())));
-    Sites { hosts: hosts.collect(), ..Sites::default() }
+    let hosts = names
+        .into_iter()
+        .map(|name| (host(name.as_ref()), site(name.as_ref())));
+    Sites {
+        hosts: hosts.collect(),
+        ..Sites::default()
+    }
 }
 
 /// Disks of a terabyte that are ordered off `owner`.

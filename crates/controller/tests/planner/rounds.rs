@@ -38,8 +38,11 @@ fn more_than_two_moves_are_admitted_only_if_the_link_has_room() {
 #[test]
 fn room_on_the_link_admits_no_more_if_the_guests_keep_the_devices_busy() {
     let mut busy = disks("s", 0..20);
-    busy.iter_mut().for_each(|disk| disk.writes_per_second = 50_000);
-    let planned = after(&sites(["s", "a", "b"]), busy, |job| job.bytes_per_second = LINK / 10);
+    busy.iter_mut()
+        .for_each(|disk| disk.writes_per_second = 50_000);
+    let planned = after(&sites(["s", "a", "b"]), busy, |job| {
+        job.bytes_per_second = LINK / 10
+    });
     assert_eq!(admitted(&planned).len(), 2);
 }
 
@@ -58,7 +61,13 @@ fn moves_that_wait_for_a_full_destination_let_others_go_elsewhere() {
     assert_eq!(admitted(&all).len(), 2, "a full host is sent no more");
 
     all = plan(sites(["s", "a", "b"]), all).disks;
-    assert_eq!(admitted(&all).iter().filter(|job| job.to == host("b")).count(), 2);
+    assert_eq!(
+        admitted(&all)
+            .iter()
+            .filter(|job| job.to == host("b"))
+            .count(),
+        2
+    );
 }
 
 #[test]
@@ -69,13 +78,21 @@ fn at_one_rate_guests_that_flush_leave_first_and_those_with_small_writes_next() 
         (disk.writes_per_second, disk.flushes_per_second) = requests;
     }
     let planned = plan(sites(["s", "a"]), all).disks;
-    assert!(planned.iter().rev().map(|disk| disk.job.as_ref().unwrap().rank).is_sorted());
+    assert!(
+        planned
+            .iter()
+            .rev()
+            .map(|disk| disk.job.as_ref().unwrap().rank)
+            .is_sorted()
+    );
 }
 
 #[test]
 fn small_disks_are_admitted_ahead() {
     let mut small = disks("s", 0..40);
-    small.iter_mut().for_each(|disk| disk.allocated_bytes = LINK / 20);
+    small
+        .iter_mut()
+        .for_each(|disk| disk.allocated_bytes = LINK / 20);
     assert_eq!(admitted(&plan(sites(["s", "a"]), small).disks).len(), 10);
 }
 
@@ -83,23 +100,41 @@ fn small_disks_are_admitted_ahead() {
 fn sources_are_given_different_destinations() {
     let all = [disks("s1", 0..5), disks("s2", 5..10), disks("s3", 10..15)].concat();
     let planned = plan(sites(["s1", "s2", "s3", "a", "b", "c", "d", "e", "f"]), all).disks;
-    let under_way = planned.iter().filter_map(|it| Some((&it.owner, it.job.as_ref()?)));
+    let under_way = planned
+        .iter()
+        .filter_map(|it| Some((&it.owner, it.job.as_ref()?)));
     let pairs: BTreeSet<_> = under_way
         .filter(|(_, job)| job.stage == Stage::Copying)
         .map(|(from, job)| (&job.to, from))
         .collect();
-    assert_eq!(pairs.iter().map(|(to, _)| to).collect::<BTreeSet<_>>().len(), pairs.len());
+    assert_eq!(
+        pairs
+            .iter()
+            .map(|(to, _)| to)
+            .collect::<BTreeSet<_>>()
+            .len(),
+        pairs.len()
+    );
 }
 
 #[test]
 fn a_destination_is_given_up_once_waiting_has_cost_as_much_as_starting_over() {
     let sites = sites(["s", "a", "b"]);
-    let first = plan(sites.clone(), disks("s", 0..1)).disks.remove(0).job.unwrap().to;
+    let first = plan(sites.clone(), disks("s", 0..1))
+        .disks
+        .remove(0)
+        .job
+        .unwrap()
+        .to;
     let destination = |bytes_done: u64, silent_seconds: f64| {
         let stall = |job: &mut Job| {
             (job.bytes_remaining, job.silent_seconds) = (TERABYTE - bytes_done, silent_seconds)
         };
-        after(&sites, disks("s", 0..1), stall).remove(0).job.unwrap().to
+        after(&sites, disks("s", 0..1), stall)
+            .remove(0)
+            .job
+            .unwrap()
+            .to
     };
     assert_eq!(destination(0, 9.0), first);
     assert_ne!(destination(0, 10.0), first);
@@ -112,9 +147,15 @@ fn no_host_is_promised_more_than_it_has_room_for() {
     let mut sites = sites(["s", "a"]);
     sites.hosts.get_mut(&host("a")).unwrap().free_bytes = 3 * TERABYTE;
     let plan = plan(sites, disks("s", 0..5));
-    assert_eq!(plan.disks.iter().filter(|disk| disk.job.is_some()).count(), 3);
     assert_eq!(
-        plan.waiting.iter().filter(|(_, wait)| matches!(wait, Wait::NoDestination(_))).count(),
+        plan.disks.iter().filter(|disk| disk.job.is_some()).count(),
+        3
+    );
+    assert_eq!(
+        plan.waiting
+            .iter()
+            .filter(|(_, wait)| matches!(wait, Wait::NoDestination(_)))
+            .count(),
         2
     );
 }
@@ -123,7 +164,12 @@ fn no_host_is_promised_more_than_it_has_room_for() {
 fn placement_keeps_copies_apart_and_likes_old_bytes() {
     let mut sites = sites(["a1", "a2", "b1", "b2"]);
     let mut disk = disks("a1", 0..1).remove(0);
-    assert!(place(&sites, &disk, Purpose::Standby).unwrap().as_str().starts_with('b'));
+    assert!(
+        place(&sites, &disk, Purpose::Standby)
+            .unwrap()
+            .as_str()
+            .starts_with('b')
+    );
     disk.seeds.push((host("b2"), TERABYTE));
     assert_eq!(place(&sites, &disk, Purpose::Move), Ok(host("b2")));
     disk.standby = Some(host("b1"));
@@ -132,6 +178,11 @@ fn placement_keeps_copies_apart_and_likes_old_bytes() {
     sites.hosts.get_mut(&host("a2")).unwrap().up = false;
     sites.hosts.get_mut(&host("b2")).unwrap().cordoned = true;
     assert_eq!(place(&sites, &disk, Purpose::Move), Ok(host("b1")));
-    let no_place = NoPlace { down: 1, cordoned: 1, full: 0, occupied: 1 };
+    let no_place = NoPlace {
+        down: 1,
+        cordoned: 1,
+        full: 0,
+        occupied: 1,
+    };
     assert_eq!(place(&sites, &disk, Purpose::Standby), Err(no_place));
 }

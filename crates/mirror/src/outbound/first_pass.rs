@@ -29,7 +29,13 @@ pub(super) struct Measurement {
 
 impl FirstPass {
     pub(super) fn new(unswept_bytes: u64, last: Measurement, now: Instant) -> Self {
-        Self { unswept_bytes, added_bytes: 0, deferred_bytes: 0, last, measured_at: now }
+        Self {
+            unswept_bytes,
+            added_bytes: 0,
+            deferred_bytes: 0,
+            last,
+            measured_at: now,
+        }
     }
 
     pub(super) fn unswept_bytes(&self) -> u64 {
@@ -47,7 +53,9 @@ impl FirstPass {
     }
 
     pub(super) fn count_claim(&mut self, data_bytes: u64, deferred_bytes: u64) {
-        self.unswept_bytes = self.unswept_bytes.saturating_sub(data_bytes + deferred_bytes);
+        self.unswept_bytes = self
+            .unswept_bytes
+            .saturating_sub(data_bytes + deferred_bytes);
         self.deferred_bytes += deferred_bytes;
     }
 
@@ -57,7 +65,9 @@ impl FirstPass {
     }
 
     pub(super) fn measured(&mut self, measurement: Measurement, now: Instant) {
-        let allocated = measurement.allocated_bytes.saturating_sub(self.last.allocated_bytes);
+        let allocated = measurement
+            .allocated_bytes
+            .saturating_sub(self.last.allocated_bytes);
         let added = allocated.min(measurement.written_ahead_bytes - self.last.written_ahead_bytes);
         self.unswept_bytes += added;
         self.added_bytes += added;

@@ -30,7 +30,9 @@ impl Outbound {
         }
         let written = self.volume.brake().written();
         let queued = self.planned_weight.saturating_sub(self.arrived_weight) as f64;
-        let rate = pace.bytes_per_second.map_or(f64::MAX, |rate| rate.max(1) as f64);
+        let rate = pace
+            .bytes_per_second
+            .map_or(f64::MAX, |rate| rate.max(1) as f64);
         let travel = self.flight.round_trip() + Duration::from_secs_f64(queued / rate);
         match &mut self.preparation {
             Preparation::Answered => {
@@ -67,8 +69,18 @@ impl Outbound {
         if !cutover.attempt.may_cut_over_at(checkpoint.position.epoch) {
             return Ok(false);
         }
-        let Cutover { attempt, tally, standbys } = cutover;
-        let go = Go { id: attempt.id, frames: self.flight.planned(), checkpoint, tally, standbys };
+        let Cutover {
+            attempt,
+            tally,
+            standbys,
+        } = cutover;
+        let go = Go {
+            id: attempt.id,
+            frames: self.flight.planned(),
+            checkpoint,
+            tally,
+            standbys,
+        };
         self.plan(Message::Go(Box::new(go)).into(), Meaning::Nothing);
         Ok(true)
     }

@@ -126,8 +126,10 @@ impl Outbound {
     ) -> Result<Self, Error> {
         let known = volume.tracker().and_then(|tracker| tracker.view(peer));
         let ledger = known.as_ref().map(|view| view.backlog().ledger());
-        let shared =
-            welcome.checkpoint.filter(|theirs| theirs.number < COUNT_MAX).filter(|theirs| {
+        let shared = welcome
+            .checkpoint
+            .filter(|theirs| theirs.number < COUNT_MAX)
+            .filter(|theirs| {
                 ledger.is_some_and(|ours| {
                     ours.lineage == theirs.lineage && (1..=theirs.number).contains(&ours.settled)
                 })
@@ -139,7 +141,13 @@ impl Outbound {
                     let compare = welcome.has_data || welcome.point.is_some();
                     let fresh = Ledger::new(peer, fastrand::u64(..), compare);
                     let bytes_sent = ledger.map_or(0, |ledger| ledger.bytes_sent);
-                    tracker.reset_view(Ledger { bytes_sent, ..fresh }, Runs::new())?
+                    tracker.reset_view(
+                        Ledger {
+                            bytes_sent,
+                            ..fresh
+                        },
+                        Runs::new(),
+                    )?
                 }
             };
             Ok((Arc::clone(tracker), view))
@@ -147,15 +155,24 @@ impl Outbound {
 
         let mut backlog = view.backlog();
         backlog.rewind();
-        let uncounted = welcome.bytes_received.saturating_sub(backlog.ledger().bytes_sent);
+        let uncounted = welcome
+            .bytes_received
+            .saturating_sub(backlog.ledger().bytes_sent);
         backlog.count_sent(uncounted);
-        let Ledger { lineage, bytes_sent, .. } = backlog.ledger();
+        let Ledger {
+            lineage,
+            bytes_sent,
+            ..
+        } = backlog.ledger();
         let weight = backlog.applied_weight();
         let last_cut = backlog.last_cut();
         let written_ahead_bytes = backlog.written_ahead_bytes();
         drop(backlog);
         let allocated_bytes = volume.image().allocated_bytes();
-        let measurement = Measurement { allocated_bytes, written_ahead_bytes };
+        let measurement = Measurement {
+            allocated_bytes,
+            written_ahead_bytes,
+        };
 
         let mut key = Key::default();
         getrandom::fill(&mut key).map_err(|error| io::Error::other(error.to_string()))?;
@@ -166,7 +183,11 @@ impl Outbound {
             copy_share_bytes: 0,
             volume: Arc::clone(volume),
             tracker,
-            reader: Arc::new(Reader { view: Arc::clone(&view), key, packer: Packer::default() }),
+            reader: Arc::new(Reader {
+                view: Arc::clone(&view),
+                key,
+                packer: Packer::default(),
+            }),
             view,
             items: VecDeque::new(),
             flight: Flight::new(now),
@@ -181,7 +202,13 @@ impl Outbound {
             heartbeat_at: now,
         };
         let (resumes, size_bytes) = (shared.is_some(), volume.size_bytes());
-        let start = Message::Start { lineage, resumes, key, bytes_sent, size_bytes };
+        let start = Message::Start {
+            lineage,
+            resumes,
+            key,
+            bytes_sent,
+            size_bytes,
+        };
         outbound.plan(start.into(), Meaning::Nothing);
         Ok(outbound)
     }
@@ -227,8 +254,11 @@ impl Outbound {
 
     pub fn bytes_remaining(&self) -> u64 {
         let backlog = self.view.backlog();
-        let unswept =
-            if backlog.unswept().is_empty() { 0 } else { self.first_pass.unswept_bytes() };
+        let unswept = if backlog.unswept().is_empty() {
+            0
+        } else {
+            self.first_pass.unswept_bytes()
+        };
         unswept + backlog.dirty_bytes()
     }
 
@@ -254,7 +284,9 @@ impl Outbound {
 
     /// Whether guests have waited too long for this standby, however promptly it answers.
     pub fn is_sync_wait_overdue(&self) -> bool {
-        self.standby.as_ref().is_some_and(|points| points.sync_wait.is_overdue())
+        self.standby
+            .as_ref()
+            .is_some_and(|points| points.sync_wait.is_overdue())
     }
 
     /// The standby durably has all that was acknowledged before this.
@@ -269,12 +301,19 @@ impl Outbound {
 
     /// How much the guest has written that the peer has not applied.
     pub fn trailing_bytes(&self) -> u64 {
-        self.volume.brake().written().saturating_sub(self.arrived_weight)
+        self.volume
+            .brake()
+            .written()
+            .saturating_sub(self.arrived_weight)
     }
 
     /// What the link carries in `time`, by the limit if there is one, or else by measurement.
     pub fn bytes_in(&self, time: Duration, pace: &Pace) -> u64 {
-        bytes_in(time, pace.bytes_per_second.unwrap_or(self.flight.bytes_per_second()))
+        bytes_in(
+            time,
+            pace.bytes_per_second
+                .unwrap_or(self.flight.bytes_per_second()),
+        )
     }
 
     /// How far `Brake::written` may go, if this stream is to hold the guest back.
@@ -285,23 +324,36 @@ impl Outbound {
         };
         let must_keep_up = self.standby.is_some() || self.convergence.mode() == Mode::Converging;
         let holds = must_keep_up && !self.is_stalled && self.view.backlog().is_mirroring();
-        holds.then(|| run_up.unwrap_or(u64::MAX).min(self.arrived_weight + self.window(pace)))
+        holds.then(|| {
+            run_up
+                .unwrap_or(u64::MAX)
+                .min(self.arrived_weight + self.window(pace))
+        })
     }
 
     /// How far the guest may run ahead of the peer.
     fn window(&self, pace: &Pace) -> u64 {
-        let by_limit = pace.bytes_per_second.map_or(u64::MAX, |rate| bytes_in(STALL / 4, rate));
-        by_limit.min(WINDOWS_BYTES_MAX / (pace.other_moves + 1)).clamp(64 << 10, WINDOW_BYTES_MAX)
+        let by_limit = pace
+            .bytes_per_second
+            .map_or(u64::MAX, |rate| bytes_in(STALL / 4, rate));
+        by_limit
+            .min(WINDOWS_BYTES_MAX / (pace.other_moves + 1))
+            .clamp(64 << 10, WINDOW_BYTES_MAX)
     }
 
     /// The peer has applied its next frame.
     pub fn applied(&mut self, differing: &Runs, now: Instant) -> Result<(), Error> {
         let confused = |what: &str| Err(Error::Peer(format!("the peer answered with {what}")));
         let blocks = self.view.backlog().unswept().end;
-        if differing.iter().any(|run| run.start >= run.end || run.end > blocks) {
+        if differing
+            .iter()
+            .any(|run| run.start >= run.end || run.end > blocks)
+        {
             return confused("blocks outside the disk");
         }
-        let Some(meaning) = self.flight.land(now) else { return confused("too many replies") };
+        let Some(meaning) = self.flight.land(now) else {
+            return confused("too many replies");
+        };
         let mut backlog = self.view.backlog();
         differing.iter().for_each(|run| backlog.mark(run.clone()));
         match (meaning, &mut self.standby, &mut self.verification) {
@@ -335,7 +387,11 @@ impl Outbound {
 
     fn checkpoint(&self, backlog: &Backlog, number: u64) -> Checkpoint {
         let position = self.tracker.position(backlog.sequence());
-        Checkpoint { lineage: backlog.ledger().lineage, number, position }
+        Checkpoint {
+            lineage: backlog.ledger().lineage,
+            number,
+            position,
+        }
     }
 
     fn plan(&mut self, frame: Frame, meaning: Meaning) {

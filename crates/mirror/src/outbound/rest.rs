@@ -37,7 +37,10 @@ fn is_still_at(backlog: &Backlog, sequence: u64) -> bool {
 
 impl Outbound {
     pub fn rest(&self) -> Option<Rest> {
-        let points = self.standby.as_ref().filter(|it| it.has_committed && !it.is_catching_up)?;
+        let points = self
+            .standby
+            .as_ref()
+            .filter(|it| it.has_committed && !it.is_catching_up)?;
         let is_awaited = self.volume.lockstep().wanted(self.view.peer()).is_some();
         let is_settled = self.flight.is_empty() && matches!(self.preparation, Preparation::Done);
         let (backlog, sequence) = (self.view.backlog(), points.sent.durable);

@@ -38,7 +38,11 @@ impl Outbound {
         if self.flight.is_empty() && now >= self.heartbeat_at {
             self.plan(Message::Ping.into(), Meaning::Nothing);
         }
-        if self.standby.as_ref().is_none_or(|points| points.is_catching_up) {
+        if self
+            .standby
+            .as_ref()
+            .is_none_or(|points| points.is_catching_up)
+        {
             self.heartbeat_at = now + HEARTBEAT;
         }
         Ok(())
@@ -48,7 +52,13 @@ impl Outbound {
         let written_ahead_bytes = self.view.backlog().written_ahead_bytes();
         if self.first_pass.needs_measuring(written_ahead_bytes, now) {
             let allocated_bytes = self.volume.image().allocated_bytes();
-            self.first_pass.measured(Measurement { allocated_bytes, written_ahead_bytes }, now);
+            self.first_pass.measured(
+                Measurement {
+                    allocated_bytes,
+                    written_ahead_bytes,
+                },
+                now,
+            );
         }
     }
 
@@ -92,10 +102,15 @@ impl Outbound {
         let Some(points) = &self.standby else {
             return backlog.is_mirroring() && backlog.applied_weight() > self.planned_weight;
         };
-        let is_awaited = self.volume.lockstep().wanted(self.view.peer()).is_some_and(|wanted| {
-            let can_satisfy = backlog.sequence() >= wanted.received && !points.sent.covers(wanted);
-            can_satisfy || backlog.sequence() > points.sent.received
-        });
+        let is_awaited = self
+            .volume
+            .lockstep()
+            .wanted(self.view.peer())
+            .is_some_and(|wanted| {
+                let can_satisfy =
+                    backlog.sequence() >= wanted.received && !points.sent.covers(wanted);
+                can_satisfy || backlog.sequence() > points.sent.received
+            });
         let can_end_catch_up = points.is_catching_up && backlog.is_whole();
         is_awaited || can_end_catch_up || backlog.fed_bytes() >= POINT_BYTES
     }
@@ -112,7 +127,11 @@ impl Outbound {
         let view = Arc::clone(&self.view);
         let backlog = &mut *view.backlog();
         let is_whole = backlog.is_whole();
-        if let Some(points) = self.standby.as_mut().filter(|it| !is_whole && !it.is_catching_up) {
+        if let Some(points) = self
+            .standby
+            .as_mut()
+            .filter(|it| !is_whole && !it.is_catching_up)
+        {
             points.is_catching_up = true;
             self.plan(Message::CatchUp.into(), Meaning::Nothing);
         }
@@ -172,7 +191,12 @@ impl Outbound {
             for part in edit.split(frame_bytes) {
                 if bytes >= frame_bytes {
                     let frame = std::mem::take(&mut blocks).into();
-                    self.plan(frame, Meaning::Writes { weight: applied - left });
+                    self.plan(
+                        frame,
+                        Meaning::Writes {
+                            weight: applied - left,
+                        },
+                    );
                     bytes = 0;
                 }
                 bytes += part.weight();
@@ -195,14 +219,23 @@ impl Outbound {
         as_of: Instant,
         is_forced: bool,
     ) {
-        let Some(points) = &mut self.standby else { return };
+        let Some(points) = &mut self.standby else {
+            return;
+        };
         let wanted = self.volume.lockstep().wanted(self.view.peer());
         let is_flushed = wanted.is_none_or(|wanted| wanted.durable > points.sent.durable);
         let durably = is_forced || is_flushed || now >= self.heartbeat_at;
         let sequence = backlog.sequence();
-        let durable = if durably { sequence } else { points.sent.durable };
-        let progress =
-            Progress { received: sequence, durable, ticket: wanted.map_or(0, |it| it.ticket) };
+        let durable = if durably {
+            sequence
+        } else {
+            points.sent.durable
+        };
+        let progress = Progress {
+            received: sequence,
+            durable,
+            ticket: wanted.map_or(0, |it| it.ticket),
+        };
         (points.sent, points.is_catching_up) = (progress, false);
         if durably {
             self.heartbeat_at = now + HEARTBEAT;
@@ -212,7 +245,10 @@ impl Outbound {
             position: self.tracker.position(sequence),
             taken_at: unix_millis.saturating_sub(age),
         };
-        let meaning = Meaning::Point { progress, as_of: durably.then_some(as_of) };
+        let meaning = Meaning::Point {
+            progress,
+            as_of: durably.then_some(as_of),
+        };
         self.plan(Message::Point { point, durably }.into(), meaning);
     }
 

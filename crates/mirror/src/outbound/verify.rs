@@ -41,13 +41,20 @@ impl Outbound {
             self.verification = None;
             return Ok(VerifyAction::Finish(comparison));
         }
-        let needs_step = self.verification.as_ref().is_some_and(Verification::needs_step);
+        let needs_step = self
+            .verification
+            .as_ref()
+            .is_some_and(Verification::needs_step);
         if needs_step && self.view.backlog().fed_bytes() > 0 {
             // Writes that are sent before the step opens are compared like any other block.
             self.take_turn(now, unix_millis, pace, None, false)?;
         }
         let has_open_claims = self.view.backlog().has_open_claims();
-        let frames_before = if has_open_claims { self.flight.planned() } else { 0 };
+        let frames_before = if has_open_claims {
+            self.flight.planned()
+        } else {
+            0
+        };
         Ok(match self.verification.as_mut().filter(|_| needs_step) {
             Some(verification) => VerifyAction::Read(verification.open_step(
                 &self.volume,

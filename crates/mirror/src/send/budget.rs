@@ -46,7 +46,16 @@ pub(super) struct Budget<'a> {
 impl<'a> Budget<'a> {
     pub(super) fn new(mirror: &'a Mirror, route: &'a dyn Route) -> Self {
         let (limit, peer, lookout, queued_on, waited_at, as_move) = Default::default();
-        Self { mirror, route, limit, peer, lookout, queued_on, waited_at, as_move }
+        Self {
+            mirror,
+            route,
+            limit,
+            peer,
+            lookout,
+            queued_on,
+            waited_at,
+            as_move,
+        }
     }
 
     /// Takes in what has changed, and says what the next turn may do.
@@ -56,15 +65,29 @@ impl<'a> Budget<'a> {
         self.limit.set_rate(wishes.limit_bytes_per_second);
         if let Some(flow) = self.route.flow() {
             let seen = self.lookout.borrow_mut().see(flow, now);
-            wishes.links.iter().for_each(|link| link.observe(seen, self.route.overhead(), now));
+            wishes
+                .links
+                .iter()
+                .for_each(|link| link.observe(seen, self.route.overhead(), now));
         }
-        if wishes.links.iter().any(|link| !link.delay(class, now).is_zero()) {
+        if wishes
+            .links
+            .iter()
+            .any(|link| !link.delay(class, now).is_zero())
+        {
             self.waited_at.set(Some(now));
         }
-        let moves = wishes.links.first().filter(|_| wishes.must_converge).map(|link| &link.moves);
+        let moves = wishes
+            .links
+            .first()
+            .filter(|_| wishes.must_converge)
+            .map(|link| &link.moves);
         self.as_move.replace(moves.map(Census::join));
         let links = || wishes.links.iter().map(|link| &**link).chain([&self.limit]);
-        let bytes_per_second = links().filter_map(Link::rate).chain(self.device_rate()).min();
+        let bytes_per_second = links()
+            .filter_map(Link::rate)
+            .chain(self.device_rate())
+            .min();
         let frame_bytes = bytes_per_second.map_or(u64::MAX, |rate| bytes_in(FRAME_TIME, rate));
         Pace {
             frame_bytes: 1 << frame_bytes.clamp(16 << 10, 1 << 20).ilog2(),
@@ -75,7 +98,9 @@ impl<'a> Budget<'a> {
     }
 
     pub(super) fn is_link_bound(&self, now: Instant) -> bool {
-        self.waited_at.get().is_some_and(|at| now < at + LINK_BOUND_TIME)
+        self.waited_at
+            .get()
+            .is_some_and(|at| now < at + LINK_BOUND_TIME)
     }
 
     pub(super) fn copy_delay(&self, now: Instant) -> Duration {
@@ -92,14 +117,18 @@ impl<'a> Budget<'a> {
     /// Blocks that are only compared cost the devices as much as those that are sent.
     pub(super) fn charge_devices(&self, bytes: u64, now: Instant) {
         let class = self.copy_class();
-        self.devices(|device| device.charge(class, bytes, now)).for_each(drop);
+        self.devices(|device| device.charge(class, bytes, now))
+            .for_each(drop);
     }
 
     /// Asks the device at each end, unless this is a standby's catch-up, which yields to neither.
     fn devices<T>(&self, ask: impl Fn(&Throttle) -> T) -> impl Iterator<Item = T> {
         let is_bulk = matches!(self.copy_class(), Class::Bulk { .. });
         let own = Arc::clone(&self.mirror.wishes.borrow().device);
-        is_bulk.then(|| [ask(&own), ask(&self.peer)]).into_iter().flatten()
+        is_bulk
+            .then(|| [ask(&own), ask(&self.peer)])
+            .into_iter()
+            .flatten()
     }
 
     /// Copied blocks are paid for when they are claimed, so that they never wait in the stream.
@@ -114,7 +143,12 @@ impl<'a> Budget<'a> {
         } else {
             // Blocks of zeroes were left out, or the data was compressed.
             self.limit.refund(charged - bytes);
-            self.mirror.wishes.borrow().links.iter().for_each(|link| link.refund(charged - bytes));
+            self.mirror
+                .wishes
+                .borrow()
+                .links
+                .iter()
+                .for_each(|link| link.refund(charged - bytes));
         }
     }
 
@@ -130,7 +164,11 @@ impl<'a> Budget<'a> {
             if class == Class::Guest && places.is_none() {
                 let wishes = self.mirror.wishes.borrow();
                 places = Some(
-                    wishes.links.iter().map(|link| link.waiting_guests.join()).collect::<Vec<_>>(),
+                    wishes
+                        .links
+                        .iter()
+                        .map(|link| link.waiting_guests.join())
+                        .collect::<Vec<_>>(),
                 );
             }
             tokio::time::sleep(delay.min(NAP_MAX)).await;
@@ -176,7 +214,9 @@ impl<'a> Budget<'a> {
         if is_catching_up {
             Class::Standby
         } else {
-            Class::Bulk { rank: (self.mirror.wishes.borrow().rank, self.mirror.peer.0) }
+            Class::Bulk {
+                rank: (self.mirror.wishes.borrow().rank, self.mirror.peer.0),
+            }
         }
     }
 
@@ -188,7 +228,10 @@ impl<'a> Budget<'a> {
 
     fn charge(&self, class: Class, bytes: u64, now: Instant) {
         let (wishes, overhead) = (self.mirror.wishes.borrow(), self.route.overhead());
-        wishes.links.iter().for_each(|link| link.charge(class, bytes, overhead, now));
+        wishes
+            .links
+            .iter()
+            .for_each(|link| link.charge(class, bytes, overhead, now));
         self.limit.charge(class, bytes, 1.0, now);
     }
 }

@@ -59,16 +59,22 @@ impl Mirror {
     ) -> Result<(), Error> {
         let (reader, writer) = tokio::io::split(connection);
         let mut replies = FrameReader::new(BufReader::new(reader), FRAME_BYTES_MAX);
-        let first =
-            tokio::time::timeout(SILENCE_MAX, replies.read()).await.map_err(io::Error::from)?;
+        let first = tokio::time::timeout(SILENCE_MAX, replies.read())
+            .await
+            .map_err(io::Error::from)?;
         let mut welcome = match first?.0 {
             Reply::Welcome(welcome) => welcome,
             other => return Err(failure(other)),
         };
         welcome.bytes_received = welcome.bytes_received.max(self.gauges.lock().bytes_sent);
         let is_standby = self.purpose == Purpose::Standby;
-        let outbound =
-            Outbound::open(&self.volume, self.peer, is_standby, &welcome, Instant::now())?;
+        let outbound = Outbound::open(
+            &self.volume,
+            self.peer,
+            is_standby,
+            &welcome,
+            Instant::now(),
+        )?;
         outbound.tracker().run_in_background()?;
         self.welcomed(&welcome);
 
@@ -151,10 +157,15 @@ impl Stream<'_> {
         loop {
             match replies.read().await?.0 {
                 Reply::Applied { differing, durable } => {
-                    self.outbound.borrow_mut().applied(&differing, Instant::now())?;
+                    self.outbound
+                        .borrow_mut()
+                        .applied(&differing, Instant::now())?;
                     self.witness(durable);
                 }
-                Reply::Saved { checkpoint, durable } => {
+                Reply::Saved {
+                    checkpoint,
+                    durable,
+                } => {
                     self.outbound.borrow_mut().saved(checkpoint);
                     saved.send_replace(checkpoint);
                     self.mirror.has_failed.store(false, Relaxed);

@@ -65,7 +65,12 @@ impl<'a> Planner<'a> {
     }
 
     pub(super) async fn run(mut self) -> Result<Infallible, Error> {
-        let Stream { mirror, outbound, replied, .. } = self.stream;
+        let Stream {
+            mirror,
+            outbound,
+            replied,
+            ..
+        } = self.stream;
         let (sender, mut commands) = mpsc::channel(16);
         *mirror.commands.lock() = Some(sender);
         let mut wishes = mirror.wishes.subscribe();
@@ -101,13 +106,28 @@ impl<'a> Planner<'a> {
     /// Does all that is due, and returns when more will be.
     fn step(&mut self, command: Option<Command>) -> Result<Instant, Error> {
         let (now, unix_millis) = (Instant::now(), unix_millis());
-        let Stream { outbound, budget, busy_at, verdict: awaited, .. } = self.stream;
+        let Stream {
+            outbound,
+            budget,
+            busy_at,
+            verdict: awaited,
+            ..
+        } = self.stream;
         let outbound = &mut *outbound.borrow_mut();
-        if outbound.silence(now).min(now.saturating_duration_since(busy_at.get())) > SILENCE_MAX {
-            return Err(Error::Peer(format!("the peer has been silent for {SILENCE_MAX:?}")));
+        if outbound
+            .silence(now)
+            .min(now.saturating_duration_since(busy_at.get()))
+            > SILENCE_MAX
+        {
+            return Err(Error::Peer(format!(
+                "the peer has been silent for {SILENCE_MAX:?}"
+            )));
         }
         let pace = budget.pace(now);
-        outbound.reader().packer.set_wanted(budget.is_link_bound(now));
+        outbound
+            .reader()
+            .packer
+            .set_wanted(budget.is_link_bound(now));
         match command {
             None => {}
             // "Go" is a stream's last frame. A handoff that is tried again needs a new stream.
@@ -120,7 +140,11 @@ impl<'a> Planner<'a> {
             Some(Command::Squeeze(is_little)) => {
                 crash::point("stream-before-throttle");
                 let written = self.stream.mirror.volume.brake().written();
-                self.squeeze = Some(Squeeze { is_little, written, arrived: outbound.arrived() });
+                self.squeeze = Some(Squeeze {
+                    is_little,
+                    written,
+                    arrived: outbound.arrived(),
+                });
             }
             Some(Command::Verify(done)) => self.verified.push(done),
             Some(Command::Hashed(step)) => outbound.hashed(step?),
@@ -147,7 +171,8 @@ impl<'a> Planner<'a> {
         if let Some((done, _)) = self.prepared.take_if(is_time) {
             let _ = done.send(());
         }
-        self.squeeze.take_if(|squeeze| squeeze.is_little.is_closed());
+        self.squeeze
+            .take_if(|squeeze| squeeze.is_little.is_closed());
         self.brake(outbound, &pace);
         budget.queue(outbound.view().backlog().has_bulk());
         self.publish(outbound, now);
@@ -169,7 +194,9 @@ impl<'a> Planner<'a> {
                 let commands = commands.expect("the planner is running");
                 // Sending fails only if the stream has ended, and the verification with it.
                 tokio::task::spawn_blocking(move || {
-                    commands.blocking_send(Command::Hashed(reader.run())).is_ok()
+                    commands
+                        .blocking_send(Command::Hashed(reader.run()))
+                        .is_ok()
                 });
             }
             VerifyAction::Finish(comparison) => {
@@ -201,7 +228,9 @@ impl<'a> Planner<'a> {
                     Queued::Reading(reading, prepaid)
                 }
             };
-            self.queue.send(queued).map_err(|_| io::ErrorKind::BrokenPipe)?;
+            self.queue
+                .send(queued)
+                .map_err(|_| io::ErrorKind::BrokenPipe)?;
         }
         Ok(())
     }
@@ -209,11 +238,15 @@ impl<'a> Planner<'a> {
     fn brake(&mut self, outbound: &Outbound, pace: &Pace) {
         let mirror = self.stream.mirror;
         let must_converge = mirror.wishes.borrow().must_converge;
-        let mut ceiling = outbound.ceiling(Instant::now(), pace).filter(|_| must_converge);
+        let mut ceiling = outbound
+            .ceiling(Instant::now(), pace)
+            .filter(|_| must_converge);
         if let Some(squeeze) = &self.squeeze {
             let little = outbound.bytes_in(TRAILING_TIME, pace).max(64 << 10);
             let is_little = outbound.trailing_bytes() <= little;
-            squeeze.is_little.send_if_modified(|said| is_little && !std::mem::replace(said, true));
+            squeeze
+                .is_little
+                .send_if_modified(|said| is_little && !std::mem::replace(said, true));
             ceiling = ceiling.map(|it| it.min(squeeze.ceiling(outbound.arrived())));
         }
         if ceiling.is_some() || self.is_braking {
@@ -226,7 +259,10 @@ impl<'a> Planner<'a> {
         let mirror = self.stream.mirror;
         let (ledger, is_mirroring) = {
             let backlog = outbound.view().backlog();
-            (backlog.ledger(), backlog.is_mirroring() && backlog.unswept().is_empty())
+            (
+                backlog.ledger(),
+                backlog.is_mirroring() && backlog.unswept().is_empty(),
+            )
         };
         let bytes_remaining = outbound.bytes_remaining();
         let is_yielding = bytes_remaining > 0 && self.stream.budget.device_rate().is_some();
@@ -247,9 +283,15 @@ impl<'a> Planner<'a> {
             *mirror.rest.lock() = Some(rest);
         }
         let is_lost = outbound.silence(now) >= LOST_AFTER || outbound.is_sync_wait_overdue();
-        let status =
-            Status { is_connected: true, is_mirroring, is_level: outbound.is_level(), is_lost };
-        mirror.status.send_if_modified(|old| std::mem::replace(old, status) != status);
+        let status = Status {
+            is_connected: true,
+            is_mirroring,
+            is_level: outbound.is_level(),
+            is_lost,
+        };
+        mirror
+            .status
+            .send_if_modified(|old| std::mem::replace(old, status) != status);
     }
 }
 
@@ -262,6 +304,9 @@ impl Drop for Planner<'_> {
         Buffer::free_spare();
         *mirror.rest.lock() = None;
         *mirror.commands.lock() = None;
-        mirror.status.send_replace(Status { is_lost: true, ..Status::default() });
+        mirror.status.send_replace(Status {
+            is_lost: true,
+            ..Status::default()
+        });
     }
 }

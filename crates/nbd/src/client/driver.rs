@@ -40,27 +40,45 @@ impl Call {
         let fua_flag = |fua| if fua { command_flag::FUA } else { 0 };
         let mut payload = Bytes::new();
         let (kind, flags, offset, length) = match request {
-            Request::Read { offset, length } => {
-                (command::READ, command_flag::DO_NOT_FRAGMENT, offset, length.into())
-            }
+            Request::Read { offset, length } => (
+                command::READ,
+                command_flag::DO_NOT_FRAGMENT,
+                offset,
+                length.into(),
+            ),
             Request::Write { offset, data, fua } => {
                 payload = data;
                 (command::WRITE, fua_flag(fua), offset, payload.len() as u64)
             }
-            Request::Zero { offset, length, fua } => {
-                (command::WRITE_ZEROES, fua_flag(fua), offset, length)
-            }
+            Request::Zero {
+                offset,
+                length,
+                fua,
+            } => (command::WRITE_ZEROES, fua_flag(fua), offset, length),
             Request::Flush => (command::FLUSH, 0, 0, 0),
-            Request::Extents { offset, length } => {
-                (command::BLOCK_STATUS, 0, offset, length.min(RANGE_BYTES_MAX))
-            }
+            Request::Extents { offset, length } => (
+                command::BLOCK_STATUS,
+                0,
+                offset,
+                length.min(RANGE_BYTES_MAX),
+            ),
         };
         let carries_data = matches!(kind, command::READ | command::WRITE);
         let length = u32::try_from(length)
             .ok()
             .filter(|&length| !carries_data || length <= PAYLOAD_BYTES_MAX)
             .ok_or(Error::Invalid { offset, length })?;
-        Ok(Self { command: Command { flags, kind, cookie: 0, offset, length }, payload, answer })
+        Ok(Self {
+            command: Command {
+                flags,
+                kind,
+                cookie: 0,
+                offset,
+                length,
+            },
+            payload,
+            answer,
+        })
     }
 }
 
@@ -71,8 +89,10 @@ pub(super) async fn drive(
 ) {
     let (reader, writer) = tokio::io::split(stream);
     let reader = BufReader::with_capacity(RECEIVE_BUFFER_BYTES, reader);
-    let in_flight =
-        InFlight { calls: Mutex::default(), places: Semaphore::new(REQUESTS_IN_FLIGHT_MAX) };
+    let in_flight = InFlight {
+        calls: Mutex::default(),
+        places: Semaphore::new(REQUESTS_IN_FLIGHT_MAX),
+    };
     let outcome = tokio::select! {
         biased;
         outcome = receive(reader, &in_flight, allocation_id) => outcome,
@@ -93,10 +113,20 @@ async fn send(
     loop {
         // Only this loop takes places, so the one that it waited for stays free.
         drop(in_flight.places.acquire().await);
-        let Some(first) = queue.recv().await else { return Ok(()) };
+        let Some(first) = queue.recv().await else {
+            return Ok(());
+        };
         let others = std::iter::from_fn(|| queue.try_recv().ok());
-        let batch = [first].into_iter().chain(others).take(in_flight.places.available_permits());
-        for Call { command, payload, answer } in batch {
+        let batch = [first]
+            .into_iter()
+            .chain(others)
+            .take(in_flight.places.available_permits());
+        for Call {
+            command,
+            payload,
+            answer,
+        } in batch
+        {
             if answer.is_closed() {
                 continue;
             }
@@ -117,7 +147,11 @@ async fn receive(
 ) -> io::Result<()> {
     loop {
         let header = replies::read_header(&mut reader).await?;
-        let sent = in_flight.calls.lock().get(&header.cookie).map(|(command, _)| *command);
+        let sent = in_flight
+            .calls
+            .lock()
+            .get(&header.cookie)
+            .map(|(command, _)| *command);
         let command = sent.ok_or_else(|| violation("a reply answers no request"))?;
         let outcome = replies::read_body(&mut reader, header, &command, allocation_id).await?;
         if let Some((_, answer)) = in_flight.calls.lock().remove(&header.cookie) {

@@ -67,20 +67,30 @@ async fn greet(connection: &mut Connection) -> io::Result<()> {
     if !is_fixed_newstyle {
         return Err(violation("that is not an NBD server: check the port"));
     }
-    connection.write_u32(handshake_flag::FIXED_NEWSTYLE.into()).await
+    connection
+        .write_u32(handshake_flag::FIXED_NEWSTYLE.into())
+        .await
 }
 
 async fn choose(connection: &mut Connection, name: &[u8]) -> io::Result<Export> {
     ask(connection, option::STRUCTURED_REPLY, &[]).await?;
 
-    let one_query = [prefixed(name), 1_u32.to_be_bytes().into(), prefixed(allocation::NAME)];
+    let one_query = [
+        prefixed(name),
+        1_u32.to_be_bytes().into(),
+        prefixed(allocation::NAME),
+    ];
     let contexts = ask(connection, option::SET_META_CONTEXT, &one_query.concat()).await?;
-    let allocation_id = contexts.first().and_then(|context| context.as_slice().try_get_u32().ok());
+    let allocation_id = contexts
+        .first()
+        .and_then(|context| context.as_slice().try_get_u32().ok());
 
     let mut no_questions = prefixed(name);
     no_questions.put_u16(0);
     let facts = ask(connection, option::GO, &no_questions).await?;
-    let export = facts.iter().find_map(|fact| fact.strip_prefix(&info::EXPORT.to_be_bytes()));
+    let export = facts
+        .iter()
+        .find_map(|fact| fact.strip_prefix(&info::EXPORT.to_be_bytes()));
     let mut export = export.ok_or_else(|| violation("the server did not describe the export"))?;
     Ok(Export {
         size_bytes: export.try_get_u64()?,
@@ -101,7 +111,10 @@ async fn ask(connection: &mut Connection, option: u32, payload: &[u8]) -> io::Re
     while replies.len() < REPLIES_PER_OPTION_MAX {
         let answers_option = connection.read_u64().await? == magic::OPTION_REPLY
             && connection.read_u32().await? == option;
-        let (kind, length) = (connection.read_u32().await?, connection.read_u32().await? as usize);
+        let (kind, length) = (
+            connection.read_u32().await?,
+            connection.read_u32().await? as usize,
+        );
         if !answers_option || length > OPTION_BYTES_MAX {
             break;
         }
@@ -118,7 +131,9 @@ async fn ask(connection: &mut Connection, option: u32, payload: &[u8]) -> io::Re
         };
         return Err(io::Error::new(refusal, String::from_utf8_lossy(&payload)));
     }
-    Err(violation(format!("the server's answer to option {option} makes no sense")))
+    Err(violation(format!(
+        "the server's answer to option {option} makes no sense"
+    )))
 }
 
 fn bad_uri(why: &str) -> io::Error {

@@ -47,15 +47,22 @@ impl Client {
 
     /// Talks to [`crate::transmit`], with no handshake.
     pub fn over(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> Self {
-        let export =
-            Export { size_bytes: 0, read_only: false, allocation_id: Some(allocation::ID) };
+        let export = Export {
+            size_bytes: 0,
+            read_only: false,
+            allocation_id: Some(allocation::ID),
+        };
         Self::start(stream, export)
     }
 
     fn start(stream: impl AsyncRead + AsyncWrite + Send + 'static, export: Export) -> Self {
         let (calls, queue) = mpsc::channel(REQUESTS_IN_FLIGHT_MAX);
         let driver = tokio::spawn(driver::drive(stream, queue, export.allocation_id));
-        Self { calls, driver, export }
+        Self {
+            calls,
+            driver,
+            export,
+        }
     }
 
     /// As told in the handshake: zero, after [`Client::over`].
@@ -71,7 +78,10 @@ impl Client {
     pub async fn execute(&self, request: Request) -> Result<Reply, ClientError> {
         let (answer, answered) = oneshot::channel();
         let call = Call::new(request, answer)?;
-        self.calls.send(call).await.map_err(|_| ClientError::Disconnected)?;
+        self.calls
+            .send(call)
+            .await
+            .map_err(|_| ClientError::Disconnected)?;
         tokio::select! {
             biased;
             Ok(outcome) = answered => Ok(outcome?),

@@ -30,13 +30,23 @@ pub(super) async fn read_header(reader: &mut (impl AsyncRead + Unpin)) -> io::Re
     reader.read_exact(&mut header).await?;
     let mut header = &header[..];
     let form = match header.get_u32() {
-        magic::SIMPLE_REPLY => Form::Simple { error_number: header.get_u32() },
-        magic::STRUCTURED_REPLY if header.get_u16() == chunk::DONE => {
-            Form::Chunk { kind: header.get_u16(), length: reader.read_u32().await? as usize }
+        magic::SIMPLE_REPLY => Form::Simple {
+            error_number: header.get_u32(),
+        },
+        magic::STRUCTURED_REPLY if header.get_u16() == chunk::DONE => Form::Chunk {
+            kind: header.get_u16(),
+            length: reader.read_u32().await? as usize,
+        },
+        _ => {
+            return Err(violation(
+                "a reply is fragmented, or has the wrong magic number",
+            ));
         }
-        _ => return Err(violation("a reply is fragmented, or has the wrong magic number")),
     };
-    Ok(Header { cookie: header.get_u64(), form })
+    Ok(Header {
+        cookie: header.get_u64(),
+        form,
+    })
 }
 
 /// The outer error ends the connection. The inner one is the server's answer.
@@ -48,32 +58,44 @@ pub(super) async fn read_body(
 ) -> io::Result<Result<Reply, Error>> {
     let expects_content = matches!(command.kind, command::READ | command::BLOCK_STATUS);
     Ok(match form {
-        Form::Simple { error_number: 0 } | Form::Chunk { kind: chunk::NONE, length: 0 }
-            if !expects_content =>
-        {
-            Ok(Reply::Done)
-        }
-        Form::Simple { error_number: number @ 1.. } => Err(command.error(number, "")),
-        Form::Chunk { kind: chunk::ERROR, length: length @ ..=ERROR_BYTES_MAX } => {
+        Form::Simple { error_number: 0 }
+        | Form::Chunk {
+            kind: chunk::NONE,
+            length: 0,
+        } if !expects_content => Ok(Reply::Done),
+        Form::Simple {
+            error_number: number @ 1..,
+        } => Err(command.error(number, "")),
+        Form::Chunk {
+            kind: chunk::ERROR,
+            length: length @ ..=ERROR_BYTES_MAX,
+        } => {
             let mut body = &read_exactly(reader, length).await?[..];
             let (number, _message_bytes) = (body.try_get_u32()?, body.try_get_u16()?);
             Err(command.error(number, &String::from_utf8_lossy(body)))
         }
-        Form::Chunk { kind: chunk::DATA, length }
-            if command.kind == command::READ
-                && length == size_of::<u64>() + command.length as usize =>
+        Form::Chunk {
+            kind: chunk::DATA,
+            length,
+        } if command.kind == command::READ
+            && length == size_of::<u64>() + command.length as usize =>
         {
             if reader.read_u64().await? != command.offset {
                 return Err(violation("a reply holds data from the wrong offset"));
             }
-            Ok(Reply::Data(read_exactly(reader, command.length as usize).await?.into()))
+            Ok(Reply::Data(
+                read_exactly(reader, command.length as usize).await?.into(),
+            ))
         }
-        Form::Chunk { kind: chunk::BLOCK_STATUS, length: length @ ..=STATUS_BYTES_MAX }
-            if command.kind == command::BLOCK_STATUS =>
-        {
+        Form::Chunk {
+            kind: chunk::BLOCK_STATUS,
+            length: length @ ..=STATUS_BYTES_MAX,
+        } if command.kind == command::BLOCK_STATUS => {
             let mut body = &read_exactly(reader, length).await?[..];
             if Some(body.try_get_u32()?) != allocation_id {
-                return Err(violation("a reply describes a context that was not asked for"));
+                return Err(violation(
+                    "a reply describes a context that was not asked for",
+                ));
             }
             Ok(Reply::Extents(decode_extents(body, command.length)?))
         }
@@ -89,7 +111,10 @@ fn decode_extents(mut body: &[u8], mut uncovered: u32) -> io::Result<Vec<Extent>
             return Err(violation(format!("an extent of {length} bytes")));
         }
         let hole = state & allocation::HOLE == allocation::HOLE;
-        extents.push(Extent { length: length.into(), hole });
+        extents.push(Extent {
+            length: length.into(),
+            hole,
+        });
         uncovered -= length;
         if body.is_empty() || uncovered == 0 {
             return Ok(extents);

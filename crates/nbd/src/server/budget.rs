@@ -31,7 +31,9 @@ impl Budget {
         }
         let borrow = |free: usize| free.checked_sub(lacking);
         let granted = bytes <= CONNECTION_BYTES_MAX
-            && POOL_BYTES.fetch_update(Ordering::Relaxed, Ordering::Relaxed, borrow).is_ok();
+            && POOL_BYTES
+                .fetch_update(Ordering::Relaxed, Ordering::Relaxed, borrow)
+                .is_ok();
         if granted {
             self.borrowed_bytes += lacking;
         }

@@ -99,7 +99,10 @@ struct Place {
 
 impl<E: Exports> Catalogue<E> {
     pub(super) fn new(exports: Arc<E>) -> Self {
-        Self { exports, census: Arc::default() }
+        Self {
+            exports,
+            census: Arc::default(),
+        }
     }
 
     pub(super) fn list(&self, peer: &Peer) -> Vec<String> {
@@ -112,16 +115,26 @@ impl<E: Exports> Catalogue<E> {
 
     pub(super) async fn open(&self, name: &str, peer: &Peer) -> Result<Opened<E::Device>, Refusal> {
         // A guest has one disk, by however many names.
-        let guest = peer.identity().filter(|identity| identity.role == Role::Guest);
+        let guest = peer
+            .identity()
+            .filter(|identity| identity.role == Role::Guest);
         let export = guest.map_or(name, |guest| &guest.name).to_owned();
-        let _place =
-            self.take_place(User { export, identity: peer.identity().map(Identity::to_string) })?;
-        Ok(Opened { device: self.exports.open(name, peer).await?, name: name.to_owned(), _place })
+        let _place = self.take_place(User {
+            export,
+            identity: peer.identity().map(Identity::to_string),
+        })?;
+        Ok(Opened {
+            device: self.exports.open(name, peer).await?,
+            name: name.to_owned(),
+            _place,
+        })
     }
 
     fn take_place(&self, user: User) -> Result<Place, Refusal> {
         let full = |what: &str, count: usize| {
-            Err(Refusal::Unavailable(format!("{what} already has {count} connections: close some")))
+            Err(Refusal::Unavailable(format!(
+                "{what} already has {count} connections: close some"
+            )))
         };
         let mut census = self.census.lock();
         if census.total == CONNECTIONS_MAX {
@@ -133,13 +146,19 @@ impl<E: Exports> Catalogue<E> {
         }
         *count += 1;
         census.total += 1;
-        Ok(Place { user, census: self.census.clone() })
+        Ok(Place {
+            user,
+            census: self.census.clone(),
+        })
     }
 }
 
 impl<E> Clone for Catalogue<E> {
     fn clone(&self) -> Self {
-        Self { exports: self.exports.clone(), census: self.census.clone() }
+        Self {
+            exports: self.exports.clone(),
+            census: self.census.clone(),
+        }
     }
 }
 
@@ -147,7 +166,10 @@ impl Drop for Place {
     fn drop(&mut self) {
         let mut census = self.census.lock();
         census.total -= 1;
-        let count = census.by_user.get_mut(&self.user).expect("every place is counted");
+        let count = census
+            .by_user
+            .get_mut(&self.user)
+            .expect("every place is counted");
         *count -= 1;
         if *count == 0 {
             census.by_user.remove(&self.user);

@@ -57,7 +57,9 @@ pub(super) async fn greet(
     if flags & !u32::from(handshake_flag::ALL) != 0 {
         return Err(violation(format!("unknown client flags {flags:#x}")));
     }
-    Ok(ClientFlags { wants_padding: flags & u32::from(handshake_flag::NO_ZEROES) == 0 })
+    Ok(ClientFlags {
+        wants_padding: flags & u32::from(handshake_flag::NO_ZEROES) == 0,
+    })
 }
 
 /// Answers options until one of them ends the handshake.
@@ -68,11 +70,20 @@ pub(super) async fn haggle<E: Exports>(
     peer: &Peer,
     catalogue: &Catalogue<E>,
 ) -> io::Result<Outcome<E::Device>> {
-    let mut haggling =
-        Haggling { client_flags, tls, peer, catalogue, structured: false, allocation_for: None };
+    let mut haggling = Haggling {
+        client_flags,
+        tls,
+        peer,
+        catalogue,
+        structured: false,
+        allocation_for: None,
+    };
     loop {
         let (option, payload) = read_option(stream).await?;
-        let mut answer = Answer { option, bytes: Vec::new() };
+        let mut answer = Answer {
+            option,
+            bytes: Vec::new(),
+        };
         let outcome = match haggling.consider(&payload, &mut answer).await {
             Ok(outcome) => outcome,
             // This option has no way to say no.
@@ -166,7 +177,10 @@ impl<E: Exports> Haggling<'_, E> {
                 None
             }
             other => {
-                return Err(Denial(option_reply::UNSUPPORTED, format!("unknown option {other}")));
+                return Err(Denial(
+                    option_reply::UNSUPPORTED,
+                    format!("unknown option {other}"),
+                ));
             }
         };
         answer.reply(option_reply::ACK, &[]);
@@ -178,21 +192,30 @@ impl<E: Exports> Haggling<'_, E> {
         match self.tls {
             Tls::Required => Ok(Outcome::StartTls),
             Tls::Established => Err(invalid("TLS has already started")),
-            Tls::Refused => {
-                Err(Denial(option_reply::POLICY, "this socket has no TLS: use nbd://".into()))
-            }
+            Tls::Refused => Err(Denial(
+                option_reply::POLICY,
+                "this socket has no TLS: use nbd://".into(),
+            )),
         }
     }
 
     async fn open(&self, name: &[u8]) -> Result<Agreement<E::Device>, Denial> {
         let name = export_name(name)?;
-        let export = self.catalogue.open(name, self.peer).await.inspect_err(|refusal| {
-            tracing::debug!(export = ?name, peer = ?self.peer, %refusal, "refused an export");
-        })?;
+        let export = self
+            .catalogue
+            .open(name, self.peer)
+            .await
+            .inspect_err(|refusal| {
+                tracing::debug!(export = ?name, peer = ?self.peer, %refusal, "refused an export");
+            })?;
         let allocation = self.allocation_for.as_deref() == Some(name);
         Ok(Agreement {
             export,
-            dialect: Dialect { structured: self.structured, allocation, is_for_agent: false },
+            dialect: Dialect {
+                structured: self.structured,
+                allocation,
+                is_for_agent: false,
+            },
         })
     }
 
@@ -237,8 +260,10 @@ impl<E: Exports> Haggling<'_, E> {
         expect_end(payload)?;
         if matched {
             let id = if selecting { allocation::ID } else { 0 };
-            answer
-                .reply(option_reply::META_CONTEXT, &[&id.to_be_bytes(), allocation::NAME].concat());
+            answer.reply(
+                option_reply::META_CONTEXT,
+                &[&id.to_be_bytes(), allocation::NAME].concat(),
+            );
             if selecting {
                 self.allocation_for = Some(name.to_owned());
             }
@@ -252,9 +277,16 @@ fn size_and_flags(agreement: &Agreement<impl BlockDevice>) -> Vec<u8> {
     let device = &agreement.export.device;
     // A read-only device may be a snapshot taken for this connection. A client that spread its
     // reads over several would mix different points in time.
-    let access =
-        if device.is_read_only() { READ_ONLY } else { FUA | TRIM | WRITE_ZEROES | MULTI_CONN };
-    let whole_reads = if agreement.dialect.structured { DO_NOT_FRAGMENT } else { 0 };
+    let access = if device.is_read_only() {
+        READ_ONLY
+    } else {
+        FUA | TRIM | WRITE_ZEROES | MULTI_CONN
+    };
+    let whole_reads = if agreement.dialect.structured {
+        DO_NOT_FRAGMENT
+    } else {
+        0
+    };
     let mut bytes = device.size_bytes().to_be_bytes().to_vec();
     bytes.put_u16(HAS_FLAGS | FLUSH | access | whole_reads);
     bytes
@@ -290,7 +322,11 @@ fn export_name(bytes: &[u8]) -> Result<&str, Denial> {
 }
 
 fn expect_end(payload: &[u8]) -> Result<(), Denial> {
-    if payload.is_empty() { Ok(()) } else { Err(malformed()) }
+    if payload.is_empty() {
+        Ok(())
+    } else {
+        Err(malformed())
+    }
 }
 
 fn malformed() -> Denial {

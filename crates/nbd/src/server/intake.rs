@@ -79,7 +79,11 @@ impl Piece {
 
     /// As much of the command from `start` on as a connection's own allowance holds.
     fn small(command: Command, start: u32) -> Self {
-        Self { command, start, length: (command.length - start).min(ALLOWANCE_BYTES) }
+        Self {
+            command,
+            start,
+            length: (command.length - start).min(ALLOWANCE_BYTES),
+        }
     }
 
     /// A write without `data` stands for its range.
@@ -88,12 +92,20 @@ impl Piece {
         let fua = self.command.has(command_flag::FUA);
         match (self.command.kind, data) {
             (_, Some(data)) => Request::Write { offset, data, fua },
-            (command::READ, None) => Request::Read { offset, length: self.length },
+            (command::READ, None) => Request::Read {
+                offset,
+                length: self.length,
+            },
             (command::FLUSH, None) => Request::Flush,
-            (command::BLOCK_STATUS, None) => {
-                Request::Extents { offset, length: self.length.into() }
-            }
-            (_, None) => Request::Zero { offset, length: self.length.into(), fua },
+            (command::BLOCK_STATUS, None) => Request::Extents {
+                offset,
+                length: self.length.into(),
+            },
+            (_, None) => Request::Zero {
+                offset,
+                length: self.length.into(),
+                fua,
+            },
         }
     }
 }
@@ -101,7 +113,13 @@ impl Piece {
 impl<'a, Device: BlockDevice> Intake<'a, Device> {
     pub(super) fn new(device: &'a Device, dialect: Dialect) -> Self {
         let header = Vec::with_capacity(Command::BYTES);
-        Self { device, dialect, budget: Budget::default(), header, awaiting: Awaiting::Header }
+        Self {
+            device,
+            dialect,
+            budget: Budget::default(),
+            header,
+            awaiting: Awaiting::Header,
+        }
     }
 
     /// Pending only while the stream is.
@@ -121,7 +139,11 @@ impl<'a, Device: BlockDevice> Intake<'a, Device> {
                     let Some(command) = ready!(self.poll_command(context, stream))? else {
                         return Poll::Ready(Ok(Arrival::End));
                     };
-                    let whole = Piece { command, start: 0, length: command.length };
+                    let whole = Piece {
+                        command,
+                        start: 0,
+                        length: command.length,
+                    };
                     self.awaiting = match self.check(&whole) {
                         Ok(()) => Awaiting::Room(whole),
                         Err(error) => refuse(command, command.length, error),
@@ -145,7 +167,11 @@ impl<'a, Device: BlockDevice> Intake<'a, Device> {
                     let data = std::mem::take(payload).into();
                     return Poll::Ready(Ok(self.deliver(piece, Some(data))));
                 }
-                Awaiting::Discard { command, bytes: 0, error } => {
+                Awaiting::Discard {
+                    command,
+                    bytes: 0,
+                    error,
+                } => {
                     let refused = Arrival::Refused(*command, error.clone());
                     self.awaiting = Awaiting::Header;
                     return Poll::Ready(Ok(refused));
@@ -234,14 +260,26 @@ impl<'a, Device: BlockDevice> Intake<'a, Device> {
     }
 
     fn deliver(&mut self, piece: Piece, data: Option<Bytes>) -> Arrival {
-        self.awaiting = if piece.is_whole() { Awaiting::Header } else { Awaiting::Device };
+        self.awaiting = if piece.is_whole() {
+            Awaiting::Header
+        } else {
+            Awaiting::Device
+        };
         Arrival::Request(piece, piece.request(data))
     }
 }
 
 fn refuse(command: Command, unread: u32, error: Error) -> Awaiting {
-    let bytes = if command.kind == command::WRITE { unread as usize } else { 0 };
-    Awaiting::Discard { command, bytes, error }
+    let bytes = if command.kind == command::WRITE {
+        unread as usize
+    } else {
+        0
+    };
+    Awaiting::Discard {
+        command,
+        bytes,
+        error,
+    }
 }
 
 /// Reads until `buffer` holds `length` bytes, straight into its unused capacity.

@@ -37,7 +37,10 @@ pub async fn serve(listener: impl Into<Listener>, security: Security, exports: A
     loop {
         let connection = listener.accept().await;
         let origin = connection.origin();
-        let handshake = lobby.admit(origin, agree(connection, security.clone(), catalogue.clone()));
+        let handshake = lobby.admit(
+            origin,
+            agree(connection, security.clone(), catalogue.clone()),
+        );
         let security = security.clone();
         tokio::spawn(async move {
             match handshake.await {
@@ -72,9 +75,10 @@ async fn agree<E: Exports>(
     let client_flags = handshake::greet(&mut connection).await?;
     loop {
         let (peer, tls) = match connection.peer().zip(connection.voucher()) {
-            Some((identity, voucher)) => {
-                (Peer::Authenticated(identity.clone(), voucher.clone()), Tls::Established)
-            }
+            Some((identity, voucher)) => (
+                Peer::Authenticated(identity.clone(), voucher.clone()),
+                Tls::Established,
+            ),
             None if connection.is_unix() => (Peer::Unix, Tls::Refused),
             None if security.is_tls() => (Peer::Anonymous, Tls::Required),
             None => (Peer::Anonymous, Tls::Refused),

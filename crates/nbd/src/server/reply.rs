@@ -43,11 +43,17 @@ pub(super) fn more_data(data: Bytes) -> Frame {
 }
 
 pub(super) fn extents(command: &Command, extents: &[Extent]) -> Frame {
-    let count = if command.has(command_flag::ONE_EXTENT) { 1 } else { EXTENTS_MAX };
+    let count = if command.has(command_flag::ONE_EXTENT) {
+        1
+    } else {
+        EXTENTS_MAX
+    };
     let mut body = Vec::with_capacity(extents.len().min(count) * allocation::EXTENT_BYTES);
     let mut uncovered = command.length;
     for extent in extents.iter().take(count) {
-        let length = u32::try_from(extent.length).unwrap_or(u32::MAX).min(uncovered);
+        let length = u32::try_from(extent.length)
+            .unwrap_or(u32::MAX)
+            .min(uncovered);
         if length > 0 {
             body.put_u32(length);
             body.put_u32(if extent.hole { allocation::HOLE } else { 0 });
@@ -64,7 +70,11 @@ pub(super) fn extents(command: &Command, extents: &[Extent]) -> Frame {
 
 pub(super) fn error(command: &Command, dialect: Dialect, error: &Error) -> Frame {
     if !dialect.structured {
-        return simple(command, error_number(error, dialect.is_for_agent), Bytes::new());
+        return simple(
+            command,
+            error_number(error, dialect.is_for_agent),
+            Bytes::new(),
+        );
     }
     let message = Bytes::copy_from_slice(abridged(&error.to_string()));
     let message_bytes = message.len();

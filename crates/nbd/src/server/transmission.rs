@@ -35,8 +35,17 @@ pub async fn transmit(
     device: &impl BlockDevice,
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    run(stream, device, Dialect { structured: true, allocation: true, is_for_agent: true }, stop)
-        .await
+    run(
+        stream,
+        device,
+        Dialect {
+            structured: true,
+            allocation: true,
+            is_for_agent: true,
+        },
+        stop,
+    )
+    .await
 }
 
 pub(super) async fn run(
@@ -135,7 +144,9 @@ where
         start: impl Fn(Piece, Request) -> Running,
     ) -> bool {
         let load = self.load();
-        let (Ok(stream), false) = (&mut self.stream, self.client_finished) else { return false };
+        let (Ok(stream), false) = (&mut self.stream, self.client_finished) else {
+            return false;
+        };
         let Poll::Ready(arrival) = self.intake.poll_next(context, stream, load) else {
             return false;
         };
@@ -199,7 +210,9 @@ where
 
     /// Returns whether nothing is left to send.
     fn send(&mut self, context: &mut Context<'_>) -> bool {
-        let Ok(stream) = &mut self.stream else { return true };
+        let Ok(stream) = &mut self.stream else {
+            return true;
+        };
         match self.outbox.poll_send(context, stream) {
             Poll::Pending => return false,
             Poll::Ready(Ok(())) => {}
@@ -233,7 +246,9 @@ fn encode(piece: &Piece, dialect: Dialect, reply: Reply) -> Result<Option<Frame>
             Ok(Some(reply::extents(command, &extents)))
         }
         (command::READ | command::BLOCK_STATUS, _) | (_, Reply::Data(_) | Reply::Extents(_)) => {
-            Err(Error::Io("the device's reply does not fit the request".into()))
+            Err(Error::Io(
+                "the device's reply does not fit the request".into(),
+            ))
         }
         (_, Reply::Done) => Ok(piece.is_last().then(|| reply::done(command))),
     }

@@ -20,12 +20,19 @@ async fn a_thousand_callers_at_once_each_get_their_own_answer() {
     let mut random = seeded();
     for uri in [server.uri("db"), server.unix_uri("db")] {
         let client = &Client::connect(&uri, &guest).await.unwrap();
-        assert_eq!((client.size_bytes(), client.is_read_only()), (DISK_BYTES, false));
+        assert_eq!(
+            (client.size_bytes(), client.is_read_only()),
+            (DISK_BYTES, false)
+        );
         let callers = (0..1000).map(|slot| {
             let (offset, length) = (slot << 16, 512 * random.u32(1..=128));
             let data = noise(&mut random, length);
             async move {
-                let write = Request::Write { offset, data: data.clone(), fua: false };
+                let write = Request::Write {
+                    offset,
+                    data: data.clone(),
+                    fua: false,
+                };
                 assert_eq!(client.execute(write).await, Ok(Reply::Done));
                 let read = client.execute(Request::Read { offset, length }).await;
                 assert!(read == Ok(Reply::Data(data)), "wrong data at {offset}");
@@ -40,10 +47,19 @@ async fn a_thousand_callers_at_once_each_get_their_own_answer() {
 async fn a_zeroed_range_comes_back_as_a_hole() {
     let client = Server::insecure().await.client("db").await;
     assert_usable(&client, 8192).await;
-    let zero = Request::Zero { offset: 0, length: 4096, fua: true };
+    let zero = Request::Zero {
+        offset: 0,
+        length: 4096,
+        fua: true,
+    };
     assert_eq!(client.execute(zero).await, Ok(Reply::Done));
     let expected = [true, false, true].map(|hole| Extent { length: 4096, hole });
-    let extents = client.execute(Request::Extents { offset: 0, length: 3 * 4096 }).await;
+    let extents = client
+        .execute(Request::Extents {
+            offset: 0,
+            length: 3 * 4096,
+        })
+        .await;
     assert_eq!(extents, Ok(Reply::Extents(expected.into())));
 }
 
@@ -51,13 +67,34 @@ async fn a_zeroed_range_comes_back_as_a_hole() {
 async fn the_devices_errors_reach_the_caller_and_the_connection_goes_on() {
     let server = Server::insecure().await;
     let client = server.client("db").await;
-    let write = |offset| Request::Write { offset, data: vec![1; 512].into(), fua: false };
-    for error in [Error::NotOwner, Error::NoSpace, Error::Invalid { offset: 4096, length: 512 }] {
+    let write = |offset| Request::Write {
+        offset,
+        data: vec![1; 512].into(),
+        fua: false,
+    };
+    for error in [
+        Error::NotOwner,
+        Error::NoSpace,
+        Error::Invalid {
+            offset: 4096,
+            length: 512,
+        },
+    ] {
         server.disk("db").faults.lock().insert(4096, error.clone());
         assert_eq!(client.execute(write(4096)).await, Err(error.into()));
     }
-    server.disk("db").faults.lock().insert(4096, Error::Io("bad sector".into()));
-    let failed = client.execute(Request::Read { offset: 4096, length: 512 }).await.unwrap_err();
+    server
+        .disk("db")
+        .faults
+        .lock()
+        .insert(4096, Error::Io("bad sector".into()));
+    let failed = client
+        .execute(Request::Read {
+            offset: 4096,
+            length: 512,
+        })
+        .await
+        .unwrap_err();
     assert!(failed.to_string().contains("bad sector"), "{failed}");
     assert_usable(&client, 512).await;
 
@@ -73,10 +110,20 @@ async fn a_refusal_says_why() {
     for (export, security, kind, why) in [
         ("gone", &guest, ErrorKind::NotFound, "no disk is gone"),
         ("db", &guest, ErrorKind::PermissionDenied, "db is not yours"),
-        ("db", &Security::insecure(), ErrorKind::PermissionDenied, "TLS is required"),
+        (
+            "db",
+            &Security::insecure(),
+            ErrorKind::PermissionDenied,
+            "TLS is required",
+        ),
     ] {
-        let error = Client::connect(&server.uri(export), security).await.unwrap_err();
-        assert!(error.kind() == kind && error.to_string().contains(why), "{error:?}");
+        let error = Client::connect(&server.uri(export), security)
+            .await
+            .unwrap_err();
+        assert!(
+            error.kind() == kind && error.to_string().contains(why),
+            "{error:?}"
+        );
     }
 }
 
@@ -95,8 +142,13 @@ async fn a_revoked_guest_is_cut_off_and_stays_out() {
     };
     server.security.set_revoked([revocation]);
     until("the disconnection", async || !client.is_connected()).await;
-    assert_eq!(client.execute(Request::Flush).await, Err(ClientError::Disconnected));
-    Client::connect(&server.uri("db"), &guest).await.unwrap_err();
+    assert_eq!(
+        client.execute(Request::Flush).await,
+        Err(ClientError::Disconnected)
+    );
+    Client::connect(&server.uri("db"), &guest)
+        .await
+        .unwrap_err();
 }
 
 #[tokio::test]
@@ -123,15 +175,36 @@ async fn dropping_the_client_closes_its_connection() {
 
 #[tokio::test]
 async fn a_reply_that_does_not_fit_its_request_ends_the_connection() {
-    let simple =
-        |cookie: u64| [&[0x67, 0x44, 0x66, 0x98, 0, 0, 0, 0][..], &cookie.to_be_bytes()].concat();
-    let chunk = |kind: u16, length: u32, body: &[u8]| {
-        let (kind, cookie, length) =
-            (kind.to_be_bytes(), 1_u64.to_be_bytes(), length.to_be_bytes());
-        [&[0x66, 0x8e, 0x33, 0xef, 0, 1][..], &kind, &cookie, &length, body].concat()
+    let simple = |cookie: u64| {
+        [
+            &[0x67, 0x44, 0x66, 0x98, 0, 0, 0, 0][..],
+            &cookie.to_be_bytes(),
+        ]
+        .concat()
     };
-    let read = Request::Read { offset: 512, length: 512 };
-    let extents = Request::Extents { offset: 0, length: 4096 };
+    let chunk = |kind: u16, length: u32, body: &[u8]| {
+        let (kind, cookie, length) = (
+            kind.to_be_bytes(),
+            1_u64.to_be_bytes(),
+            length.to_be_bytes(),
+        );
+        [
+            &[0x66, 0x8e, 0x33, 0xef, 0, 1][..],
+            &kind,
+            &cookie,
+            &length,
+            body,
+        ]
+        .concat()
+    };
+    let read = Request::Read {
+        offset: 512,
+        length: 512,
+    };
+    let extents = Request::Extents {
+        offset: 0,
+        length: 4096,
+    };
     for (lie, request, reply) in [
         ("noise", &Request::Flush, vec![0xff; 32]),
         ("an unknown cookie", &Request::Flush, simple(2)),
@@ -142,7 +215,11 @@ async fn a_reply_that_does_not_fit_its_request_ends_the_connection() {
         ("an endless error", &read, chunk(0x8001, u32::MAX, &[])),
         ("endless extents", &extents, chunk(5, u32::MAX, &[])),
         ("no extents", &extents, chunk(5, 4, &[0, 0, 0, 1])),
-        ("an empty extent", &extents, chunk(5, 12, &[0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0])),
+        (
+            "an empty extent",
+            &extents,
+            chunk(5, 12, &[0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0]),
+        ),
     ] {
         let (near, mut far) = duplex(4096);
         let client = Client::over(near);

@@ -40,7 +40,11 @@ async fn a_bad_request_gets_an_error_and_never_reaches_the_disk() {
         if kind == WRITE {
             raw.send(&vec![1; length as usize]).await;
         }
-        assert_eq!(raw.reply().await, error, "command {kind}, {length} bytes at {offset}");
+        assert_eq!(
+            raw.reply().await,
+            error,
+            "command {kind}, {length} bytes at {offset}"
+        );
     }
     let mut unknown_flag = request(READ, 0, 512);
     unknown_flag[4] = 0x80;
@@ -67,7 +71,11 @@ async fn a_malformed_option_is_refused_and_an_enormous_one_ends_the_handshake() 
         (SET_META_CONTEXT, b"\0\0\0\x02db\xff\xff\xff\xff", INVALID),
     ] {
         raw.send(&option(number, payload)).await;
-        assert_eq!(raw.option_reply().await, reply, "option {number}: {payload:?}");
+        assert_eq!(
+            raw.option_reply().await,
+            reply,
+            "option {number}: {payload:?}"
+        );
     }
     raw.send(b"IHAVEOPT\0\0\0\x07\xff\xff\xff\xff").await;
     assert_eq!(remainder(raw.0).await, b"");
@@ -83,8 +91,15 @@ async fn nothing_sent_in_the_clear_gets_past_tls() {
     assert_eq!(remainder(raw.0).await, b"");
 
     let mut raw = Raw::greeted(server.address).await;
-    raw.send(&[option(STARTTLS, b""), option(EXPORT_NAME, b"db"), request(FLUSH, 0, 0)].concat())
-        .await;
+    raw.send(
+        &[
+            option(STARTTLS, b""),
+            option(EXPORT_NAME, b"db"),
+            request(FLUSH, 0, 0),
+        ]
+        .concat(),
+    )
+    .await;
     remainder(raw.0).await;
     assert_eq!(server.disk("db").started.get(), 0);
 }
@@ -95,7 +110,10 @@ fn session() -> Vec<u8> {
         &CLIENT_FLAGS,
         &option(LIST, b""),
         &option(STRUCTURED_REPLY, b""),
-        &option(SET_META_CONTEXT, b"\0\0\0\x02db\0\0\0\x01\0\0\0\x0fbase:allocation"),
+        &option(
+            SET_META_CONTEXT,
+            b"\0\0\0\x02db\0\0\0\x01\0\0\0\x0fbase:allocation",
+        ),
         &option(GO, b"\0\0\0\x02db\0\0"),
         &request(READ, 0, 512),
         &request(BLOCK_STATUS, 0, 4096),
@@ -118,7 +136,11 @@ async fn a_session_cut_short_anywhere_writes_nothing() {
     let session = session();
     assert_eq!(replay(&session).await, [7; 512]);
     for length in 0..session.len() {
-        assert_eq!(replay(&session[..length]).await, [0; 512], "cut at {length}");
+        assert_eq!(
+            replay(&session[..length]).await,
+            [0; 512],
+            "cut at {length}"
+        );
     }
 }
 
@@ -138,7 +160,14 @@ async fn no_corruption_of_a_session_crashes_or_hangs_the_server() {
 #[tokio::test(flavor = "multi_thread")]
 async fn thousands_of_idle_sockets_lock_nobody_out() {
     let files = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files }).unwrap();
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: files,
+            maximum: files,
+        },
+    )
+    .unwrap();
     let server = Server::insecure().await;
     let earlier = server.client("db").await;
     let mut idle = Vec::new();

@@ -24,12 +24,22 @@ pub(crate) const CLIENT_FLAGS: [u8; 4] = [0, 0, 0, 3];
 
 pub(crate) fn option(option: u32, payload: &[u8]) -> Vec<u8> {
     let length = u32::try_from(payload.len()).unwrap();
-    [b"IHAVEOPT", &option.to_be_bytes()[..], &length.to_be_bytes(), payload].concat()
+    [
+        b"IHAVEOPT",
+        &option.to_be_bytes()[..],
+        &length.to_be_bytes(),
+        payload,
+    ]
+    .concat()
 }
 
 pub(crate) fn request(kind: u16, offset: u64, length: u32) -> Vec<u8> {
     let magic_and_flags = [0x25, 0x60, 0x95, 0x13, 0, 0];
-    let (kind, offset, length) = (kind.to_be_bytes(), offset.to_be_bytes(), length.to_be_bytes());
+    let (kind, offset, length) = (
+        kind.to_be_bytes(),
+        offset.to_be_bytes(),
+        length.to_be_bytes(),
+    );
     [&magic_and_flags[..], &kind, b"a cookie", &offset, &length].concat()
 }
 
@@ -64,7 +74,10 @@ impl Raw {
     /// The kind of the next reply to an option.
     pub(crate) async fn option_reply(&mut self) -> u32 {
         self.take(12).await;
-        let (kind, length) = (self.0.read_u32().await.unwrap(), self.0.read_u32().await.unwrap());
+        let (kind, length) = (
+            self.0.read_u32().await.unwrap(),
+            self.0.read_u32().await.unwrap(),
+        );
         self.take(length as usize).await;
         kind
     }

@@ -9,7 +9,11 @@ use crate::rig::{DISK_BYTES, Server, noise, seeded};
 
 /// What the program printed: as an error, if it failed.
 async fn attempt(program: &str, arguments: &[&str]) -> Result<String, String> {
-    let output = Command::new(program).args(arguments).kill_on_drop(true).output().await;
+    let output = Command::new(program)
+        .args(arguments)
+        .kill_on_drop(true)
+        .output()
+        .await;
     let output = output.unwrap_or_else(|error| panic!("{program}: {error}: run scripts/test"));
     let stdout = String::from_utf8_lossy(&output.stdout).into_owned();
     if output.status.success() {
@@ -20,7 +24,9 @@ async fn attempt(program: &str, arguments: &[&str]) -> Result<String, String> {
 }
 
 async fn run(program: &str, arguments: &[&str]) -> String {
-    attempt(program, arguments).await.unwrap_or_else(|said| panic!("{program} failed: {said}"))
+    attempt(program, arguments)
+        .await
+        .unwrap_or_else(|said| panic!("{program} failed: {said}"))
 }
 
 async fn run_for_json(program: &str, arguments: &[&str]) -> Value {
@@ -29,7 +35,11 @@ async fn run_for_json(program: &str, arguments: &[&str]) -> Value {
 
 async fn qemu_io(target: &[&str], script: &[&str]) -> Result<String, String> {
     let script = script.iter().flat_map(|line| ["-c", line]);
-    attempt("qemu-io", &script.chain(target.iter().copied()).collect::<Vec<_>>()).await
+    attempt(
+        "qemu-io",
+        &script.chain(target.iter().copied()).collect::<Vec<_>>(),
+    )
+    .await
 }
 
 const EXERCISE: &[&str] = &[
@@ -47,7 +57,10 @@ const EXERCISE: &[&str] = &[
 ];
 
 fn libnbd_uri(server: &Server, export: &str, certificates: &str) -> String {
-    format!("nbds://{}/{export}?tls-certificates={certificates}", server.address)
+    format!(
+        "nbds://{}/{export}?tls-certificates={certificates}",
+        server.address
+    )
 }
 
 /// A sparse image with noise scattered over it.
@@ -58,7 +71,9 @@ fn scattered_image(server: &Server) -> String {
     for _ in 0..40 {
         let length = random.u32(1..600_000);
         let offset = random.u64(..DISK_BYTES - u64::from(length));
-        image.write_all_at(&noise(&mut random, length), offset).unwrap();
+        image
+            .write_all_at(&noise(&mut random, length), offset)
+            .unwrap();
     }
     path
 }
@@ -74,19 +89,33 @@ async fn nbdinfo_lists_the_exports_and_what_they_can_do() {
     };
     assert_eq!(db["export-size"], DISK_BYTES);
     assert_eq!(db["contexts"], json!(["base:allocation"]));
-    for ability in ["can_flush", "can_fua", "can_trim", "can_zero", "can_multi_conn"] {
+    for ability in [
+        "can_flush",
+        "can_fua",
+        "can_trim",
+        "can_zero",
+        "can_multi_conn",
+    ] {
         assert_eq!(db[ability], true, "{ability}");
     }
     let sizes = ["minimum", "preferred", "maximum"].map(|which| &db[format!("block_size_{which}")]);
     assert_eq!(sizes, [512, 4096, 32 << 20]);
-    assert_eq!([&frozen["is_read_only"], &frozen["can_multi_conn"]], [true, false]);
+    assert_eq!(
+        [&frozen["is_read_only"], &frozen["can_multi_conn"]],
+        [true, false]
+    );
 }
 
 #[tokio::test]
 async fn qemu_reads_back_what_it_wrote_zeroed_and_trimmed() {
     let server = Server::insecure().await;
     for (disk, uri) in [("db", server.uri("db")), ("web", server.unix_uri("web"))] {
-        qemu_io(&["-f", "raw", "-t", "writeback", "-d", "unmap", &uri], EXERCISE).await.unwrap();
+        qemu_io(
+            &["-f", "raw", "-t", "writeback", "-d", "unmap", &uri],
+            EXERCISE,
+        )
+        .await
+        .unwrap();
         assert!(server.disk(disk).flushes.get() > 0);
         assert_eq!(server.disk(disk).forced_writes.get(), 1);
     }
@@ -96,13 +125,22 @@ async fn qemu_reads_back_what_it_wrote_zeroed_and_trimmed() {
 async fn qemu_and_libnbd_both_see_the_holes() {
     let server = Server::insecure().await;
     let uri = server.uri("db");
-    qemu_io(&["-f", "raw", &uri], &["write 1M 64K"]).await.unwrap();
-    let expected = [(1 << 20, false), (64 << 10, true), (DISK_BYTES - (1088 << 10), false)];
+    qemu_io(&["-f", "raw", &uri], &["write 1M 64K"])
+        .await
+        .unwrap();
+    let expected = [
+        (1 << 20, false),
+        (64 << 10, true),
+        (DISK_BYTES - (1088 << 10), false),
+    ];
 
     let qemu = run_for_json("qemu-img", &["map", "-f", "raw", "--output=json", &uri]).await;
     let libnbd = run_for_json("nbdinfo", &["--map", "--json", &uri]).await;
     for (index, (length, is_data)) in expected.into_iter().enumerate() {
-        assert_eq!([&qemu[index]["length"], &libnbd[index]["length"]], [length, length]);
+        assert_eq!(
+            [&qemu[index]["length"], &libnbd[index]["length"]],
+            [length, length]
+        );
         assert_eq!(qemu[index]["zero"], !is_data);
         assert_eq!(libnbd[index]["type"], if is_data { 0 } else { 3 });
     }
@@ -111,9 +149,28 @@ async fn qemu_and_libnbd_both_see_the_holes() {
 #[tokio::test]
 async fn an_image_copied_in_by_one_tool_comes_out_the_same_by_another() {
     let server = Server::insecure().await;
-    let (image, copy, uri) = (scattered_image(&server), server.path("copy"), server.uri("db"));
-    run("qemu-img", &["convert", "-n", "-W", "-f", "raw", "-O", "raw", &image, &uri]).await;
-    run("nbdcopy", &["--connections=4", "--threads=4", &uri, &server.unix_uri("web")]).await;
+    let (image, copy, uri) = (
+        scattered_image(&server),
+        server.path("copy"),
+        server.uri("db"),
+    );
+    run(
+        "qemu-img",
+        &[
+            "convert", "-n", "-W", "-f", "raw", "-O", "raw", &image, &uri,
+        ],
+    )
+    .await;
+    run(
+        "nbdcopy",
+        &[
+            "--connections=4",
+            "--threads=4",
+            &uri,
+            &server.unix_uri("web"),
+        ],
+    )
+    .await;
     run("nbdcopy", &[&server.uri("web"), &copy]).await;
     run("cmp", &[&image, &copy]).await;
 }
@@ -139,7 +196,9 @@ async fn a_guests_directory_suits_qemu_and_libnbd_as_it_is() {
     let port = server.address.port();
     let disk =
         format!("driver=nbd,host=127.0.0.1,port={port},export=db,tls-creds=tls,discard=unmap");
-    qemu_io(&["--object", &credentials, "--image-opts", &disk], EXERCISE).await.unwrap();
+    qemu_io(&["--object", &credentials, "--image-opts", &disk], EXERCISE)
+        .await
+        .unwrap();
 
     let (image, copy) = (scattered_image(&server), server.path("copy"));
     let uri = libnbd_uri(&server, "db", &certificates);
@@ -156,13 +215,19 @@ async fn under_tls_only_the_right_certificate_or_the_unix_socket_opens_a_disk() 
     size(libnbd_uri(&server, "db", &own)).await.unwrap();
     size(server.unix_uri("db")).await.unwrap();
 
-    let said = qemu_io(&["-f", "raw", &server.uri("db")], &["read 0 512"]).await.unwrap_err();
+    let said = qemu_io(&["-f", "raw", &server.uri("db")], &["read 0 512"])
+        .await
+        .unwrap_err();
     assert!(said.contains("TLS is required"), "{said}");
     size(libnbd_uri(&server, "web", &own)).await.unwrap_err();
 
     // This client trusts the server, but its own certificate is from another cluster.
     let foreign = elsewhere.guest_certificate("db");
-    std::fs::copy(format!("{own}/ca-cert.pem"), format!("{foreign}/ca-cert.pem")).unwrap();
+    std::fs::copy(
+        format!("{own}/ca-cert.pem"),
+        format!("{foreign}/ca-cert.pem"),
+    )
+    .unwrap();
     size(libnbd_uri(&server, "db", &foreign)).await.unwrap_err();
 
     // And this one has none.

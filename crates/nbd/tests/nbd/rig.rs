@@ -62,7 +62,11 @@ impl std::ops::Deref for Disk {
 impl Disk {
     pub(crate) fn read(&self, offset: u64, length: u32) -> Vec<u8> {
         let mut data = vec![0; length as usize];
-        for (at, sector) in self.sectors.lock().range(offset..offset + u64::from(length)) {
+        for (at, sector) in self
+            .sectors
+            .lock()
+            .range(offset..offset + u64::from(length))
+        {
             data[usize::try_from(at - offset).unwrap()..][..SECTOR_BYTES].copy_from_slice(sector);
         }
         data
@@ -74,8 +78,10 @@ impl Disk {
             .step_by(SECTOR_BYTES)
             .map(|at| !sectors.contains_key(&at))
             .collect();
-        let extent =
-            |run: &[bool]| Extent { length: (run.len() * SECTOR_BYTES) as u64, hole: run[0] };
+        let extent = |run: &[bool]| Extent {
+            length: (run.len() * SECTOR_BYTES) as u64,
+            hole: run[0],
+        };
         holes.chunk_by(bool::eq).map(extent).collect()
     }
 
@@ -91,12 +97,19 @@ impl Disk {
             }
             Request::Write { offset, data, fua } => {
                 fault(offset)?;
-                let sectors = data.chunks(SECTOR_BYTES).map(|sector| data.slice_ref(sector));
-                self.sectors.lock().extend((offset..).step_by(SECTOR_BYTES).zip(sectors));
+                let sectors = data
+                    .chunks(SECTOR_BYTES)
+                    .map(|sector| data.slice_ref(sector));
+                self.sectors
+                    .lock()
+                    .extend((offset..).step_by(SECTOR_BYTES).zip(sectors));
                 self.forced_writes.count(fua);
             }
             Request::Zero { offset, length, .. } => {
-                self.sectors.lock().extract_if(offset..offset + length, |_, _| true).for_each(drop);
+                self.sectors
+                    .lock()
+                    .extract_if(offset..offset + length, |_, _| true)
+                    .for_each(drop);
             }
             Request::Flush => self.flushes.count(true),
         }
@@ -114,10 +127,16 @@ impl BlockDevice for Disk {
     }
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
-        request.check(self).expect("the server checks every request");
+        request
+            .check(self)
+            .expect("the server checks every request");
         self.started.count(true);
         if request == Request::Flush {
-            self.stalled.subscribe().wait_for(|stalled| !stalled).await.unwrap();
+            self.stalled
+                .subscribe()
+                .wait_for(|stalled| !stalled)
+                .await
+                .unwrap();
         }
         let outcome = self.apply(request);
         self.finished.count(true);
@@ -134,28 +153,46 @@ pub(crate) struct Disks(pub BTreeMap<&'static str, Disk>);
 
 impl Disks {
     pub(crate) fn new() -> Arc<Self> {
-        let disk =
-            |name| (name, Disk(State { read_only: name == "frozen", ..State::default() }.into()));
+        let disk = |name| {
+            (
+                name,
+                Disk(
+                    State {
+                        read_only: name == "frozen",
+                        ..State::default()
+                    }
+                    .into(),
+                ),
+            )
+        };
         Arc::new(Self(["db", "web", "frozen"].map(disk).into()))
     }
 }
 
 fn may_open(peer: &Peer, name: &str) -> bool {
-    peer.identity().is_none_or(|identity| identity.is(Role::Guest, name))
+    peer.identity()
+        .is_none_or(|identity| identity.is(Role::Guest, name))
 }
 
 impl Exports for Disks {
     type Device = Disk;
 
     fn list(&self, peer: &Peer) -> Vec<String> {
-        self.0.keys().filter(|name| may_open(peer, name)).map(ToString::to_string).collect()
+        self.0
+            .keys()
+            .filter(|name| may_open(peer, name))
+            .map(ToString::to_string)
+            .collect()
     }
 
     async fn open(&self, name: &str, peer: &Peer) -> Result<Disk, Refusal> {
         if !may_open(peer, name) {
             return Err(Refusal::Forbidden(format!("{name} is not yours")));
         }
-        self.0.get(name).cloned().ok_or_else(|| Refusal::NotFound(format!("no disk is {name}")))
+        self.0
+            .get(name)
+            .cloned()
+            .ok_or_else(|| Refusal::NotFound(format!("no disk is {name}")))
     }
 }
 
@@ -186,7 +223,12 @@ impl Server {
         let unix = UnixListener::bind(directory.path().join("socket")).unwrap();
         tokio::spawn(serve(tcp, security.clone(), disks.clone()));
         tokio::spawn(serve(unix, security.clone(), disks.clone()));
-        Self { address, security, disks, directory }
+        Self {
+            address,
+            security,
+            disks,
+            directory,
+        }
     }
 
     pub(crate) fn disk(&self, name: &str) -> &Disk {
@@ -206,17 +248,32 @@ impl Server {
     }
 
     pub(crate) fn guest_certificate(&self, disk: &str) -> String {
-        issue(&self.directory, Role::Guest, disk).display().to_string()
+        issue(&self.directory, Role::Guest, disk)
+            .display()
+            .to_string()
     }
 
     pub(crate) async fn client(&self, export: &str) -> Client {
-        Client::connect(&self.uri(export), &Security::insecure()).await.unwrap()
+        Client::connect(&self.uri(export), &Security::insecure())
+            .await
+            .unwrap()
     }
 }
 
 fn issue(directory: &TempDir, role: Role, name: &str) -> PathBuf {
-    let (authority, out) = (directory.path().join("authority"), directory.path().join(name));
-    authority::issue(&authority, role, name, &[], authority::DEFAULT_VALIDITY, &out).unwrap();
+    let (authority, out) = (
+        directory.path().join("authority"),
+        directory.path().join(name),
+    );
+    authority::issue(
+        &authority,
+        role,
+        name,
+        &[],
+        authority::DEFAULT_VALIDITY,
+        &out,
+    )
+    .unwrap();
     out
 }
 
@@ -239,13 +296,19 @@ pub(crate) async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
             tokio::time::sleep(Duration::from_millis(2)).await;
         }
     };
-    tokio::time::timeout(PATIENCE, polling).await.unwrap_or_else(|_| panic!("never saw {what}"));
+    tokio::time::timeout(PATIENCE, polling)
+        .await
+        .unwrap_or_else(|_| panic!("never saw {what}"));
 }
 
 /// Writes noise to the start of the disk, and reads it back.
 pub(crate) async fn assert_usable(client: &Client, length: u32) {
     let data = noise(&mut seeded(), length);
-    let write = Request::Write { offset: 0, data: data.clone(), fua: false };
+    let write = Request::Write {
+        offset: 0,
+        data: data.clone(),
+        fua: false,
+    };
     assert_eq!(client.execute(write).await, Ok(Reply::Done));
     let read = client.execute(Request::Read { offset: 0, length }).await;
     assert!(read == Ok(Reply::Data(data)), "read back something else");

@@ -26,7 +26,11 @@ fn link(disk: &Disk) -> Link {
     let ((stream, far), (stop, stopped), disk) =
         (duplex(64 << 10), oneshot::channel(), disk.clone());
     let server = tokio::spawn(async move { transmit(far, &disk, stopped.map(drop)).await });
-    Link { stream, stop, server }
+    Link {
+        stream,
+        stop,
+        server,
+    }
 }
 
 /// A link with one flush stuck in the disk.
@@ -48,7 +52,11 @@ async fn settle() {
 #[tokio::test]
 async fn a_slow_request_holds_up_no_other() {
     let disk = Disk::default();
-    let Link { stream, stop: _stop, .. } = link(&disk);
+    let Link {
+        stream,
+        stop: _stop,
+        ..
+    } = link(&disk);
     let client = Client::over(stream);
     disk.stalled.send_replace(true);
     let others = async {
@@ -63,7 +71,11 @@ async fn a_slow_request_holds_up_no_other() {
 #[tokio::test]
 async fn once_stopped_it_finishes_what_it_started_and_starts_nothing() {
     let disk = Disk::default();
-    let Link { mut stream, stop, server } = stalled_link(&disk).await;
+    let Link {
+        mut stream,
+        stop,
+        server,
+    } = stalled_link(&disk).await;
     stream.write_all(&request(TRIM, 0, 512)).await.unwrap();
     drop(stop);
     settle().await;
@@ -77,7 +89,11 @@ async fn once_stopped_it_finishes_what_it_started_and_starts_nothing() {
 #[tokio::test]
 async fn a_request_runs_to_its_end_though_its_client_has_gone() {
     let disk = Disk::default();
-    let Link { stream, stop: _stop, server } = stalled_link(&disk).await;
+    let Link {
+        stream,
+        stop: _stop,
+        server,
+    } = stalled_link(&disk).await;
     drop(stream);
     settle().await;
     assert!(!server.is_finished());
@@ -109,7 +125,11 @@ async fn a_client_that_dies_with_a_full_queue_is_noticed_and_its_unread_writes_n
 #[tokio::test]
 async fn a_goodbye_waits_for_the_replies_that_are_owed() {
     let disk = Disk::default();
-    let Link { mut stream, stop: _stop, server } = stalled_link(&disk).await;
+    let Link {
+        mut stream,
+        stop: _stop,
+        server,
+    } = stalled_link(&disk).await;
     stream.write_all(&request(DISCONNECT, 0, 0)).await.unwrap();
     settle().await;
     disk.stalled.send_replace(false);
@@ -120,9 +140,18 @@ async fn a_goodbye_waits_for_the_replies_that_are_owed() {
 #[tokio::test]
 async fn a_severed_connection_closes_at_once_without_an_answer() {
     let disk = Disk::default();
-    disk.faults.lock().insert(0, Error::Severed("writes may have been lost".into()));
-    let Link { mut stream, stop: _stop, server } = stalled_link(&disk).await;
-    stream.write_all(&[request(READ, 0, 512), request(TRIM, 0, 512)].concat()).await.unwrap();
+    disk.faults
+        .lock()
+        .insert(0, Error::Severed("writes may have been lost".into()));
+    let Link {
+        mut stream,
+        stop: _stop,
+        server,
+    } = stalled_link(&disk).await;
+    stream
+        .write_all(&[request(READ, 0, 512), request(TRIM, 0, 512)].concat())
+        .await
+        .unwrap();
     assert_eq!(remainder(stream).await, b"");
 
     disk.stalled.send_replace(false);
@@ -134,10 +163,21 @@ async fn a_severed_connection_closes_at_once_without_an_answer() {
 async fn a_client_that_never_reads_stops_being_read_and_cannot_delay_a_stop() {
     for (length, started_max) in [(512, 512), (1 << 20, 32)] {
         let disk = Disk::default();
-        let Link { mut stream, stop, server } = link(&disk);
-        stream.write_all(&request(READ, 0, length).repeat(2000)).await.unwrap();
+        let Link {
+            mut stream,
+            stop,
+            server,
+        } = link(&disk);
+        stream
+            .write_all(&request(READ, 0, length).repeat(2000))
+            .await
+            .unwrap();
         settle().await;
-        assert!((1..=started_max).contains(&disk.started.get()), "{}", disk.started.get());
+        assert!(
+            (1..=started_max).contains(&disk.started.get()),
+            "{}",
+            disk.started.get()
+        );
         assert_eq!(disk.finished.get(), disk.started.get());
 
         drop(stop);

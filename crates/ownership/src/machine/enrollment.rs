@@ -78,9 +78,13 @@ impl Enrollment {
             return;
         }
 
-        let (Some(standby), Some(epoch)) = (standby, context.ownership.serving()) else { return };
+        let (Some(standby), Some(epoch)) = (standby, context.ownership.serving()) else {
+            return;
+        };
         let copy = standby.holder.copy;
-        let is_listed = standby.in_sync_from.is_some_and(|position| position.epoch == epoch);
+        let is_listed = standby
+            .in_sync_from
+            .is_some_and(|position| position.epoch == epoch);
         if self.phase != Phase::Idle || is_listed || situation.stream(copy) != StreamState::CaughtUp
         {
             return;
@@ -92,7 +96,10 @@ impl Enrollment {
         self.awaited = Some((copy, epoch));
         context.effects.push(Effect::WaitForStandby(copy));
         let timeout = context.timing.confirmation;
-        let operation = EnrollmentOperation::Confirm { standby: copy, timeout };
+        let operation = EnrollmentOperation::Confirm {
+            standby: copy,
+            timeout,
+        };
         self.enter(Phase::Confirming(copy), Some(operation), context);
     }
 
@@ -119,7 +126,9 @@ impl Enrollment {
     /// A confirmation that is under way must be cancelled then. Guests were released during it,
     /// so it no longer proves that the standby has every acknowledged write.
     pub(super) fn follow_ownership(&mut self, context: &mut Context) {
-        let Some((_, since)) = self.awaited else { return };
+        let Some((_, since)) = self.awaited else {
+            return;
+        };
         if !context.ownership.is_live() || context.ownership.memory().won > since {
             self.awaited = None;
             self.enter(Phase::Idle, None, context);

@@ -84,7 +84,12 @@ impl Failover {
             }
             Some((_, Phase::Due)) if situation.is_current_standby => {
                 context.raise(Event::OwnerSilent { from: wanted.from });
-                self.enter(wanted, Phase::Inspecting, FailoverOperation::Inspect, context);
+                self.enter(
+                    wanted,
+                    Phase::Inspecting,
+                    FailoverOperation::Inspect,
+                    context,
+                );
             }
             Some((_, Phase::Due)) => self.pause(wanted, context),
             Some((_, Phase::Watching | Phase::Inspecting | Phase::Pausing)) => {}
@@ -99,7 +104,11 @@ impl Failover {
             }
             (Phase::Inspecting, FailoverEvent::Current { lost_writes }) => {
                 let Promotion { id, from } = promotion;
-                context.raise(Event::OwnerFenced { from, id, lost_writes });
+                context.raise(Event::OwnerFenced {
+                    from,
+                    id,
+                    lost_writes,
+                });
                 self.pause(promotion, context);
             }
             (Phase::Inspecting, FailoverEvent::Unfit) => self.pause(promotion, context),
@@ -134,5 +143,8 @@ fn wanted_promotion(situation: &Situation, context: &Context) -> Option<Promotio
         && job.to.copy == context.ownership.copy()
         && record.in_sync().is_some()
         && context.ownership.is_idle_replica();
-    is_wanted.then_some(Promotion { id: job.id, from: record.epoch })
+    is_wanted.then_some(Promotion {
+        id: job.id,
+        from: record.epoch,
+    })
 }

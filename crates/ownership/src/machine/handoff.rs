@@ -44,7 +44,10 @@ impl Attempt {
 
     /// Returns the attempt's move, for as long as `record` still has it under way.
     pub fn move_in<'a>(&self, record: &'a Record) -> Option<&'a Move> {
-        record.moving.as_ref().filter(|job| job.id == self.id && job.to.copy == self.to)
+        record
+            .moving
+            .as_ref()
+            .filter(|job| job.id == self.id && job.to.copy == self.to)
     }
 }
 
@@ -157,7 +160,10 @@ impl Failures {
 
 impl Handoff {
     fn has_closed_gate(&self) -> bool {
-        matches!(self.phase, Phase::Draining(_) | Phase::AwaitingCommit(_) | Phase::Reclaiming(..))
+        matches!(
+            self.phase,
+            Phase::Draining(_) | Phase::AwaitingCommit(_) | Phase::Reclaiming(..)
+        )
     }
 
     pub(super) fn observe(&mut self, situation: &Situation, context: &mut Context) {
@@ -165,13 +171,19 @@ impl Handoff {
         self.forget_failures_of_other_move(situation.record, context);
         match self.phase {
             Phase::Idle => {
-                let Some(job) = &situation.record.moving else { return };
+                let Some(job) = &situation.record.moving else {
+                    return;
+                };
                 if let Some(from) = context.ownership.serving()
                     && job.admitted
                     && !job.held
                     && is_caught_up(job.to.copy)
                 {
-                    let attempt = Attempt { id: job.id, to: job.to.copy, from };
+                    let attempt = Attempt {
+                        id: job.id,
+                        to: job.to.copy,
+                        from,
+                    };
                     let prepare = HandoffOperation::Prepare(attempt);
                     self.enter(Phase::Preparing(attempt), Some(prepare), context);
                 }
@@ -194,7 +206,11 @@ impl Handoff {
     /// A new move, or a new destination, starts at once and with the first timeouts. Otherwise a
     /// destination that dies could pause the guest for as long as a slow one needed before it.
     fn forget_failures_of_other_move(&mut self, record: &Record, context: &mut Context) {
-        if self.failures.last.is_some_and(|attempt| attempt.move_in(record).is_none()) {
+        if self
+            .failures
+            .last
+            .is_some_and(|attempt| attempt.move_in(record).is_none())
+        {
             self.failures = Failures::default();
             if self.phase == Phase::BackingOff {
                 self.enter(Phase::Idle, None, context);
@@ -214,7 +230,9 @@ impl Handoff {
             (&Phase::Draining(attempt), HandoffEvent::Finished) => self.cut_over(attempt, context),
             (&Phase::AwaitingCommit(attempt), HandoffEvent::Answered { claimed, known }) => {
                 if let Some(record) = validate_commit(attempt, &claimed, *known) {
-                    context.effects.push(Effect::Announce(Box::new(record.clone())));
+                    context
+                        .effects
+                        .push(Effect::Announce(Box::new(record.clone())));
                     context.raise(Event::Saw(record));
                 }
                 // If the destination has won, this copy is now stale and has nothing to give up.
@@ -243,29 +261,55 @@ impl Handoff {
             | Phase::AwaitingCommit(attempt) => (*attempt, HandoffAbort::Superseded),
         };
         if !context.ownership.is_live() {
-            let result = if self.has_closed_gate() { Ok(()) } else { Err(reason) };
-            context.effects.push(Effect::HandoffEnded { id: attempt.id, result });
+            let result = if self.has_closed_gate() {
+                Ok(())
+            } else {
+                Err(reason)
+            };
+            context.effects.push(Effect::HandoffEnded {
+                id: attempt.id,
+                result,
+            });
             self.enter(Phase::Done, None, context);
-        } else if context.ownership.serving().is_some_and(|epoch| epoch > attempt.from) {
+        } else if context
+            .ownership
+            .serving()
+            .is_some_and(|epoch| epoch > attempt.from)
+        {
             self.back_off(attempt, reason, context);
         }
     }
 
     fn close_gate(&mut self, attempt: Attempt, context: &mut Context) {
-        assert_eq!(context.ownership.serving(), Some(attempt.from), "a new epoch ends an attempt");
+        assert_eq!(
+            context.ownership.serving(),
+            Some(attempt.from),
+            "a new epoch ends an attempt"
+        );
         context.raise(Event::Switch);
         if context.ownership.gate() != Gate::Draining {
             // The copy is waiting for the answer to some other compare-and-swap.
             return self.back_off(attempt, HandoffAbort::Superseded, context);
         }
         let timeout = context.timing.drain.after(self.failures.drain_timeouts);
-        self.enter(Phase::Draining(attempt), Some(HandoffOperation::Drain { timeout }), context);
+        self.enter(
+            Phase::Draining(attempt),
+            Some(HandoffOperation::Drain { timeout }),
+            context,
+        );
     }
 
     fn cut_over(&mut self, attempt: Attempt, context: &mut Context) {
         context.raise(Event::Drained);
-        assert_eq!(context.ownership.gate(), Gate::SaidGo, "only a drained gate is handed over");
-        let timeout = context.timing.commit.after(self.failures.commit_doublings());
+        assert_eq!(
+            context.ownership.gate(),
+            Gate::SaidGo,
+            "only a drained gate is handed over"
+        );
+        let timeout = context
+            .timing
+            .commit
+            .after(self.failures.commit_doublings());
         let operation = HandoffOperation::CutOver { attempt, timeout };
         self.enter(Phase::AwaitingCommit(attempt), Some(operation), context);
     }
@@ -297,7 +341,10 @@ impl Handoff {
     }
 
     fn back_off(&mut self, attempt: Attempt, reason: HandoffAbort, context: &mut Context) {
-        context.effects.push(Effect::HandoffEnded { id: attempt.id, result: Err(reason) });
+        context.effects.push(Effect::HandoffEnded {
+            id: attempt.id,
+            result: Err(reason),
+        });
         let backoff = context.timing.handoff_backoff;
         let operation = HandoffOperation::BackOff(backoff.after(self.failures.attempts));
         if backoff.can_grow(self.failures.attempts) {

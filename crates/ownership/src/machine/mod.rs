@@ -50,7 +50,10 @@ pub struct CopyMachine {
 
 /// Something that has happened to a copy.
 #[derive(Clone, Debug, PartialEq, Eq)]
-#[expect(clippy::large_enum_variant, reason = "an input is passed on at once, and never stored")]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "an input is passed on at once, and never stored"
+)]
 pub enum Input {
     /// A record, an answer from a controller, or a message from a peer has arrived.
     Ownership(Event),
@@ -130,7 +133,8 @@ impl Context<'_> {
     /// Passes `event` to the ownership machine, and queues the actions that it returns.
     fn raise(&mut self, event: Event) {
         let actions = self.ownership.step(event);
-        self.effects.extend(actions.into_iter().map(Effect::Ownership));
+        self.effects
+            .extend(actions.into_iter().map(Effect::Ownership));
     }
 }
 
@@ -154,8 +158,11 @@ impl CopyMachine {
     /// Takes one input, and returns what must be done about it.
     #[must_use]
     pub fn step(&mut self, input: Input) -> Vec<Effect> {
-        let mut context =
-            Context { timing: self.timing, ownership: &mut self.ownership, effects: Vec::new() };
+        let mut context = Context {
+            timing: self.timing,
+            ownership: &mut self.ownership,
+            effects: Vec::new(),
+        };
         match input {
             Input::Ownership(event) => context.raise(event),
             Input::Handoff(event) => self.handoff.step(event, &mut context),
@@ -170,8 +177,11 @@ impl CopyMachine {
     /// Starts whatever is due in `situation`, and gives up whatever has become pointless.
     #[must_use]
     pub fn observe(&mut self, situation: &Situation) -> Vec<Effect> {
-        let mut context =
-            Context { timing: self.timing, ownership: &mut self.ownership, effects: Vec::new() };
+        let mut context = Context {
+            timing: self.timing,
+            ownership: &mut self.ownership,
+            effects: Vec::new(),
+        };
         self.handoff.observe(situation, &mut context);
         self.enrollment.observe(situation, &mut context);
         self.failover.observe(situation, &mut context);

@@ -27,9 +27,18 @@ impl Timing {
         // The drain and the commit together keep a guest's pause under 3 s when the destination
         // dies, with time left for the compare-and-swap that takes the disk back. Both limits
         // stay under the 30 s after which a Linux guest gives up on a request.
-        drain: Doubling { first: Duration::from_millis(350), max: Duration::from_secs(12) },
-        commit: Doubling { first: Duration::from_millis(2200), max: Duration::from_secs(17) },
-        handoff_backoff: Doubling { first: Duration::from_millis(10), max: Duration::from_secs(2) },
+        drain: Doubling {
+            first: Duration::from_millis(350),
+            max: Duration::from_secs(12),
+        },
+        commit: Doubling {
+            first: Duration::from_millis(2200),
+            max: Duration::from_secs(17),
+        },
+        handoff_backoff: Doubling {
+            first: Duration::from_millis(10),
+            max: Duration::from_secs(2),
+        },
         // A standby that is caught up confirms within one round trip and one sync.
         confirmation: Duration::from_millis(500),
         retry: Duration::from_millis(100),
@@ -52,7 +61,9 @@ pub struct Doubling {
 impl Doubling {
     /// Returns the duration after it has doubled `times` times.
     pub(super) fn after(self, times: u32) -> Duration {
-        self.first.saturating_mul(2_u32.saturating_pow(times)).min(self.max)
+        self.first
+            .saturating_mul(2_u32.saturating_pow(times))
+            .min(self.max)
     }
 
     /// Returns whether more doubling would still lengthen the duration.

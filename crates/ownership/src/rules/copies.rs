@@ -15,7 +15,10 @@ impl Record {
             .chain(self.standby_holders())
             .chain(self.moving.iter().map(|job| &job.to));
         let is_vacant = live.all(|holder| holder.host != new.host);
-        require(is_vacant && self.role(new.copy).is_none(), Refusal::Occupied(new.host.clone()))
+        require(
+            is_vacant && self.role(new.copy).is_none(),
+            Refusal::Occupied(new.host.clone()),
+        )
     }
 
     pub(super) fn retire(
@@ -24,11 +27,20 @@ impl Record {
         owned: Option<Epoch>,
         since: UnixSeconds,
     ) -> &mut Retired {
-        self.retired.push_mut(Retired { holder, owned, since, discard: false, kept: None })
+        self.retired.push_mut(Retired {
+            holder,
+            owned,
+            since,
+            discard: false,
+            kept: None,
+        })
     }
 
     pub(super) fn retired_mut(&mut self, copy: CopyId) -> Result<&mut Retired, Refusal> {
-        self.retired.iter_mut().find(|it| it.holder.copy == copy).ok_or(Refusal::Copy(copy))
+        self.retired
+            .iter_mut()
+            .find(|it| it.holder.copy == copy)
+            .ok_or(Refusal::Copy(copy))
     }
 
     pub(super) fn discard(&mut self, copy: CopyId) -> Result<(), Refusal> {
@@ -48,8 +60,9 @@ impl Record {
         replacement: CopyId,
         now: UnixSeconds,
     ) -> Result<(), Refusal> {
-        let is_elsewhere =
-            self.copies().any(|(named, _)| named.copy == holder.copy && named.host != holder.host);
+        let is_elsewhere = self
+            .copies()
+            .any(|(named, _)| named.copy == holder.copy && named.host != holder.host);
         require(!is_elsewhere, Refusal::Copy(holder.copy))?;
         self.replace_copy(holder, replacement)?;
         self.retired.retain(|retired| retired.holder != *holder);
@@ -63,7 +76,10 @@ impl Record {
         replacement: CopyId,
         now: UnixSeconds,
     ) -> Result<(), Refusal> {
-        require(self.replicas().any(|replica| replica == holder), Refusal::Copy(holder.copy))?;
+        require(
+            self.replicas().any(|replica| replica == holder),
+            Refusal::Copy(holder.copy),
+        )?;
         self.replace_copy(holder, replacement)?;
         self.retire(holder.clone(), None, now);
         Ok(())

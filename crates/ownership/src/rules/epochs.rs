@@ -70,8 +70,17 @@ impl Record {
         size_bytes: u64,
         now: UnixSeconds,
     ) -> Result<Option<(Move, Outcome)>, Refusal> {
-        require(epoch > self.epoch, Refusal::Epoch { expected: epoch, now: self.epoch })?;
-        require(self.keep_reason(owner.copy).is_none(), Refusal::Kept(owner.copy))?;
+        require(
+            epoch > self.epoch,
+            Refusal::Epoch {
+                expected: epoch,
+                now: self.epoch,
+            },
+        )?;
+        require(
+            self.keep_reason(owner.copy).is_none(),
+            Refusal::Kept(owner.copy),
+        )?;
         let mut ended = None;
         if self.owner != *owner {
             ended = match self.moving.take_if(|job| job.to == *owner) {
@@ -81,7 +90,10 @@ impl Record {
                     self.end_any_move(Outcome::Aborted(Some(cause.to_owned())), now)
                 }
             };
-            if self.standby_holders().any(|holder| holder.host == owner.host) {
+            if self
+                .standby_holders()
+                .any(|holder| holder.host == owner.host)
+            {
                 // None is discarded: one that has yet to report may have owned the disk since.
                 for holder in self.standby_holders().cloned().collect::<Vec<_>>() {
                     self.retire(holder, None, now);
@@ -102,7 +114,13 @@ impl Record {
     }
 
     pub(super) fn expect_epoch(&self, expected: Epoch) -> Result<(), Refusal> {
-        require(self.epoch == expected, Refusal::Epoch { expected, now: self.epoch })
+        require(
+            self.epoch == expected,
+            Refusal::Epoch {
+                expected,
+                now: self.epoch,
+            },
+        )
     }
 
     /// The only way up for the epoch, restored backups aside.
@@ -131,7 +149,10 @@ impl Record {
         require(job.admitted && !job.held, Refusal::Held(id))?;
         let old = std::mem::replace(&mut self.owner, job.to.clone());
         if self.is_promotion(&job) {
-            self.standby_mut()?.holder = Holder { host: old.host.clone(), copy: job.successor };
+            self.standby_mut()?.holder = Holder {
+                host: old.host.clone(),
+                copy: job.successor,
+            };
             // The successor takes over the bytes, unless they are in a file of the operator's.
             self.retire(old, Some(from), now).discard = true;
         } else {

@@ -33,7 +33,11 @@ impl Record {
         if record.owner != self.owner {
             // No copy has won an epoch in the place of an owner that is written off.
             let has_won = record.epoch > self.epoch;
-            record.owner_since = Some(if has_won { record.epoch } else { record.epoch.next() });
+            record.owner_since = Some(if has_won {
+                record.epoch
+            } else {
+                record.epoch.next()
+            });
         }
         if record.owner != self.owner || record.deleted {
             record.rivals.clear();
@@ -54,44 +58,67 @@ impl Record {
     ) -> Result<Option<(Move, Outcome)>, Refusal> {
         let mut ended = None;
         match change {
-            Change::Claim { copy, from, lost_writes, size_bytes } => {
-                self.claim(*copy, *from, *lost_writes, *size_bytes)?
-            }
-            Change::Commit { copy, from, id, tally } => {
-                ended = Some(self.commit(*copy, *from, *id, *tally, now)?)
-            }
-            Change::Seize { copy, from, id, lost_writes } => {
-                ended = Some(self.seize(*copy, *from, *id, *lost_writes, now)?)
-            }
+            Change::Claim {
+                copy,
+                from,
+                lost_writes,
+                size_bytes,
+            } => self.claim(*copy, *from, *lost_writes, *size_bytes)?,
+            Change::Commit {
+                copy,
+                from,
+                id,
+                tally,
+            } => ended = Some(self.commit(*copy, *from, *id, *tally, now)?),
+            Change::Seize {
+                copy,
+                from,
+                id,
+                lost_writes,
+            } => ended = Some(self.seize(*copy, *from, *id, *lost_writes, now)?),
             Change::Supplant { copy, from } => self.supplant(*copy, *from, now)?,
-            Change::Adopt { owner, epoch, unbroken_since, size_bytes } => {
-                ended = self.adopt(owner, *epoch, *unbroken_since, *size_bytes, now)?
-            }
+            Change::Adopt {
+                owner,
+                epoch,
+                unbroken_since,
+                size_bytes,
+            } => ended = self.adopt(owner, *epoch, *unbroken_since, *size_bytes, now)?,
 
             Change::StartMove(job) => self.start_move(job)?,
             Change::Admit(id) => self.job(*id)?.admitted = true,
             Change::Redirect { id, to } => self.redirect(*id, to, now)?,
             Change::LetGo(id) => self.job(*id)?.held = false,
-            Change::SetLimit { id, bytes_per_second } => {
-                self.job(*id)?.limit_bytes_per_second = *bytes_per_second
-            }
+            Change::SetLimit {
+                id,
+                bytes_per_second,
+            } => self.job(*id)?.limit_bytes_per_second = *bytes_per_second,
             Change::Abort(id) => ended = Some(self.end_move(*id, Outcome::Aborted(None), now)?),
             Change::Fail { id, reason } => {
                 ended = Some(self.end_move(*id, Outcome::Failed(reason.clone()), now)?)
             }
 
             Change::AddStandby { holder, mode } => self.add_standby(holder, *mode)?,
-            Change::Enrol { copy, standby, from } => self.enrol(*copy, *standby, *from)?,
+            Change::Enrol {
+                copy,
+                standby,
+                from,
+            } => self.enrol(*copy, *standby, *from)?,
             Change::RemoveStandby => self.remove_standby(now)?,
             Change::RehomeStandby(to) => self.rehome_standby(to.as_ref(), now)?,
             Change::ReplaceStandby { with } => self.replace_standby(*with, now)?,
             Change::Rebuild { copy } => self.rebuild(*copy)?,
 
-            Change::Reseed { holder, replacement } => self.reseed(holder, *replacement, now)?,
+            Change::Reseed {
+                holder,
+                replacement,
+            } => self.reseed(holder, *replacement, now)?,
             Change::Discard { copy } => self.discard(*copy)?,
-            Change::Keep { holder, owned, reason, replacement } => {
-                self.keep(holder, *owned, *reason, *replacement, now)?
-            }
+            Change::Keep {
+                holder,
+                owned,
+                reason,
+                replacement,
+            } => self.keep(holder, *owned, *reason, *replacement, now)?,
             Change::DiscardKept { copy } => self.discard_kept(*copy)?,
             Change::Release { copy } => self.release(*copy)?,
 

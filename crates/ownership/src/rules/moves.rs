@@ -22,7 +22,11 @@ impl Record {
     ) -> Result<(), Refusal> {
         let (job, _) = self.end_move(id, Outcome::Aborted(None), now)?;
         self.expect_room_for(to)?;
-        self.moving = Some(Move { to: to.clone(), admitted: false, ..job });
+        self.moving = Some(Move {
+            to: to.clone(),
+            admitted: false,
+            ..job
+        });
         Ok(())
     }
 
@@ -32,7 +36,10 @@ impl Record {
         outcome: Outcome,
         now: UnixSeconds,
     ) -> Result<(Move, Outcome), Refusal> {
-        let job = self.moving.take_if(|job| job.id == id).ok_or(Refusal::MoveEnded(id))?;
+        let job = self
+            .moving
+            .take_if(|job| job.id == id)
+            .ok_or(Refusal::MoveEnded(id))?;
         if job.admitted && !self.is_promotion(&job) {
             self.retire(job.to.clone(), None, now);
         }
@@ -49,12 +56,17 @@ impl Record {
     }
 
     pub(super) fn job(&mut self, id: MoveId) -> Result<&mut Move, Refusal> {
-        self.moving.as_mut().filter(|job| job.id == id).ok_or(Refusal::MoveEnded(id))
+        self.moving
+            .as_mut()
+            .filter(|job| job.id == id)
+            .ok_or(Refusal::MoveEnded(id))
     }
 
     pub(super) fn expect_at_rest(&self) -> Result<(), Refusal> {
         self.expect_born()?;
-        self.moving.as_ref().map_or(Ok(()), |job| Err(Refusal::Moving(job.id)))
+        self.moving
+            .as_ref()
+            .map_or(Ok(()), |job| Err(Refusal::Moving(job.id)))
     }
 
     pub(super) fn expect_no_promotion(&self) -> Result<(), Refusal> {

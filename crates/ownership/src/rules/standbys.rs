@@ -12,7 +12,12 @@ impl Record {
         }
         self.expect_room_for(holder)?;
         let holder = holder.clone();
-        self.standby = Some(Standby { holder, mode, in_sync_from: None, replacement: None });
+        self.standby = Some(Standby {
+            holder,
+            mode,
+            in_sync_from: None,
+            replacement: None,
+        });
         Ok(())
     }
 

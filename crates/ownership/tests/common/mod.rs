@@ -19,7 +19,10 @@ pub(crate) fn index(copy: CopyId) -> usize {
 }
 
 pub(crate) fn holder(copy: CopyId) -> Holder {
-    Holder { host: HOSTS[index(copy)].parse().expect("a valid name"), copy }
+    Holder {
+        host: HOSTS[index(copy)].parse().expect("a valid name"),
+        copy,
+    }
 }
 
 pub(crate) fn unborn_disk() -> Record {
@@ -49,9 +52,15 @@ pub(crate) fn start_move(id: MoveId, to: CopyId) -> Change {
 }
 
 pub(crate) fn promote(id: MoveId, standby: CopyId) -> Change {
-    Change::StartMove(Move { may_seize: true, ..job(id, standby) })
+    Change::StartMove(Move {
+        may_seize: true,
+        ..job(id, standby)
+    })
 }
 
 pub(crate) fn add_standby(copy: CopyId, mode: Mode) -> Change {
-    Change::AddStandby { holder: holder(copy), mode }
+    Change::AddStandby {
+        holder: holder(copy),
+        mode,
+    }
 }

@@ -11,11 +11,18 @@ use tidewater_ownership::{
     FailoverOperation, HandoffEvent, HandoffOperation, Input, Situation, Timing,
 };
 
-const FIXED: Doubling = Doubling { first: Duration::ZERO, max: Duration::ZERO };
+const FIXED: Doubling = Doubling {
+    first: Duration::ZERO,
+    max: Duration::ZERO,
+};
 
 /// Any timeout may fire at any moment in the model, so their lengths would only multiply its states.
-pub(crate) const TIMING: Timing =
-    Timing { drain: FIXED, commit: FIXED, handoff_backoff: FIXED, ..Timing::DEFAULT };
+pub(crate) const TIMING: Timing = Timing {
+    drain: FIXED,
+    commit: FIXED,
+    handoff_backoff: FIXED,
+    ..Timing::DEFAULT
+};
 
 /// Passes `input` to the machine, and returns all of its effects in order.
 pub(crate) fn step(machine: &mut CopyMachine, input: Input) -> Vec<Effect> {

@@ -132,8 +132,13 @@ impl World {
 
     /// Applies `change`, unless the record refuses it, and returns whether it did.
     fn swap(&mut self, change: &Change) -> bool {
-        let Ok(applied) = self.record.apply(change, 0) else { return false };
-        self.record = Shared::new(Record { version: 0, ..applied.record });
+        let Ok(applied) = self.record.apply(change, 0) else {
+            return false;
+        };
+        self.record = Shared::new(Record {
+            version: 0,
+            ..applied.record
+        });
         let list = self.record.attachments();
         if !self.lists.contains(&list) {
             self.lists.push(list);
@@ -149,7 +154,12 @@ impl World {
     fn claim(&mut self) {
         let copy = self.owner();
         let from = self.record.epoch;
-        self.win_epoch(&Change::Claim { copy, from, lost_writes: false, size_bytes: SIZE_BYTES });
+        self.win_epoch(&Change::Claim {
+            copy,
+            from,
+            lost_writes: false,
+            size_bytes: SIZE_BYTES,
+        });
     }
 
     fn change_owner(&mut self, succession: Succession) {
@@ -157,14 +167,35 @@ impl World {
         let (preparations, change) = match succession {
             Succession::Move => (
                 vec![start_move(FIRST, BIRCH)],
-                Change::Commit { copy: BIRCH, from, id: FIRST, tally: Tally::default() },
+                Change::Commit {
+                    copy: BIRCH,
+                    from,
+                    id: FIRST,
+                    tally: Tally::default(),
+                },
             ),
             Succession::Promotion => {
-                let listed_at = Position { epoch: from, sequence: 0 };
-                let enroll = Change::Enrol { copy: ASH, standby: BIRCH, from: listed_at };
+                let listed_at = Position {
+                    epoch: from,
+                    sequence: 0,
+                };
+                let enroll = Change::Enrol {
+                    copy: ASH,
+                    standby: BIRCH,
+                    from: listed_at,
+                };
                 (
-                    vec![add_standby(BIRCH, Mode::Sync), enroll, promote(FIRST, BIRCH)],
-                    Change::Seize { copy: BIRCH, from, id: FIRST, lost_writes: false },
+                    vec![
+                        add_standby(BIRCH, Mode::Sync),
+                        enroll,
+                        promote(FIRST, BIRCH),
+                    ],
+                    Change::Seize {
+                        copy: BIRCH,
+                        from,
+                        id: FIRST,
+                        lost_writes: false,
+                    },
                 )
             }
         };
@@ -241,14 +272,16 @@ impl World {
                 self.land_write(guest);
                 let copy = &mut *self.copy;
                 let position = copy.writes.iter().position(|write| *write == guest);
-                copy.writes.remove(position.expect("the write is in progress"));
+                copy.writes
+                    .remove(position.expect("the write is in progress"));
                 if counts_writes {
                     copy.fence.finish_write();
                 }
             }
             Step::SendTakeover => {
                 let wanted = self.copy.fence.wanted_takeover();
-                self.takeovers.extend(wanted.map(|attachment| (owner, attachment)));
+                self.takeovers
+                    .extend(wanted.map(|attachment| (owner, attachment)));
                 self.takeovers.sort_unstable();
                 self.takeovers.dedup();
             }
@@ -269,7 +302,11 @@ impl World {
                 self.has_crashed = true;
                 let stored = self.copy.stored.clone();
                 let fence = GuestFence::new(stored.clone());
-                *self.copy = DiskCopy { fence, stored, ..DiskCopy::default() };
+                *self.copy = DiskCopy {
+                    fence,
+                    stored,
+                    ..DiskCopy::default()
+                };
             }
         }
         self.forget_spent_takeovers();
@@ -280,7 +317,11 @@ impl World {
 impl DiskCopy {
     fn advance_store(&mut self) {
         self.store = match std::mem::take(&mut self.store) {
-            Store::Idle => self.fence.unenforced().cloned().map_or(Store::Idle, Store::Writing),
+            Store::Idle => self
+                .fence
+                .unenforced()
+                .cloned()
+                .map_or(Store::Idle, Store::Writing),
             Store::Writing(list) => {
                 self.stored = list;
                 Store::Enforcing
@@ -313,7 +354,12 @@ impl Model for Search {
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         steps.extend((world.guests_attached < self.modes.len()).then_some(Step::AttachNextGuest));
-        steps.extend(world.takeovers.iter().map(|&(copy, guest)| Step::LandTakeover(copy, guest)));
+        steps.extend(
+            world
+                .takeovers
+                .iter()
+                .map(|&(copy, guest)| Step::LandTakeover(copy, guest)),
+        );
         let fence = &world.copy.fence;
         let is_news = |list: &usize| fence.clone().learn(&world.lists[*list]);
         let news = (0..world.lists.len()).filter(is_news);
@@ -343,8 +389,12 @@ impl Model for Search {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(CONFIRMED, |_, world: &World| world.broken_promise != Some(CONFIRMED)),
-            Property::always(IN_ORDER, |_, world: &World| world.broken_promise != Some(IN_ORDER)),
+            Property::always(CONFIRMED, |_, world: &World| {
+                world.broken_promise != Some(CONFIRMED)
+            }),
+            Property::always(IN_ORDER, |_, world: &World| {
+                world.broken_promise != Some(IN_ORDER)
+            }),
             Property::sometimes(ENDING, |_, world: &World| {
                 world.owner() == BIRCH && world.newest_writer == LAST_GUEST && world.has_crashed
             }),
@@ -355,14 +405,30 @@ impl Model for Search {
 impl Search {
     /// A guest migrates from ash to birch, and is then started on cedar by force.
     fn migration_then_force(succession: Succession) -> Self {
-        let modes = [AttachMode::Exclusive, AttachMode::Migrating, AttachMode::Force];
-        Self { succession, modes, flaw: None }
+        let modes = [
+            AttachMode::Exclusive,
+            AttachMode::Migrating,
+            AttachMode::Force,
+        ];
+        Self {
+            succession,
+            modes,
+            flaw: None,
+        }
     }
 
     fn keeps_every_promise(self) {
-        let done = self.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+        let done = self
+            .checker()
+            .finish_when(HasDiscoveries::AnyFailures)
+            .spawn_bfs()
+            .join();
         let test = std::thread::current();
-        println!("{}: {} states", test.name().unwrap_or_default(), done.unique_state_count());
+        println!(
+            "{}: {} states",
+            test.name().unwrap_or_default(),
+            done.unique_state_count()
+        );
         done.assert_properties();
     }
 
@@ -370,7 +436,10 @@ impl Search {
     fn breaks(self, promise: &'static str) {
         let found = HasDiscoveries::AllOf([promise].into());
         let done = self.checker().finish_when(found).spawn_bfs().join();
-        println!("not kept: {promise}\n{}", done.assert_any_discovery(promise));
+        println!(
+            "not kept: {promise}\n{}",
+            done.assert_any_discovery(promise)
+        );
     }
 }
 
@@ -383,20 +452,37 @@ fn a_migration_and_a_forced_attachment_fence_through_a_change_of_owner_and_a_cra
 
 #[test]
 fn two_migrations_fence_through_a_change_of_owner_and_a_crash() {
-    let modes = [AttachMode::Exclusive, AttachMode::Migrating, AttachMode::Migrating];
+    let modes = [
+        AttachMode::Exclusive,
+        AttachMode::Migrating,
+        AttachMode::Migrating,
+    ];
     for succession in [Succession::Move, Succession::Promotion] {
-        Search { succession, modes, flaw: None }.keeps_every_promise();
+        Search {
+            succession,
+            modes,
+            flaw: None,
+        }
+        .keeps_every_promise();
     }
 }
 
 #[test]
 fn a_fence_that_ignores_writes_in_progress_is_confirmed_too_soon() {
     let flaw = Some(Flaw::ForgetWritesInProgress);
-    Search { flaw, ..Search::migration_then_force(Succession::Move) }.breaks(CONFIRMED);
+    Search {
+        flaw,
+        ..Search::migration_then_force(Succession::Move)
+    }
+    .breaks(CONFIRMED);
 }
 
 #[test]
 fn a_new_owner_that_opens_before_it_learns_the_fences_lets_an_old_guest_write() {
     let flaw = Some(Flaw::OpenBeforeLearning);
-    Search { flaw, ..Search::migration_then_force(Succession::Promotion) }.breaks(IN_ORDER);
+    Search {
+        flaw,
+        ..Search::migration_then_force(Succession::Promotion)
+    }
+    .breaks(IN_ORDER);
 }

@@ -24,8 +24,15 @@ use scenario::{Flaw, Rollback, Scenario};
 use tidewater_ownership::{Change, Mode, Move};
 
 fn story(orders: &[Change], crashes_max: u8, epoch_max: u64) -> Scenario {
-    let prepares_at_once =
-        orders.iter().any(|order| matches!(order, Change::AddStandby { mode: Mode::Sync, .. }));
+    let prepares_at_once = orders.iter().any(|order| {
+        matches!(
+            order,
+            Change::AddStandby {
+                mode: Mode::Sync,
+                ..
+            }
+        )
+    });
     Scenario {
         orders: orders.to_vec(),
         crashes_max,
@@ -40,39 +47,81 @@ fn one_move() -> Scenario {
 }
 
 fn sync_promotion() -> Scenario {
-    story(&[add_standby(BIRCH, Mode::Sync), promote(FIRST, BIRCH)], 1, 3)
+    story(
+        &[add_standby(BIRCH, Mode::Sync), promote(FIRST, BIRCH)],
+        1,
+        3,
+    )
 }
 
 /// The owner's copy is said to be lost at any moment, whether or not it is.
 /// `CEDAR` lends only its id, since `ASH_AGAIN` is the successor in a promotion.
 fn rebuilding() -> Scenario {
-    story(&[add_standby(BIRCH, Mode::Sync), Change::Rebuild { copy: CEDAR }], 1, 3)
+    story(
+        &[
+            add_standby(BIRCH, Mode::Sync),
+            Change::Rebuild { copy: CEDAR },
+        ],
+        1,
+        3,
+    )
 }
 
 fn move_then_promotion(mode: Mode) -> Scenario {
-    story(&[add_standby(CEDAR, mode), start_move(FIRST, BIRCH), promote(SECOND, CEDAR)], 1, 4)
+    story(
+        &[
+            add_standby(CEDAR, mode),
+            start_move(FIRST, BIRCH),
+            promote(SECOND, CEDAR),
+        ],
+        1,
+        4,
+    )
 }
 
 fn rolled_back(scenario: Scenario, rollback: Rollback) -> Scenario {
-    Scenario { rollback: Some(rollback), crashes_max: 0, ..scenario }
+    Scenario {
+        rollback: Some(rollback),
+        crashes_max: 0,
+        ..scenario
+    }
 }
 
 fn flawed(scenario: Scenario, flaw: Flaw) -> Scenario {
-    Scenario { flaw: Some(flaw), ..scenario }
+    Scenario {
+        flaw: Some(flaw),
+        ..scenario
+    }
 }
 
 #[test]
 fn a_move_survives_crashes_and_an_abort() {
-    Scenario { interruptions: vec![Change::Abort(FIRST)], interruptions_max: 1, ..one_move() }
-        .keeps_every_promise();
+    Scenario {
+        interruptions: vec![Change::Abort(FIRST)],
+        interruptions_max: 1,
+        ..one_move()
+    }
+    .keeps_every_promise();
 }
 
 #[test]
 fn a_held_move_survives_redirection_and_repeated_orders() {
-    let start = Change::StartMove(Move { admitted: false, held: true, ..job(FIRST, BIRCH) });
-    let redirect = Change::Redirect { id: FIRST, to: holder(CEDAR) };
+    let start = Change::StartMove(Move {
+        admitted: false,
+        held: true,
+        ..job(FIRST, BIRCH)
+    });
+    let redirect = Change::Redirect {
+        id: FIRST,
+        to: holder(CEDAR),
+    };
     Scenario {
-        interruptions: vec![redirect, Change::Admit(FIRST), Change::Abort(FIRST), start.clone()],
+        interruptions: vec![
+            redirect,
+            Change::Admit(FIRST),
+            Change::Abort(FIRST),
+            start.clone(),
+        ],
         interruptions_max: 3,
         ..story(&[start, Change::Admit(FIRST), Change::LetGo(FIRST)], 0, 2)
     }
@@ -81,7 +130,12 @@ fn a_held_move_survives_redirection_and_repeated_orders() {
 
 #[test]
 fn a_disk_moves_there_and_back() {
-    story(&[start_move(FIRST, BIRCH), start_move(SECOND, ASH_AGAIN)], 1, 4).keeps_every_promise();
+    story(
+        &[start_move(FIRST, BIRCH), start_move(SECOND, ASH_AGAIN)],
+        1,
+        4,
+    )
+    .keeps_every_promise();
 }
 
 #[test]
@@ -102,8 +156,12 @@ fn a_promotion_survives_an_abort_and_the_standbys_removal() {
 
 #[test]
 fn a_copy_is_rebuilt_through_a_crash_and_the_standbys_removal() {
-    Scenario { interruptions: vec![Change::RemoveStandby], interruptions_max: 1, ..rebuilding() }
-        .keeps_every_promise();
+    Scenario {
+        interruptions: vec![Change::RemoveStandby],
+        interruptions_max: 1,
+        ..rebuilding()
+    }
+    .keeps_every_promise();
 }
 
 /// `TIDEWATER_MODEL_DEPTH=1` adds a crash, which takes too long for every run.
@@ -130,8 +188,12 @@ fn an_async_standby_lives_through_a_move_and_is_promoted() {
 
 #[test]
 fn a_sync_standby_lives_through_a_move_and_is_promoted() {
-    Scenario { crashes_max: 0, epoch_max: 3, ..move_then_promotion(Mode::Sync) }
-        .keeps_every_promise();
+    Scenario {
+        crashes_max: 0,
+        epoch_max: 3,
+        ..move_then_promotion(Mode::Sync)
+    }
+    .keeps_every_promise();
 }
 
 #[test]

@@ -22,18 +22,24 @@ const PROMISES: [(&str, Promise); 7] = [
     (ONE_WRITER, |_, world| serving(world).count() <= 1),
     (STALE_STAYS_SHUT, |_, world| stale_stays_shut(world)),
     (ONE_OWNER_AN_EPOCH, |_, world| one_owner_an_epoch(world)),
-    (NOTHING_LOST, |_, world| serving(world).all(|copy| world[copy].directory.is_current)),
+    (NOTHING_LOST, |_, world| {
+        serving(world).all(|copy| world[copy].directory.is_current)
+    }),
     (ONE_PART_A_COPY, |_, world| one_part_a_copy(world)),
     (SWAP_IS_FINAL, |_, world| swap_is_final(world)),
     (NO_WEDGE, recovers),
 ];
 
 fn serving(world: &World) -> impl Iterator<Item = CopyId> {
-    COPIES.into_iter().filter(|&copy| world.can_acknowledge(copy))
+    COPIES
+        .into_iter()
+        .filter(|&copy| world.can_acknowledge(copy))
 }
 
 fn stale_stays_shut(world: &World) -> bool {
-    COPIES.into_iter().all(|copy| !(world.was_stale[index(copy)] && world[copy].is_open))
+    COPIES
+        .into_iter()
+        .all(|copy| !(world.was_stale[index(copy)] && world[copy].is_open))
         && serving(world).all(|copy| world[copy].opened == Some(world.highest_opened))
 }
 
@@ -50,11 +56,21 @@ fn one_owner_an_epoch(world: &World) -> bool {
         new.epoch > old.epoch || (new.epoch == old.epoch && new.owner == old.owner)
     });
     let owned = |copy, epoch| versions().any(|it| it.epoch == epoch && it.owner.copy == copy);
-    in_order && COPIES.into_iter().all(|copy| world[copy].opened.is_none_or(|at| owned(copy, at)))
+    in_order
+        && COPIES
+            .into_iter()
+            .all(|copy| world[copy].opened.is_none_or(|at| owned(copy, at)))
 }
 
 fn one_part_a_copy(world: &World) -> bool {
-    let parts = |copy| world.registry.record().copies().filter(|it| it.0.copy == copy).count();
+    let parts = |copy| {
+        world
+            .registry
+            .record()
+            .copies()
+            .filter(|it| it.0.copy == copy)
+            .count()
+    };
     COPIES.into_iter().all(|copy| parts(copy) <= 1)
 }
 
@@ -64,13 +80,24 @@ fn recovers(scenario: &Scenario, world: &World) -> bool {
     let owner = world.registry.record().owner.copy;
     let mut world = world.clone();
     for _ in 0..3 {
-        world.take(scenario, Step::Tell(owner, News::Saw { version: world.registry.newest() }));
+        world.take(
+            scenario,
+            Step::Tell(
+                owner,
+                News::Saw {
+                    version: world.registry.newest(),
+                },
+            ),
+        );
         if world[owner].handoff.is_some() {
             world.take(scenario, Step::Tell(owner, News::HandoffStepFailed));
         }
         if world[owner].waits_for.is_some() {
             let version = world.registry.newest();
-            let all_lost = News::Situation { version, is_caught_up: [false; 4] };
+            let all_lost = News::Situation {
+                version,
+                is_caught_up: [false; 4],
+            };
             world.take(scenario, Step::Tell(owner, all_lost));
         }
         if let Some(call) = world[owner].call.clone() {
@@ -79,7 +106,9 @@ fn recovers(scenario: &Scenario, world: &World) -> bool {
             let news = if has_won {
                 News::Won
             } else {
-                News::Refused { version: world.registry.newest() }
+                News::Refused {
+                    version: world.registry.newest(),
+                }
             };
             world.take(scenario, Step::Tell(owner, news));
         }
@@ -115,7 +144,10 @@ impl Model for Search {
     }
 
     fn within_boundary(&self, world: &World) -> bool {
-        world.agents.iter().all(|it| it.directory.memory.asked.0 <= self.scenario.epoch_max)
+        world
+            .agents
+            .iter()
+            .all(|it| it.directory.memory.asked.0 <= self.scenario.epoch_max)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -124,7 +156,9 @@ impl Model for Search {
 }
 
 fn promise<const N: usize>() -> Property<Search> {
-    Property::always(PROMISES[N].0, |search: &Search, world| PROMISES[N].1(&search.scenario, world))
+    Property::always(PROMISES[N].0, |search: &Search, world| {
+        PROMISES[N].1(&search.scenario, world)
+    })
 }
 
 fn promises() -> Vec<Property<Search>> {
@@ -161,18 +195,32 @@ impl Scenario {
 
     /// Visits every state within the bounds. `TIDEWATER_MODEL_DEPTH=N` allows N more crashes.
     pub(crate) fn keeps_all_but(mut self, excused: &[&str]) {
-        let deeper: u8 = std::env::var("TIDEWATER_MODEL_DEPTH")
-            .map_or(0, |depth| depth.parse().expect("TIDEWATER_MODEL_DEPTH is a small number"));
+        let deeper: u8 = std::env::var("TIDEWATER_MODEL_DEPTH").map_or(0, |depth| {
+            depth
+                .parse()
+                .expect("TIDEWATER_MODEL_DEPTH is a small number")
+        });
         self.crashes_max += deeper;
         let mut properties = promises();
         properties.retain(|it| !excused.contains(&it.name));
         properties.push(ending());
-        let search = Search { scenario: self, properties }.checker();
+        let search = Search {
+            scenario: self,
+            properties,
+        }
+        .checker();
         let threads = 1 + 2 * usize::from(deeper);
-        let done =
-            search.threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+        let done = search
+            .threads(threads)
+            .finish_when(HasDiscoveries::AnyFailures)
+            .spawn_bfs()
+            .join();
         let test = std::thread::current();
-        println!("{}: {} states", test.name().unwrap_or_default(), done.unique_state_count());
+        println!(
+            "{}: {} states",
+            test.name().unwrap_or_default(),
+            done.unique_state_count()
+        );
         done.assert_properties();
     }
 
@@ -180,7 +228,16 @@ impl Scenario {
     pub(crate) fn breaks(self, promise: &'static str) {
         let mut properties = promises();
         properties.retain(|it| it.name == promise);
-        let done = Search { scenario: self, properties }.checker().spawn_bfs().join();
-        println!("not kept: {promise}\n{}", done.assert_any_discovery(promise));
+        let done = Search {
+            scenario: self,
+            properties,
+        }
+        .checker()
+        .spawn_bfs()
+        .join();
+        println!(
+            "not kept: {promise}\n{}",
+            done.assert_any_discovery(promise)
+        );
     }
 }

@@ -12,7 +12,9 @@ pub(crate) struct Registry {
 
 impl Registry {
     pub(crate) fn new(record: Record) -> Self {
-        Self { versions: Shared::new(vec![Shared::new(record)]) }
+        Self {
+            versions: Shared::new(vec![Shared::new(record)]),
+        }
     }
 
     pub(crate) fn versions(&self) -> impl Iterator<Item = &Record> {
@@ -33,8 +35,13 @@ impl Registry {
 
     /// Whether the change was accepted. One that alters nothing makes no new version.
     pub(crate) fn swap(&mut self, change: &Change) -> bool {
-        let Ok(applied) = self.record().apply(change, 0) else { return false };
-        let record = Record { version: 0, ..applied.record };
+        let Ok(applied) = self.record().apply(change, 0) else {
+            return false;
+        };
+        let record = Record {
+            version: 0,
+            ..applied.record
+        };
         if record != *self.record() {
             self.versions.push(Shared::new(record));
         }
@@ -46,6 +53,12 @@ impl Registry {
 pub(crate) fn expected_epoch(change: &Change) -> Epoch {
     match change {
         Change::Enrol { from, .. } => from.epoch,
-        _ => Epoch(change.prize().expect("custody asks only to enrol, or for an epoch").0 - 1),
+        _ => Epoch(
+            change
+                .prize()
+                .expect("custody asks only to enrol, or for an epoch")
+                .0
+                - 1,
+        ),
     }
 }

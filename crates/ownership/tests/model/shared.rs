@@ -26,7 +26,10 @@ pub(crate) fn digest(value: &impl Hash) -> u64 {
 
 impl<T> Shared<T> {
     pub(crate) fn new(value: T) -> Self {
-        Self(Arc::new(Hashed { value, digest: OnceLock::new() }))
+        Self(Arc::new(Hashed {
+            value,
+            digest: OnceLock::new(),
+        }))
     }
 }
 
@@ -48,7 +51,10 @@ impl<T: Clone> DerefMut for Shared<T> {
 
 impl<T: Hash> Hash for Shared<T> {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.0.digest.get_or_init(|| digest(&self.0.value)).hash(hasher);
+        self.0
+            .digest
+            .get_or_init(|| digest(&self.0.value))
+            .hash(hasher);
     }
 }
 

@@ -95,14 +95,23 @@ impl World {
     ) -> Vec<Effect> {
         let record = |version| self.registry.version(version).clone();
         let answer = |won, version| Event::Answered {
-            change: self[copy].call.clone().expect("a swap awaits its answer").change,
+            change: self[copy]
+                .call
+                .clone()
+                .expect("a swap awaits its answer")
+                .change,
             won,
             record: record(version),
         };
         let input = match news {
-            News::Situation { version, is_caught_up } => {
+            News::Situation {
+                version,
+                is_caught_up,
+            } => {
                 let caught_up = COPIES.into_iter().filter(|copy| is_caught_up[index(*copy)]);
-                let streams: Vec<_> = caught_up.map(|copy| (copy, StreamState::CaughtUp)).collect();
+                let streams: Vec<_> = caught_up
+                    .map(|copy| (copy, StreamState::CaughtUp))
+                    .collect();
                 let situation = Situation {
                     record: self.registry.version(version),
                     streams: &streams,
@@ -116,7 +125,10 @@ impl World {
                 if machine.ownership().memory().won == Epoch::UNBORN {
                     // A failover's waits take no time here, so one that is forgotten starts again
                     // at no cost. Showing a replica the first record makes it forget.
-                    let first = Situation { record: self.registry.version(0), ..situation };
+                    let first = Situation {
+                        record: self.registry.version(0),
+                        ..situation
+                    };
                     driver::observe(machine, &first);
                 }
                 return effects;
@@ -125,7 +137,11 @@ impl World {
             News::Won => Input::Ownership(answer(true, self.registry.newest())),
             News::Refused { version } => Input::Ownership(answer(false, version)),
             News::Prepare(from) => Input::Ownership(Event::Prepare(from)),
-            News::Go(from, id) => Input::Ownership(Event::Go { from, id, tally: Tally::default() }),
+            News::Go(from, id) => Input::Ownership(Event::Go {
+                from,
+                id,
+                tally: Tally::default(),
+            }),
             News::Fenced => Input::Ownership(Event::StandbyLost),
             News::Rebuilt(from) => Input::Ownership(Event::Rebuilt(from)),
             News::HandoffStepFinished => Input::Handoff(HandoffEvent::Finished),
@@ -191,14 +207,27 @@ impl World {
 
     fn hearing(&self, scenario: &Scenario, copy: CopyId, steps: &mut Vec<Step>) {
         let agent = &self[copy];
-        let mut news: Vec<_> = agent.go.map(|(from, id)| News::Go(from, id)).into_iter().collect();
+        let mut news: Vec<_> = agent
+            .go
+            .map(|(from, id)| News::Go(from, id))
+            .into_iter()
+            .collect();
         news.extend(agent.directory.rebuilt_at.map(News::Rebuilt));
-        let is_fenced =
-            |epoch| self.agents.iter().any(|other| other.directory.memory.fence > epoch);
+        let is_fenced = |epoch| {
+            self.agents
+                .iter()
+                .any(|other| other.directory.memory.fence > epoch)
+        };
         if agent.opened.is_some_and(is_fenced) {
             news.push(News::Fenced);
         }
-        news.extend(agent.call.iter().filter(|call| call.has_won).map(|_| News::Won));
+        news.extend(
+            agent
+                .call
+                .iter()
+                .filter(|call| call.has_won)
+                .map(|_| News::Won),
+        );
         news.extend(self.remembered_news_of_records(scenario, copy));
         for record in self.registry.versions() {
             if let Some(standby) = record.in_sync()
@@ -206,7 +235,11 @@ impl World {
                 && agent.directory.rebuilt_at.is_none()
                 && !self.is_behind_witness(scenario, standby.copy)
             {
-                steps.push(Step::Fetch { standby: standby.copy, copy, from: record.epoch });
+                steps.push(Step::Fetch {
+                    standby: standby.copy,
+                    copy,
+                    from: record.epoch,
+                });
             }
         }
         steps.extend(news.into_iter().map(|news| Step::Tell(copy, news)));
@@ -224,7 +257,10 @@ impl World {
             scenario.prepares_at_once,
         ));
         NEWS_OF_RECORDS.with_borrow_mut(|known| {
-            known.entry(key).or_insert_with(|| self.news_of_records(scenario, copy)).clone()
+            known
+                .entry(key)
+                .or_insert_with(|| self.news_of_records(scenario, copy))
+                .clone()
         })
     }
 
@@ -265,14 +301,21 @@ impl World {
     fn situations(&self, copy: CopyId, version: usize) -> impl Iterator<Item = News> {
         let record = self.registry.version(version);
         let mut choices = vec![[false; 4]];
-        for replica in record.replicas().filter(|replica| self[replica.copy].takes_data_from(copy))
+        for replica in record
+            .replicas()
+            .filter(|replica| self[replica.copy].takes_data_from(copy))
         {
             for mut is_caught_up in choices.clone() {
                 is_caught_up[index(replica.copy)] = true;
                 choices.push(is_caught_up);
             }
         }
-        choices.into_iter().map(move |is_caught_up| News::Situation { version, is_caught_up })
+        choices
+            .into_iter()
+            .map(move |is_caught_up| News::Situation {
+                version,
+                is_caught_up,
+            })
     }
 
     /// Any operation may time out or fail at any moment.
@@ -282,7 +325,10 @@ impl World {
         news.extend(agent.handoff.map(|_| News::HandoffStepFailed));
         match agent.handoff {
             Some(HandoffOperation::Prepare(attempt)) => {
-                news.extend(self.is_prepared(attempt).then_some(News::HandoffStepFinished));
+                news.extend(
+                    self.is_prepared(attempt)
+                        .then_some(News::HandoffStepFinished),
+                );
             }
             Some(HandoffOperation::Drain { .. }) => news.push(News::HandoffStepFinished),
             // While the epoch has not changed, the answer can only be a refusal. That differs
@@ -310,7 +356,11 @@ impl World {
                 steps.push(step);
             }
         };
-        for record in self.registry.versions().filter(|record| record.owner.copy == source) {
+        for record in self
+            .registry
+            .versions()
+            .filter(|record| record.owner.copy == source)
+        {
             for (holder, role) in record.copies() {
                 let replica = holder.copy;
                 if !matches!(role, Role::Incoming | Role::Standby) || record.is_rebuilding(replica)
@@ -335,8 +385,9 @@ impl World {
         for offered in 0..steps.len() {
             if let Step::Tell(copy, news) = steps[offered] {
                 let effects = self.drive(scenario, copy, &mut self[copy].machine.clone(), news);
-                let actions =
-                    effects.iter().filter(|effect| matches!(effect, Effect::Ownership(_)));
+                let actions = effects
+                    .iter()
+                    .filter(|effect| matches!(effect, Effect::Ownership(_)));
                 steps.extend((1..actions.count()).map(|done| Step::TellAndCrash(copy, news, done)));
             }
         }

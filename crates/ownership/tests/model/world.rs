@@ -54,7 +54,10 @@ impl IndexMut<CopyId> for World {
 
 impl World {
     pub(crate) fn new() -> Self {
-        let directory = |copy| Directory { is_current: copy == ASH, ..Directory::default() };
+        let directory = |copy| Directory {
+            is_current: copy == ASH,
+            ..Directory::default()
+        };
         Self {
             registry: Registry::new(unborn_disk()),
             agents: COPIES.map(|copy| Shared::new(Agent::start(copy, directory(copy)))),
@@ -70,12 +73,17 @@ impl World {
     }
 
     pub(crate) fn exists(&self, copy: CopyId) -> bool {
-        self.registry.versions().any(|record| record.role(copy).is_some())
+        self.registry
+            .versions()
+            .any(|record| record.role(copy).is_some())
     }
 
     /// Reads wait for a sync standby as writes do, so this is also "can serve a read".
     pub(crate) fn can_acknowledge(&self, copy: CopyId) -> bool {
-        self[copy].is_open && self[copy].waits_for.is_none_or(|it| self[it].takes_data_from(copy))
+        self[copy].is_open
+            && self[copy]
+                .waits_for
+                .is_none_or(|it| self[it].takes_data_from(copy))
     }
 
     pub(crate) fn is_behind_witness(&self, scenario: &Scenario, copy: CopyId) -> bool {
@@ -101,11 +109,19 @@ impl World {
             Step::Connect { source, replica } => self.connect(scenario, source, replica),
             Step::Mirror { source, replica } => self.mirror(source, replica),
             Step::SendCutover(source) => self.send_cutover(scenario, source),
-            Step::Fetch { standby, copy, from } => {
+            Step::Fetch {
+                standby,
+                copy,
+                from,
+            } => {
                 if scenario.flaw != Some(Flaw::NoFenceAtFetch) {
                     self.raise(standby, Event::Connected(from.next()));
                 }
-                if self[standby].machine.ownership().accepts_stream(from.next()) {
+                if self[standby]
+                    .machine
+                    .ownership()
+                    .accepts_stream(from.next())
+                {
                     self.mirror(standby, copy);
                     self[copy].directory.rebuilt_at = Some(from);
                 }
@@ -129,8 +145,15 @@ impl World {
             return;
         }
         for agent in &mut self.agents {
-            if agent.call.as_ref().is_some_and(|call| call.change == *change && !call.has_won) {
-                agent.call = Some(Call { change: change.clone(), has_won: true });
+            if agent
+                .call
+                .as_ref()
+                .is_some_and(|call| call.change == *change && !call.has_won)
+            {
+                agent.call = Some(Call {
+                    change: change.clone(),
+                    has_won: true,
+                });
             }
         }
         self.forget_dead_strays(scenario);
@@ -178,7 +201,10 @@ impl World {
             }
             actions_left -= usize::from(matches!(effect, Effect::Ownership(_)));
             if scenario.flaw == Some(Flaw::DropStandbyAtOnce)
-                && matches!(effect, Effect::Ownership(Action::Swap(Change::Claim { .. })))
+                && matches!(
+                    effect,
+                    Effect::Ownership(Action::Swap(Change::Claim { .. }))
+                )
             {
                 self[copy].waits_for = None;
             }
@@ -186,7 +212,9 @@ impl World {
         }
         // A command that the stream would drop can do nothing more, since epochs only rise.
         let epoch = self[copy].directory.memory.won;
-        self[copy].cutovers.retain(|attempt| scenario.obeys_cutover(attempt, epoch));
+        self[copy]
+            .cutovers
+            .retain(|attempt| scenario.obeys_cutover(attempt, epoch));
         self.forget_dead_strays(scenario);
     }
 
@@ -233,7 +261,10 @@ impl World {
                 agent.inbound.take_if(|stream| stream.epoch < memory.fence);
             }
             Action::Swap(change) => {
-                agent.call = Some(Call { change: change.clone(), has_won: false });
+                agent.call = Some(Call {
+                    change: change.clone(),
+                    has_won: false,
+                });
                 if !self.strays.contains(&change) {
                     self.strays.push(change);
                     self.strays.sort_by_key(digest);
@@ -262,7 +293,10 @@ impl World {
         let standby = self[copy].waits_for;
         let was_current = self[copy].directory.is_current;
         for other in COPIES {
-            self.set_current(other, was_current && (other == copy || standby == Some(other)));
+            self.set_current(
+                other,
+                was_current && (other == copy || standby == Some(other)),
+            );
         }
         if let Some((_, snapshot)) = &mut self.snapshot {
             snapshot.is_current = false;
@@ -270,7 +304,9 @@ impl World {
     }
 
     fn connect(&mut self, scenario: &Scenario, source: CopyId, replica: CopyId) {
-        let epoch = self[source].opened.expect("only a copy that has opened connects");
+        let epoch = self[source]
+            .opened
+            .expect("only a copy that has opened connects");
         if scenario.flaw != Some(Flaw::NoFenceAtConnection) {
             self.raise(replica, Event::Connected(epoch));
         }
@@ -278,7 +314,9 @@ impl World {
             (self[replica].inbound, self[replica].go) = (Some(Stream { source, epoch }), None);
             // A command never reaches a later stream.
             if !self[source].cutovers.is_empty() {
-                self[source].cutovers.retain(|attempt| attempt.to != replica);
+                self[source]
+                    .cutovers
+                    .retain(|attempt| attempt.to != replica);
             }
             self.mirror(source, replica);
         }

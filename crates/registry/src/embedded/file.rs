@@ -46,16 +46,25 @@ impl StoreFile {
         let path = directory.join(FILE_NAME);
         fs::create_dir_all(directory).map_err(|error| failed(error.into()))?;
         // Otherwise a file that was closed cleanly is trusted, and damage to it is served as data.
-        let database = Database::builder().set_check_integrity_on_open(true).create(&path);
+        let database = Database::builder()
+            .set_check_integrity_on_open(true)
+            .create(&path);
         let database = database.map_err(|error| failed(error.into()))?;
         match format(&database).map_err(failed)? {
             Some(FORMAT_SUPPORTED) => {}
             Some(found) => {
                 let directory = directory.to_owned();
-                return Err(OpenError::Format { directory, found, supported: FORMAT_SUPPORTED });
+                return Err(OpenError::Format {
+                    directory,
+                    found,
+                    supported: FORMAT_SUPPORTED,
+                });
             }
             None => {
-                let empty = Listing { entries: Vec::new(), revision: Revision(1) };
+                let empty = Listing {
+                    entries: Vec::new(),
+                    revision: Revision(1),
+                };
                 initialise(&database, &empty).map_err(failed)?;
             }
         }
@@ -63,7 +72,11 @@ impl StoreFile {
         sync_names(directory).map_err(failed)?;
         reconcile(&database, &mut marker).map_err(failed)?;
         let identity = identity(&database, &path).map_err(failed)?;
-        Ok(Self { database, identity, marker: Mutex::new(marker) })
+        Ok(Self {
+            database,
+            identity,
+            marker: Mutex::new(marker),
+        })
     }
 
     /// Makes a store that holds `listing`. It gets its name only once it is whole.
@@ -85,7 +98,10 @@ impl StoreFile {
 
     pub(super) fn status(&self) -> Result<Status, redb::Error> {
         let meta = self.database.begin_read()?.open_table(META)?;
-        Ok(Status { revision: Revision(number(&meta, REVISION)?), identity: self.identity.clone() })
+        Ok(Status {
+            revision: Revision(number(&meta, REVISION)?),
+            identity: self.identity.clone(),
+        })
     }
 
     pub(super) fn get(&self, key: &str) -> Result<Option<Entry>, redb::Error> {
@@ -144,7 +160,11 @@ impl StoreFile {
 
 fn holds(entries: &Table<&str, Record>, transaction: &Transaction) -> Result<bool, redb::Error> {
     for (key, expected) in &transaction.conditions {
-        if entries.get(key.as_str())?.map(|record| Revision(record.value().0)) != *expected {
+        if entries
+            .get(key.as_str())?
+            .map(|record| Revision(record.value().0))
+            != *expected
+        {
             return Ok(false);
         }
     }
@@ -164,14 +184,22 @@ fn apply(
         };
         // As in etcd, deleting what is absent is no change.
         if value.is_some() || previous.is_some() {
-            changes.push(Change { key: key.clone(), value: value.clone(), revision });
+            changes.push(Change {
+                key: key.clone(),
+                value: value.clone(),
+                revision,
+            });
         }
     }
     Ok(changes)
 }
 
 fn entry(key: &str, (version, value): (u64, &[u8])) -> Entry {
-    Entry { key: key.to_owned(), value: Bytes::copy_from_slice(value), version: Revision(version) }
+    Entry {
+        key: key.to_owned(),
+        value: Bytes::copy_from_slice(value),
+        version: Revision(version),
+    }
 }
 
 fn number(meta: &impl ReadableTable<&'static str, u64>, name: &str) -> Result<u64, redb::Error> {
@@ -232,8 +260,15 @@ fn identity(database: &Database, path: &Path) -> Result<String, redb::Error> {
     let nonce = number(&database.begin_read()?.open_table(META)?, NONCE)?;
     let metadata = fs::metadata(path)?;
     // Some file systems keep no birth time.
-    let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    Ok(format!("embedded-{nonce:x}-{:x}-{:x}", metadata.ino(), born.unwrap_or_default().as_nanos()))
+    let born = metadata
+        .created()
+        .ok()
+        .and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(format!(
+        "embedded-{nonce:x}-{:x}-{:x}",
+        metadata.ino(),
+        born.unwrap_or_default().as_nanos()
+    ))
 }
 
 /// Makes the file's name durable, and the name of its directory, which may be as new.
@@ -246,7 +281,10 @@ fn open_error(directory: &Path, error: redb::Error) -> OpenError {
     let directory = directory.to_owned();
     match error {
         redb::Error::DatabaseAlreadyOpen => OpenError::InUse(directory),
-        cause => OpenError::Storage { directory, cause: cause.into() },
+        cause => OpenError::Storage {
+            directory,
+            cause: cause.into(),
+        },
     }
 }
 
@@ -264,6 +302,9 @@ mod tests {
         drop(store);
 
         let error = StoreFile::open(directory.path()).unwrap_err();
-        assert!(matches!(error, OpenError::Format { found: 2, .. }), "{error}");
+        assert!(
+            matches!(error, OpenError::Format { found: 2, .. }),
+            "{error}"
+        );
     }
 }

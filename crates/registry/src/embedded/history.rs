@@ -20,7 +20,12 @@ pub(super) struct History {
 
 impl History {
     pub(super) fn new(revision: Revision) -> Self {
-        Self { changes: VecDeque::new(), bytes: 0, floor: revision, newest: revision }
+        Self {
+            changes: VecDeque::new(),
+            bytes: 0,
+            floor: revision,
+            newest: revision,
+        }
     }
 
     pub(super) fn extend(&mut self, changes: Changes) {
@@ -42,11 +47,16 @@ impl History {
         if *seen < self.floor {
             return Err(Relist);
         }
-        let first = self.changes.partition_point(|change| change.revision <= *seen);
+        let first = self
+            .changes
+            .partition_point(|change| change.revision <= *seen);
         // A listing can be a moment ahead of the history.
         *seen = self.newest.max(*seen);
         let unseen = self.changes.range(first..);
-        Ok(unseen.filter(|change| change.key.starts_with(prefix)).cloned().collect())
+        Ok(unseen
+            .filter(|change| change.key.starts_with(prefix))
+            .cloned()
+            .collect())
     }
 }
 
@@ -62,14 +72,31 @@ mod tests {
     fn a_watcher_that_fell_behind_the_history_must_list_again() {
         let mut history = History::new(Revision(1));
         let value = Some(vec![0; BYTES_MAX / 3].into());
-        let change = Change { key: "key".into(), value, revision: Revision(0) };
-        history
-            .extend((2..5).map(|n| Change { revision: Revision(n), ..change.clone() }).collect());
+        let change = Change {
+            key: "key".into(),
+            value,
+            revision: Revision(0),
+        };
+        history.extend(
+            (2..5)
+                .map(|n| Change {
+                    revision: Revision(n),
+                    ..change.clone()
+                })
+                .collect(),
+        );
 
         assert_eq!(
-            history.catch_up("", &mut Revision(1)).map(|changes| changes.len()),
+            history
+                .catch_up("", &mut Revision(1))
+                .map(|changes| changes.len()),
             Err(Relist)
         );
-        assert_eq!(history.catch_up("", &mut Revision(2)).map(|changes| changes.len()), Ok(2));
+        assert_eq!(
+            history
+                .catch_up("", &mut Revision(2))
+                .map(|changes| changes.len()),
+            Ok(2)
+        );
     }
 }

@@ -33,12 +33,16 @@ impl Marker {
         }
         found.sort();
         let highest = found.pop();
-        let marker =
-            Self { directory: directory.to_owned(), revision: highest.unwrap_or_default() };
+        let marker = Self {
+            directory: directory.to_owned(),
+            revision: highest.unwrap_or_default(),
+        };
         if highest.is_none() {
             File::create(marker.path(marker.revision))?.sync_all()?;
         }
-        found.into_iter().try_for_each(|older| fs::remove_file(marker.path(older)))?;
+        found
+            .into_iter()
+            .try_for_each(|older| fs::remove_file(marker.path(older)))?;
         Ok(marker)
     }
 
@@ -51,7 +55,10 @@ impl Marker {
     pub(super) fn identity(&self) -> io::Result<u64> {
         let metadata = fs::metadata(self.path(self.revision))?;
         // Some file systems keep no birth time.
-        let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let born = metadata
+            .created()
+            .ok()
+            .and_then(|time| time.duration_since(UNIX_EPOCH).ok());
         let born = born.unwrap_or_default();
         let born = born.as_secs() << 32 | u64::from(born.subsec_nanos());
         Ok(born ^ metadata.ino().reverse_bits())

@@ -51,7 +51,10 @@ impl Embedded {
         let directory = directory.to_owned();
         blocking(move || {
             let file = Arc::new(StoreFile::open(&directory)?);
-            Self::start(file).map_err(|cause| OpenError::Storage { directory, cause: cause.into() })
+            Self::start(file).map_err(|cause| OpenError::Storage {
+                directory,
+                cause: cause.into(),
+            })
         })
         .await
     }
@@ -64,7 +67,13 @@ impl Embedded {
             move || write(&file, queue, &publisher)
         })?;
         let _writer = JoinOnDrop(Some(writer));
-        Ok(Self { file, history, leader: Mutex::default(), requests, _writer })
+        Ok(Self {
+            file,
+            history,
+            leader: Mutex::default(),
+            requests,
+            _writer,
+        })
     }
 
     async fn read<T: Send + 'static>(
@@ -72,7 +81,9 @@ impl Embedded {
         read: impl FnOnce(&StoreFile) -> Result<T, redb::Error> + Send + 'static,
     ) -> Result<T, Error> {
         let file = self.file.clone();
-        blocking(move || read(&file)).await.map_err(|error| Error::Unavailable(error.to_string()))
+        blocking(move || read(&file))
+            .await
+            .map_err(|error| Error::Unavailable(error.to_string()))
     }
 }
 
@@ -94,26 +105,34 @@ impl Registry for Embedded {
         let (reply, outcome) = oneshot::channel();
         let queued = self.requests.send((transaction, reply)).await;
         queued.map_err(|_| Error::Unavailable(STOPPED.into()))?;
-        outcome.await.map_err(|_| Error::OutcomeUnknown(STOPPED.into()))
+        outcome
+            .await
+            .map_err(|_| Error::OutcomeUnknown(STOPPED.into()))
     }
 
     fn watch(&self, prefix: &str, after: Revision) -> Watch {
         let (file, history) = (Arc::downgrade(&self.file), self.history.clone());
         let state = (Some(file), history, prefix.to_owned(), after);
-        Watch::new(stream::unfold(state, |(file, mut history, prefix, mut seen)| async move {
-            // A revision that the store has not reached comes from before a restore.
-            if let Some(file) = file {
-                let status = blocking(move || file.upgrade()?.status().ok()).await;
-                status.filter(|status| status.revision >= seen)?;
-            }
-            loop {
-                let changes = history.borrow_and_update().catch_up(&prefix, &mut seen).ok()?;
-                if !changes.is_empty() {
-                    return Some((changes, (None, history, prefix, seen)));
+        Watch::new(stream::unfold(
+            state,
+            |(file, mut history, prefix, mut seen)| async move {
+                // A revision that the store has not reached comes from before a restore.
+                if let Some(file) = file {
+                    let status = blocking(move || file.upgrade()?.status().ok()).await;
+                    status.filter(|status| status.revision >= seen)?;
                 }
-                history.changed().await.ok()?;
-            }
-        }))
+                loop {
+                    let changes = history
+                        .borrow_and_update()
+                        .catch_up(&prefix, &mut seen)
+                        .ok()?;
+                    if !changes.is_empty() {
+                        return Some((changes, (None, history, prefix, seen)));
+                    }
+                    history.changed().await.ok()?;
+                }
+            },
+        ))
     }
 
     /// The file's lock has already kept every rival out.
@@ -152,7 +171,10 @@ fn write(file: &StoreFile, mut queue: mpsc::Receiver<Request>, history: &watch::
 }
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+    match tokio::task::spawn_blocking(work)
+        .await
+        .map_err(|error| error.try_into_panic())
+    {
         Ok(result) => result,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         // The runtime is shutting down, and will drop this task.

@@ -48,8 +48,13 @@ impl Cluster {
             tls.alpn_protocols = vec![b"h2".to_vec()];
             Arc::new(tls)
         });
-        let members = addresses.iter().map(|&address| Arc::new(Member::new(address, tls.clone())));
-        Self { members: members.collect(), preferred: AtomicUsize::new(0) }
+        let members = addresses
+            .iter()
+            .map(|&address| Arc::new(Member::new(address, tls.clone())));
+        Self {
+            members: members.collect(),
+            preferred: AtomicUsize::new(0),
+        }
     }
 
     /// For a request that does no harm if repeated.
@@ -118,12 +123,19 @@ impl Cluster {
 
 /// Linearizable, and small, so it also serves to test a member.
 pub(super) fn leader_request() -> Range {
-    Range { key: keys::LEADER.into(), ..Range::default() }
+    Range {
+        key: keys::LEADER.into(),
+        ..Range::default()
+    }
 }
 
 fn outcome(response: &TxnResponse) -> Outcome {
     let revision = Revision(response.header.revision);
-    if response.succeeded { Outcome::Committed(revision) } else { Outcome::Conflict }
+    if response.succeeded {
+        Outcome::Committed(revision)
+    } else {
+        Outcome::Conflict
+    }
 }
 
 fn not_applied(failure: Failure) -> Error {
@@ -168,8 +180,9 @@ impl<'a, M: Method> Race<'a, M> {
     async fn next_answer(&mut self) -> Option<(Arc<Member>, M::Response)> {
         while self.next_attempt.is_some() || !self.attempts.is_empty() {
             // No attempt starts without time to finish: it could only add doubt.
-            let next_attempt =
-                self.next_attempt.filter(|at| *at + PAUSE_AFTER_SILENCE < self.deadline);
+            let next_attempt = self
+                .next_attempt
+                .filter(|at| *at + PAUSE_AFTER_SILENCE < self.deadline);
             tokio::select! {
                 biased;
                 Some((index, result)) = self.attempts.next() => match result {
@@ -191,7 +204,8 @@ impl<'a, M: Method> Race<'a, M> {
     fn attempt(&mut self) {
         let (index, request) = (self.next_member, self.request.clone());
         let member = &self.cluster.members[index];
-        self.attempts.push(Box::pin(async move { (index, member.call(request).await) }));
+        self.attempts
+            .push(Box::pin(async move { (index, member.call(request).await) }));
         self.next_member = (index + 1) % self.cluster.members.len();
         self.next_attempt = Some(Instant::now() + PAUSE_AFTER_SILENCE);
     }
@@ -204,8 +218,10 @@ impl<'a, M: Method> Race<'a, M> {
             }
             FailureKind::Refused | FailureKind::OutOfRange => None,
         };
-        self.failed_in_doubt |=
-            !matches!(failure.kind, FailureKind::NotProposed | FailureKind::Refused);
+        self.failed_in_doubt |= !matches!(
+            failure.kind,
+            FailureKind::NotProposed | FailureKind::Refused
+        );
         self.last_failure = Some(failure);
     }
 
@@ -221,7 +237,10 @@ impl<'a, M: Method> Race<'a, M> {
     }
 
     fn into_failure(self) -> Failure {
-        let silence = || Failure { kind: FailureKind::Unknown, description: SILENCE.into() };
+        let silence = || Failure {
+            kind: FailureKind::Unknown,
+            description: SILENCE.into(),
+        };
         self.last_failure.unwrap_or_else(silence)
     }
 }

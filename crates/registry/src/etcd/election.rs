@@ -22,7 +22,12 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) fn campaign(cluster: Arc<Cluster>, advertised: String) -> Campaign {
     let (office, leading) = watch::channel(false);
-    let mut candidate = Candidate { cluster, advertised, lease: None, newly_started: true };
+    let mut candidate = Candidate {
+        cluster,
+        advertised,
+        lease: None,
+        newly_started: true,
+    };
     tokio::spawn(async move {
         tokio::select! {
             () = office.closed() => {}
@@ -77,7 +82,13 @@ impl Candidate {
         let leading = match holder {
             None => self.claim(0).await?,
             Some(holder) if Some(holder.lease) == self.lease => {
-                self.cluster.ask(LeaseKeepAlive { lease: holder.lease }).await?.ttl_seconds > 0
+                self.cluster
+                    .ask(LeaseKeepAlive {
+                        lease: holder.lease,
+                    })
+                    .await?
+                    .ttl_seconds
+                    > 0
             }
             Some(holder) if self.newly_started && holder.value == self.advertised.as_bytes() => {
                 self.claim(holder.mod_revision).await?
@@ -90,12 +101,25 @@ impl Candidate {
 
     /// If the outcome is unknown, the next poll finds this lease on the key or does not.
     async fn claim(&mut self, version: u64) -> Result<bool, Error> {
-        let lease = self.cluster.ask(LeaseGrant { ttl_seconds: LEASE.as_secs() }).await?.lease;
+        let lease = self
+            .cluster
+            .ask(LeaseGrant {
+                ttl_seconds: LEASE.as_secs(),
+            })
+            .await?
+            .lease;
         self.lease = Some(lease);
-        let put = Put { key: keys::LEADER.into(), value: self.advertised.clone().into(), lease };
+        let put = Put {
+            key: keys::LEADER.into(),
+            value: self.advertised.clone().into(),
+            lease,
+        };
         let claim = Txn {
             compare: vec![Compare::version(keys::LEADER.into(), version)],
-            success: vec![Operation { put: Some(put), delete: None }],
+            success: vec![Operation {
+                put: Some(put),
+                delete: None,
+            }],
         };
         // A late copy is harmless: the key is free again only once this lease is gone or
         // displaced, and a put under a lease that nobody renews does not last.

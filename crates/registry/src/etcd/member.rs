@@ -70,9 +70,14 @@ impl Member {
     /// Has no time limit of its own.
     pub(super) async fn call<M: Method>(&self, message: M) -> Result<M::Response, Failure> {
         let path = PathAndQuery::from_static(M::PATH);
-        let response =
-            self.ready().await?.unary(request(message), path, ProstCodec::default()).await;
-        response.map(tonic::Response::into_inner).map_err(|status| self.failure(&status))
+        let response = self
+            .ready()
+            .await?
+            .unary(request(message), path, ProstCodec::default())
+            .await;
+        response
+            .map(tonic::Response::into_inner)
+            .map_err(|status| self.failure(&status))
     }
 
     pub(super) async fn watch(
@@ -81,8 +86,14 @@ impl Member {
     ) -> Result<Streaming<WatchResponse>, Failure> {
         let messages = request(stream::iter([message]).chain(stream::pending()));
         let path = PathAndQuery::from_static(WATCH_PATH);
-        let response = self.ready().await?.streaming(messages, path, ProstCodec::default()).await;
-        response.map(tonic::Response::into_inner).map_err(|status| self.failure(&status))
+        let response = self
+            .ready()
+            .await?
+            .streaming(messages, path, ProstCodec::default())
+            .await;
+        response
+            .map(tonic::Response::into_inner)
+            .map_err(|status| self.failure(&status))
     }
 
     async fn ready(&self) -> Result<Grpc<Channel>, Failure> {
@@ -110,15 +121,22 @@ impl Member {
             (Code::OutOfRange, _) => FailureKind::OutOfRange,
             _ => FailureKind::Unknown,
         };
-        let reason = causes().last().map_or(status.message().to_owned(), ToString::to_string);
-        Failure { kind, description: format!("etcd at {}: {reason}", self.address) }
+        let reason = causes()
+            .last()
+            .map_or(status.message().to_owned(), ToString::to_string);
+        Failure {
+            kind,
+            description: format!("etcd at {}: {reason}", self.address),
+        }
     }
 }
 
 /// Asks a member that knows no leader to say so at once, instead of waiting for one.
 fn request<T>(message: T) -> Request<T> {
     let mut request = Request::new(message);
-    request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
+    request
+        .metadata_mut()
+        .insert("hasleader", MetadataValue::from_static("true"));
     request
 }
 
@@ -132,7 +150,11 @@ async fn connect(
     let socket = TcpStream::connect(address).await?;
     socket.set_nodelay(true)?;
     Ok(match tls {
-        Some(tls) => Box::new(TlsConnector::from(tls).connect(address.ip().into(), socket).await?),
+        Some(tls) => Box::new(
+            TlsConnector::from(tls)
+                .connect(address.ip().into(), socket)
+                .await?,
+        ),
         None => Box::new(socket),
     })
 }

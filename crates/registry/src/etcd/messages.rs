@@ -88,7 +88,11 @@ pub(super) struct Compare {
 impl Compare {
     pub(super) fn version(key: Vec<u8>, mod_revision: u64) -> Self {
         const MOD_REVISION: i32 = 2;
-        Self { target: MOD_REVISION, key, mod_revision: Some(mod_revision) }
+        Self {
+            target: MOD_REVISION,
+            key,
+            mod_revision: Some(mod_revision),
+        }
     }
 }
 

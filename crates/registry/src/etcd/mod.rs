@@ -38,13 +38,21 @@ impl Etcd {
 #[async_trait]
 impl Registry for Etcd {
     async fn get(&self, key: &str) -> Result<Option<Entry>, Error> {
-        let request = Range { key: keys::encode(key), ..Range::default() };
+        let request = Range {
+            key: keys::encode(key),
+            ..Range::default()
+        };
         Ok(self.0.ask(request).await?.entries.pop().map(entry))
     }
 
     async fn list(&self, prefix: &str) -> Result<Listing, Error> {
         let (key, range_end) = (keys::encode(prefix), keys::end_of(prefix));
-        let mut request = Range { key, range_end, limit: PAGE_ENTRIES, revision: 0 };
+        let mut request = Range {
+            key,
+            range_end,
+            limit: PAGE_ENTRIES,
+            revision: 0,
+        };
         let mut entries = Vec::new();
         loop {
             let page = self.0.ask(request.clone()).await?;
@@ -57,7 +65,10 @@ impl Registry for Etcd {
             }
             entries.extend(page.entries.into_iter().map(entry));
             if !page.more {
-                return Ok(Listing { entries, revision: Revision(request.revision) });
+                return Ok(Listing {
+                    entries,
+                    revision: Revision(request.revision),
+                });
             }
         }
     }
@@ -87,7 +98,10 @@ impl Registry for Etcd {
     async fn status(&self) -> Result<Status, Error> {
         let header = self.0.probe().await?.1.header;
         let identity = format!("etcd-{:x}", header.cluster_id);
-        Ok(Status { revision: Revision(header.revision), identity })
+        Ok(Status {
+            revision: Revision(header.revision),
+            identity,
+        })
     }
 }
 
@@ -104,14 +118,31 @@ fn encode(transaction: Transaction) -> Txn {
     let success = transaction.writes.into_iter().map(|(key, value)| {
         let key = keys::encode(&key);
         match value {
-            Some(value) => Operation { put: Some(Put { key, value, lease: 0 }), delete: None },
-            None => Operation { put: None, delete: Some(Delete { key }) },
+            Some(value) => Operation {
+                put: Some(Put {
+                    key,
+                    value,
+                    lease: 0,
+                }),
+                delete: None,
+            },
+            None => Operation {
+                put: None,
+                delete: Some(Delete { key }),
+            },
         }
     });
-    Txn { compare: compare.collect(), success: success.collect() }
+    Txn {
+        compare: compare.collect(),
+        success: success.collect(),
+    }
 }
 
 fn entry(stored: KeyValue) -> Entry {
     let version = Revision(stored.mod_revision);
-    Entry { key: keys::decode(&stored.key), value: stored.value.into(), version }
+    Entry {
+        key: keys::decode(&stored.key),
+        value: stored.value.into(),
+        version,
+    }
 }

@@ -23,7 +23,13 @@ const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) fn watch(cluster: Arc<Cluster>, prefix: String, after: Revision) -> Watch {
-    let follower = Follower { cluster, prefix, seen: after, cluster_id: None, source: None };
+    let follower = Follower {
+        cluster,
+        prefix,
+        seen: after,
+        cluster_id: None,
+        source: None,
+    };
     Watch::new(stream::unfold(follower, |mut follower| async {
         Some((follower.next().await.ok()?, follower))
     }))
@@ -52,7 +58,9 @@ impl Follower {
                 continue;
             };
             let changes = events.into_iter().map(change);
-            let changes: Changes = changes.filter(|change| change.revision > self.seen).collect();
+            let changes: Changes = changes
+                .filter(|change| change.revision > self.seen)
+                .collect();
             if let Some(last) = changes.last() {
                 self.seen = last.revision;
                 return Ok(changes);
@@ -62,7 +70,9 @@ impl Follower {
 
     /// `None` if no member can be followed just now.
     async fn connect(&mut self) -> Result<Option<Source>, Relist> {
-        let Ok((member, probe)) = self.cluster.probe().await else { return Ok(None) };
+        let Ok((member, probe)) = self.cluster.probe().await else {
+            return Ok(None);
+        };
         let cluster_id = *self.cluster_id.get_or_insert(probe.header.cluster_id);
         // A restored cluster would wait silently to reach the revision, by a different history.
         if cluster_id != probe.header.cluster_id || probe.header.revision < self.seen.0 {
@@ -76,12 +86,17 @@ impl Follower {
             start_revision: self.seen.0.max(1),
         };
         let responses = timeout(MEMBER_TIMEOUT, member.watch(WatchRequest { create })).await;
-        Ok(responses.ok().and_then(Result::ok).map(|responses| (member, responses)))
+        Ok(responses
+            .ok()
+            .and_then(Result::ok)
+            .map(|responses| (member, responses)))
     }
 
     /// `None` if the member is lost.
     async fn receive(&mut self) -> Result<Option<Vec<Event>>, Relist> {
-        let Some((member, responses)) = &mut self.source else { return Ok(None) };
+        let Some((member, responses)) = &mut self.source else {
+            return Ok(None);
+        };
         let member_lost = async {
             loop {
                 sleep(SILENCE_MAX).await;
@@ -107,5 +122,9 @@ impl Follower {
 
 fn change(Event { deleted, entry }: Event) -> Change {
     let value = (!deleted).then(|| entry.value.into());
-    Change { key: keys::decode(&entry.key), value, revision: Revision(entry.mod_revision) }
+    Change {
+        key: keys::decode(&entry.key),
+        value,
+        revision: Revision(entry.mod_revision),
+    }
 }

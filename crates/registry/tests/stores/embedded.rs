@@ -34,7 +34,10 @@ async fn a_copy_of_the_file_has_every_commit_and_another_identity() {
 
     let copied = open(copy.to_str().unwrap()).await;
     assert_eq!(copied.list("").await, store.list("").await);
-    assert_ne!(copied.status().await.unwrap().identity, store.status().await.unwrap().identity);
+    assert_ne!(
+        copied.status().await.unwrap().identity,
+        store.status().await.unwrap().identity
+    );
 }
 
 #[tokio::test]
@@ -47,7 +50,10 @@ async fn a_store_that_is_copied_back_in_place_has_another_identity_for_good() {
     ] {
         let directory = tempfile::tempdir().unwrap();
         let shell = |script| {
-            let status = Command::new("sh").args(["-ec", script]).current_dir(&directory).status();
+            let status = Command::new("sh")
+                .args(["-ec", script])
+                .current_dir(&directory)
+                .status();
             assert!(status.unwrap().success());
         };
         let location = directory.path().join("store");
@@ -76,9 +82,17 @@ async fn a_directory_in_use_is_refused() {
 
 #[tokio::test]
 async fn a_mistyped_url_is_not_taken_for_a_directory() {
-    for location in ["", "etcd://", "etcd://127.0.0.1", "etcd://127.0.0.1:1,", "http://127.0.0.1:1"]
-    {
+    for location in [
+        "",
+        "etcd://",
+        "etcd://127.0.0.1",
+        "etcd://127.0.0.1:1,",
+        "http://127.0.0.1:1",
+    ] {
         let error = tidewater_registry::open(location, None).await.unwrap_err();
-        assert!(matches!(error, OpenError::Location(_)), "{location}: {error}");
+        assert!(
+            matches!(error, OpenError::Location(_)),
+            "{location}: {error}"
+        );
     }
 }

@@ -33,7 +33,9 @@ async fn swaps_go_on_and_answers_stay_true_while_members_are_killed_and_paused()
         let mut history = Vec::new();
         loop {
             for change in watch.next().await.unwrap() {
-                let Some(value) = change.value else { return history };
+                let Some(value) = change.value else {
+                    return history;
+                };
                 history.push((parse(&value), change.revision));
             }
         }
@@ -49,7 +51,9 @@ async fn swaps_go_on_and_answers_stay_true_while_members_are_killed_and_paused()
             let mut answers = Vec::new();
             while running.load(SeqCst) {
                 let author = format!("{client}-{}", answers.len());
-                let Ok(answer) = increment(&store, &author).await else { continue };
+                let Ok(answer) = increment(&store, &author).await else {
+                    continue;
+                };
                 if let Ok(Outcome::Committed(_)) = answer {
                     wins.send_modify(|wins| *wins += 1);
                 }
@@ -60,7 +64,9 @@ async fn swaps_go_on_and_answers_stay_true_while_members_are_killed_and_paused()
     }
     let progress = async || {
         let target = *wins.borrow() + 30;
-        patiently(wins.subscribe().wait_for(|wins| *wins >= target)).await.unwrap();
+        patiently(wins.subscribe().wait_for(|wins| *wins >= target))
+            .await
+            .unwrap();
     };
     for distance_from_leader in [0, 1] {
         progress().await;
@@ -83,7 +89,11 @@ async fn swaps_go_on_and_answers_stay_true_while_members_are_killed_and_paused()
     let mut applied = BTreeMap::new();
     for (expected, ((number, author), revision)) in (1..).zip(patiently(history).await.unwrap()) {
         assert_eq!(number, expected, "a change was lost or repeated");
-        assert_eq!(applied.insert(author, revision), None, "a swap was applied twice");
+        assert_eq!(
+            applied.insert(author, revision),
+            None,
+            "a swap was applied twice"
+        );
     }
     for (author, answer) in answers {
         match answer {
@@ -98,14 +108,24 @@ async fn swaps_go_on_and_answers_stay_true_while_members_are_killed_and_paused()
 async fn one_call_gets_past_a_member_that_is_paused() {
     let mut etcd = Etcd::start(3);
     let follower = (etcd.leader() + 1) % 3;
-    let (swapper, creator) =
-        (open_through(&etcd, follower).await, open_through(&etcd, follower).await);
-    let mut watch = open_through(&etcd, follower).await.watch("", put(&creator, "a", "0").await);
+    let (swapper, creator) = (
+        open_through(&etcd, follower).await,
+        open_through(&etcd, follower).await,
+    );
+    let mut watch = open_through(&etcd, follower)
+        .await
+        .watch("", put(&creator, "a", "0").await);
     let version = put(&swapper, "a", "1").await;
     changes_until(&mut watch, version).await;
 
     etcd.pause(follower);
-    commit(&swapper, Transaction::new().if_unchanged("a", Some(version)).put("a", "2")).await;
+    commit(
+        &swapper,
+        Transaction::new()
+            .if_unchanged("a", Some(version))
+            .put("a", "2"),
+    )
+    .await;
     let created = commit(&creator, Transaction::new().if_absent("b").put("b", "3")).await;
     assert_eq!(changes_until(&mut watch, created).await.len(), 2);
 }
@@ -118,21 +138,36 @@ async fn one_call_gets_past_a_member_that_is_cut_off() {
     ruined.kill(1);
     ruined.kill(2);
 
-    let store = open(&format!("etcd://{},{}", ruined.address(0), healthy.address(0))).await;
-    commit(&store, Transaction::new().if_unchanged("a", Some(version)).put("a", "2")).await;
+    let store = open(&format!(
+        "etcd://{},{}",
+        ruined.address(0),
+        healthy.address(0)
+    ))
+    .await;
+    commit(
+        &store,
+        Transaction::new()
+            .if_unchanged("a", Some(version))
+            .put("a", "2"),
+    )
+    .await;
 }
 
 #[tokio::test]
 async fn only_a_swap_that_was_sent_is_in_doubt() {
     let mut etcd = Etcd::start(1);
     let store = open(&etcd.url()).await;
-    let swap =
-        Transaction::new().if_unchanged("a", Some(put(&store, "a", "1").await)).put("a", "2");
+    let swap = Transaction::new()
+        .if_unchanged("a", Some(put(&store, "a", "1").await))
+        .put("a", "2");
 
     etcd.pause(0);
     let answers = tokio::join!(store.commit(swap.clone()), store.get("a"));
     assert!(
-        matches!(answers, (Err(Error::OutcomeUnknown(_)), Err(Error::Unavailable(_)))),
+        matches!(
+            answers,
+            (Err(Error::OutcomeUnknown(_)), Err(Error::Unavailable(_)))
+        ),
         "{answers:?}"
     );
 
@@ -156,7 +191,10 @@ async fn a_rival_takes_over_from_a_leader_that_died() {
     let etcd = Etcd::start(1);
     let process = tokio::runtime::Runtime::new().unwrap();
     let url = etcd.url();
-    let first = process.spawn(async move { open(&url).await.campaign("ash") }).await.unwrap();
+    let first = process
+        .spawn(async move { open(&url).await.campaign("ash") })
+        .await
+        .unwrap();
     patiently(first.won()).await;
     let store = open(&etcd.url()).await;
     let second = store.campaign("birch");
@@ -195,11 +233,19 @@ async fn a_leader_that_cannot_renew_steps_down_and_stands_again() {
 async fn mutual_tls_lets_in_only_a_client_with_a_certificate() {
     let mut parameters = CertificateParams::default();
     parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-    parameters.distinguished_name.push(DnType::CommonName, "authority");
+    parameters
+        .distinguished_name
+        .push(DnType::CommonName, "authority");
     let authority = CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap();
     let issue = |name: String| {
         let key = KeyPair::generate().unwrap();
-        (CertificateParams::new([name]).unwrap().signed_by(&key, &authority).unwrap(), key)
+        (
+            CertificateParams::new([name])
+                .unwrap()
+                .signed_by(&key, &authority)
+                .unwrap(),
+            key,
+        )
     };
     let etcd = Etcd::start_with_tls(1, |address| {
         let (certificate, key) = issue(address.to_string());
@@ -218,14 +264,21 @@ async fn mutual_tls_lets_in_only_a_client_with_a_certificate() {
         .with_root_certificates(roots);
     let (certificate, key) = issue("controller".into());
     let key = PrivateKeyDer::Pkcs8(key.serialize_der().into());
-    let known = tls.clone().with_client_auth_cert(vec![certificate.into()], key).unwrap();
+    let known = tls
+        .clone()
+        .with_client_auth_cert(vec![certificate.into()], key)
+        .unwrap();
 
-    let store = tidewater_registry::open(&etcd.url(), Some(known)).await.unwrap();
+    let store = tidewater_registry::open(&etcd.url(), Some(known))
+        .await
+        .unwrap();
     let mut watch = store.watch("", put(&store, "a", "1").await);
     changes_until(&mut watch, put(&store, "a", "2").await).await;
     patiently(store.campaign("ash").won()).await;
 
     let anonymous = Some(tls.with_no_client_auth());
-    let stranger = tidewater_registry::open(&etcd.url(), anonymous).await.unwrap();
+    let stranger = tidewater_registry::open(&etcd.url(), anonymous)
+        .await
+        .unwrap();
     assert!(stranger.get("a").await.is_err());
 }

@@ -7,12 +7,16 @@ use tidewater_registry::{Changes, Error, Outcome, Registry, Revision, Transactio
 pub(crate) type Store = Arc<dyn Registry>;
 
 pub(crate) async fn open(location: &str) -> Store {
-    tidewater_registry::open(location, None).await.expect("open the store")
+    tidewater_registry::open(location, None)
+        .await
+        .expect("open the store")
 }
 
 /// Turns a hang into a failure. It is no claim about speed.
 pub(crate) async fn patiently<T>(work: impl Future<Output = T>) -> T {
-    tokio::time::timeout(Duration::from_secs(120), work).await.expect("waited two minutes")
+    tokio::time::timeout(Duration::from_secs(120), work)
+        .await
+        .expect("waited two minutes")
 }
 
 pub(crate) async fn commit(store: &Store, transaction: Transaction) -> Revision {
@@ -28,7 +32,10 @@ pub(crate) async fn put(store: &Store, key: &str, value: &'static str) -> Revisi
 
 pub(crate) async fn changes_until(watch: &mut Watch, revision: Revision) -> Changes {
     let mut changes = Changes::new();
-    while changes.last().is_none_or(|change| change.revision < revision) {
+    while changes
+        .last()
+        .is_none_or(|change| change.revision < revision)
+    {
         changes.extend(patiently(watch.next()).await.expect("the history is whole"));
     }
     changes
@@ -40,7 +47,10 @@ pub(crate) async fn increment(
     author: &str,
 ) -> Result<Result<Outcome, Error>, Error> {
     let counter = store.get("counter").await?;
-    let next = counter.as_ref().map_or(0, |counter| parse(&counter.value).0) + 1;
+    let next = counter
+        .as_ref()
+        .map_or(0, |counter| parse(&counter.value).0)
+        + 1;
     let swap = Transaction::new()
         .if_unchanged("counter", counter.map(|counter| counter.version))
         .put("counter", format!("{next} {author}"));

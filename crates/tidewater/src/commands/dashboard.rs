@@ -39,13 +39,23 @@ struct Relay {
 impl Dashboard {
     pub(crate) async fn run(self, access: &Access, output: &Output) -> anyhow::Result<()> {
         let (security, stop) = (access.security()?, stop_requested()?);
-        let controllers = access.controllers()?.iter().map(|it| base_url(it, &security)).collect();
-        let relay = Relay { http: http_client(&security), controllers, turn: 0.into() };
+        let controllers = access
+            .controllers()?
+            .iter()
+            .map(|it| base_url(it, &security))
+            .collect();
+        let relay = Relay {
+            http: http_client(&security),
+            controllers,
+            turn: 0.into(),
+        };
         let listener = TcpListener::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, self.port))).await;
         let listener = listener.context("cannot listen: choose another --port")?;
         let url = format!("http://{}/", listener.local_addr()?);
-        output
-            .answer(&json!({ "url": url }), format!("The dashboard is at {url} until Ctrl-C."))?;
+        output.answer(
+            &json!({ "url": url }),
+            format!("The dashboard is at {url} until Ctrl-C."),
+        )?;
         tokio::select! {
             served = axum::serve(listener, get(pass_on).with_state(Arc::new(relay))) => Ok(served?),
             () = stop => Ok(()),
@@ -57,12 +67,17 @@ impl Dashboard {
 fn may_pass(host: &str, path: &str) -> bool {
     let is_local = matches!(host.split(':').next(), Some("127.0.0.1" | "localhost"));
     // Any other path might be a way of spelling the registry's backup.
-    let is_plain = path.bytes().all(|it| it.is_ascii_alphanumeric() || b"/.-_".contains(&it));
+    let is_plain = path
+        .bytes()
+        .all(|it| it.is_ascii_alphanumeric() || b"/.-_".contains(&it));
     is_local && is_plain && !path.contains("/registry")
 }
 
 async fn pass_on(State(relay): State<Arc<Relay>>, headers: HeaderMap, uri: Uri) -> Response {
-    let host = headers.get(header::HOST).and_then(|host| host.to_str().ok()).unwrap_or_default();
+    let host = headers
+        .get(header::HOST)
+        .and_then(|host| host.to_str().ok())
+        .unwrap_or_default();
     let Some(target) = uri.path_and_query().filter(|it| may_pass(host, it.path())) else {
         return StatusCode::FORBIDDEN.into_response();
     };
@@ -82,7 +97,12 @@ async fn pass_on(State(relay): State<Arc<Relay>>, headers: HeaderMap, uri: Uri) 
 
 async fn fetch(http: &reqwest::Client, url: String) -> reqwest::Result<Response> {
     let answer = http.get(url).timeout(PATIENCE).send().await?;
-    Ok((answer.status(), answer.headers().clone(), answer.bytes().await?).into_response())
+    Ok((
+        answer.status(),
+        answer.headers().clone(),
+        answer.bytes().await?,
+    )
+        .into_response())
 }
 
 #[cfg(test)]
@@ -91,9 +111,16 @@ mod tests {
 
     #[test]
     fn other_sites_and_the_backup_are_out_of_reach() {
-        assert!(may_pass("localhost:7480", "/dashboard/vendor/uPlot.min.css"));
+        assert!(may_pass(
+            "localhost:7480",
+            "/dashboard/vendor/uPlot.min.css"
+        ));
         assert!(!may_pass("localhost.example.com:7480", "/"));
-        for path in ["/v1/registry/backup", "/v1/x/../registry/backup", "/v1\\registry\\backup"] {
+        for path in [
+            "/v1/registry/backup",
+            "/v1/x/../registry/backup",
+            "/v1\\registry\\backup",
+        ] {
             assert!(!may_pass("127.0.0.1:7480", path), "{path}");
         }
     }

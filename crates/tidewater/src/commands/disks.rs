@@ -122,11 +122,25 @@ pub(crate) struct Home {
 impl DiskCommand {
     pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
         match self {
-            Self::Create { disk, size, home: Home { host, vm } } => {
-                let request = CreateDisk { name: disk, size_bytes: size, host, vm };
+            Self::Create {
+                disk,
+                size,
+                home: Home { host, vm },
+            } => {
+                let request = CreateDisk {
+                    name: disk,
+                    size_bytes: size,
+                    host,
+                    vm,
+                };
                 output.show(&client.create_disk(&request).await?)
             }
-            Self::Import { disk, path, format, home: Home { host, vm } } => {
+            Self::Import {
+                disk,
+                path,
+                format,
+                home: Home { host, vm },
+            } => {
                 let request = ImportDisk {
                     name: disk,
                     path: path::absolute(path)?,
@@ -137,10 +151,27 @@ impl DiskCommand {
                 output.show(&client.import_disk(&request).await?)
             }
             Self::Show { disk } => output.show(&client.disk(&disk).await?),
-            Self::List { host, vm, standby, prefix } => {
-                output.show(&client.disks(&DiskFilter { host, vm, standby, prefix }).await?)
-            }
-            Self::Attach { disk, host, migrating, force } => {
+            Self::List {
+                host,
+                vm,
+                standby,
+                prefix,
+            } => output.show(
+                &client
+                    .disks(&DiskFilter {
+                        host,
+                        vm,
+                        standby,
+                        prefix,
+                    })
+                    .await?,
+            ),
+            Self::Attach {
+                disk,
+                host,
+                migrating,
+                force,
+            } => {
                 let mode = match (migrating, force) {
                     (_, true) => AttachMode::Force,
                     (true, false) => AttachMode::Migrating,
@@ -174,11 +205,20 @@ impl DiskCommand {
             Self::DiscardCopy { disk, host } => {
                 client.discard_copy(&disk, &host).await?;
                 let text = format!("Discarded the copy of {disk} on {host}.");
-                output.answer(&serde_json::json!({ "disk": disk, "discarded_on": host }), text)
+                output.answer(
+                    &serde_json::json!({ "disk": disk, "discarded_on": host }),
+                    text,
+                )
             }
-            Self::Recover { disk, new_name, from } => {
-                output.show(&client.recover_disk(&disk, &RecoverDisk { new_name, from }).await?)
-            }
+            Self::Recover {
+                disk,
+                new_name,
+                from,
+            } => output.show(
+                &client
+                    .recover_disk(&disk, &RecoverDisk { new_name, from })
+                    .await?,
+            ),
         }
     }
 }

@@ -125,8 +125,15 @@ async fn follow(
     ensure!(
         evacuation.state == EvacuationState::Completed,
         "the evacuation {}, so its hosts are not empty{}",
-        if evacuation.state == EvacuationState::Cancelled { "was cancelled" } else { "failed" },
-        evacuation.error.map(|error| format!(": {error}")).unwrap_or_default(),
+        if evacuation.state == EvacuationState::Cancelled {
+            "was cancelled"
+        } else {
+            "failed"
+        },
+        evacuation
+            .error
+            .map(|error| format!(": {error}"))
+            .unwrap_or_default(),
     );
     Ok(())
 }

@@ -23,7 +23,11 @@ pub(super) struct Hook {
 
 impl Hook {
     pub(super) fn new(client: Client, command: String) -> Self {
-        Self { client, command, started: HashSet::new() }
+        Self {
+            client,
+            command,
+            started: HashSet::new(),
+        }
     }
 
     pub(super) fn run_for_ready(&mut self, moves: &[Move]) {
@@ -31,7 +35,10 @@ impl Hook {
         let mut by_vm = BTreeMap::<_, Vec<Move>>::new();
         for job in moves.iter().filter(|job| !job.state.is_final()) {
             let name = job.vm.as_deref().unwrap_or(job.disk.as_str());
-            by_vm.entry((name, job.vm.is_some())).or_default().push(job.clone());
+            by_vm
+                .entry((name, job.vm.is_some()))
+                .or_default()
+                .push(job.clone());
         }
         for ((vm, _), moves) in by_vm {
             let due = |job: &Move| {
@@ -67,7 +74,9 @@ async fn decide(client: Client, mut shell: Command, moves: Vec<Move>) {
     };
     for Move { id, disk, .. } in moves {
         if let Some(objection) = &objection {
-            remark(format_args!("{disk} stays, because the command failed ({objection})"));
+            remark(format_args!(
+                "{disk} stays, because the command failed ({objection})"
+            ));
         }
         // The wait that spawned this gives up if the silence lasts, and ends it too.
         loop {

@@ -33,7 +33,10 @@ impl HostCommand {
             Self::Cordon { host } => output.show(&client.cordon_host(&host).await?),
             Self::Uncordon { host } => output.show(&client.uncordon_host(&host).await?),
             Self::Remove { host } => {
-                let filter = DiskFilter { host: Some(host.clone()), ..DiskFilter::default() };
+                let filter = DiskFilter {
+                    host: Some(host.clone()),
+                    ..DiskFilter::default()
+                };
                 let disks = client.disks(&filter).await?;
                 let removed = client.remove_host(&host).await?;
                 let owned = disks.iter().filter(|disk| disk.owner == host);

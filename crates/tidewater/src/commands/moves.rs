@@ -69,15 +69,38 @@ pub(crate) enum MoveCommand {
 impl MoveCommand {
     pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
         let (mut job, waiting) = match self {
-            Self::Start { disk, to, limit, hold, give_up, waiting } => {
+            Self::Start {
+                disk,
+                to,
+                limit,
+                hold,
+                give_up,
+                waiting,
+            } => {
                 let (limit_bytes_per_second, give_up_seconds) = (limit, give_up.seconds());
-                let request = StartMove { disk, to, limit_bytes_per_second, hold, give_up_seconds };
+                let request = StartMove {
+                    disk,
+                    to,
+                    limit_bytes_per_second,
+                    hold,
+                    give_up_seconds,
+                };
                 (client.start_move(&request).await?, waiting)
             }
             Self::Show { id, waiting } => (client.show_move(known(&id)?).await?, waiting),
             Self::Complete { id, waiting } => (client.complete_move(known(&id)?).await?, waiting),
-            Self::List { disk, host, evacuation, active } => {
-                let filter = MoveFilter { disk, host, evacuation, active: active.then_some(true) };
+            Self::List {
+                disk,
+                host,
+                evacuation,
+                active,
+            } => {
+                let filter = MoveFilter {
+                    disk,
+                    host,
+                    evacuation,
+                    active: active.then_some(true),
+                };
                 return output.show(&client.moves(&filter).await?);
             }
             Self::Abort { id } => return output.show(&client.abort_move(known(&id)?).await?),
@@ -94,10 +117,16 @@ impl MoveCommand {
         ensure!(
             job.state == MoveState::Completed,
             "the move {}, so {} did not leave {}{}",
-            if job.state == MoveState::Aborted { "was aborted" } else { "failed" },
+            if job.state == MoveState::Aborted {
+                "was aborted"
+            } else {
+                "failed"
+            },
             job.disk,
             job.from,
-            job.error.map(|error| format!(": {error}")).unwrap_or_default(),
+            job.error
+                .map(|error| format!(": {error}"))
+                .unwrap_or_default(),
         );
         Ok(())
     }
@@ -105,5 +134,7 @@ impl MoveCommand {
 
 /// To an operator an id is any text, so a malformed one is a move that doesn't exist.
 fn known(id: &str) -> anyhow::Result<MoveId> {
-    id.parse().ok().with_context(|| format!("there is no move {id:?}: see `tidewater move list`"))
+    id.parse()
+        .ok()
+        .with_context(|| format!("there is no move {id:?}: see `tidewater move list`"))
 }

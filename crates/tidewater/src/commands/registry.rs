@@ -34,7 +34,10 @@ impl RegistryCommand {
                 let shown = file.display();
                 save(&access.client()?.backup_registry().await?, &file)
                     .with_context(|| format!("cannot write the backup to {shown}"))?;
-                output.answer(&json!({ "path": file }), format!("Saved the registry in {shown}."))
+                output.answer(
+                    &json!({ "path": file }),
+                    format!("Saved the registry in {shown}."),
+                )
             }
             Self::Restore { file, store } => {
                 let backup =

@@ -58,7 +58,11 @@ impl RevokeArguments {
         if let Some(path) = &self.certificate {
             return Ok(only(access.security()?.identify_file(path)?));
         }
-        let issued = self.authority.as_deref().map(authority::issued).transpose()?;
+        let issued = self
+            .authority
+            .as_deref()
+            .map(authority::issued)
+            .transpose()?;
         let mut issued = issued.into_iter().flatten();
         if let Some(serial) = &self.serial {
             let found = issued.find(|certificate| certificate.identity.serial == *serial);
@@ -70,13 +74,18 @@ impl RevokeArguments {
         let (Some(role), Some(name)) = (self.role, self.name) else {
             bail!("give --role and --name, --certificate, or --serial");
         };
-        let listed: Vec<_> =
-            issued.filter(|certificate| certificate.identity.is(role, &name)).collect();
+        let listed: Vec<_> = issued
+            .filter(|certificate| certificate.identity.is(role, &name))
+            .collect();
         // The serial numbers cover a certificate whose issuer's clock ran ahead of the controller's.
         let now = Timestamp::now();
-        let unexpired = listed.iter().filter(|certificate| certificate.expires_at > now);
+        let unexpired = listed
+            .iter()
+            .filter(|certificate| certificate.expires_at > now);
         Ok(Revoke {
-            serials: unexpired.map(|certificate| certificate.identity.serial.clone()).collect(),
+            serials: unexpired
+                .map(|certificate| certificate.identity.serial.clone())
+                .collect(),
             every_certificate: true,
             allow_unknown_name: self.force || !listed.is_empty(),
             role,

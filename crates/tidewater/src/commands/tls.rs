@@ -60,11 +60,21 @@ impl TlsCommand {
                 let text = format!("Made the authority. Next: `{next}`.");
                 output.answer(&json!({ "directory": authority }), text)
             }
-            Self::Issue { authority, role, name, addresses, valid_for, out } => {
+            Self::Issue {
+                authority,
+                role,
+                name,
+                addresses,
+                valid_for,
+                out,
+            } => {
                 let validity = valid_for.unwrap_or(authority::DEFAULT_VALIDITY);
                 authority::issue(&authority, role, &name, &addresses, validity, &out)?;
                 let text = format!("Issued to {role} {name}, in {}.", out.display());
-                output.answer(&json!({ "role": role, "name": name, "directory": out }), text)
+                output.answer(
+                    &json!({ "role": role, "name": name, "directory": out }),
+                    text,
+                )
             }
             Self::List { authority } => {
                 let issued = authority::issued(&authority)?.into_iter();

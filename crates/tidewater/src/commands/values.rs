@@ -14,7 +14,11 @@ impl FromStr for Cap {
     type Err = BadQuantity;
 
     fn from_str(text: &str) -> Result<Self, BadQuantity> {
-        if text == "none" { Ok(Self(None)) } else { parse_rate(text).map(Some).map(Self) }
+        if text == "none" {
+            Ok(Self(None))
+        } else {
+            parse_rate(text).map(Some).map(Self)
+        }
     }
 }
 
@@ -28,7 +32,8 @@ pub(crate) struct GiveUp {
 impl GiveUp {
     pub(super) fn seconds(self) -> Option<u64> {
         // Rounded up, so that a move is never given up early.
-        self.give_up.map(|time| time.as_secs() + u64::from(time.subsec_nanos() > 0))
+        self.give_up
+            .map(|time| time.as_secs() + u64::from(time.subsec_nanos() > 0))
     }
 }
 

@@ -46,10 +46,16 @@ impl Cluster {
         hosts: &[(&'static str, &str)],
         uplink: u64,
     ) -> Result<Self> {
-        let directory = tempfile::Builder::new().prefix("tidewater-demo-").tempdir_in(parent);
+        let directory = tempfile::Builder::new()
+            .prefix("tidewater-demo-")
+            .tempdir_in(parent);
         let directory = directory.context("cannot make a directory: choose one with --under")?;
         let addresses = free_addresses(1 + 2 * hosts.len())?;
-        let mut cluster = Self { processes: Vec::new(), directory, controller: addresses[0] };
+        let mut cluster = Self {
+            processes: Vec::new(),
+            directory,
+            controller: addresses[0],
+        };
         authority::init(&cluster.path("authority"))?;
 
         let (controller, uplink) = (cluster.controller.to_string(), format!("{uplink}B"));
@@ -59,7 +65,14 @@ impl Cluster {
             let (listen, nbd) = (pair[0].to_string(), pair[1].to_string());
             let flags = [
                 ["agent", "--name", name, "--rack", rack].as_slice(),
-                &["--controller", &controller, "--listen", &listen, "--nbd", &nbd],
+                &[
+                    "--controller",
+                    &controller,
+                    "--listen",
+                    &listen,
+                    "--nbd",
+                    &nbd,
+                ],
                 &["--uplink", &uplink, "--data"],
             ]
             .concat();
@@ -78,11 +91,17 @@ impl Cluster {
                     bail!("{name} did not start ({status})");
                 }
             }
-            let hosts = client.hosts(&HostFilter::default()).await.unwrap_or_default();
+            let hosts = client
+                .hosts(&HostFilter::default())
+                .await
+                .unwrap_or_default();
             if hosts.iter().filter(|host| host.up).count() + 1 == self.processes.len() {
                 return Ok(client);
             }
-            ensure!(started.elapsed() < START_TIMEOUT, "the hosts did not come up");
+            ensure!(
+                started.elapsed() < START_TIMEOUT,
+                "the hosts did not come up"
+            );
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     }
@@ -90,8 +109,18 @@ impl Cluster {
     /// A directory for `--tls`.
     pub(super) fn issue(&self, role: Role, name: &str) -> Result<PathBuf> {
         let out = self.path(&format!("tls/{role}-{name}"));
-        let (address, validity) = ([self.controller.ip().to_string()], authority::DEFAULT_VALIDITY);
-        authority::issue(&self.path("authority"), role, name, &address, validity, &out)?;
+        let (address, validity) = (
+            [self.controller.ip().to_string()],
+            authority::DEFAULT_VALIDITY,
+        );
+        authority::issue(
+            &self.path("authority"),
+            role,
+            name,
+            &address,
+            validity,
+            &out,
+        )?;
         Ok(out)
     }
 
@@ -116,8 +145,15 @@ impl Cluster {
         // This very program, even if its file has since been rebuilt.
         let mut command = Command::new("/proc/self/exe");
         command.arg0("tidewater");
-        command.args(flags).arg(self.path(name)).arg("--tls").arg(self.issue(role, name)?);
-        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(File::create(&log)?);
+        command
+            .args(flags)
+            .arg(self.path(name))
+            .arg("--tls")
+            .arg(self.issue(role, name)?);
+        command
+            .stdin(Stdio::null())
+            .stdout(Stdio::null())
+            .stderr(File::create(&log)?);
         // Ctrl-C reaches only the demo, which cleans up in order. If it is killed, they follow.
         command.process_group(0);
         let parent = getpid();
@@ -126,10 +162,18 @@ impl Cluster {
             command.pre_exec(move || {
                 set_parent_process_death_signal(Some(Signal::KILL))?;
                 let is_orphan = getppid() != Some(parent);
-                if is_orphan { Err(io::ErrorKind::Interrupted.into()) } else { Ok(()) }
+                if is_orphan {
+                    Err(io::ErrorKind::Interrupted.into())
+                } else {
+                    Ok(())
+                }
             });
         }
-        self.processes.push(Process { name, child: command.spawn()?, log });
+        self.processes.push(Process {
+            name,
+            child: command.spawn()?,
+            log,
+        });
         Ok(())
     }
 }
@@ -137,6 +181,8 @@ impl Cluster {
 /// On a loopback address of the demo's own, where nobody takes a port before its process does.
 fn free_addresses(count: usize) -> io::Result<Vec<SocketAddr>> {
     let address = Ipv4Addr::new(127, 77, fastrand::u8(..), fastrand::u8(1..255));
-    let held: io::Result<Vec<_>> = (0..count).map(|_| TcpListener::bind((address, 0))).collect();
+    let held: io::Result<Vec<_>> = (0..count)
+        .map(|_| TcpListener::bind((address, 0)))
+        .collect();
     held?.iter().map(TcpListener::local_addr).collect()
 }

@@ -61,14 +61,26 @@ pub(super) struct Guest {
 impl Guest {
     pub(super) fn new(pattern: Pattern, pieces: usize, security: Security) -> Self {
         let (seed, versions) = (fastrand::u64(..), vec![0; pieces * PIECE_BLOCKS]);
-        Self { pattern, security, seed, versions, writes: 0, slowest_write: Duration::ZERO }
+        Self {
+            pattern,
+            security,
+            seed,
+            versions,
+            writes: 0,
+            slowest_write: Duration::ZERO,
+        }
     }
 
     /// Gives the disk the data that it starts with.
     pub(super) async fn fill(&self, uri: &str) -> Result<()> {
         let disk = Client::connect(uri, &self.security).await?;
-        let writes = self.pieces().map(|piece| disk.execute(self.write_of(piece)));
-        writes.buffer_unordered(PIECES_IN_FLIGHT).try_for_each(async |_| Ok(())).await?;
+        let writes = self
+            .pieces()
+            .map(|piece| disk.execute(self.write_of(piece)));
+        writes
+            .buffer_unordered(PIECES_IN_FLIGHT)
+            .try_for_each(async |_| Ok(()))
+            .await?;
         disk.execute(Request::Flush).await?;
         Ok(())
     }
@@ -82,7 +94,9 @@ impl Guest {
             let disk = Client::connect(&uri, &self.security).await?;
             loop {
                 ticks.tick().await;
-                self.write(&disk).await.with_context(|| format!("a guest failed on {uri}"))?;
+                self.write(&disk)
+                    .await
+                    .with_context(|| format!("a guest failed on {uri}"))?;
                 match attach_uri.has_changed() {
                     Ok(false) => {}
                     Ok(true) => break,
@@ -97,12 +111,24 @@ impl Guest {
         let disk = &Client::connect(uri, &self.security).await?;
         let checks = self.pieces().map(|piece| async move {
             let offset = self.offset(piece.start);
-            let found = disk.execute(Request::Read { offset, length: PIECE_BYTES }).await?;
+            let found = disk
+                .execute(Request::Read {
+                    offset,
+                    length: PIECE_BYTES,
+                })
+                .await?;
             let is_right = found == Reply::Data(self.contents(piece));
-            ensure!(is_right, "{uri} has wrong data in the MiB at {offset} (seed {})", self.seed);
+            ensure!(
+                is_right,
+                "{uri} has wrong data in the MiB at {offset} (seed {})",
+                self.seed
+            );
             Ok(())
         });
-        checks.buffer_unordered(PIECES_IN_FLIGHT).try_collect().await
+        checks
+            .buffer_unordered(PIECES_IN_FLIGHT)
+            .try_collect()
+            .await
     }
 
     async fn write(&mut self, disk: &Client) -> Result<()> {

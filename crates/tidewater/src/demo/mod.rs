@@ -68,7 +68,9 @@ impl Demo {
         let mut stop = pin!(stop_requested()?);
         let parent = path::absolute(self.under.clone().unwrap_or_else(env::temp_dir))?;
         let uplink = show_link_rate(self.uplink);
-        remark(format_args!("Starting a controller and three hosts, with TLS and {uplink} each."));
+        remark(format_args!(
+            "Starting a controller and three hosts, with TLS and {uplink} each."
+        ));
         let mut cluster = Cluster::start(&parent, &HOSTS, self.uplink)?;
         let report = tokio::select! {
             report = self.evacuate(&mut cluster) => report,
@@ -88,21 +90,33 @@ impl Demo {
         let pieces = self.data.clamp(1, DISK_BYTES).div_ceil(PIECE_BYTES.into());
         let disk_data_bytes = pieces * u64::from(PIECE_BYTES);
         let (size, data) = (show_size(DISK_BYTES), show_size(disk_data_bytes));
-        remark(format_args!("Making three {size} disks on {SOURCE}, with {data} over each."));
+        remark(format_args!(
+            "Making three {size} disks on {SOURCE}, with {data} over each."
+        ));
         let boots = DISKS.map(|(disk, pattern)| boot(cluster, client, disk, pattern, pieces));
         let machines = try_join_all(boots).await?;
 
-        remark(format_args!("Their guests are writing. Now: tidewater evacuate --host {SOURCE}"));
-        let order = StartEvacuation { hosts: vec![SOURCE.parse()?], ..Default::default() };
+        remark(format_args!(
+            "Their guests are writing. Now: tidewater evacuate --host {SOURCE}"
+        ));
+        let order = StartEvacuation {
+            hosts: vec![SOURCE.parse()?],
+            ..Default::default()
+        };
         let ordered_at = Instant::now();
         let mut evacuation = client.evacuate(&order).await?;
         let migrate = |evacuation: &Evacuation| migrate_guests(evacuation, &machines, &hosts);
         wait::until_ended(client, &mut evacuation, PATIENCE, migrate).await?;
         let seconds = ordered_at.elapsed().as_secs_f64();
-        ensure!(evacuation.state == EvacuationState::Completed, "{evacuation:?}");
+        ensure!(
+            evacuation.state == EvacuationState::Completed,
+            "{evacuation:?}"
+        );
 
         remark("Reading every block back from the new owners.");
-        let checks = machines.into_iter().map(|machine| verify(client, machine, &evacuation));
+        let checks = machines
+            .into_iter()
+            .map(|machine| verify(client, machine, &evacuation));
         let data_bytes = disk_data_bytes * DISKS.len() as u64;
         Ok(Report {
             seconds,
@@ -122,35 +136,67 @@ async fn boot(
     pieces: u64,
 ) -> Result<Machine> {
     let (disk, host) = (name.parse::<DiskName>()?, SOURCE.parse()?);
-    let request = CreateDisk { name: disk.clone(), size_bytes: DISK_BYTES, host, vm: None };
+    let request = CreateDisk {
+        name: disk.clone(),
+        size_bytes: DISK_BYTES,
+        host,
+        vm: None,
+    };
     let uri = client.create_disk(&request).await?.attach_uri;
     let security = Security::load(cluster.issue(Role::Guest, name)?)?;
     let mut guest = Guest::new(pattern, pieces.try_into()?, security);
     guest.fill(&uri).await?;
     let (attach_uri, told) = watch::channel(uri);
     let guest = tokio::spawn(async move { guest.run(told).await.map(|()| guest) });
-    Ok(Machine { disk, pattern, attach_uri, guest })
+    Ok(Machine {
+        disk,
+        pattern,
+        attach_uri,
+        guest,
+    })
 }
 
 /// The hypervisor's part. A guest rides out the handoff on the old host, and then follows its disk.
 fn migrate_guests(evacuation: &Evacuation, machines: &[Machine], hosts: &[Host]) {
-    for job in evacuation.moves.iter().filter(|job| job.state == MoveState::Completed) {
+    for job in evacuation
+        .moves
+        .iter()
+        .filter(|job| job.state == MoveState::Completed)
+    {
         let machine = machines.iter().find(|machine| machine.disk == job.disk);
         if let (Some(machine), Some(host)) = (machine, hosts.iter().find(|it| it.name == job.to)) {
             let uri = format!("nbds://{}/follow/{}", host.nbd_address, job.disk);
-            machine.attach_uri.send_if_modified(|old| std::mem::replace(old, uri) != *old);
+            machine
+                .attach_uri
+                .send_if_modified(|old| std::mem::replace(old, uri) != *old);
         }
     }
 }
 
 async fn verify(client: &Client, machine: Machine, evacuation: &Evacuation) -> Result<Verified> {
-    let Machine { disk, pattern, attach_uri, guest } = machine;
+    let Machine {
+        disk,
+        pattern,
+        attach_uri,
+        guest,
+    } = machine;
     drop(attach_uri);
     let guest = guest.await??;
-    let job = evacuation.moves.iter().find(|job| job.disk == disk).context("a disk was left")?;
+    let job = evacuation
+        .moves
+        .iter()
+        .find(|job| job.disk == disk)
+        .context("a disk was left")?;
     // The host's own copy, which never forwards.
-    let copy = client.disk(&disk).await?.copies.into_iter().find(|copy| copy.host == job.to);
-    guest.verify(&copy.context("the new owner has no copy")?.uri).await?;
+    let copy = client
+        .disk(&disk)
+        .await?
+        .copies
+        .into_iter()
+        .find(|copy| copy.host == job.to);
+    guest
+        .verify(&copy.context("the new owner has no copy")?.uri)
+        .await?;
     let job = client.show_move(job.id).await?;
     Ok(Verified {
         disk,

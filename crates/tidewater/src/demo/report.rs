@@ -34,7 +34,15 @@ pub(super) struct Verified {
 
 impl ForPeople for Report {
     fn for_people(&self) -> String {
-        let headings = ["DISK", "GUEST", "NOW ON", "SENT", "WRITES", "PAUSE", "SLOWEST WRITE"];
+        let headings = [
+            "DISK",
+            "GUEST",
+            "NOW ON",
+            "SENT",
+            "WRITES",
+            "PAUSE",
+            "SLOWEST WRITE",
+        ];
         let rows = self.disks.iter().map(|disk| {
             vec![
                 disk.disk.to_string(),
@@ -57,7 +65,10 @@ impl ForPeople for Report {
             show_size(self.data_bytes),
             show_link_rate(self.uplink_bytes_per_second),
             show_seconds(self.wire_limit_seconds),
-            self.disks.iter().map(|disk| disk.pause_ms).fold(0.0, f64::max),
+            self.disks
+                .iter()
+                .map(|disk| disk.pause_ms)
+                .fold(0.0, f64::max),
             self.disks.iter().map(|disk| disk.writes).sum::<u64>(),
         )
     }

@@ -6,7 +6,12 @@ use crate::output::ForPeople;
 
 impl ForPeople for Attachment {
     fn for_people(&self) -> String {
-        let Self { disk, host, nbd_export, .. } = self;
+        let Self {
+            disk,
+            host,
+            nbd_export,
+            ..
+        } = self;
         let socket = self.socket.display();
         let (address, port) = self.nbd_address.rsplit_once(':').unwrap_or_default();
         let address = address.trim_matches(['[', ']']);

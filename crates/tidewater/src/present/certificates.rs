@@ -19,7 +19,12 @@ pub(crate) struct ListedCertificate {
 }
 
 impl From<Issued> for ListedCertificate {
-    fn from(Issued { identity, expires_at }: Issued) -> Self {
+    fn from(
+        Issued {
+            identity,
+            expires_at,
+        }: Issued,
+    ) -> Self {
         Self {
             role: identity.role,
             name: identity.name,
@@ -35,7 +40,13 @@ impl Row for ListedCertificate {
     const WHEN_NONE: &str = "This authority has no record of any certificate.";
 
     fn cells(&self) -> Vec<String> {
-        cells![self.role, self.name, self.serial, moment(self.issued_at), moment(self.expires_at)]
+        cells![
+            self.role,
+            self.name,
+            self.serial,
+            moment(self.issued_at),
+            moment(self.expires_at)
+        ]
     }
 }
 
@@ -46,6 +57,11 @@ impl Row for Revocation {
     fn cells(&self) -> Vec<String> {
         let until = tidewater_transport::Revocation::from(self).issued_until;
         let serials = Vec::from_iter(&self.serials);
-        cells![self.role, self.name, or_dash(until.map(moment)), joined(&serials)]
+        cells![
+            self.role,
+            self.name,
+            or_dash(until.map(moment)),
+            joined(&serials)
+        ]
     }
 }

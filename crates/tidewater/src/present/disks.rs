@@ -8,8 +8,17 @@ use super::layout::{Row, cells, fields, moment, or_dash, table};
 use crate::output::ForPeople;
 
 impl Row for Disk {
-    const HEADINGS: &[&str] =
-        &["DISK", "SIZE", "USED", "OWNER", "EPOCH", "STATE", "VM", "STANDBY", "PROMOTABLE"];
+    const HEADINGS: &[&str] = &[
+        "DISK",
+        "SIZE",
+        "USED",
+        "OWNER",
+        "EPOCH",
+        "STATE",
+        "VM",
+        "STANDBY",
+        "PROMOTABLE",
+    ];
     const WHEN_NONE: &str = "No disks.";
 
     fn cells(&self) -> Vec<String> {
@@ -42,11 +51,23 @@ impl ForPeople for Disk {
         });
         let summary = fields([
             ("Disk", Some(format!("{}, {}", self.name, disk_state(self)))),
-            ("Size", Some(format!("{size}, of which {used} is allocated"))),
-            ("Owner", Some(format!("{}, at epoch {}", self.owner, self.epoch))),
-            ("Waiting", self.waiting.as_ref().map(|wait| waiting(self, wait))),
+            (
+                "Size",
+                Some(format!("{size}, of which {used} is allocated")),
+            ),
+            (
+                "Owner",
+                Some(format!("{}, at epoch {}", self.owner, self.epoch)),
+            ),
+            (
+                "Waiting",
+                self.waiting.as_ref().map(|wait| waiting(self, wait)),
+            ),
             ("Attach", Some(self.attach_uri.clone())),
-            ("Attached to", (!attached.is_empty()).then(|| attached.join(", "))),
+            (
+                "Attached to",
+                (!attached.is_empty()).then(|| attached.join(", ")),
+            ),
             ("Fenced on", (!fenced.is_empty()).then(|| fenced.join(", "))),
             ("VM", self.vm.clone()),
             ("Move", self.moving.map(|id| id.to_string())),
@@ -56,9 +77,19 @@ impl ForPeople for Disk {
         ]);
         let copies = self.copies.iter().map(|copy| {
             let problem = copy.problem.as_deref().unwrap_or_default();
-            cells![copy.host, copy.role, copy.epoch, copy.uri, copy.path.display(), problem]
+            cells![
+                copy.host,
+                copy.role,
+                copy.epoch,
+                copy.uri,
+                copy.path.display(),
+                problem
+            ]
         });
-        format!("{summary}\n\n{}", table(&["HOST", "ROLE", "EPOCH", "URI", "PATH"], copies))
+        format!(
+            "{summary}\n\n{}",
+            table(&["HOST", "ROLE", "EPOCH", "URI", "PATH"], copies)
+        )
     }
 }
 
@@ -72,18 +103,30 @@ fn disk_state(disk: &Disk) -> &'static str {
 }
 
 fn waiting(disk: &Disk, wait: &OwnerWait) -> String {
-    format!("{wait}. `tidewater disk force-start {}` overrules this", disk.name)
+    format!(
+        "{wait}. `tidewater disk force-start {}` overrules this",
+        disk.name
+    )
 }
 
 fn standby(standby: &Standby) -> String {
-    let mode = if standby.mode == Mode::Sync { "sync" } else { "async" };
+    let mode = if standby.mode == Mode::Sync {
+        "sync"
+    } else {
+        "async"
+    };
     let progress = match standby.state {
         StandbyState::Seeding => "no point yet".to_owned(),
         _ if standby.lag_is_known => format!("lag {}", show_seconds(standby.lag_seconds)),
         _ => "lag unknown".to_owned(),
     };
     let mut text = format!("{} ({mode}, {}, {progress})", standby.host, standby.state);
-    text.extend(standby.moving_to.as_ref().map(|host| format!(", moving to {host}")));
+    text.extend(
+        standby
+            .moving_to
+            .as_ref()
+            .map(|host| format!(", moving to {host}")),
+    );
     text.extend(standby.error.as_ref().map(|error| format!(": {error}")));
     text
 }
@@ -98,10 +141,17 @@ fn promotable(standby: &Standby) -> String {
 impl ForPeople for Verification {
     fn for_people(&self) -> String {
         if self.compared.is_empty() {
-            return format!("{} has no second copy that should equal its owner's.", self.disk);
+            return format!(
+                "{} has no second copy that should equal its owner's.",
+                self.disk
+            );
         }
         let rows = self.compared.iter().map(|copy| {
-            cells![copy.host, show_size(copy.bytes_compared), show_size(copy.bytes_different)]
+            cells![
+                copy.host,
+                show_size(copy.bytes_compared),
+                show_size(copy.bytes_different)
+            ]
         });
         table(&["HOST", "COMPARED", "DIFFERENT"], rows)
     }

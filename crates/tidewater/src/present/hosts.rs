@@ -7,8 +7,17 @@ use super::layout::{Row, cells, or_dash, table};
 use crate::output::ForPeople;
 
 impl Row for Host {
-    const HEADINGS: &[&str] =
-        &["HOST", "RACK", "STATE", "DISKS", "STANDBYS", "GUESTS", "FREE", "UPLINK", "POWER OFF"];
+    const HEADINGS: &[&str] = &[
+        "HOST",
+        "RACK",
+        "STATE",
+        "DISKS",
+        "STANDBYS",
+        "GUESTS",
+        "FREE",
+        "UPLINK",
+        "POWER OFF",
+    ];
     const WHEN_NONE: &str = "No hosts. Each joins when its `tidewater agent` starts.";
 
     fn cells(&self) -> Vec<String> {
@@ -16,13 +25,21 @@ impl Row for Host {
         cells![
             self.name,
             self.rack,
-            if self.cordoned { format!("{state}, cordoned") } else { state.to_owned() },
+            if self.cordoned {
+                format!("{state}, cordoned")
+            } else {
+                state.to_owned()
+            },
             self.disks,
             self.standbys,
             self.guests,
             show_size(self.free_bytes),
             or_dash(self.uplink_bytes_per_second.map(show_link_rate)),
-            if self.safe_to_power_off { "safe" } else { "not safe" },
+            if self.safe_to_power_off {
+                "safe"
+            } else {
+                "not safe"
+            },
         ]
     }
 }
@@ -38,7 +55,11 @@ impl Row for Rack {
     const WHEN_NONE: &str = "No racks. Each agent names its own with --rack.";
 
     fn cells(&self) -> Vec<String> {
-        cells![self.name, self.hosts, or_dash(self.uplink_bytes_per_second.map(show_link_rate))]
+        cells![
+            self.name,
+            self.hosts,
+            or_dash(self.uplink_bytes_per_second.map(show_link_rate))
+        ]
     }
 }
 

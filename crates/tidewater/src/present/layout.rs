@@ -44,7 +44,12 @@ pub(crate) fn table(headings: &[&str], rows: impl IntoIterator<Item = Vec<String
 
 /// A line for each field that has a value.
 pub(super) fn fields<const COUNT: usize>(fields: [(&str, Option<String>); COUNT]) -> String {
-    table(&[], fields.into_iter().filter_map(|(name, value)| Some(vec![name.to_owned(), value?])))
+    table(
+        &[],
+        fields
+            .into_iter()
+            .filter_map(|(name, value)| Some(vec![name.to_owned(), value?])),
+    )
 }
 
 pub(super) fn or_dash(value: Option<impl Display>) -> String {
@@ -52,7 +57,11 @@ pub(super) fn or_dash(value: Option<impl Display>) -> String {
 }
 
 pub(super) fn joined(values: &[impl Display]) -> String {
-    values.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+    values
+        .iter()
+        .map(ToString::to_string)
+        .collect::<Vec<_>>()
+        .join(", ")
 }
 
 pub(super) fn moment(at: Timestamp) -> String {
@@ -60,5 +69,7 @@ pub(super) fn moment(at: Timestamp) -> String {
 }
 
 pub(super) fn took(started_at: Timestamp, ended_at: Option<Timestamp>) -> Option<String> {
-    Some(show_seconds(ended_at?.duration_since(started_at).as_secs_f64().max(0.0)))
+    Some(show_seconds(
+        ended_at?.duration_since(started_at).as_secs_f64().max(0.0),
+    ))
 }

@@ -17,13 +17,23 @@ impl Row for Alert {
 
 impl ForPeople for Event {
     fn for_people(&self) -> String {
-        format!("{}  {:10}  {:9}  {}", moment(self.at), self.kind, self.state, self.message)
+        format!(
+            "{}  {:10}  {:9}  {}",
+            moment(self.at),
+            self.kind,
+            self.state,
+            self.message
+        )
     }
 }
 
 impl ForPeople for Events {
     fn for_people(&self) -> String {
-        let lines: String = self.events.iter().map(|event| event.for_people() + "\n").collect();
+        let lines: String = self
+            .events
+            .iter()
+            .map(|event| event.for_people() + "\n")
+            .collect();
         format!("{lines}For what follows: --after {}", self.cursor)
     }
 }
@@ -35,8 +45,14 @@ impl ForPeople for Status {
         fields([
             ("Leader", Some(self.leader.clone())),
             ("Registry", Some(registry)),
-            ("Frozen", (!self.awaited_hosts.is_empty()).then_some(awaited)),
-            ("Hosts", Some(format!("{} of {} are up", self.hosts_up, self.hosts))),
+            (
+                "Frozen",
+                (!self.awaited_hosts.is_empty()).then_some(awaited),
+            ),
+            (
+                "Hosts",
+                Some(format!("{} of {} are up", self.hosts_up, self.hosts)),
+            ),
             ("Disks", Some(self.disks.to_string())),
             ("Standbys", Some(self.standbys.to_string())),
             ("Moves", Some(self.moves.to_string())),

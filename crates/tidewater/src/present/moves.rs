@@ -7,12 +7,23 @@ use super::layout::{Row, cells, fields, joined, moment, or_dash, table, took};
 use crate::output::ForPeople;
 
 impl Row for Move {
-    const HEADINGS: &[&str] = &["MOVE", "DISK", "FROM", "TO", "STATE", "SENT", "LEFT", "NOTE"];
+    const HEADINGS: &[&str] = &[
+        "MOVE", "DISK", "FROM", "TO", "STATE", "SENT", "LEFT", "NOTE",
+    ];
     const WHEN_NONE: &str = "No moves.";
 
     fn cells(&self) -> Vec<String> {
         let (sent, left) = (show_sent(self), show_size(self.bytes_remaining));
-        cells![self.id, self.disk, self.from, self.to, self.state, sent, left, move_note(self)]
+        cells![
+            self.id,
+            self.disk,
+            self.from,
+            self.to,
+            self.state,
+            sent,
+            left,
+            move_note(self)
+        ]
     }
 }
 
@@ -21,7 +32,10 @@ impl ForPeople for Move {
         let running = !self.state.is_final();
         fields([
             ("Move", Some(self.id.to_string())),
-            ("Disk", Some(format!("{}, from {} to {}", self.disk, self.from, self.to))),
+            (
+                "Disk",
+                Some(format!("{}, from {} to {}", self.disk, self.from, self.to)),
+            ),
             ("State", Some(self.state.to_string())),
             ("Sent", Some(show_sent(self))),
             ("Left", running.then(|| show_size(self.bytes_remaining))),
@@ -29,7 +43,10 @@ impl ForPeople for Move {
             ("Limit", self.limit_bytes_per_second.map(show_rate)),
             ("Took", took(self.started_at, self.ended_at)),
             ("Evacuation", self.evacuation.clone()),
-            ("Note", Some(move_note(self)).filter(|note| !note.is_empty())),
+            (
+                "Note",
+                Some(move_note(self)).filter(|note| !note.is_empty()),
+            ),
         ])
     }
 }
@@ -47,7 +64,10 @@ pub(crate) fn move_note(job: &Move) -> String {
         MoveState::Copying | MoveState::Mirroring => {
             let (copying, dirtying) = (job.copy_bytes_per_second, job.dirty_bytes_per_second);
             let mut note = format!("copy {}, dirty {}", show_rate(copying), show_rate(dirtying));
-            note.extend(job.seconds_left.map(|left| format!(", {} to go", show_seconds(left))));
+            note.extend(
+                job.seconds_left
+                    .map(|left| format!(", {} to go", show_seconds(left))),
+            );
             if job.throttled >= 0.01 {
                 note += &format!(", guest slowed by {:.0}%", job.throttled * 100.0);
             }
@@ -63,7 +83,13 @@ impl Row for Evacuation {
 
     fn cells(&self) -> Vec<String> {
         let left = or_dash(evacuation_left(self));
-        cells![self.id, self.state, moment(self.started_at), left, joined(&self.hosts)]
+        cells![
+            self.id,
+            self.state,
+            moment(self.started_at),
+            left,
+            joined(&self.hosts)
+        ]
     }
 }
 
@@ -71,12 +97,25 @@ impl ForPeople for Evacuation {
     fn for_people(&self) -> String {
         let real = self.state != EvacuationState::Planned;
         let mut parts = vec![fields([
-            ("Evacuation", Some(if real { &self.id } else { "a plan: nothing changed" }.into())),
+            (
+                "Evacuation",
+                Some(
+                    if real {
+                        &self.id
+                    } else {
+                        "a plan: nothing changed"
+                    }
+                    .into(),
+                ),
+            ),
             ("Hosts", Some(joined(&self.hosts))),
             ("State", real.then(|| self.state.to_string())),
             ("Sent", real.then(|| show_size(self.bytes_sent))),
             ("Left", evacuation_left(self)),
-            ("Took", took(self.started_at, self.ended_at).filter(|_| real)),
+            (
+                "Took",
+                took(self.started_at, self.ended_at).filter(|_| real),
+            ),
             ("Error", self.error.clone()),
         ])];
         if real && !self.moves.is_empty() {
@@ -84,12 +123,21 @@ impl ForPeople for Evacuation {
         } else if !self.moves.is_empty() {
             let plan = self.moves.iter().map(|job| {
                 let note = job.waiting.as_deref().unwrap_or_default();
-                cells![job.disk, job.from, job.to, show_size(job.bytes_remaining), note]
+                cells![
+                    job.disk,
+                    job.from,
+                    job.to,
+                    show_size(job.bytes_remaining),
+                    note
+                ]
             });
             parts.push(table(&["DISK", "FROM", "TO", "TO SEND"], plan));
         }
         if !self.blocked.is_empty() {
-            let blocked = self.blocked.iter().map(|blocked| cells![blocked.disk, blocked.reason]);
+            let blocked = self
+                .blocked
+                .iter()
+                .map(|blocked| cells![blocked.disk, blocked.reason]);
             parts.push(table(&["BLOCKED", "WHY"], blocked));
         }
         parts.join("\n\n")
@@ -104,7 +152,11 @@ pub(crate) fn evacuation_left(evacuation: &Evacuation) -> Option<String> {
         text += &format!(", {}", counted(evacuation.standbys_left, "standby"));
     }
     text += &format!(", {}", show_size(evacuation.bytes_remaining));
-    text.extend(evacuation.seconds_left.map(|left| format!(", about {}", show_seconds(left))));
+    text.extend(
+        evacuation
+            .seconds_left
+            .map(|left| format!(", about {}", show_seconds(left))),
+    );
     (evacuation.state != EvacuationState::Completed).then_some(text)
 }
 

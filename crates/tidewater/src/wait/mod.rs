@@ -124,7 +124,11 @@ impl Job for Evacuation {
 
     fn lines(&self) -> Vec<Line> {
         let mut detail = format!("left: {}", evacuation_left(self).unwrap_or_default());
-        detail.extend(self.blocked.first().map(|it| format!("; {}: {}", it.disk, it.reason)));
+        detail.extend(
+            self.blocked
+                .first()
+                .map(|it| format!("; {}: {}", it.disk, it.reason)),
+        );
         let whole = Line {
             subject: "evacuation".to_owned(),
             phase: self.state.to_string(),

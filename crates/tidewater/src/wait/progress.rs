@@ -31,7 +31,11 @@ impl From<&Move> for Line {
             phase: job.state.to_string(),
             sent_bytes: job.bytes_sent,
             remaining_bytes: job.bytes_remaining,
-            detail: if copying { left + &move_note(job) } else { move_note(job) },
+            detail: if copying {
+                left + &move_note(job)
+            } else {
+                move_note(job)
+            },
         }
     }
 }
@@ -49,11 +53,20 @@ impl Progress {
     pub(super) fn new(heading: String) -> Self {
         remark(heading);
         let screen = MultiProgress::new();
-        Self { screen, bars: Vec::new(), logged: HashMap::new(), last_remark: None }
+        Self {
+            screen,
+            bars: Vec::new(),
+            logged: HashMap::new(),
+            last_remark: None,
+        }
     }
 
     pub(super) fn show(&mut self, lines: Vec<Line>) {
-        if self.screen.is_hidden() { self.log(lines) } else { self.draw(lines) }
+        if self.screen.is_hidden() {
+            self.log(lines)
+        } else {
+            self.draw(lines)
+        }
     }
 
     /// Says something once, however often it is true.
@@ -64,7 +77,13 @@ impl Progress {
     }
 
     fn log(&mut self, lines: Vec<Line>) {
-        for Line { subject, phase, detail, .. } in lines {
+        for Line {
+            subject,
+            phase,
+            detail,
+            ..
+        } in lines
+        {
             let is_stale =
                 |(old, at): &(String, Instant)| *old != phase || at.elapsed() > LOG_INTERVAL;
             if self.logged.get(&subject).is_none_or(is_stale) {
@@ -80,11 +99,17 @@ impl Progress {
         }
         self.bars.resize_with(lines.len(), || {
             let style = ProgressStyle::with_template("{prefix} {bar:16.cyan/blue} {wide_msg}");
-            let style = style.expect("the template is well formed").progress_chars("━╸─");
+            let style = style
+                .expect("the template is well formed")
+                .progress_chars("━╸─");
             let bar = ProgressBar::no_length().with_style(style);
             self.screen.add(bar.with_finish(ProgressFinish::AndClear))
         });
-        let width = lines.iter().map(|line| line.subject.len()).max().unwrap_or_default();
+        let width = lines
+            .iter()
+            .map(|line| line.subject.len())
+            .max()
+            .unwrap_or_default();
         for (bar, line) in self.bars.iter().zip(lines) {
             bar.update(|state| {
                 state.set_len((line.sent_bytes + line.remaining_bytes).max(1));

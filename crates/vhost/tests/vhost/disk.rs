@@ -35,8 +35,16 @@ pub(crate) struct Ram {
 
 impl Ram {
     pub(crate) fn new() -> Self {
-        let state = Mutex::new(State { bytes: vec![0; SIZE_BYTES], ..State::default() }).into();
-        Self { state, slow: watch::Sender::new(Slow::Passes), opened_with: Stamp::default() }
+        let state = Mutex::new(State {
+            bytes: vec![0; SIZE_BYTES],
+            ..State::default()
+        })
+        .into();
+        Self {
+            state,
+            slow: watch::Sender::new(Slow::Passes),
+            opened_with: Stamp::default(),
+        }
     }
 
     pub(crate) fn lose_writes(&self) {
@@ -60,7 +68,10 @@ impl Disk for Ram {
     }
 
     fn open(&self, stamp: Stamp) -> Self {
-        Self { opened_with: stamp, ..self.clone() }
+        Self {
+            opened_with: stamp,
+            ..self.clone()
+        }
     }
 }
 
@@ -74,7 +85,13 @@ impl BlockDevice for Ram {
     }
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
-        if matches!(request, Request::Write { offset: SLOW_OFFSET, .. }) {
+        if matches!(
+            request,
+            Request::Write {
+                offset: SLOW_OFFSET,
+                ..
+            }
+        ) {
             let mut slow = self.slow.subscribe();
             if *slow.wait_for(|slow| *slow != Slow::Held).await.unwrap() == Slow::Lost {
                 return Err(Error::Io("its server has died".into()));
@@ -90,7 +107,9 @@ impl BlockDevice for Ram {
         };
         match request {
             Request::Read { offset, length } => {
-                return Ok(Reply::Data(state.bytes[range(offset, length.into())].to_vec().into()));
+                return Ok(Reply::Data(
+                    state.bytes[range(offset, length.into())].to_vec().into(),
+                ));
             }
             Request::Write { offset, data, .. } => {
                 state.bytes[range(offset, data.len() as u64)].copy_from_slice(&data);

@@ -74,7 +74,16 @@ impl Driver {
     pub(crate) fn new() -> Self {
         let (memory, kicks) = (shared(MEMORY_BYTES), [event(), event()]);
         let (features, free) = (!LOG_ALL, start_of(RINGS));
-        Self { memory, features, ring: 0, notes: None, connection: None, kicks, free, next_head: 0 }
+        Self {
+            memory,
+            features,
+            ring: 0,
+            notes: None,
+            connection: None,
+            kicks,
+            free,
+            next_head: 0,
+        }
     }
 
     pub(crate) fn on(disk: &Ram) -> Self {
@@ -87,13 +96,19 @@ impl Driver {
         let ((ours, theirs), disk) = (UnixStream::pair().unwrap(), disk.clone());
         let server = thread::spawn(move || tidewater_vhost::serve(theirs, &disk));
         let mut frontend = Frontend::from_stream(ours, RINGS.into());
-        frontend.set_features(frontend.get_features().unwrap() & self.features).unwrap();
+        frontend
+            .set_features(frontend.get_features().unwrap() & self.features)
+            .unwrap();
         let protocol = frontend.get_protocol_features().unwrap();
         frontend.set_protocol_features(protocol).unwrap();
         frontend.set_hdr_flags(VhostUserHeaderFlag::NEED_REPLY);
         let asked = VhostUserInflight::new(0, 0, RINGS, RING_SIZE);
-        let notes = self.notes.get_or_insert_with(|| frontend.get_inflight_fd(&asked).unwrap());
-        frontend.set_inflight_fd(&notes.0, notes.1.as_raw_fd()).unwrap();
+        let notes = self
+            .notes
+            .get_or_insert_with(|| frontend.get_inflight_fd(&asked).unwrap());
+        frontend
+            .set_inflight_fd(&notes.0, notes.1.as_raw_fd())
+            .unwrap();
         let region = VhostUserMemoryRegionInfo {
             memory_size: MEMORY_BYTES,
             userspace_addr: HYPERVISOR_ADDRESS,
@@ -114,7 +129,9 @@ impl Driver {
             frontend.set_vring_num(index, RING_SIZE).unwrap();
             frontend.set_vring_addr(index, &layout).unwrap();
             // As QEMU does after a server's death.
-            frontend.set_vring_base(index, self.index(start_of(ring) + USED)).unwrap();
+            frontend
+                .set_vring_base(index, self.index(start_of(ring) + USED))
+                .unwrap();
             frontend.set_vring_kick(index, &self.kicks[index]).unwrap();
             frontend.set_vring_call(index, &event()).unwrap();
         }
@@ -145,13 +162,21 @@ impl Driver {
             mmap_handle: log.as_raw_fd(),
         };
         frontend.set_log_base(0, Some(region)).unwrap();
-        frontend.set_features(frontend.get_features().unwrap()).unwrap();
+        frontend
+            .set_features(frontend.get_features().unwrap())
+            .unwrap();
         log
     }
 
     /// Returns the rings' bases.
     pub(crate) fn stop(&mut self) -> [u16; 2] {
-        [0, 1].map(|ring| self.frontend().get_vring_base(ring).unwrap().try_into().unwrap())
+        [0, 1].map(|ring| {
+            self.frontend()
+                .get_vring_base(ring)
+                .unwrap()
+                .try_into()
+                .unwrap()
+        })
     }
 
     pub(crate) fn read(&self, address: u64, length: usize) -> Vec<u8> {
@@ -175,8 +200,13 @@ impl Driver {
     pub(crate) fn table(descriptors: &[Descriptor], first: u16) -> Vec<u8> {
         let encode = |&(address, length, flags, next): &Descriptor| {
             let next = next.wrapping_add(first).to_le_bytes();
-            [&address.to_le_bytes()[..], &length.to_le_bytes(), &flags.to_le_bytes(), &next]
-                .concat()
+            [
+                &address.to_le_bytes()[..],
+                &length.to_le_bytes(),
+                &flags.to_le_bytes(),
+                &next,
+            ]
+            .concat()
         };
         descriptors.iter().flat_map(encode).collect()
     }
@@ -186,7 +216,9 @@ impl Driver {
         let head = self.next_head;
         self.next_head = (head + 4) % RING_SIZE;
         let place = start_of(self.ring) + 16 * u64::from(head);
-        self.memory.write_all_at(&Self::table(descriptors, head), place).unwrap();
+        self.memory
+            .write_all_at(&Self::table(descriptors, head), place)
+            .unwrap();
         self.offer(head);
         head
     }
@@ -195,8 +227,12 @@ impl Driver {
         let available = start_of(self.ring) + AVAILABLE;
         let index = self.index(available);
         let entry = available + 4 + 2 * u64::from(index % RING_SIZE);
-        self.memory.write_all_at(&head.to_le_bytes(), entry).unwrap();
-        self.memory.write_all_at(&index.wrapping_add(1).to_le_bytes(), available + 2).unwrap();
+        self.memory
+            .write_all_at(&head.to_le_bytes(), entry)
+            .unwrap();
+        self.memory
+            .write_all_at(&index.wrapping_add(1).to_le_bytes(), available + 2)
+            .unwrap();
         self.kicks[usize::from(self.ring)].write(1).unwrap();
     }
 
@@ -204,9 +240,16 @@ impl Driver {
     pub(crate) fn request(&mut self, kind: u32, offset: u64, data: &[u8], flags: u16) -> Ticket {
         let (header, length) = (self.header(kind, offset), data.len().try_into().unwrap());
         let (data, status) = (self.place(data), self.place(&[0xff]));
-        let chain =
-            [(header, 16, NEXT, 1), (data, length, flags | NEXT, 2), (status, 1, WRITABLE, 0)];
-        Ticket { head: self.submit(&chain), data, status }
+        let chain = [
+            (header, 16, NEXT, 1),
+            (data, length, flags | NEXT, 2),
+            (status, 1, WRITABLE, 0),
+        ];
+        Ticket {
+            head: self.submit(&chain),
+            data,
+            status,
+        }
     }
 
     pub(crate) fn write(&mut self, offset: u64, byte: u8) -> Ticket {
@@ -216,15 +259,22 @@ impl Driver {
     /// The heads that have been answered, in order, as far back as the ring goes.
     pub(crate) fn answers(&self) -> Vec<u16> {
         let used = start_of(self.ring) + USED;
-        let (count, head) = (self.index(used), |entry| self.index(used + 2 + 8 * u64::from(entry)));
-        (count.saturating_sub(RING_SIZE)..count).map(|entry| head(entry % RING_SIZE)).collect()
+        let (count, head) = (self.index(used), |entry| {
+            self.index(used + 2 + 8 * u64::from(entry))
+        });
+        (count.saturating_sub(RING_SIZE)..count)
+            .map(|entry| head(entry % RING_SIZE))
+            .collect()
     }
 
     /// A test that waits for a head makes too few requests to have used it twice.
     pub(crate) fn await_answer(&self, head: u16) {
         let start = Instant::now();
         while !self.answers().contains(&head) {
-            assert!(start.elapsed() < Duration::from_secs(120), "{head} was never answered");
+            assert!(
+                start.elapsed() < Duration::from_secs(120),
+                "{head} was never answered"
+            );
             thread::yield_now();
         }
     }

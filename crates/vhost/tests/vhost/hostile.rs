@@ -13,8 +13,16 @@ fn no_malformed_request_reaches_the_disk_or_stops_the_ring() {
     let mut driver = Driver::on(&disk);
     let write = (driver.header(VIRTIO_BLK_T_OUT, 0), 16, NEXT, 1);
     let read = (driver.header(VIRTIO_BLK_T_IN, 0), 16, NEXT, 1);
-    let beyond = (driver.header(VIRTIO_BLK_T_OUT, SIZE_BYTES as u64), 16, NEXT, 1);
-    let (data, status) = (driver.place(&[1; 512]), (driver.place(&[0xff]), 1, WRITABLE, 0));
+    let beyond = (
+        driver.header(VIRTIO_BLK_T_OUT, SIZE_BYTES as u64),
+        16,
+        NEXT,
+        1,
+    );
+    let (data, status) = (
+        driver.place(&[1; 512]),
+        (driver.place(&[0xff]), 1, WRITABLE, 0),
+    );
     let nested = driver.place(&Driver::table(&[(data, 16, INDIRECT, 0)], 0));
     let chains: [&[_]; 12] = [
         &[write, (data, 512, NEXT, 0)],
@@ -33,7 +41,10 @@ fn no_malformed_request_reaches_the_disk_or_stops_the_ring() {
     for chain in chains {
         let head = driver.submit(chain);
         driver.await_answer(head);
-        assert!([0xff, FAILED].contains(&driver.read(status.0, 1)[0]), "{chain:?}");
+        assert!(
+            [0xff, FAILED].contains(&driver.read(status.0, 1)[0]),
+            "{chain:?}"
+        );
     }
     assert_eq!(disk.state.lock().executed, []);
     assert_eq!(driver.write_and_wait(0, 1), OK);

@@ -9,7 +9,12 @@ use crate::disk::Ram;
 use crate::driver::{Driver, INDIRECT, NEXT, OK, Ticket, UNSUPPORTED, USED, WRITABLE};
 
 fn range(sector: u64, sectors: u32, flags: u32) -> Vec<u8> {
-    [&sector.to_le_bytes()[..], &sectors.to_le_bytes(), &flags.to_le_bytes()].concat()
+    [
+        &sector.to_le_bytes()[..],
+        &sectors.to_le_bytes(),
+        &flags.to_le_bytes(),
+    ]
+    .concat()
 }
 
 #[test]
@@ -25,12 +30,18 @@ fn every_kind_of_request_works_on_any_ring() {
     assert_eq!(ask(VIRTIO_BLK_T_DISCARD, &range(1, 1, 0), 0).0, OK);
     assert_eq!(ask(VIRTIO_BLK_T_WRITE_ZEROES, &range(3, 1, 1), 0).0, OK);
     assert_eq!(ask(VIRTIO_BLK_T_DISCARD, &range(0, 1, 1), 0).0, UNSUPPORTED);
-    assert_eq!(ask(VIRTIO_BLK_T_SECURE_ERASE, &range(0, 1, 0), 0).0, UNSUPPORTED);
+    assert_eq!(
+        ask(VIRTIO_BLK_T_SECURE_ERASE, &range(0, 1, 0), 0).0,
+        UNSUPPORTED
+    );
     assert_eq!(ask(VIRTIO_BLK_T_FLUSH, &[], 0).0, OK);
     assert_eq!(disk.state.lock().executed.last(), Some(&Request::Flush));
     let expected = [[7; 512], [0; 512], [7; 512], [0; 512]].concat();
     assert_eq!(ask(VIRTIO_BLK_T_IN, &[1; 2048], WRITABLE), (OK, expected));
-    assert_eq!(ask(VIRTIO_BLK_T_GET_ID, &[1; 20], WRITABLE).1[..4], *b"ram\0");
+    assert_eq!(
+        ask(VIRTIO_BLK_T_GET_ID, &[1; 20], WRITABLE).1[..4],
+        *b"ram\0"
+    );
 }
 
 #[test]
@@ -48,7 +59,14 @@ fn a_request_may_be_cut_anywhere_and_come_by_an_indirect_table() {
     ];
     let table = driver.place(&Driver::table(&pieces, 0));
     let head = driver.submit(&[(table, 64, INDIRECT, 0)]);
-    assert_eq!(driver.status(Ticket { head, data: whole, status }), OK);
+    assert_eq!(
+        driver.status(Ticket {
+            head,
+            data: whole,
+            status
+        }),
+        OK
+    );
     assert_eq!(disk.state.lock().bytes[..512], data);
 }
 
@@ -58,7 +76,10 @@ fn a_driver_that_cannot_flush_has_every_write_made_durable() {
     driver.features &= !(1 << VIRTIO_BLK_F_FLUSH);
     driver.connect(&disk);
     assert_eq!(driver.write_and_wait(0, 1), OK);
-    assert!(matches!(disk.state.lock().executed[..], [Request::Write { fua: true, .. }]));
+    assert!(matches!(
+        disk.state.lock().executed[..],
+        [Request::Write { fua: true, .. }]
+    ));
 }
 
 #[test]
@@ -73,6 +94,9 @@ fn every_page_that_is_written_during_a_migration_is_logged() {
     let written = [USED, read.data, read.data + 4096, read.status];
     assert_eq!(
         u64::from_le_bytes(bits),
-        written.iter().map(|address| 1 << (address / 4096)).sum::<u64>()
+        written
+            .iter()
+            .map(|address| 1 << (address / 4096))
+            .sum::<u64>()
     );
 }

@@ -138,7 +138,15 @@ fn die_with_two_unanswered(disk: &Ram) -> (Driver, [Ticket; 2]) {
 fn expect_each_done_once(mut driver: Driver, unanswered: [Ticket; 2], disk: &Ram) {
     assert_eq!(unanswered.map(|ticket| driver.status(ticket)), [OK, OK]);
     assert_eq!(driver.stop(), [3, 0]);
-    assert_eq!(disk.state.lock().executed.iter().filter(|request| request.is_write()).count(), 3);
+    assert_eq!(
+        disk.state
+            .lock()
+            .executed
+            .iter()
+            .filter(|request| request.is_write())
+            .count(),
+        3
+    );
 }
 
 #[test]
@@ -157,9 +165,18 @@ fn a_server_that_dies_while_it_reorders_the_unanswered_requests_loses_none() {
         let (mut driver, unanswered) = die_with_two_unanswered(&disk);
         // The server was about to answer the second of the two ahead of the first.
         let [first, second] = unanswered.map(|ticket| u32::from(ticket.head));
-        for (entry, id) in [(1, (first + 1) << 16 | second), (2, first)].into_iter().take(stores) {
-            driver.memory.write_all_at(&second.to_le_bytes(), USED + 4 + 8 * 2).unwrap();
-            driver.memory.write_all_at(&id.to_le_bytes(), USED + 4 + 8 * entry).unwrap();
+        for (entry, id) in [(1, (first + 1) << 16 | second), (2, first)]
+            .into_iter()
+            .take(stores)
+        {
+            driver
+                .memory
+                .write_all_at(&second.to_le_bytes(), USED + 4 + 8 * 2)
+                .unwrap();
+            driver
+                .memory
+                .write_all_at(&id.to_le_bytes(), USED + 4 + 8 * entry)
+                .unwrap();
         }
         driver.connect(&disk);
         expect_each_done_once(driver, unanswered, &disk);

@@ -37,7 +37,10 @@ pub(super) struct Watched {
 
 impl Watched {
     pub(super) fn new(image: &Arc<Image>) -> Self {
-        Self { image: Arc::clone(image), readers: Vec::new() }
+        Self {
+            image: Arc::clone(image),
+            readers: Vec::new(),
+        }
     }
 
     /// Call while the image equals `point`.
@@ -67,14 +70,22 @@ impl Watched {
     /// A reader that can't be spared is cut off. The standby never waits or fails for one.
     pub(super) fn apply(&mut self, edit: &Edit) -> io::Result<()> {
         self.readers.retain(|reader| {
-            let Some(reader) = reader.upgrade() else { return false };
-            reader.save(edit.blocks()).inspect_err(|_| reader.sever()).is_ok()
+            let Some(reader) = reader.upgrade() else {
+                return false;
+            };
+            reader
+                .save(edit.blocks())
+                .inspect_err(|_| reader.sever())
+                .is_ok()
         });
         self.image.apply(edit)
     }
 
     pub(super) fn sever_all(&mut self) {
-        self.readers.drain(..).filter_map(|reader| reader.upgrade()).for_each(|it| it.sever());
+        self.readers
+            .drain(..)
+            .filter_map(|reader| reader.upgrade())
+            .for_each(|it| it.sever());
     }
 }
 
@@ -92,7 +103,8 @@ impl Frozen {
         // the time of this read is found below.
         let mut buffer = self.image.read(bytes.clone())?;
         for saved in self.saved_in(&bytes) {
-            self.file.read_at(&mut buffer[within(&saved, bytes.start)], saved.start)?;
+            self.file
+                .read_at(&mut buffer[within(&saved, bytes.start)], saved.start)?;
         }
         self.check().map(|()| buffer)
     }
@@ -103,12 +115,21 @@ impl Frozen {
         for (index, extent) in extents.iter_mut().enumerate() {
             let range = offset..offset + extent.length;
             offset = range.end;
-            let saved = self.file.seek_data(range.start)?.filter(|data| *data < range.end);
+            let saved = self
+                .file
+                .seek_data(range.start)?
+                .filter(|data| *data < range.end);
             if let Some(data) = saved.filter(|_| extent.hole) {
                 // Trimmed since the point. Describe up to there, or this much as data.
-                let end = if data > range.start { data } else { self.file.seek_hole(data)? };
-                *extent =
-                    Extent { length: end.min(range.end) - range.start, hole: data > range.start };
+                let end = if data > range.start {
+                    data
+                } else {
+                    self.file.seek_hole(data)?
+                };
+                *extent = Extent {
+                    length: end.min(range.end) - range.start,
+                    hole: data > range.start,
+                };
                 extents.truncate(index + 1);
                 break;
             }
@@ -122,11 +143,19 @@ impl Frozen {
     }
 
     fn save(&self, blocks: Range<u64>) -> io::Result<()> {
-        let Some(blocks) = overlap(&blocks, &(0..self.saved.len())) else { return Ok(()) };
+        let Some(blocks) = overlap(&blocks, &(0..self.saved.len())) else {
+            return Ok(());
+        };
         let mut from = blocks.start;
-        for saved in self.saved.runs(blocks.clone()).chain(std::iter::once(blocks.end..blocks.end))
+        for saved in self
+            .saved
+            .runs(blocks.clone())
+            .chain(std::iter::once(blocks.end..blocks.end))
         {
-            for data in self.image.data_in(bytes_of(from..saved.start, self.size_bytes())) {
+            for data in self
+                .image
+                .data_in(bytes_of(from..saved.start, self.size_bytes()))
+            {
                 pieces(data?, 1 << 20).try_for_each(|piece| self.save_data(piece))?;
             }
             from = saved.end;
@@ -136,9 +165,14 @@ impl Frozen {
     }
 
     fn save_data(&self, bytes: Range<u64>) -> io::Result<()> {
-        let room = self.room_bytes.load(Ordering::Relaxed).checked_sub(bytes.end - bytes.start);
-        self.room_bytes.store(room.ok_or(io::ErrorKind::QuotaExceeded)?, Ordering::Relaxed);
-        self.file.write_at(&[&self.image.read(bytes.clone())?], bytes.start)
+        let room = self
+            .room_bytes
+            .load(Ordering::Relaxed)
+            .checked_sub(bytes.end - bytes.start);
+        self.room_bytes
+            .store(room.ok_or(io::ErrorKind::QuotaExceeded)?, Ordering::Relaxed);
+        self.file
+            .write_at(&[&self.image.read(bytes.clone())?], bytes.start)
     }
 
     fn sever(&self) {

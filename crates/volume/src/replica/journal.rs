@@ -50,7 +50,15 @@ impl Journal {
         let files = [even?, odd?];
         directory.sync()?;
         let writer = Writer::new(Arc::clone(&files[0]), salt);
-        Ok(Self { files, salt, segment: 0, writer, edits: Vec::new(), weight: 0, committed: None })
+        Ok(Self {
+            files,
+            salt,
+            segment: 0,
+            writer,
+            edits: Vec::new(),
+            weight: 0,
+            committed: None,
+        })
     }
 
     /// Folds every whole point from segment `first` on into the image, and returns the last.
@@ -114,9 +122,12 @@ impl Journal {
 
     pub(super) fn push(&mut self, edit: Edit) -> io::Result<()> {
         if self.weight + edit.weight() > POINT_BYTES_MAX {
-            return Err(io::Error::other("the sender made a point too large to stage"));
+            return Err(io::Error::other(
+                "the sender made a point too large to stage",
+            ));
         }
-        self.writer.append(&Entry::Edit(edit.bytes()), edit.payload())?;
+        self.writer
+            .append(&Entry::Edit(edit.bytes()), edit.payload())?;
         self.weight += edit.weight();
         self.edits.push(edit);
         Ok(())
@@ -131,14 +142,20 @@ impl Journal {
 
     /// Makes the committed points durable, folds them into the image, and returns the last.
     pub(super) fn fold(&mut self, image: &mut Watched) -> io::Result<Option<Point>> {
-        let Some((point, count)) = self.committed else { return Ok(None) };
+        let Some((point, count)) = self.committed else {
+            return Ok(None);
+        };
         crash::point("point-before-sync");
         self.writer.sync()?;
         for edit in &self.edits[..count] {
             image.apply(edit)?;
             crash::point("point-while-folding");
         }
-        self.weight -= self.edits.drain(..count).map(|edit| edit.weight()).sum::<u64>();
+        self.weight -= self
+            .edits
+            .drain(..count)
+            .map(|edit| edit.weight())
+            .sum::<u64>();
         self.committed = None;
         Ok(Some(point))
     }

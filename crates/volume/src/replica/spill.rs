@@ -35,8 +35,17 @@ impl Spill {
         data.set_length(size_bytes)?;
         directory.sync()?;
         let present = Bitmap::new(size_bytes.div_ceil(BLOCK_BYTES));
-        let (data, index) = (Image::new(data, size_bytes, None), Writer::new(index?, salt));
-        Ok(Self { data, salt, present, unlisted: RangeSet::default(), index })
+        let (data, index) = (
+            Image::new(data, size_bytes, None),
+            Writer::new(index?, salt),
+        );
+        Ok(Self {
+            data,
+            salt,
+            present,
+            unlisted: RangeSet::default(),
+            index,
+        })
     }
 
     /// The spill as it was when its index had `index_bytes`. Blocks that came later are ignored,
@@ -48,7 +57,9 @@ impl Spill {
         index_bytes: u64,
     ) -> io::Result<Self> {
         let [data, index] = SPILL_FILES.map(|name| {
-            directory.open(Path::new(name))?.ok_or_else(|| corrupt(format_args!("no {name} file")))
+            directory
+                .open(Path::new(name))?
+                .ok_or_else(|| corrupt(format_args!("no {name} file")))
         });
         let (data, index) = (data?, index?);
         if index_bytes > 0 && data.length()? < size_bytes {
@@ -59,15 +70,25 @@ impl Spill {
         let present = Bitmap::new(size_bytes.div_ceil(BLOCK_BYTES));
         let mut reader = Reader::new(Arc::clone(&index), salt);
         while reader.offset() < index_bytes {
-            let (runs, _) = reader.read::<Runs>()?.ok_or_else(|| corrupt("a spill's index"))?;
-            let runs = runs.iter().filter_map(|run| overlap(run, &(0..present.len())));
+            let (runs, _) = reader
+                .read::<Runs>()?
+                .ok_or_else(|| corrupt("a spill's index"))?;
+            let runs = runs
+                .iter()
+                .filter_map(|run| overlap(run, &(0..present.len())));
             runs.for_each(|run| present.set(run));
         }
         // Whatever follows must not be taken for the continuation of what is written next.
         index.set_length(reader.offset())?;
         index.sync()?;
         let (data, index) = (Image::new(data, size_bytes, None), reader.finish()?);
-        Ok(Self { data, salt, present, unlisted: RangeSet::default(), index })
+        Ok(Self {
+            data,
+            salt,
+            present,
+            unlisted: RangeSet::default(),
+            index,
+        })
     }
 
     pub(super) fn lengthen(&self, size_bytes: u64) -> io::Result<()> {
@@ -107,8 +128,12 @@ impl Spill {
     pub(super) fn overlay(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let bytes = offset..offset + buffer.len() as u64;
         for run in self.present.runs(blocks_of(bytes.clone())) {
-            let Some(shared) = overlap(&self.bytes(run), &bytes) else { continue };
-            self.data.file().read_at(&mut buffer[within(&shared, offset)], shared.start)?;
+            let Some(shared) = overlap(&self.bytes(run), &bytes) else {
+                continue;
+            };
+            self.data
+                .file()
+                .read_at(&mut buffer[within(&shared, offset)], shared.start)?;
         }
         Ok(())
     }
@@ -117,7 +142,8 @@ impl Spill {
     pub(super) fn sync(&mut self) -> io::Result<u64> {
         self.data.sync()?;
         let runs: Runs = std::mem::take(&mut self.unlisted).iter().collect();
-        runs.chunks(1 << 16).try_for_each(|runs| self.index.append(&runs, &[]))?;
+        runs.chunks(1 << 16)
+            .try_for_each(|runs| self.index.append(&runs, &[]))?;
         // An entry even if it is empty, so that the index ends on one.
         self.index.append(&Runs::new(), &[])?;
         let index_bytes = self.index.length();
@@ -126,7 +152,9 @@ impl Spill {
 
     /// The space that folding may take in the image, at most.
     pub(super) fn fold_bytes_max(&self, image: &Image) -> u64 {
-        self.data.allocated_bytes().min(image.size_bytes() - image.allocated_bytes())
+        self.data
+            .allocated_bytes()
+            .min(image.size_bytes() - image.allocated_bytes())
     }
 
     pub(super) fn fold(&self, image: &mut Watched) -> io::Result<()> {

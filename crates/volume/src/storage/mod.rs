@@ -181,7 +181,10 @@ pub(crate) fn match_device(file: &dyn File) -> io::Result<()> {
 }
 
 pub(crate) fn corrupt(what: impl std::fmt::Display) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, format!("corrupt metadata: {what}"))
+    io::Error::new(
+        io::ErrorKind::InvalidData,
+        format!("corrupt metadata: {what}"),
+    )
 }
 
 pub(crate) fn is_corrupt(error: &io::Error) -> bool {
@@ -199,16 +202,28 @@ pub(crate) fn reuse_or_create(directory: &dyn Directory, name: &Path) -> io::Res
 
 /// Whether `error` says that the file system, or this user's quota on it, is full.
 pub fn is_out_of_space(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+    matches!(
+        error.kind(),
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+    )
 }
 
 /// The parts of `bytes` that are not holes, in order.
 pub fn data_in(file: &dyn File, bytes: Range<u64>) -> impl Iterator<Item = io::Result<Range<u64>>> {
-    let Range { start: mut offset, end } = bytes;
+    let Range {
+        start: mut offset,
+        end,
+    } = bytes;
     let mut next = move || {
         let from = std::mem::replace(&mut offset, end);
-        let found = if from < end { file.seek_data(from)? } else { None };
-        let Some(start) = found.filter(|start| *start < end) else { return Ok(None) };
+        let found = if from < end {
+            file.seek_data(from)?
+        } else {
+            None
+        };
+        let Some(start) = found.filter(|start| *start < end) else {
+            return Ok(None);
+        };
         // A trim may come between the two seeks. Calling a hole data is harmless.
         offset = file.seek_hole(start)?.max(start + 512).min(end);
         Ok(Some(start..offset))

@@ -64,7 +64,14 @@ fn body_crc(value: &[u8], payload: &[u8]) -> u32 {
 
 impl Writer {
     pub fn new(file: Arc<dyn File>, salt: u64) -> Self {
-        Self { file, salt, end: 0, durable: 0, prepared: 0, reserve: None }
+        Self {
+            file,
+            salt,
+            end: 0,
+            durable: 0,
+            prepared: 0,
+            reserve: None,
+        }
     }
 
     /// Lets the file grow out of `reserve` when the file system is full, or with `None` forbids it.
@@ -78,7 +85,10 @@ impl Writer {
 
     /// After an error, the next record takes this one's place.
     pub fn append(&mut self, value: &impl Serialize, payload: &[u8]) -> io::Result<()> {
-        self.append_encoded(&postcard::to_stdvec(value).map_err(io::Error::other)?, payload)
+        self.append_encoded(
+            &postcard::to_stdvec(value).map_err(io::Error::other)?,
+            payload,
+        )
     }
 
     fn append_encoded(&mut self, value: &[u8], payload: &[u8]) -> io::Result<()> {
@@ -138,7 +148,11 @@ impl Writer {
 
 impl Reader {
     pub fn new(file: Arc<dyn File>, salt: u64) -> Self {
-        Self { file, salt, offset: 0 }
+        Self {
+            file,
+            salt,
+            offset: 0,
+        }
     }
 
     pub fn offset(&self) -> u64 {
@@ -150,14 +164,19 @@ impl Reader {
         loop {
             let mut header = [0; HEADER_BYTES];
             self.file.read_at(&mut header, self.offset)?;
-            let Some(header) = self.parse(&header, self.offset) else { return Ok(None) };
+            let Some(header) = self.parse(&header, self.offset) else {
+                return Ok(None);
+            };
             if header.length == 0 {
                 self.offset += HEADER_BYTES as u64;
                 continue;
             }
             let mut body = vec![0; header.length];
-            self.file.read_at(&mut body, self.offset + HEADER_BYTES as u64)?;
-            let Ok((value, payload)) = postcard::take_from_bytes(&body) else { return Ok(None) };
+            self.file
+                .read_at(&mut body, self.offset + HEADER_BYTES as u64)?;
+            let Ok((value, payload)) = postcard::take_from_bytes(&body) else {
+                return Ok(None);
+            };
             let payload_at = body.len() - payload.len();
             if body_crc(&body[..payload_at], payload) != header.body_crc {
                 return Ok(None);
@@ -180,10 +199,16 @@ impl Reader {
                 .filter(|(bytes, _)| bytes.starts_with(&salt))
                 .filter_map(|(bytes, offset)| self.parse(bytes, offset));
             if headers.any(|header| header.durable > self.offset) {
-                return Err(corrupt(format_args!("a log is damaged at byte {}", self.offset)));
+                return Err(corrupt(format_args!(
+                    "a log is damaged at byte {}",
+                    self.offset
+                )));
             }
         }
-        Ok(Writer { end: self.offset, ..Writer::new(self.file, self.salt) })
+        Ok(Writer {
+            end: self.offset,
+            ..Writer::new(self.file, self.salt)
+        })
     }
 
     /// Reads to the end, cuts off a torn tail, and marks all before it as durable. From then on,
@@ -207,7 +232,11 @@ impl Reader {
         let ours = fields.get_u64_le() == self.salt;
         let durable = fields.get_u64_le();
         let length = fields.get_u32_le() as usize;
-        let header = Header { durable, length, body_crc: fields.get_u32_le() };
+        let header = Header {
+            durable,
+            length,
+            body_crc: fields.get_u32_le(),
+        };
         (intact && ours && length <= BODY_BYTES_MAX).then_some(header)
     }
 }

@@ -54,7 +54,9 @@ pub(crate) struct Pledge {
 
 impl Drop for Pledge {
     fn drop(&mut self) {
-        self.reserve.pledged_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
+        self.reserve
+            .pledged_bytes
+            .fetch_sub(self.bytes, Ordering::Relaxed);
     }
 }
 
@@ -98,7 +100,8 @@ impl Reserve {
     /// Gives the reserve a new size. If there is too little room, it takes what there is and fails.
     pub fn resize(&self, wanted_bytes: u64) -> io::Result<()> {
         let _resizing = self.resizing.lock();
-        self.wanted_bytes.store(whole_blocks(wanted_bytes), Ordering::Relaxed);
+        self.wanted_bytes
+            .store(whole_blocks(wanted_bytes), Ordering::Relaxed);
         if self.held_bytes() > self.wanted_bytes() {
             self.shrink_to(self.wanted_bytes())?;
         }
@@ -121,7 +124,9 @@ impl Reserve {
             if self.held_bytes() == 0 || !result.as_ref().is_err_and(is_out_of_space) {
                 break;
             }
-            let left_bytes = self.held_bytes().saturating_sub(bytes + (METADATA_BYTES << attempt));
+            let left_bytes = self
+                .held_bytes()
+                .saturating_sub(bytes + (METADATA_BYTES << attempt));
             self.shrink_to(whole_blocks(left_bytes))?;
             result = operation();
         }
@@ -136,7 +141,10 @@ impl Reserve {
     /// may add up to half of it, which leaves the other half for the logs.
     pub(crate) fn pledge(self: &Arc<Self>, bytes: u64) -> Option<Pledge> {
         let pledged_bytes = self.pledged_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes;
-        let pledge = Pledge { reserve: Arc::clone(self), bytes };
+        let pledge = Pledge {
+            reserve: Arc::clone(self),
+            bytes,
+        };
         (self.is_whole() && pledged_bytes <= self.held_bytes() / 2).then_some(pledge)
     }
 
@@ -167,7 +175,8 @@ impl Reserve {
                 }
                 // This file system cannot set space aside, which must not stop guests from writing.
                 Err(error) if error.kind() == io::ErrorKind::Unsupported => {
-                    self.wanted_bytes.store(self.held_bytes(), Ordering::Relaxed);
+                    self.wanted_bytes
+                        .store(self.held_bytes(), Ordering::Relaxed);
                     return Err(error);
                 }
                 Err(error) => return Err(error),

@@ -37,7 +37,11 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         let draft = name.with_extension("new");
         let slot = directory.reserve().spend(2 * COPY_BYTES as u64, || {
             let file = directory.create(&draft)?;
-            let mut slot = Self { file, revision: 0, value: PhantomData };
+            let mut slot = Self {
+                file,
+                revision: 0,
+                value: PhantomData,
+            };
             slot.write(value, COPY_BYTES)?;
             directory.rename(&draft, name)?;
             Ok(slot)
@@ -47,7 +51,9 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
     }
 
     pub fn open(directory: &dyn Directory, name: &Path) -> io::Result<Option<(Self, T)>> {
-        let Some(file) = directory.open(name)? else { return Ok(None) };
+        let Some(file) = directory.open(name)? else {
+            return Ok(None);
+        };
         let mut both = vec![0; 2 * COPY_BYTES];
         file.read_at(&mut both, 0)?;
         let (revision, version, encoded) = (both.chunks(COPY_BYTES).filter_map(parse).max())
@@ -69,7 +75,14 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         }
         // A crash may have come between the write and its sync. What is read now is relied on.
         file.sync()?;
-        Ok(Some((Self { file, revision, value: PhantomData }, value)))
+        Ok(Some((
+            Self {
+                file,
+                revision,
+                value: PhantomData,
+            },
+            value,
+        )))
     }
 
     pub fn store(&mut self, value: &T) -> io::Result<()> {

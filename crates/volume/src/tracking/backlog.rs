@@ -43,7 +43,16 @@ impl Ledger {
     /// For a peer of which nothing is known.
     pub fn new(peer: CopyId, lineage: u64, compare: bool) -> Self {
         let (settled, horizon, passes, bytes_sent) = (0, 0, 1, 0);
-        Self { peer, lineage, settled, horizon, compare, passes, bytes_sent, unused: None }
+        Self {
+            peer,
+            lineage,
+            settled,
+            horizon,
+            compare,
+            passes,
+            bytes_sent,
+            unused: None,
+        }
     }
 }
 
@@ -211,7 +220,9 @@ impl Backlog {
         let left = |slice: u64| {
             let blocks = self.blocks * slice / slices..self.blocks * (slice + 1) / slices;
             let sample = |index| blocks.start + (blocks.end - blocks.start) * index / 15;
-            (0..15).map(|index| if self.is_dirty(sample(index)) { 17 } else { 0 }).sum()
+            (0..15)
+                .map(|index| if self.is_dirty(sample(index)) { 17 } else { 0 })
+                .sum()
         };
         (0..slices).map(left).collect()
     }
@@ -241,7 +252,10 @@ impl Backlog {
     /// Call before reading them. A write marks its blocks after it lands, so one that the read
     /// misses is sent again.
     pub(crate) fn take(&mut self, blocks: Range<u64>) {
-        assert!(blocks.start <= self.frontier, "the first pass would skip blocks");
+        assert!(
+            blocks.start <= self.frontier,
+            "the first pass would skip blocks"
+        );
         self.expect_feed_taken();
         self.frontier = self.frontier.max(blocks.end);
         self.dirty.clear(blocks.clone());
@@ -292,7 +306,11 @@ impl Backlog {
         self.last_cut = number;
         self.has_uncut_position = false;
         let blocks = std::mem::take(&mut self.sent);
-        self.cuts.push_back(Cut { number, blocks, frontier: self.frontier });
+        self.cuts.push_back(Cut {
+            number,
+            blocks,
+            frontier: self.frontier,
+        });
     }
 
     /// A stream has ended, or is starting. All that it did not settle must be sent again.
@@ -301,7 +319,9 @@ impl Backlog {
         self.open_claims = 0;
         self.frontier = self.ledger.horizon;
         self.dirty.clear(self.frontier..self.blocks);
-        let cuts = std::mem::take(&mut self.cuts).into_iter().map(|cut| cut.blocks);
+        let cuts = std::mem::take(&mut self.cuts)
+            .into_iter()
+            .map(|cut| cut.blocks);
         for blocks in cuts.chain([std::mem::take(&mut self.sent)]) {
             blocks.iter().for_each(|run| self.mark(run));
         }
@@ -310,7 +330,9 @@ impl Backlog {
     /// Call between streams. The new blocks are past the frontier, so they are owed.
     pub(crate) fn grow(&mut self, blocks: u64) {
         let smaller = std::mem::replace(&mut self.dirty, Bitmap::new(blocks));
-        smaller.runs(0..self.blocks).for_each(|run| self.dirty.set(run));
+        smaller
+            .runs(0..self.blocks)
+            .for_each(|run| self.dirty.set(run));
         self.blocks = blocks;
     }
 
@@ -329,7 +351,11 @@ impl Backlog {
             };
             if self.frontier < self.blocks {
                 // A later pass must read these anyway, and by then they may have been rewritten.
-                if self.dirty.next_run(blocks.clone()).is_some_and(|run| run == blocks) {
+                if self
+                    .dirty
+                    .next_run(blocks.clone())
+                    .is_some_and(|run| run == blocks)
+                {
                     continue;
                 }
                 self.rewrites.note(blocks.start, blocks.end - blocks.start);
@@ -369,8 +395,11 @@ impl Backlog {
         if self.ledger.settled != number {
             return Vec::new();
         }
-        let new_part =
-            || Settlement { ledger: self.ledger, forget: Runs::new(), keep: Runs::new() };
+        let new_part = || Settlement {
+            ledger: self.ledger,
+            forget: Runs::new(),
+            keep: Runs::new(),
+        };
         let mut parts = Vec::new();
         let mut part = new_part();
         for slice in forget.iter().flat_map(|run| pieces(run, self.slice_blocks)) {
@@ -397,6 +426,10 @@ impl Backlog {
     }
 
     fn expect_feed_taken(&self) {
-        assert_eq!(self.fed_bytes(), 0, "older writes would follow newer data on the stream");
+        assert_eq!(
+            self.fed_bytes(),
+            0,
+            "older writes would follow newer data on the stream"
+        );
     }
 }

@@ -84,7 +84,14 @@ impl Intents {
         stage_salt: u64,
     ) -> Self {
         let (directory, state) = (Arc::clone(directory), Arc::clone(state));
-        Self { directory, state, stage_salt, current: None, snapshot_bytes: 0, successor: None }
+        Self {
+            directory,
+            state,
+            stage_salt,
+            current: None,
+            snapshot_bytes: 0,
+            successor: None,
+        }
     }
 
     pub(crate) fn is_broken(&self) -> bool {
@@ -106,7 +113,8 @@ impl Intents {
         self.prepare(&mut writer)?;
         writer.sync()?;
         self.current = Some(writer);
-        self.successor.take_if(|successor| append(&mut successor.writer, entries).is_err());
+        self.successor
+            .take_if(|successor| append(&mut successor.writer, entries).is_err());
         Ok(())
     }
 
@@ -140,7 +148,9 @@ impl Intents {
             }
             None => return Ok(()),
         };
-        successor.left.retain(|(view, _)| views.iter().any(|live| Arc::ptr_eq(live, view)));
+        successor
+            .left
+            .retain(|(view, _)| views.iter().any(|live| Arc::ptr_eq(live, view)));
         successor.copy_slice(self.directory.limits().slice_blocks)?;
         if successor.left.is_empty() && synced >= Some(successor.sequence) {
             return self.switch_to(successor, synced);
@@ -173,18 +183,40 @@ impl Intents {
         let salt = self.directory.salt()? << 1 | u64::from(odd);
         let mut writer = Writer::new(reuse_or_create(&*self.directory, &file_name(salt))?, salt);
         writer.set_reserve(Some(self.directory.reserve()));
-        append(&mut writer, &[Entry::Begin { stage_salt: self.stage_salt, sequence }])?;
+        append(
+            &mut writer,
+            &[Entry::Begin {
+                stage_salt: self.stage_salt,
+                sequence,
+            }],
+        )?;
         for view in views {
             let ledger = view.backlog().ledger();
-            append(&mut writer, &[Entry::View { ledger, owed: Runs::new() }])?;
+            append(
+                &mut writer,
+                &[Entry::View {
+                    ledger,
+                    owed: Runs::new(),
+                }],
+            )?;
         }
         let left = views.iter().map(|view| (Arc::clone(view), 0)).collect();
-        Ok(Successor { writer, salt, sequence, left })
+        Ok(Successor {
+            writer,
+            salt,
+            sequence,
+            left,
+        })
     }
 
     fn switch_to(&mut self, successor: Successor, synced: Option<u64>) -> io::Result<()> {
-        let Successor { mut writer, salt, .. } = successor;
-        append(&mut writer, synced.map(|sequence| Entry::Synced { sequence }).as_slice())?;
+        let Successor {
+            mut writer, salt, ..
+        } = successor;
+        append(
+            &mut writer,
+            synced.map(|sequence| Entry::Synced { sequence }).as_slice(),
+        )?;
         self.prepare(&mut writer)?;
         writer.sync()?;
         self.directory.sync()?;
@@ -205,7 +237,9 @@ impl Intents {
 
 impl Successor {
     fn copy_slice(&mut self, slice_blocks: u64) -> io::Result<()> {
-        let Some((view, from)) = self.left.last_mut() else { return Ok(()) };
+        let Some((view, from)) = self.left.last_mut() else {
+            return Ok(());
+        };
         let backlog = view.backlog();
         let end = backlog.unswept().start;
         let mut runs = Runs::new();
@@ -224,5 +258,7 @@ impl Successor {
 }
 
 fn append(writer: &mut Writer, entries: &[Entry]) -> io::Result<()> {
-    entries.iter().try_for_each(|entry| writer.append(entry, &[]))
+    entries
+        .iter()
+        .try_for_each(|entry| writer.append(entry, &[]))
 }

@@ -41,11 +41,20 @@ pub(crate) fn recover(
     salt: u64,
     sequence_min: u64,
 ) -> io::Result<Recovered> {
-    let file = directory.open(&file_name(salt))?.ok_or_else(|| corrupt("no intent log"))?;
+    let file = directory
+        .open(&file_name(salt))?
+        .ok_or_else(|| corrupt("no intent log"))?;
     // Its last entry may be only in the cache, and is about to be acted on.
     match_device(&*file)?;
     let mut reader = Reader::new(file, salt);
-    let Some((Entry::Begin { stage_salt, sequence }, _)) = reader.read()? else {
+    let Some((
+        Entry::Begin {
+            stage_salt,
+            sequence,
+        },
+        _,
+    )) = reader.read()?
+    else {
         return Err(corrupt("the intent log has no beginning"));
     };
     let mut replay = Replay::new(image.size_bytes().div_ceil(BLOCK_BYTES), sequence);
@@ -55,13 +64,19 @@ pub(crate) fn recover(
     let mut log = reader.finish()?;
     log.set_reserve(Some(directory.reserve()));
     if !(sequence_min..COUNT_MAX).contains(&replay.sequence) {
-        return Err(corrupt("the intent log has been cut short, or ends on an impossible batch"));
+        return Err(corrupt(
+            "the intent log has been cut short, or ends on an impossible batch",
+        ));
     }
 
     let last = replay.sequence;
     for sequence in last..=last.saturating_add(2) {
         let mut batch = Batch::recover(directory, stage_salt, sequence)?;
-        if batch.edits.iter().any(|edit| edit.bytes().end > image.size_bytes()) {
+        if batch
+            .edits
+            .iter()
+            .any(|edit| edit.bytes().end > image.size_bytes())
+        {
             return Err(corrupt("a staged write lies outside the disk"));
         }
         let runs: Runs = batch.edits.iter().map(Edit::blocks).collect();
@@ -81,7 +96,9 @@ pub(crate) fn recover(
         }
         // The batch may have been flushed, and the stage is not durable. So no edit may be put
         // over a later one, even for a moment.
-        net_effect(&batch.edits).iter().try_for_each(|edit| image.apply_from_reserve(edit))?;
+        net_effect(&batch.edits)
+            .iter()
+            .try_for_each(|edit| image.apply_from_reserve(edit))?;
     }
     image.sync()?;
     Ok(replay.finish())
@@ -90,7 +107,14 @@ pub(crate) fn recover(
 impl Replay {
     fn new(blocks: u64, sequence: u64) -> Self {
         let (views, unsynced) = Default::default();
-        Self { blocks, sequence, last_batch: None, views, unsynced, ever_synced: false }
+        Self {
+            blocks,
+            sequence,
+            last_batch: None,
+            views,
+            unsynced,
+            ever_synced: false,
+        }
     }
 
     fn step(&mut self, entry: Entry) {
@@ -113,11 +137,15 @@ impl Replay {
                 owe(&view, &owed);
                 self.views.insert(ledger.peer, view);
             }
-            Entry::Owed { peer, runs } => {
-                self.views.get(&peer).into_iter().for_each(|view| owe(view, &runs))
-            }
+            Entry::Owed { peer, runs } => self
+                .views
+                .get(&peer)
+                .into_iter()
+                .for_each(|view| owe(view, &runs)),
             Entry::Settled(settlement) => {
-                let Some(view) = self.views.get_mut(&settlement.ledger.peer) else { return };
+                let Some(view) = self.views.get_mut(&settlement.ledger.peer) else {
+                    return;
+                };
                 view.0 = settlement.ledger;
                 view.0.horizon = view.0.horizon.min(self.blocks);
                 clip(&settlement.forget, self.blocks).for_each(|run| view.1.clear(run));
@@ -133,10 +161,17 @@ impl Replay {
 
             if !self.ever_synced {
                 // Writes from before tracking began may have been sent and then lost, unrecorded.
-                view.0 = Ledger { settled: 0, horizon: 0, ..view.0 };
+                view.0 = Ledger {
+                    settled: 0,
+                    horizon: 0,
+                    ..view.0
+                };
             }
         }
-        Recovered { sequence: self.sequence, views: self.views }
+        Recovered {
+            sequence: self.sequence,
+            views: self.views,
+        }
     }
 }
 

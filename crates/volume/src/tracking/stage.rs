@@ -134,7 +134,10 @@ fn half(sequence: u64) -> usize {
 }
 
 fn writer(files: &[Arc<dyn File>; 2], salt: u64, sequence: u64) -> Writer {
-    Writer::new(Arc::clone(&files[half(sequence)]), salt.wrapping_add(sequence))
+    Writer::new(
+        Arc::clone(&files[half(sequence)]),
+        salt.wrapping_add(sequence),
+    )
 }
 
 impl StageFiles {
@@ -144,7 +147,13 @@ impl StageFiles {
         let [even, odd] = STAGE_FILES.map(|name| reuse_or_create(directory, Path::new(name)));
         let files = [even?, odd?];
         let sequence = applied + 1;
-        Ok(Self { writer: writer(&files, salt, sequence), files, salt, sequence, reserve })
+        Ok(Self {
+            writer: writer(&files, salt, sequence),
+            files,
+            salt,
+            sequence,
+            reserve,
+        })
     }
 
     /// Adds `edit` to batch `sequence`, and returns how much of its file that batch now takes.
@@ -165,7 +174,8 @@ impl StageFiles {
             }
         }
         let may_draw = is_first && (edit.payload().is_empty() || !self.reserve.is_nearly_spent());
-        self.writer.set_reserve(may_draw.then(|| Arc::clone(&self.reserve)));
+        self.writer
+            .set_reserve(may_draw.then(|| Arc::clone(&self.reserve)));
         match self.writer.append(&edit.bytes(), edit.payload()) {
             Ok(()) => Ok(Some(self.writer.length())),
             Err(error) if is_out_of_space(&error) && !is_first => Ok(None),
@@ -177,7 +187,12 @@ impl StageFiles {
 impl Stage {
     /// An empty stage, whose first batch follows `applied`.
     pub(crate) fn new(applied: u64, batch_bytes_max: u64) -> Self {
-        Self { batch_bytes_max, open: Batch::new(applied + 1), open_bytes: 0, sealed: None }
+        Self {
+            batch_bytes_max,
+            open: Batch::new(applied + 1),
+            open_bytes: 0,
+            sealed: None,
+        }
     }
 
     /// The sequence of the batch that takes new edits.
@@ -216,7 +231,10 @@ impl Stage {
         if self.sealed.is_none() && self.open.is_pending() {
             let next = self.open.sequence + 1;
             self.open_bytes = 0;
-            self.sealed = Some(Arc::new(std::mem::replace(&mut self.open, Batch::new(next))));
+            self.sealed = Some(Arc::new(std::mem::replace(
+                &mut self.open,
+                Batch::new(next),
+            )));
         }
         self.sealed.clone()
     }
@@ -232,18 +250,25 @@ impl Stage {
 
     /// When the oldest edit that is not in the image came.
     pub(crate) fn waiting_since(&self) -> Option<Instant> {
-        self.batches().find(|batch| batch.is_pending()).map(|batch| batch.since)
+        self.batches()
+            .find(|batch| batch.is_pending())
+            .map(|batch| batch.since)
     }
 
     /// Whether a trim that is not in the image yet touches `bytes`.
     pub(crate) fn has_trim_in(&self, bytes: &Range<u64>) -> bool {
-        self.batches().flat_map(|batch| &batch.trims).any(|trim| overlap(trim, bytes).is_some())
+        self.batches()
+            .flat_map(|batch| &batch.trims)
+            .any(|trim| overlap(trim, bytes).is_some())
     }
 
     /// The edits that touch `bytes`, oldest first.
     pub(crate) fn edits_in(&self, bytes: &Range<u64>) -> Vec<Edit> {
         let edits = self.batches().flat_map(|batch| &batch.edits);
-        edits.filter(|edit| overlap(&edit.bytes(), bytes).is_some()).cloned().collect()
+        edits
+            .filter(|edit| overlap(&edit.bytes(), bytes).is_some())
+            .cloned()
+            .collect()
     }
 
     fn batches(&self) -> impl Iterator<Item = &Batch> {

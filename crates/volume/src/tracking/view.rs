@@ -60,7 +60,10 @@ impl Claim {
     }
 
     pub fn data_bytes(&self) -> u64 {
-        self.data.iter().map(|run| (run.end - run.start) * BLOCK_BYTES).sum()
+        self.data
+            .iter()
+            .map(|run| (run.end - run.start) * BLOCK_BYTES)
+            .sum()
     }
 }
 
@@ -110,7 +113,10 @@ impl View {
         if unswept.start == 0 {
             return Ok(self.image.allocated_bytes());
         }
-        self.image.data_in(self.bytes(unswept)).map(|data| data.map(|it| it.end - it.start)).sum()
+        self.image
+            .data_in(self.bytes(unswept))
+            .map(|data| data.map(|it| it.end - it.start))
+            .sum()
     }
 
     /// Takes about `bytes_max` of the backlog, whose feed must have been taken under this lock.
@@ -154,7 +160,11 @@ impl View {
         }
         let mut extent = self.extent.lock();
         if !extent.contains(&start) {
-            let data = self.image.data_in(self.bytes(start..end)).next().transpose()?;
+            let data = self
+                .image
+                .data_in(self.bytes(start..end))
+                .next()
+                .transpose()?;
             *extent = data.map_or(end..end, blocks_of);
         }
         if start < extent.start {
@@ -162,7 +172,11 @@ impl View {
             return Ok(Some(Next::Hole(start..extent.start)));
         }
         // What is compared may need no sending at all.
-        if let Some(end) = self.image.hot_until(start).filter(|_| !backlog.ledger().compare) {
+        if let Some(end) = self
+            .image
+            .hot_until(start)
+            .filter(|_| !backlog.ledger().compare)
+        {
             let run = start..end.min(extent.end);
             backlog.take(run.clone());
             backlog.mark(run.clone());
@@ -174,7 +188,9 @@ impl View {
     }
 
     fn take_dirty(&self, backlog: &mut Backlog, blocks_max: u64) -> io::Result<Option<Next>> {
-        let Some(run) = backlog.take_dirty(blocks_max) else { return Ok(None) };
+        let Some(run) = backlog.take_dirty(blocks_max) else {
+            return Ok(None);
+        };
         if run.end - run.start >= TRIM_BLOCKS_MIN.min(blocks_max) {
             let data = self.image.file().seek_data(run.start * BLOCK_BYTES)?;
             let hole_end = data.map_or(backlog.unswept().end, |offset| offset / BLOCK_BYTES);

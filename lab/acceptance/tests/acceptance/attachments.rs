@@ -19,7 +19,10 @@ const LATE: [u8; 512] = [3; 512];
 /// Runs `disk attach db ARGUMENTS`, and returns the attachment's NBD URI.
 fn attach(cluster: &Cluster, arguments: &str) -> Result<String> {
     let attachment = cluster.operate(&format!("disk attach db {arguments}"))?;
-    Ok(attachment["nbd_uri"].as_str().context("no nbd_uri")?.to_owned())
+    Ok(attachment["nbd_uri"]
+        .as_str()
+        .context("no nbd_uri")?
+        .to_owned())
 }
 
 /// Makes the disk on ash and attaches it to `host`, whose guest writes [`OLD`].
@@ -33,10 +36,20 @@ fn first_guest(cluster: &Cluster, host: &str) -> Result<(String, Connection)> {
 
 /// The connection stays open, and answers a write and a trim with `EPERM`.
 fn ensure_cannot_write(connection: &Connection) -> Result<()> {
-    let trim = Request::Zero { offset: 0, length: 512, fua: false };
-    for answer in [connection.write(0, &LATE), connection.execute(trim).map(drop)] {
+    let trim = Request::Zero {
+        offset: 0,
+        length: 512,
+        fua: false,
+    };
+    for answer in [
+        connection.write(0, &LATE),
+        connection.execute(trim).map(drop),
+    ] {
         let error = answer.err().context("a write was accepted")?;
-        let is_refusal = matches!(error.downcast_ref(), Some(ClientError::Device(Error::NotOwner)));
+        let is_refusal = matches!(
+            error.downcast_ref(),
+            Some(ClientError::Device(Error::NotOwner))
+        );
         ensure!(is_refusal, error);
     }
     Ok(())
@@ -53,10 +66,18 @@ fn plain_exports_only_read_while_the_disk_is_attached() -> Result<()> {
     story(|cluster| {
         cluster.cli().disk_create("db", GIB, "ash")?;
         let ash = cluster.node("ash");
-        let uris =
-            [ash.copy_uri("db"), ash.follow_uri("db"), cluster.node("cedar").follow_uri("db")];
-        let plain = uris.iter().map(|uri| Connection::open(uri)).collect::<Result<Vec<_>>>()?;
-        plain.iter().try_for_each(|connection| connection.write(0, &OLD))?;
+        let uris = [
+            ash.copy_uri("db"),
+            ash.follow_uri("db"),
+            cluster.node("cedar").follow_uri("db"),
+        ];
+        let plain = uris
+            .iter()
+            .map(|uri| Connection::open(uri))
+            .collect::<Result<Vec<_>>>()?;
+        plain
+            .iter()
+            .try_for_each(|connection| connection.write(0, &OLD))?;
 
         let uri = attach(cluster, "--host birch")?;
         Connection::open(&uri)?.write(0, &NEW)?;
@@ -64,14 +85,26 @@ fn plain_exports_only_read_while_the_disk_is_attached() -> Result<()> {
             ensure_cannot_write(connection)?;
             ensure!(connection.read(0, 512)? == NEW[..]);
         }
-        ensure!(cluster.refusal("disk attach db --host cedar")?.contains("--migrating"));
+        ensure!(
+            cluster
+                .refusal("disk attach db --host cedar")?
+                .contains("--migrating")
+        );
         let address = |host| cluster.node(host).nbd_address().to_string();
         let elsewhere = uri.replace(&address("birch"), &address("cedar"));
-        ensure!(Connection::open(&elsewhere).is_err(), "a second host used the same name");
+        ensure!(
+            Connection::open(&elsewhere).is_err(),
+            "a second host used the same name"
+        );
 
         cluster.operate("disk detach db --host birch")?;
-        ensure!(Connection::open(&uri).is_err(), "a detached guest came back");
-        plain.iter().try_for_each(|connection| connection.write(0, &OLD))
+        ensure!(
+            Connection::open(&uri).is_err(),
+            "a detached guest came back"
+        );
+        plain
+            .iter()
+            .try_for_each(|connection| connection.write(0, &OLD))
     })
 }
 
@@ -88,14 +121,21 @@ fn only_the_first_write_of_a_migrated_guest_fences_the_old_one() -> Result<()> {
 
         let new = Connection::open(&attach(cluster, "--host cedar --migrating")?)?;
         old.write(0, &OLD)?;
-        new.execute(Request::Zero { offset: 0, length: 512, fua: false })?;
+        new.execute(Request::Zero {
+            offset: 0,
+            length: 512,
+            fua: false,
+        })?;
         ensure_cannot_write(&old)?;
         ensure!(old.execute(Request::Flush).is_err());
 
         // The guest migrates back, and the one that was left behind must not return with it.
         let returned = Connection::open(&attach(cluster, "--host birch --migrating")?)?;
         ensure_cannot_write(&old)?;
-        ensure!(Connection::open(&old_uri).is_err(), "a fenced guest reconnected");
+        ensure!(
+            Connection::open(&old_uri).is_err(),
+            "a fenced guest reconnected"
+        );
         returned.write(0, &NEW)?;
         ensure_cannot_write(&new)?;
         ensure_holds(cluster, &NEW)
@@ -112,7 +152,9 @@ fn a_fence_against_a_silent_host_follows_the_disk_through_a_move_and_a_restart()
         Connection::open(&uri)?.write(0, &NEW)?;
         cluster.move_to("db", "birch")?;
         cluster.node("birch").restart()?;
-        wait_for("birch to serve", PATIENCE, || Connection::open(&uri)?.write(0, &NEW))?;
+        wait_for("birch to serve", PATIENCE, || {
+            Connection::open(&uri)?.write(0, &NEW)
+        })?;
 
         cluster.node("cedar").resume()?;
         let (answer, old) = queued.join().expect("no panic");
@@ -127,11 +169,18 @@ fn the_guest_of_a_frozen_owner_gets_errors_after_a_failover() -> Result<()> {
     story(|cluster| {
         let (_, old) = first_guest(cluster, "ash")?;
         cluster.operate("standby add db --to birch --sync")?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
         cluster.node("ash").pause()?;
         let queued = thread::spawn(move || (old.write(0, &LATE), old));
-        let early = cluster.cli().run(&words("disk attach db --host birch --force"));
-        ensure!(early.is_err(), "a fence was reported that no owner enforces");
+        let early = cluster
+            .cli()
+            .run(&words("disk attach db --host birch --force"));
+        ensure!(
+            early.is_err(),
+            "a fence was reported that no owner enforces"
+        );
 
         cluster.cli().standby_promote("db")?;
         Connection::open(&attach(cluster, "--host birch --force")?)?.write(0, &NEW)?;
@@ -148,7 +197,9 @@ fn a_promotion_alone_fences_no_guest() -> Result<()> {
     story(|cluster| {
         let (uri, guest) = first_guest(cluster, "cedar")?;
         cluster.operate("standby add db --to birch --sync")?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
         cluster.node("ash").kill();
         cluster.cli().standby_promote("db")?;
         guest.write(0, &NEW)?;
@@ -161,11 +212,16 @@ fn a_fence_by_a_first_write_survives_the_death_of_the_owner() -> Result<()> {
     story(|cluster| {
         let (_, old) = first_guest(cluster, "cedar")?;
         cluster.operate("standby add db --to birch --sync")?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
         Connection::open(&attach(cluster, "--host birch --migrating")?)?.write(0, &NEW)?;
         cluster.node("ash").kill();
         cluster.cli().standby_promote("db")?;
-        ensure!(old.write(0, &LATE).is_err(), "the old guest wrote to the promoted standby");
+        ensure!(
+            old.write(0, &LATE).is_err(),
+            "the old guest wrote to the promoted standby"
+        );
         ensure_holds(cluster, &NEW)
     })
 }
@@ -185,10 +241,22 @@ fn a_restored_registry_does_not_take_a_fence_back() -> Result<()> {
         cluster.node("birch").restart()?;
         cluster.node("controller-0").start()?;
         cluster.node("cedar").resume()?;
-        ensure!(old.write(0, &LATE).is_err(), "the restore revived the old guest");
-        ensure!(Connection::open(&old_uri).and_then(|again| again.write(0, &LATE)).is_err());
-        wait_for("the new guest to write", PATIENCE, || Connection::open(&uri)?.write(512, &NEW))?;
-        assert_eq!(cluster.operate("disk show db")?["attached"], json!(["birch"]));
+        ensure!(
+            old.write(0, &LATE).is_err(),
+            "the restore revived the old guest"
+        );
+        ensure!(
+            Connection::open(&old_uri)
+                .and_then(|again| again.write(0, &LATE))
+                .is_err()
+        );
+        wait_for("the new guest to write", PATIENCE, || {
+            Connection::open(&uri)?.write(512, &NEW)
+        })?;
+        assert_eq!(
+            cluster.operate("disk show db")?["attached"],
+            json!(["birch"])
+        );
         ensure_holds(cluster, &NEW)
     })
 }
@@ -202,16 +270,18 @@ fn a_guest_that_was_attached_before_attachments_had_numbers_keeps_its_export() -
         let restore = back_up(cluster)?;
         let file = cluster.sandbox().path("backup");
         let mut backup: Value = serde_json::from_slice(&fs::read(&file)?)?;
-        let record =
-            backup["entries"][format!("disk/{id}")].as_object_mut().context("no record")?;
+        let record = backup["entries"][format!("disk/{id}")]
+            .as_object_mut()
+            .context("no record")?;
         record.remove("attachments");
         record.insert("attached".into(), json!(["birch"]));
         fs::write(&file, backup.to_string())?;
         restore()?;
         cluster.node("controller-0").start()?;
 
-        let numbered =
-            wait_for("the restore to end", PATIENCE, || attach(cluster, "--host birch"))?;
+        let numbered = wait_for("the restore to end", PATIENCE, || {
+            attach(cluster, "--host birch")
+        })?;
         let (older_uri, _) = numbered.rsplit_once('/').context("no number")?;
         let guest = Connection::open(older_uri)?;
         guest.write(0, &OLD)?;
@@ -227,13 +297,21 @@ fn a_disk_in_use_is_deleted_only_by_force() -> Result<()> {
     story(|cluster| {
         cluster.cli().disk_create("db", GIB, "ash")?;
         let guest = Connection::open(&cluster.node("cedar").follow_uri("db"))?;
-        ensure!(cluster.refusal("disk delete db")?.contains("a guest on cedar"));
+        ensure!(
+            cluster
+                .refusal("disk delete db")?
+                .contains("a guest on cedar")
+        );
         guest.write(0, &OLD)?;
         drop(guest);
         cluster.cli().disk_delete("db")?;
 
         drop(first_guest(cluster, "birch")?);
-        ensure!(cluster.refusal("disk delete db")?.contains("attached to birch"));
+        ensure!(
+            cluster
+                .refusal("disk delete db")?
+                .contains("attached to birch")
+        );
         let guest = Connection::open(&attach(cluster, "--host birch")?)?;
         cluster.operate("disk delete db --force")?;
         ensure!(guest.write(0, &LATE).is_err());
@@ -248,7 +326,11 @@ fn a_guest_on_a_silent_host_keeps_its_disk_from_being_deleted_until_that_host_di
         let guest = Connection::open(&cluster.node("cedar").follow_uri("db"))?;
         guest.write(0, &OLD)?;
         cluster.node("cedar").pause()?;
-        ensure!(cluster.refusal("disk delete db")?.contains("a guest on cedar"));
+        ensure!(
+            cluster
+                .refusal("disk delete db")?
+                .contains("a guest on cedar")
+        );
         cluster.node("cedar").kill();
         cluster.operate("disk delete db").map(drop)
     })
@@ -259,9 +341,18 @@ fn the_printed_uris_work_under_tls() -> Result<()> {
     play(three_hosts()?.tls(true), |cluster| {
         let disk = cluster.cli().disk_create("db", GIB, "ash")?;
         let certificates = cluster.issue("guest", "db")?;
-        for uri in [&disk.attach_uri, &disk.copies[0].uri, &attach(cluster, "--host birch")?] {
+        for uri in [
+            &disk.attach_uri,
+            &disk.copies[0].uri,
+            &attach(cluster, "--host birch")?,
+        ] {
             let uri = format!("{uri}?tls-certificates={}", certificates.display());
-            cluster.client().command("nbdinfo").arg("--size").arg(uri).run()?;
+            cluster
+                .client()
+                .command("nbdinfo")
+                .arg("--size")
+                .arg(uri)
+                .run()?;
         }
         Ok(())
     })
@@ -275,9 +366,15 @@ fn an_attachment_whose_socket_cannot_be_made_is_not_reported_as_refused() -> Res
         fs::write(&obstacle, "")?;
 
         // Exit 1 would tell a script that birch's guest carries on, but that guest is fenced.
-        let failure = cluster.cli().run(&words("disk attach db --host cedar --force")).err();
+        let failure = cluster
+            .cli()
+            .run(&words("disk attach db --host cedar --force"))
+            .err();
         let failure = failure.context("the attachment has no socket")?;
-        ensure!(failure.code == Some(3) && failure.message.contains("--vhost-dir"), failure);
+        ensure!(
+            failure.code == Some(3) && failure.message.contains("--vhost-dir"),
+            failure
+        );
 
         fs::remove_file(&obstacle)?;
         let uri = wait_for("the socket", PATIENCE, || attach(cluster, "--host cedar"))?;
@@ -290,14 +387,23 @@ fn a_migration_is_not_confirmed_while_the_owner_still_lets_plain_exports_write()
     story(|cluster| {
         cluster.cli().disk_create("db", GIB, "ash")?;
         cluster.node("ash").pause()?;
-        let exit_code = |line| cluster.cli().run(&words(line)).err().and_then(|error| error.code);
+        let exit_code = |line| {
+            cluster
+                .cli()
+                .run(&words(line))
+                .err()
+                .and_then(|error| error.code)
+        };
         thread::scope(|scope| {
             let first = scope.spawn(|| exit_code("disk attach db --host birch"));
             wait_for("the first attachment to be recorded", PATIENCE, || {
                 ensure!(cluster.operate("disk show db")?["attached"] == json!(["birch"]));
                 Ok(())
             })?;
-            assert_eq!(exit_code("disk attach db --host cedar --migrating"), Some(3));
+            assert_eq!(
+                exit_code("disk attach db --host cedar --migrating"),
+                Some(3)
+            );
             assert_eq!(first.join().expect("the command does not panic"), Some(3));
             Ok(())
         })

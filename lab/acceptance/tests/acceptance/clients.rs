@@ -52,14 +52,24 @@ fn nbdinfo_sees_every_capability_and_the_holes() -> Result<()> {
         let export = &info["exports"][0];
         assert_eq!(export["export-size"], GIB);
         assert_eq!(export["is_read_only"], false);
-        for ability in ["can_flush", "can_fua", "can_trim", "can_zero", "can_multi_conn"] {
+        for ability in [
+            "can_flush",
+            "can_fua",
+            "can_trim",
+            "can_zero",
+            "can_multi_conn",
+        ] {
             assert_eq!(export[ability], true, "{ability} of {uri}");
         }
 
-        Command::new("qemu-io").args(["-f", "raw", "-c", "write 64M 1M", uri]).run()?;
+        Command::new("qemu-io")
+            .args(["-f", "raw", "-c", "write 64M 1M", uri])
+            .run()?;
         let map: Vec<Value> = serde_json::from_str(&tool(&format!("nbdinfo --json --map {uri}"))?)?;
         let data = map.iter().filter(|extent| extent["type"] == 0);
-        let data: Vec<_> = data.map(|extent| [&extent["offset"], &extent["length"]]).collect();
+        let data: Vec<_> = data
+            .map(|extent| [&extent["offset"], &extent["length"]])
+            .collect();
         assert_eq!(data, [[64 * MIB, MIB].each_ref()], "{uri}");
         Ok(())
     })
@@ -69,9 +79,18 @@ fn nbdinfo_sees_every_capability_and_the_holes() -> Result<()> {
 fn a_host_lists_its_disks() -> Result<()> {
     story(|cluster| {
         cluster.cli().disk_create("db", GIB, "ash")?;
-        let list = tool(&format!("nbdinfo --list nbd://{}", cluster.node("ash").nbd_address()))?;
+        let list = tool(&format!(
+            "nbdinfo --list nbd://{}",
+            cluster.node("ash").nbd_address()
+        ))?;
         ensure!(list.contains("export=\"db\""), "{list}");
-        ensure!(tool(&format!("nbdinfo {}", cluster.node("ash").follow_uri("nope"))).is_err());
+        ensure!(
+            tool(&format!(
+                "nbdinfo {}",
+                cluster.node("ash").follow_uri("nope")
+            ))
+            .is_err()
+        );
         Ok(())
     })
 }
@@ -97,8 +116,15 @@ fn qemu_img_converts_an_image_in_and_finds_it_equal() -> Result<()> {
     on_every_export(GIB, |uri, scratch| {
         let original = scratch.join("original.raw");
         sparse_file(&original)?;
-        tool(&format!("qemu-img convert -n -W -f raw -O raw {} {uri}", original.display()))?;
-        tool(&format!("qemu-img compare -f raw -F raw {} {uri}", original.display())).map(drop)
+        tool(&format!(
+            "qemu-img convert -n -W -f raw -O raw {} {uri}",
+            original.display()
+        ))?;
+        tool(&format!(
+            "qemu-img compare -f raw -F raw {} {uri}",
+            original.display()
+        ))
+        .map(drop)
     })
 }
 
@@ -107,9 +133,18 @@ fn nbdcopy_copies_in_and_out_on_several_connections() -> Result<()> {
     on_every_export(GIB, |uri, scratch| {
         let (original, copy) = (scratch.join("original.raw"), scratch.join("copy.raw"));
         sparse_file(&original)?;
-        tool(&format!("nbdcopy --connections=4 --threads=4 --flush {} {uri}", original.display()))?;
-        tool(&format!("nbdcopy --connections=4 --threads=4 {uri} {}", copy.display()))?;
-        ensure!(image::allocated_bytes(&copy)? < 16 * MIB, "the holes were copied as data");
+        tool(&format!(
+            "nbdcopy --connections=4 --threads=4 --flush {} {uri}",
+            original.display()
+        ))?;
+        tool(&format!(
+            "nbdcopy --connections=4 --threads=4 {uri} {}",
+            copy.display()
+        ))?;
+        ensure!(
+            image::allocated_bytes(&copy)? < 16 * MIB,
+            "the holes were copied as data"
+        );
         image::ensure_identical(&original, &copy)
     })
 }
@@ -131,7 +166,10 @@ on_both_registries!(fio_verifies_through_twenty_moves_without_an_error);
 
 fn fio_verifies_through_twenty_moves_without_an_error(cluster: &Cluster) -> Result<()> {
     let uri = cluster.cli().disk_create("db", GIB, "ash")?.attach_uri;
-    let (trigger, report) = (cluster.sandbox().path("stop"), cluster.sandbox().path("fio.json"));
+    let (trigger, report) = (
+        cluster.sandbox().path("stop"),
+        cluster.sandbox().path("fio.json"),
+    );
     let line = format!(
         "{} --time_based --runtime=1h --trigger-file={} --output-format=json --output={}",
         fio(&uri),
@@ -140,21 +178,31 @@ fn fio_verifies_through_twenty_moves_without_an_error(cluster: &Cluster) -> Resu
     );
     // The trigger makes fio save its state in its working directory.
     let mut command = Command::new("env");
-    command.args(words(&line)).current_dir(cluster.sandbox().path(""));
+    command
+        .args(words(&line))
+        .current_dir(cluster.sandbox().path(""));
     let mut guest = cluster.sandbox().spawn("fio", &mut command)?;
     let image = cluster.image("db", "ash")?;
-    wait_until("fio to write", PATIENCE, || Ok(image::allocated_bytes(&image)? > MIB))?;
+    wait_until("fio to write", PATIENCE, || {
+        Ok(image::allocated_bytes(&image)? > MIB)
+    })?;
 
     for host in ["birch", "ash"].repeat(10) {
         cluster.move_to("db", host)?;
-        ensure!(guest.exit_status()?.is_none(), "fio ended during the move to {host}");
+        ensure!(
+            guest.exit_status()?.is_none(),
+            "fio ended during the move to {host}"
+        );
     }
     File::create(trigger)?;
     ensure!(guest.wait()?.success(), "fio failed");
     let report = fs::read_to_string(report)?;
     let report: Value = serde_json::from_str(&report[report.find('{').unwrap_or_default()..])?;
     assert_eq!(report["jobs"][0]["error"], 0);
-    assert_ne!(report["jobs"][0]["read"]["io_bytes"], 0, "nothing was verified");
+    assert_ne!(
+        report["jobs"][0]["read"]["io_bytes"], 0,
+        "nothing was verified"
+    );
     Ok(())
 }
 
@@ -180,7 +228,10 @@ fn under_tls_a_guest_opens_its_own_disk_wherever_it_is_and_no_other() -> Result<
         ))?;
         for other in [ash.copy_uri("theirs"), ash.follow_uri("theirs")] {
             ensure!(tool(&format!("nbdinfo {}", cluster.guest_uri(&other, "mine")?)).is_err());
-            ensure!(tool(&format!("nbdinfo {other}")).is_err(), "it was opened without TLS");
+            ensure!(
+                tool(&format!("nbdinfo {other}")).is_err(),
+                "it was opened without TLS"
+            );
         }
         Ok(())
     })

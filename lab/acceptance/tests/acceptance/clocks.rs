@@ -10,7 +10,11 @@ use tidewater_rig::{Cluster, MoveState, PATIENCE, Run, Standby, StandbyState, wa
 use crate::stage::{Stage, active_move, play, three_hosts};
 
 fn standby(cluster: &Cluster) -> Result<Standby> {
-    cluster.cli().disk("db")?.standby.context("db has no standby")
+    cluster
+        .cli()
+        .disk("db")?
+        .standby
+        .context("db has no standby")
 }
 
 /// Restarts `node` with its wall clock `seconds` ahead.
@@ -28,18 +32,34 @@ fn lag_is_an_upper_bound_under_a_new_controller_while_an_owner_with_a_fast_clock
         cluster.wait_until_up()?;
         cluster.small_disk("db", "ash")?;
         cluster.operate("standby add db --to cedar")?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
         cluster.node("ash").pause()?;
         let silent_since = Instant::now();
-        wait_until("ash to be down", PATIENCE, || Ok(!cluster.cli().hosts()?[0].up))?;
+        wait_until("ash to be down", PATIENCE, || {
+            Ok(!cluster.cli().hosts()?[0].up)
+        })?;
         cluster.node("cedar").set_clock_offset(-600)?;
         restart_with_clock(cluster, "controller-0", -600)?;
 
         let silent_seconds = silent_since.elapsed().as_secs_f64();
         let shown = standby(cluster)?;
-        ensure!(shown.lag_seconds >= silent_seconds, "{shown:?} after {silent_seconds} s");
-        ensure!(shown.other["lag_is_known"] == true, "cedar should have kept the lag: {shown:?}");
-        ensure!(cluster.cli().alerts()?.iter().any(|alert| alert.kind == "standby_lag"));
+        ensure!(
+            shown.lag_seconds >= silent_seconds,
+            "{shown:?} after {silent_seconds} s"
+        );
+        ensure!(
+            shown.other["lag_is_known"] == true,
+            "cedar should have kept the lag: {shown:?}"
+        );
+        ensure!(
+            cluster
+                .cli()
+                .alerts()?
+                .iter()
+                .any(|alert| alert.kind == "standby_lag")
+        );
         let recovered = cluster.operate("disk recover db --as rescued")?;
         let age = recovered["recovered_from"]["age_seconds"].as_f64();
         ensure!(age >= Some(silent_seconds), "{recovered}");
@@ -56,7 +76,10 @@ fn a_new_standby_does_not_show_the_age_of_its_disk_as_lag() -> Result<()> {
         let started = Instant::now();
         let added = cluster.cli().standby_add("db", &["--to", "cedar"])?.standby;
         let added = added.context("db has no standby")?;
-        ensure!(added.lag_seconds <= started.elapsed().as_secs_f64() + 1.0, "{added:?}");
+        ensure!(
+            added.lag_seconds <= started.elapsed().as_secs_f64() + 1.0,
+            "{added:?}"
+        );
         Ok(())
     })
 }
@@ -66,8 +89,12 @@ fn an_evacuation_knows_a_disks_latest_move_after_the_controllers_clock_is_set_ba
     play(three_hosts()?.adjustable_clocks(), |cluster| {
         cluster.small_disk("db", "ash")?;
         cluster.operate("host cordon cedar")?;
-        let evacuation = cluster.cli().evacuate(&["--host", "ash", "--hold", "--give-up", "5s"])?;
-        let first = cluster.cli().wait_for_move(&evacuation.moves[0].id, MoveState::Ready)?;
+        let evacuation = cluster
+            .cli()
+            .evacuate(&["--host", "ash", "--hold", "--give-up", "5s"])?;
+        let first = cluster
+            .cli()
+            .wait_for_move(&evacuation.moves[0].id, MoveState::Ready)?;
         cluster.node("controller-0").set_clock_offset(-600)?;
         cluster.node("birch").kill();
         cluster.cli().wait_for_move(&first.id, MoveState::Failed)?;
@@ -106,7 +133,9 @@ fn an_alertmanager_keeps_the_alerts_of_a_controller_with_a_slow_clock() -> Resul
 
         let is_firing = || {
             let url = format!("http://{address}/api/v2/alerts");
-            let alerts = Command::new("curl").args(["-fsS", "--noproxy", "*", &url]).run()?;
+            let alerts = Command::new("curl")
+                .args(["-fsS", "--noproxy", "*", &url])
+                .run()?;
             Ok(alerts.contains("host_down"))
         };
         cluster.node("birch").kill();

@@ -27,7 +27,10 @@ fn nothing_runs_without_a_choice_about_security() -> Result<()> {
     ] {
         let output = tidewater(line)?.output()?;
         assert_eq!(output.status.code(), Some(2), "{line}");
-        assert!(String::from_utf8(output.stderr)?.contains("--insecure"), "{line}");
+        assert!(
+            String::from_utf8(output.stderr)?.contains("--insecure"),
+            "{line}"
+        );
     }
     Ok(())
 }
@@ -44,8 +47,14 @@ fn no_answer_is_exit_3() -> Result<()> {
 #[test]
 fn people_get_tables_and_the_environment_names_the_cluster() -> Result<()> {
     story(|cluster| {
-        let controllers = format!("127.0.0.1:1,{}", cluster.node("controller-0").listen_address());
-        let environment = [("TIDEWATER_CONTROLLER", &*controllers), ("TIDEWATER_INSECURE", "1")];
+        let controllers = format!(
+            "127.0.0.1:1,{}",
+            cluster.node("controller-0").listen_address()
+        );
+        let environment = [
+            ("TIDEWATER_CONTROLLER", &*controllers),
+            ("TIDEWATER_INSECURE", "1"),
+        ];
         for (line, expected) in [
             ("host list", "cedar  south  up"),
             ("disk create db --size 2T --host ash", "follow/db"),
@@ -57,7 +66,10 @@ fn people_get_tables_and_the_environment_names_the_cluster() -> Result<()> {
             ("status", "3 of 3"),
         ] {
             let text = tidewater(line)?.envs(environment).run()?;
-            ensure!(text.contains(expected), "`{line}` lacks {expected:?}:\n{text}");
+            ensure!(
+                text.contains(expected),
+                "`{line}` lacks {expected:?}:\n{text}"
+            );
         }
         Ok(())
     })
@@ -67,8 +79,13 @@ fn people_get_tables_and_the_environment_names_the_cluster() -> Result<()> {
 fn a_wait_outlasts_a_restart_of_the_controller() -> Result<()> {
     story(|cluster| {
         cluster.small_disk("db", "ash")?;
-        let mut command = cluster.cli().command(&words("move start db --hold --wait --json"));
-        let mut waiting = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+        let mut command = cluster
+            .cli()
+            .command(&words("move start db --hold --wait --json"));
+        let mut waiting = command
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()?;
         let mut remarks = BufReader::new(waiting.stderr.take().context("it is piped")?).lines();
         let mut hear = |text| remarks.find(|line| line.as_ref().is_ok_and(|it| it.contains(text)));
         ensure!(hear("ready").is_some());
@@ -76,7 +93,9 @@ fn a_wait_outlasts_a_restart_of_the_controller() -> Result<()> {
         cluster.node("controller-0").kill();
         ensure!(hear("No controller answers").is_some());
         cluster.node("controller-0").start()?;
-        cluster.cli().move_complete(&active_move(cluster)?.id, &[])?;
+        cluster
+            .cli()
+            .move_complete(&active_move(cluster)?.id, &[])?;
         let (code, job) = finish(waiting)?;
         assert_eq!((code, &job["state"]), (Some(0), &"completed".into()));
         Ok(())
@@ -104,16 +123,27 @@ fn events_tell_of_a_move_from_a_cursor_on() -> Result<()> {
         let now = cluster.operate("events --once")?;
         let job = cluster.move_to("db", "birch")?;
 
-        let line = format!("events --json --after {}", now["cursor"].as_str().context("a cursor")?);
-        let mut stream = cluster.cli().command(&words(&line)).stdout(Stdio::piped()).spawn()?;
+        let line = format!(
+            "events --json --after {}",
+            now["cursor"].as_str().context("a cursor")?
+        );
+        let mut stream = cluster
+            .cli()
+            .command(&words(&line))
+            .stdout(Stdio::piped())
+            .spawn()?;
         let events = BufReader::new(stream.stdout.take().context("it is piped")?);
-        let mut events =
-            serde_json::Deserializer::from_reader(events).into_iter::<Value>().flatten();
+        let mut events = serde_json::Deserializer::from_reader(events)
+            .into_iter::<Value>()
+            .flatten();
         ensure!(events.any(|event| event["move"] == job.id && event["state"] == "completed"));
 
         drop(events);
         cluster.move_to("db", "ash")?;
-        ensure!(stream.wait()?.success(), "it must end quietly when its reader does");
+        ensure!(
+            stream.wait()?.success(),
+            "it must end quietly when its reader does"
+        );
         Ok(())
     })
 }
@@ -121,18 +151,26 @@ fn events_tell_of_a_move_from_a_cursor_on() -> Result<()> {
 #[test]
 fn daemons_log_json_on_request_and_stop_cleanly_on_sigterm() -> Result<()> {
     let json = ["--log-format", "json"];
-    play(three_hosts()?.args(Role::Agent, &json).args(Role::Controller, &json), |cluster| {
-        let guest = cluster.small_disk("db", "ash")?;
-        for node in ["ash", "controller-0"].map(|name| cluster.node(name)) {
-            ensure!(node.stop()?.success(), "{} did not exit 0", node.name());
-            for line in node.log()?.lines() {
-                ensure!(serde_json::from_str::<Value>(line)?["level"].is_string(), "{line}");
+    play(
+        three_hosts()?
+            .args(Role::Agent, &json)
+            .args(Role::Controller, &json),
+        |cluster| {
+            let guest = cluster.small_disk("db", "ash")?;
+            for node in ["ash", "controller-0"].map(|name| cluster.node(name)) {
+                ensure!(node.stop()?.success(), "{} did not exit 0", node.name());
+                for line in node.log()?.lines() {
+                    ensure!(
+                        serde_json::from_str::<Value>(line)?["level"].is_string(),
+                        "{line}"
+                    );
+                }
+                node.start()?;
             }
-            node.start()?;
-        }
-        cluster.wait_until_up()?;
-        cluster.ensure_owner("db", "ash", &guest)
-    })
+            cluster.wait_until_up()?;
+            cluster.ensure_owner("db", "ash", &guest)
+        },
+    )
 }
 
 #[test]
@@ -146,10 +184,16 @@ fn a_controller_serves_its_description_metrics_health_and_dashboard() -> Result<
         ];
         for (path, expected) in pages {
             let mut stream = TcpStream::connect(cluster.node("controller-0").listen_address())?;
-            write!(stream, "GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")?;
+            write!(
+                stream,
+                "GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
+            )?;
             let mut page = String::new();
             stream.read_to_string(&mut page)?;
-            ensure!(page.starts_with("HTTP/1.1 200") && page.contains(expected), "{path}: {page}");
+            ensure!(
+                page.starts_with("HTTP/1.1 200") && page.contains(expected),
+                "{path}: {page}"
+            );
         }
         Ok(())
     })
@@ -157,7 +201,11 @@ fn a_controller_serves_its_description_metrics_health_and_dashboard() -> Result<
 
 #[test]
 fn packagers_get_completions_and_man_pages() -> Result<()> {
-    assert!(tidewater("completions bash")?.run()?.contains("--allow-import"));
+    assert!(
+        tidewater("completions bash")?
+            .run()?
+            .contains("--allow-import")
+    );
     let directory = tempfile::tempdir()?;
     tidewater("man-pages")?.arg(directory.path()).run()?;
     assert!(directory.path().join("tidewater-move-start.1").exists());

@@ -29,14 +29,23 @@ fn outlive_a_guest(cluster: &Cluster, host: &str, thread_name: &str, count: usiz
     let client = runtime.block_on(Client::connect(&uri, &Security::insecure()))?;
     runtime.block_on(client.execute(Request::Flush))?;
     let threads = || cluster.node("ash").threads();
-    let serving = threads()?.into_iter().find(|thread| thread.name.starts_with(thread_name));
+    let serving = threads()?
+        .into_iter()
+        .find(|thread| thread.name.starts_with(thread_name));
     let serving = serving.context("no thread serves the guest")?;
     let stopped = serving.stop()?;
 
-    let write = Request::Write { offset: 0, data: Bytes::from(vec![1; 4096 * count]), fua: false };
+    let write = Request::Write {
+        offset: 0,
+        data: Bytes::from(vec![1; 4096 * count]),
+        fua: false,
+    };
     runtime.block_on(async {
         let writes = join_all((0..count).map(|_| client.execute(write.clone())));
-        ensure!(tokio::time::timeout(HEAD_START, writes).await.is_err(), "nothing stalled");
+        ensure!(
+            tokio::time::timeout(HEAD_START, writes).await.is_err(),
+            "nothing stalled"
+        );
         Ok(())
     })?;
     drop(client);
@@ -49,10 +58,16 @@ fn outlive_a_guest(cluster: &Cluster, host: &str, thread_name: &str, count: usiz
     drop(stopped);
     early_answer.or_else(|_| finished.recv_timeout(PATIENCE))??;
     wait_for("the dead guest's connection to end", PATIENCE, || {
-        ensure!(threads()?.iter().all(|thread| thread.id != serving.id), "its thread is running");
+        ensure!(
+            threads()?.iter().all(|thread| thread.id != serving.id),
+            "its thread is running"
+        );
         Ok(())
     })?;
-    ensure!(Connection::open(&uri)?.read(0, 512)? == NEW[..], "the dead guest's write won");
+    ensure!(
+        Connection::open(&uri)?.read(0, 512)? == NEW[..],
+        "the dead guest's write won"
+    );
     Ok(())
 }
 

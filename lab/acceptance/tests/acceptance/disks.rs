@@ -25,7 +25,10 @@ fn an_image_is_imported_in_place_and_outlives_its_disk(cluster: &Cluster) -> Res
 
     let disk = cluster.cli().disk_import("db", &path, "ash")?;
     assert_eq!((disk.size_bytes, &disk.copies[0].path), (GIB + 512, &path));
-    cluster.refusal(&format!("disk import twin --path {} --host ash", path.display()))?;
+    cluster.refusal(&format!(
+        "disk import twin --path {} --host ash",
+        path.display()
+    ))?;
     let guest = Connection::open(&disk.attach_uri)?;
     assert_eq!(guest.read(GIB - 512, 1024)?, [7; 1024][..]);
     guest.write(4096, &[8; 512])?;
@@ -46,13 +49,18 @@ fn the_trip_back_to_an_imported_image_sends_only_changes_and_leaves_that_file_al
 {
     story(|cluster| {
         let path = cluster.node("ash").import_dir().join("old.raw");
-        let imported: Vec<_> =
-            std::iter::repeat_with(|| fastrand::u8(..)).take((32 << 20) + 512).collect();
+        let imported: Vec<_> = std::iter::repeat_with(|| fastrand::u8(..))
+            .take((32 << 20) + 512)
+            .collect();
         fs::write(&path, &imported)?;
         let guest = Connection::open(&cluster.cli().disk_import("db", &path, "ash")?.attach_uri)?;
         cluster.move_to("db", "birch")?;
         guest.write(MIB + 512, &[8; 8192])?;
-        guest.execute(Request::Zero { offset: 4 * MIB - 4096, length: 2 * MIB, fua: false })?;
+        guest.execute(Request::Zero {
+            offset: 4 * MIB - 4096,
+            length: 2 * MIB,
+            fua: false,
+        })?;
 
         let back = cluster.cli().move_start("db", &["--to", "ash", "--wait"])?;
         assert!(back.bytes_sent < MIB, "{back:?}");
@@ -79,10 +87,16 @@ fn the_trip_back_to_an_imported_image_sends_only_changes_though_its_destination_
         ash.start_with(|command| _ = command.env("TIDEWATER_CRASH_AT", "checkpoint-after-sync"))?;
         cluster.wait_until_up()?;
         // At this limit the hashes take seconds, so most of them are sent after the crash.
-        let back = cluster.cli().move_start("db", &["--to", "ash", "--limit", "100kB"])?;
-        wait_until("the destination to crash", PATIENCE, || Ok(ash.exit_status().is_some()))?;
+        let back = cluster
+            .cli()
+            .move_start("db", &["--to", "ash", "--limit", "100kB"])?;
+        wait_until("the destination to crash", PATIENCE, || {
+            Ok(ash.exit_status().is_some())
+        })?;
         ash.start()?;
-        let back = cluster.cli().wait_for_move(&back.id, MoveState::Completed)?;
+        let back = cluster
+            .cli()
+            .wait_for_move(&back.id, MoveState::Completed)?;
         assert!(back.bytes_sent < 2 * MIB, "{back:?}");
         image::ensure_identical(&path, &cluster.image("db", "ash")?)
     })
@@ -91,15 +105,27 @@ fn the_trip_back_to_an_imported_image_sends_only_changes_though_its_destination_
 #[test]
 fn under_tls_only_files_in_the_allowed_directories_are_imported() -> Result<()> {
     play(three_hosts()?.tls(true), |cluster| {
-        let (allowed, secret) =
-            (cluster.node("ash").import_dir(), cluster.sandbox().path("secret"));
+        let (allowed, secret) = (
+            cluster.node("ash").import_dir(),
+            cluster.sandbox().path("secret"),
+        );
         File::create(&secret)?.set_len(MIB)?;
         symlink(&secret, allowed.join("link"))?;
-        for path in [secret, allowed.join("link"), allowed.join("../../secret"), allowed.clone()] {
-            cluster.refusal(&format!("disk import db --path {} --host ash", path.display()))?;
+        for path in [
+            secret,
+            allowed.join("link"),
+            allowed.join("../../secret"),
+            allowed.clone(),
+        ] {
+            cluster.refusal(&format!(
+                "disk import db --path {} --host ash",
+                path.display()
+            ))?;
         }
         File::create(allowed.join("image"))?.set_len(MIB)?;
-        cluster.cli().disk_import("db", &allowed.join("image"), "ash")?;
+        cluster
+            .cli()
+            .disk_import("db", &allowed.join("image"), "ash")?;
         Ok(())
     })
 }
@@ -115,12 +141,20 @@ fn a_deleted_disk_frees_its_space_and_its_name_but_none_of_its_bytes(
 
     cluster.operate("disk delete db --force")?;
     cluster.refusal("disk show db")?;
-    wait_until("the images to go", PATIENCE, || Ok(!images.iter().any(|path| path.exists())))?;
+    wait_until("the images to go", PATIENCE, || {
+        Ok(!images.iter().any(|path| path.exists()))
+    })?;
 
     let reborn = cluster.cli().disk_create("db", GIB, "ash")?;
-    ensure!(old_guest.write(0, &[9; 512]).is_err(), "the old guest reached the new disk");
+    ensure!(
+        old_guest.write(0, &[9; 512]).is_err(),
+        "the old guest reached the new disk"
+    );
     let found = Connection::open(&reborn.attach_uri)?.read(0, 1 << 20)?;
-    ensure!(found.iter().all(|&byte| byte == 0), "the new disk shows old bytes");
+    ensure!(
+        found.iter().all(|&byte| byte == 0),
+        "the new disk shows old bytes"
+    );
     Ok(())
 }
 
@@ -135,7 +169,9 @@ fn deleting_a_disk_in_the_middle_of_its_move_leaves_nothing_in_the_way() -> Resu
         cluster.cli().disk_delete("doomed")?;
         let ended = cluster.cli().wait_for_move(&job.id, MoveState::Aborted)?;
         assert_eq!(ended.error.as_deref(), Some("the disk was deleted"));
-        wait_until("the incoming image to go", PATIENCE, || Ok(!incoming.exists()))?;
+        wait_until("the incoming image to go", PATIENCE, || {
+            Ok(!incoming.exists())
+        })?;
         cluster.move_to("next", "birch")?;
         cluster.ensure_owner("next", "birch", &guest)
     })
@@ -160,7 +196,9 @@ fn verify_finds_a_copy_that_has_rotted() -> Result<()> {
         cluster.hold("db", "birch")?;
         cluster.cli().disk_verify("db")?;
 
-        let incoming = File::options().write(true).open(cluster.image("db", "birch")?)?;
+        let incoming = File::options()
+            .write(true)
+            .open(cluster.image("db", "birch")?)?;
         incoming.write_all_at(b"rot", GIB - 100)?;
         incoming.sync_all()?;
         ensure!(cluster.refusal("disk verify db")?.contains("differ"));

@@ -10,14 +10,21 @@ use tidewater_rig::{Cluster, Evacuation, MoveState, PATIENCE, wait_for, wait_unt
 use crate::stage::{GIB, MIB, Stage, finish, story};
 
 fn host(cluster: &Cluster, name: &str) -> Result<Value> {
-    let host = cluster.cli().hosts()?.into_iter().find(|host| host.name == name);
+    let host = cluster
+        .cli()
+        .hosts()?
+        .into_iter()
+        .find(|host| host.name == name);
     Ok(host.context("no such host")?.other.into())
 }
 
 fn wait_until_ready(cluster: &Cluster, evacuation: &str, count: usize) -> Result<Evacuation> {
     wait_for("the moves to be ready", PATIENCE, || {
         let shown: Evacuation = cluster.cli().json(&["evacuation", "show", evacuation])?;
-        let ready = shown.moves.iter().filter(|job| job.state == MoveState::Ready);
+        let ready = shown
+            .moves
+            .iter()
+            .filter(|job| job.state == MoveState::Ready);
         ensure!(ready.count() == count, "{shown:?}");
         Ok(shown)
     })
@@ -30,19 +37,29 @@ on_both_registries!(
 );
 
 fn a_host_is_emptied_under_its_guests_and_is_safe_once_they_leave(cluster: &Cluster) -> Result<()> {
-    let patterns =
-        [Pattern::Random, Pattern::Sequential, Pattern::FlushHeavy, Pattern::Overlapping];
+    let patterns = [
+        Pattern::Random,
+        Pattern::Sequential,
+        Pattern::FlushHeavy,
+        Pattern::Overlapping,
+    ];
     let mut machines = Vec::new();
     for pattern in patterns {
         let disk = format!("{pattern:?}");
         let guest = cluster.small_disk(&disk, "ash")?;
-        machines.push((guest.start(&cluster.node("ash").follow_uri(&disk), pattern)?, guest, disk));
+        machines.push((
+            guest.start(&cluster.node("ash").follow_uri(&disk), pattern)?,
+            guest,
+            disk,
+        ));
     }
 
     let evacuation = cluster.cli().evacuate(&["--host", "ash", "--wait"])?;
     assert_eq!(evacuation.moves.len(), patterns.len());
     assert_eq!(host(cluster, "ash")?["cordoned"], true);
-    wait_until("the guests to be counted", PATIENCE, || Ok(host(cluster, "ash")?["guests"] == 4))?;
+    wait_until("the guests to be counted", PATIENCE, || {
+        Ok(host(cluster, "ash")?["guests"] == 4)
+    })?;
     assert_eq!(host(cluster, "ash")?["safe_to_power_off"], false);
 
     let mut moved = Vec::new();
@@ -56,7 +73,11 @@ fn a_host_is_emptied_under_its_guests_and_is_safe_once_they_leave(cluster: &Clus
     })?;
     cluster.node("ash").wipe()?;
     for (guest, disk) in moved {
-        let job = evacuation.moves.iter().find(|job| job.disk == disk).context("it had no move")?;
+        let job = evacuation
+            .moves
+            .iter()
+            .find(|job| job.disk == disk)
+            .context("it had no move")?;
         assert_eq!(job.state, MoveState::Completed);
         cluster.ensure_owner(&disk, job.to.as_deref().context("it went nowhere")?, &guest)?;
     }
@@ -68,7 +89,14 @@ fn a_rack_is_emptied_into_another(cluster: &Cluster) -> Result<()> {
     let guests = homes.map(|(disk, host)| cluster.small_disk(disk, host));
     cluster.operate("rack set north --uplink 100MB")?;
 
-    assert_eq!(cluster.cli().evacuate(&["--rack", "north", "--wait"])?.moves.len(), 3);
+    assert_eq!(
+        cluster
+            .cli()
+            .evacuate(&["--rack", "north", "--wait"])?
+            .moves
+            .len(),
+        3
+    );
     for ((disk, _), guest) in homes.into_iter().zip(guests) {
         cluster.ensure_owner(disk, "cedar", &guest?)?;
     }
@@ -94,7 +122,13 @@ fn an_evacuation_outlives_its_controller(cluster: &Cluster) -> Result<()> {
 #[test]
 fn an_empty_host_is_evacuated_at_once() -> Result<()> {
     story(|cluster| {
-        assert!(cluster.cli().evacuate(&["--host", "ash", "--wait"])?.moves.is_empty());
+        assert!(
+            cluster
+                .cli()
+                .evacuate(&["--host", "ash", "--wait"])?
+                .moves
+                .is_empty()
+        );
         Ok(())
     })
 }
@@ -114,7 +148,10 @@ fn a_dry_run_does_not_count_what_a_stale_copy_holds_and_fails_if_a_disk_is_block
 
         cluster.operate("host cordon ash")?;
         let (code, plan) = finish(cluster.begin("evacuate --host birch --dry-run")?)?;
-        assert_eq!((code, plan["blocked"][0]["disk"].as_str()), (Some(1), Some("db")));
+        assert_eq!(
+            (code, plan["blocked"][0]["disk"].as_str()),
+            (Some(1), Some("db"))
+        );
         Ok(())
     })
 }
@@ -126,7 +163,10 @@ fn a_dry_run_shows_the_plan_and_changes_nothing() -> Result<()> {
         let plan = cluster.cli().evacuate(&["--rack", "north", "--dry-run"])?;
         assert_eq!(plan.moves[0].to.as_deref(), Some("cedar"));
         assert!(cluster.cli().moves()?.is_empty());
-        assert_eq!(cluster.operate("evacuation list")?, Value::Array(Vec::new()));
+        assert_eq!(
+            cluster.operate("evacuation list")?,
+            Value::Array(Vec::new())
+        );
         assert_eq!(host(cluster, "ash")?["cordoned"], false);
         Ok(())
     })
@@ -139,8 +179,15 @@ fn a_cancelled_evacuation_leaves_its_disks_and_its_wait_fails() -> Result<()> {
         let id = cluster.cli().evacuate(&["--host", "ash", "--hold"])?.id;
         let waiting = cluster.begin(&format!("evacuation show {id} --wait"))?;
         let job = wait_until_ready(cluster, &id, 1)?.moves.remove(0);
-        for (verb, state) in [("pause", "paused"), ("resume", "running"), ("cancel", "cancelled")] {
-            assert_eq!(cluster.operate(&format!("evacuation {verb} {id}"))?["state"], state);
+        for (verb, state) in [
+            ("pause", "paused"),
+            ("resume", "running"),
+            ("cancel", "cancelled"),
+        ] {
+            assert_eq!(
+                cluster.operate(&format!("evacuation {verb} {id}"))?["state"],
+                state
+            );
         }
         assert_eq!(finish(waiting)?.0, Some(1));
         cluster.cli().wait_for_move(&job.id, MoveState::Aborted)?;
@@ -154,7 +201,9 @@ fn an_orchestrators_command_decides_for_each_vm_and_its_disks_stay_together() ->
     story(|cluster| {
         let mut guests = Vec::new();
         for (disk, vm) in [("root", "web"), ("data", "web"), ("stuck", "legacy")] {
-            cluster.operate(&format!("disk create {disk} --size 1G --host ash --vm {vm}"))?;
+            cluster.operate(&format!(
+                "disk create {disk} --size 1G --host ash --vm {vm}"
+            ))?;
             let uri = cluster.node("ash").follow_uri(disk);
             guests.push(Guest::install(Layout::scattered(GIB, 4 * MIB), &uri)?);
         }
@@ -163,8 +212,13 @@ fn an_orchestrators_command_decides_for_each_vm_and_its_disks_stay_together() ->
             "echo $TIDEWATER_VM $TIDEWATER_FROM | tee -a {}; test $TIDEWATER_VM = web",
             calls.display()
         );
-        let outcome = cluster.cli().evacuate(&["--host", "ash", "--exec", &script]);
-        ensure!(outcome.as_ref().is_err_and(|error| error.is_refusal()), "{outcome:?}");
+        let outcome = cluster
+            .cli()
+            .evacuate(&["--host", "ash", "--exec", &script]);
+        ensure!(
+            outcome.as_ref().is_err_and(|error| error.is_refusal()),
+            "{outcome:?}"
+        );
 
         let calls = fs::read_to_string(calls)?;
         let mut calls: Vec<_> = calls.lines().collect();

@@ -12,7 +12,9 @@ fn a_guest_is_dropped_after_a_failed_sync_that_the_state_file_could_not_record()
     if !have_root() {
         return Ok(());
     }
-    let hosts = three_hosts()?.namespaces().file_systems(FileSystem::Ext4, 512 * MIB);
+    let hosts = three_hosts()?
+        .namespaces()
+        .file_systems(FileSystem::Ext4, 512 * MIB);
     play(hosts.faulty_devices(), |cluster| {
         let ash = cluster.node("ash");
         cluster.cli().disk_create("db", 16 * MIB, "ash")?;
@@ -22,15 +24,23 @@ fn a_guest_is_dropped_after_a_failed_sync_that_the_state_file_could_not_record()
 
         ash.break_device(DeviceFault::FailingIn(Operation::Write, ash.data_files()?))?;
         guest.write(0, &[2; 4096])?;
-        ensure!(guest.execute(Request::Flush).is_err(), "the device took the write");
+        ensure!(
+            guest.execute(Request::Flush).is_err(),
+            "the device took the write"
+        );
         wait_until("the copy to be closed", PATIENCE, || {
             Ok(ash.log()?.contains("closed uncleanly"))
         })?;
         ash.drop_caches()?;
         ash.repair_device()?;
 
-        wait_until("ash to serve again", PATIENCE, || Ok(ash.log()?.contains("serving epoch=2")))?;
-        ensure!(guest.execute(Request::Flush).is_err(), "a flush hid the loss of a write");
+        wait_until("ash to serve again", PATIENCE, || {
+            Ok(ash.log()?.contains("serving epoch=2"))
+        })?;
+        ensure!(
+            guest.execute(Request::Flush).is_err(),
+            "a flush hid the loss of a write"
+        );
         Ok(())
     })
 }

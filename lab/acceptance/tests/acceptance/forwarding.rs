@@ -18,7 +18,9 @@ fn wait_until_paced(request: impl Fn() -> Result<()>) -> Result<()> {
         let started = Instant::now();
         request().map(|()| started.elapsed() >= PACED)
     };
-    wait_until("requests to be paced", PATIENCE, || Ok(is_paced()? && is_paced()?))
+    wait_until("requests to be paced", PATIENCE, || {
+        Ok(is_paced()? && is_paced()?)
+    })
 }
 
 /// A guest on `cedar`, in the rack `south`, of a disk on `ash`, in `north`.
@@ -33,7 +35,9 @@ fn forwarded_writes_are_paced_and_leave_no_debt_for_another_disks_guest() -> Res
         cluster.operate("rack set south --uplink 2MB")?;
         cluster.cli().disk_create("own", GIB, "cedar")?;
         cluster.operate("standby add own --to ash --sync")?;
-        cluster.cli().wait_for_standby("own", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("own", StandbyState::Current)?;
         let epoch = cluster.cli().disk("own")?.epoch;
         let distant = distant_guest(cluster)?;
         let data = vec![7; REQUEST_BYTES as usize];
@@ -47,10 +51,16 @@ fn forwarded_writes_are_paced_and_leave_no_debt_for_another_disks_guest() -> Res
                 neighbour.write(0, &[1; 4096])?;
                 writes += 1;
             }
-            ensure!(writes >= 8, "only {writes} writes got past the forwarded one");
+            ensure!(
+                writes >= 8,
+                "only {writes} writes got past the forwarded one"
+            );
             flood.join().expect("the writer does not panic")
         })?;
-        ensure!(cluster.cli().disk("own")?.epoch == epoch, "the sync standby was given up");
+        ensure!(
+            cluster.cli().disk("own")?.epoch == epoch,
+            "the sync standby was given up"
+        );
         Ok(())
     })
 }

@@ -21,9 +21,10 @@ fn on_small_drives(story: impl FnOnce(&Cluster, Guest) -> Result<()>) -> Result<
     if !have_root() {
         return Ok(());
     }
-    play(three_hosts()?.file_systems(FileSystem::Ext4, 256 * MIB), |cluster| {
-        story(cluster, cluster.small_disk("db", "ash")?)
-    })
+    play(
+        three_hosts()?.file_systems(FileSystem::Ext4, 256 * MIB),
+        |cluster| story(cluster, cluster.small_disk("db", "ash")?),
+    )
 }
 
 /// Returns the file that takes up all the room.
@@ -72,7 +73,9 @@ fn a_full_source_tells_its_guest_and_loses_nothing() -> Result<()> {
         // Now that writes are tracked, they take another way to the image.
         let job = cluster.hold("db", "birch")?;
         run_out_of_room()?;
-        wait_for("writes to work again", PATIENCE, || write_fresh_blocks(cluster))?;
+        wait_for("writes to work again", PATIENCE, || {
+            write_fresh_blocks(cluster)
+        })?;
         complete(cluster, &job.id, &guest)
     })
 }
@@ -86,7 +89,10 @@ fn a_full_destination_holds_up_the_move_and_not_the_guest() -> Result<()> {
         write_fresh_blocks(cluster)?;
         wait_for("the move to say why it waits", PATIENCE, || {
             let job = cluster.cli().move_show(&job.id)?;
-            let is_clear = job.error.as_ref().is_some_and(|error| error.contains("No space"));
+            let is_clear = job
+                .error
+                .as_ref()
+                .is_some_and(|error| error.contains("No space"));
             ensure!(is_clear && job.state == MoveState::Copying, "{job:?}");
             Ok(())
         })?;
@@ -101,20 +107,30 @@ fn a_full_destination_holds_up_the_move_and_not_the_guest() -> Result<()> {
 fn a_full_standby_keeps_its_last_point_and_an_alert_says_why() -> Result<()> {
     on_small_drives(|cluster, guest| {
         cluster.operate("standby add db --to birch")?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
         let ballast = fill(cluster, "birch")?;
         write_fresh_blocks(cluster)?;
         wait_for("an alert", PATIENCE, || {
             let alerts = cluster.cli().alerts()?;
             let is_clear = |it: &str| it.contains("no room") || it.contains("No space");
-            ensure!(alerts.iter().any(|alert| is_clear(&alert.message)), "{alerts:?}");
+            ensure!(
+                alerts.iter().any(|alert| is_clear(&alert.message)),
+                "{alerts:?}"
+            );
             Ok(())
         })?;
-        assert_eq!(cluster.operate("disk show db")?["standby"]["state"], "behind");
+        assert_eq!(
+            cluster.operate("disk show db")?["standby"]["state"],
+            "behind"
+        );
         guest.verify(&cluster.node("birch").copy_uri("db"))?;
 
         fs::remove_file(ballast)?;
-        wait_until("the standby to catch up", PATIENCE, || has_fresh_blocks(cluster, "birch"))?;
+        wait_until("the standby to catch up", PATIENCE, || {
+            has_fresh_blocks(cluster, "birch")
+        })?;
         wait_until("only the alert about the rack to be left", PATIENCE, || {
             Ok(cluster.alert_kinds()? == ["standby_shares_rack"])
         })?;

@@ -45,7 +45,10 @@ fn alert(cluster: &Cluster, kind: &str) -> Result<String> {
     wait_for(kind, PATIENCE, || {
         let alerts = cluster.cli().alerts()?;
         let found = alerts.iter().find(|alert| alert.kind == kind);
-        Ok(found.with_context(|| format!("{alerts:?}"))?.message.clone())
+        Ok(found
+            .with_context(|| format!("{alerts:?}"))?
+            .message
+            .clone())
     })
 }
 
@@ -67,11 +70,17 @@ fn evacuate_a_full_host(cluster: &Cluster) -> Result<()> {
 
     ash.fill_file_system()?;
     let connection = Connection::open(&ash.copy_uri("db"))?;
-    let refusal =
-        connection.write(UNUSED, &vec![2; 1 << 20]).err().context("no room, yet taken")?;
+    let refusal = connection
+        .write(UNUSED, &vec![2; 1 << 20])
+        .err()
+        .context("no room, yet taken")?;
     ensure!(format!("{refusal:#}").contains("space"), "{refusal:#}");
     write(cluster, "db", USED, 4 * MIB, 3)?;
-    connection.execute(Request::Zero { offset: USED, length: MIB, fua: true })?;
+    connection.execute(Request::Zero {
+        offset: USED,
+        length: MIB,
+        fua: true,
+    })?;
 
     ash.fill_file_system()?;
     connection.write(USED + MIB, &[4; 4096])?;
@@ -90,7 +99,9 @@ fn evacuate_a_full_host(cluster: &Cluster) -> Result<()> {
     cluster.ensure_owner("db", "birch", &guest)?;
 
     cluster.operate("disk discard-copy db --host ash")?;
-    wait_until("the old copy to be deleted", PATIENCE, || Ok(!source.exists()))
+    wait_until("the old copy to be deleted", PATIENCE, || {
+        Ok(!source.exists())
+    })
 }
 
 #[test]
@@ -129,7 +140,9 @@ fn a_host_raises_an_alert_before_it_is_full_and_another_when_it_is() -> Result<(
         ensure!(message.contains("tidewater evacuate --host ash"), message);
 
         cluster.node("ash").free_file_system()?;
-        wait_until("the alerts to clear", PATIENCE, || Ok(cluster.cli().alerts()?.is_empty()))
+        wait_until("the alerts to clear", PATIENCE, || {
+            Ok(cluster.cli().alerts()?.is_empty())
+        })
     })
 }
 
@@ -145,7 +158,10 @@ fn a_copy_that_cannot_be_opened_is_not_called_missing() -> Result<()> {
         fs::create_dir(&state)?;
         ash.start()?;
         let message = alert(cluster, "copy_error")?;
-        ensure!(message.contains("cannot be opened: Is a directory"), message);
+        ensure!(
+            message.contains("cannot be opened: Is a directory"),
+            message
+        );
         let alerts = cluster.cli().alerts()?;
         ensure!(!format!("{alerts:?}").contains("missing"), "{alerts:?}");
 
@@ -181,7 +197,9 @@ fn a_full_sync_standby_does_not_stop_the_guest_and_catches_up_when_space_returns
     on_drives(FileSystem::Xfs, |cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         cluster.operate("standby add db --to birch --sync")?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
         let mut writing = guest.start(&cluster.node("ash").copy_uri("db"), Pattern::FlushHeavy)?;
         cluster.node("birch").fill_file_system()?;
         write(cluster, "db", UNUSED, 4 * MIB, 1)?;
@@ -190,7 +208,9 @@ fn a_full_sync_standby_does_not_stop_the_guest_and_catches_up_when_space_returns
         writing.stop()?;
 
         cluster.node("birch").free_file_system()?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
         cluster.cli().disk_verify("db")?;
         guest.verify(&cluster.node("birch").copy_uri("db"))
     })

@@ -23,8 +23,13 @@ fn dies_at(cluster: &Cluster, victim: &str, point: &str, owner: Option<&str>) ->
     writing.wait_for_more()?;
 
     cluster.cli().move_complete(&id, &[])?;
-    wait_until(&format!("the crash at {point}"), PATIENCE, || Ok(!victim.is_running()))?;
-    ensure!(victim.log()?.contains(&format!("crashing at {point}")), "it died of something else");
+    wait_until(&format!("the crash at {point}"), PATIENCE, || {
+        Ok(!victim.is_running())
+    })?;
+    ensure!(
+        victim.log()?.contains(&format!("crashing at {point}")),
+        "it died of something else"
+    );
     if let Some(owner) = owner {
         if owner != victim.name() {
             writing.wait_for_more()?;
@@ -33,7 +38,10 @@ fn dies_at(cluster: &Cluster, victim: &str, point: &str, owner: Option<&str>) ->
     }
     if cluster.cli().disk("db")?.owner == DESTINATION {
         let write = Connection::open(&source.copy_uri("db")).and_then(|it| it.write(0, &[1; 512]));
-        ensure!(write.is_err(), "the source took a write after the handoff was decided");
+        ensure!(
+            write.is_err(),
+            "the source took a write after the handoff was decided"
+        );
         cluster.refusal(&format!("move abort {id}"))?;
     }
 
@@ -82,7 +90,10 @@ fn stalls_at(victim: &str, point: &str) -> Result<()> {
         cluster.node(victim).stall_at(point, STALL)?;
 
         cluster.cli().move_complete(&id, &["--wait"])?;
-        ensure!(!cluster.node(victim).is_stall_pending(point), "no thread reached {point}");
+        ensure!(
+            !cluster.node(victim).is_stall_pending(point),
+            "no thread reached {point}"
+        );
         writing.wait_for_more()?;
         writing.stop()?;
         cluster.ensure_owner("db", DESTINATION, &guest)
@@ -98,7 +109,9 @@ fn a_go_that_is_late_does_not_take_the_disk_from_a_source_that_serves_again() ->
         let id = cluster.hold("db", DESTINATION)?.id;
         source.stall_at("stream-before-go", STALL)?;
         // If the late "go" were obeyed, the source would go on serving during this second stall.
-        cluster.node(DESTINATION).stall_at("destination-before-swap", STALL / 3)?;
+        cluster
+            .node(DESTINATION)
+            .stall_at("destination-before-swap", STALL / 3)?;
 
         cluster.cli().move_complete(&id, &["--wait"])?;
         writing.wait_for_more()?;
@@ -132,7 +145,11 @@ fn a_destination_whose_sync_is_always_slow_is_reported_and_then_waited_for() -> 
     story(|cluster| {
         let guest = cluster.small_disk("db", SOURCE)?;
         let id = cluster.hold("db", DESTINATION)?.id;
-        let slow_down = || cluster.node(DESTINATION).stall_at("destination-before-sync", STALL);
+        let slow_down = || {
+            cluster
+                .node(DESTINATION)
+                .stall_at("destination-before-sync", STALL)
+        };
         slow_down()?;
         cluster.cli().move_complete(&id, &[])?;
 
@@ -143,10 +160,17 @@ fn a_destination_whose_sync_is_always_slow_is_reported_and_then_waited_for() -> 
             errors.extend(job.error);
             Ok(job.state == MoveState::Completed)
         })?;
-        let is_explained =
-            errors.iter().any(|error| error.contains("did not take the disk within"));
-        ensure!(is_explained, "the move never said why it was tried again: {errors:?}");
-        ensure!(cluster.cli().move_show(&id)?.error.is_none(), "a completed move has an error");
+        let is_explained = errors
+            .iter()
+            .any(|error| error.contains("did not take the disk within"));
+        ensure!(
+            is_explained,
+            "the move never said why it was tried again: {errors:?}"
+        );
+        ensure!(
+            cluster.cli().move_show(&id)?.error.is_none(),
+            "a completed move has an error"
+        );
         cluster.ensure_owner("db", DESTINATION, &guest)
     })
 }

@@ -22,13 +22,22 @@ fn a_held_move_hands_over_only_when_it_is_completed(cluster: &Cluster) -> Result
 
     let disk = cluster.cli().disk("db")?;
     assert_eq!(disk.owner, "ash");
-    assert_eq!(disk.copy_on("birch").map(|copy| copy.role), Some(CopyRole::Incoming));
+    assert_eq!(
+        disk.copy_on("birch").map(|copy| copy.role),
+        Some(CopyRole::Incoming)
+    );
     let peek =
         Connection::open(&cluster.node("birch").copy_uri("db")).and_then(|it| it.read(0, 512));
     ensure!(peek.is_err(), "the incoming copy served a read");
-    ensure!(waiting.try_wait()?.is_none(), "--wait ended while the move was held");
+    ensure!(
+        waiting.try_wait()?.is_none(),
+        "--wait ended while the move was held"
+    );
 
-    assert_eq!(cluster.cli().move_complete(&id, &["--wait"])?.state, MoveState::Completed);
+    assert_eq!(
+        cluster.cli().move_complete(&id, &["--wait"])?.state,
+        MoveState::Completed
+    );
     assert_eq!(finish(waiting)?.0, Some(0));
     cluster.refusal(&format!("move abort {id}"))?;
     writing.wait_for_more()?;
@@ -41,7 +50,10 @@ fn an_aborted_move_leaves_the_source_writing_and_can_be_tried_again(
 ) -> Result<()> {
     let guest = cluster.small_disk("db", "ash")?;
     let mut writing = guest.start(&cluster.node("ash").copy_uri("db"), Pattern::Overlapping)?;
-    for (flag, state) in [("--limit 100kB", MoveState::Copying), ("--hold", MoveState::Ready)] {
+    for (flag, state) in [
+        ("--limit 100kB", MoveState::Copying),
+        ("--hold", MoveState::Ready),
+    ] {
         let waiting = cluster.begin(&format!("move start db --to birch --wait {flag}"))?;
         let id = active_move(cluster)?.id;
         if state == MoveState::Ready {
@@ -89,13 +101,20 @@ fn a_move_fails_when_its_destination_stays_away_and_the_guest_carries_on() -> Re
         let guest = cluster.small_disk("db", "ash")?;
         let mut writing = guest.start(&cluster.node("ash").copy_uri("db"), Pattern::FlushHeavy)?;
         let waiting = cluster.begin("move start db --to birch --hold --give-up 3s --wait")?;
-        cluster.cli().wait_for_move(&active_move(cluster)?.id, MoveState::Ready)?;
+        cluster
+            .cli()
+            .wait_for_move(&active_move(cluster)?.id, MoveState::Ready)?;
 
         cluster.node("birch").pause()?;
         writing.wait_for_more()?;
         let (code, job) = finish(waiting)?;
         assert_eq!((code, &job["state"]), (Some(1), &"failed".into()));
-        assert!(job["error"].as_str().is_some_and(|error| error.contains("birch")), "{job}");
+        assert!(
+            job["error"]
+                .as_str()
+                .is_some_and(|error| error.contains("birch")),
+            "{job}"
+        );
         cluster.node("birch").resume()?;
         writing.wait_for_more()?;
         writing.stop()?;

@@ -35,7 +35,9 @@ fn sigterm_under_load_makes_every_acknowledged_write_durable() -> Result<()> {
         reboot(cluster.node("ash"), true)?;
         writing.wait_for_more()?;
         cluster.operate("standby add db --to cedar")?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
         reboot(cluster.node("ash"), true)?;
         writing.wait_for_more()?;
         writing.stop()?;
@@ -78,11 +80,17 @@ fn neither_a_reboot_nor_growth_reseeds_a_standby() -> Result<()> {
             };
             let before = traffic()?;
             upset()?;
-            assert_ne!(cluster.operate("disk show db")?["standby"]["state"], "seeding");
+            assert_ne!(
+                cluster.operate("disk show db")?["standby"]["state"],
+                "seeding"
+            );
             pass_a_write()?;
             let bytes = traffic()? - before;
             println!("upset {number} cost {bytes} bytes");
-            ensure!(bytes < guest.layout.filled_bytes() / 256, "upset {number} cost {bytes} bytes");
+            ensure!(
+                bytes < guest.layout.filled_bytes() / 256,
+                "upset {number} cost {bytes} bytes"
+            );
         }
         guest.verify(&cedar.copy_uri("db"))
     })
@@ -98,7 +106,11 @@ fn a_stale_copy_that_was_lost_is_not_offered_and_alarms_nobody() -> Result<()> {
         wait_until("the copy to be struck off", PATIENCE, || {
             Ok(cluster.cli().disk("db")?.copy_on("ash").is_none())
         })?;
-        ensure!(cluster.refusal("disk recover db --as old --from ash")?.contains("no stale copy"));
+        ensure!(
+            cluster
+                .refusal("disk recover db --as old --from ash")?
+                .contains("no stale copy")
+        );
         assert_eq!(cluster.cli().alerts()?.len(), 0);
         ensure!(!cluster.node("ash").log()?.contains("ERROR"));
         cluster.move_to("db", "ash")?;
@@ -114,7 +126,9 @@ fn a_command_finds_out_that_its_controller_lost_power_under_it() -> Result<()> {
         let hasty = cluster.cli().with_timeout(Duration::from_secs(14));
         std::thread::scope(|scope| {
             let creating = scope.spawn(|| hasty.disk_create("db", GIB, "ash"));
-            wait_for("the request to arrive", PATIENCE, || Ok(cluster.cli().disk("db")?))?;
+            wait_for("the request to arrive", PATIENCE, || {
+                Ok(cluster.cli().disk("db")?)
+            })?;
             reboot(cluster.node("controller-0"), false)?;
             cluster.node("ash").resume()?;
             assert_eq!(creating.join().expect("it does not panic")?.owner, "ash");
@@ -128,7 +142,9 @@ fn a_host_is_removed_only_once_it_is_down_and_owns_nothing() -> Result<()> {
     story(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         cluster.operate("standby add db --to cedar --sync")?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
         ensure!(cluster.refusal("host remove ash")?.contains("is up"));
         cluster.node("ash").kill();
         wait_until("ash to be missed", PATIENCE, || {

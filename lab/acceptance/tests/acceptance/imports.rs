@@ -25,14 +25,20 @@ fn import(disk: &str, path: &Path, host: &str) -> String {
 fn open_in_qemu(cluster: &Cluster, image: &Path) -> Result<Process> {
     let ready = cluster.sandbox().path("qemu.pid");
     let mut qemu = Command::new("qemu-nbd");
-    qemu.args(["--format=raw", "--persistent", "--socket"]).arg(ready.with_extension("socket"));
-    let qemu = cluster.sandbox().spawn("qemu", qemu.arg("--pid-file").arg(&ready).arg(image))?;
+    qemu.args(["--format=raw", "--persistent", "--socket"])
+        .arg(ready.with_extension("socket"));
+    let qemu = cluster
+        .sandbox()
+        .spawn("qemu", qemu.arg("--pid-file").arg(&ready).arg(image))?;
     wait_until("QEMU to open the image", PATIENCE, || Ok(ready.exists()))?;
     Ok(qemu)
 }
 
 fn write_with_qemu(image: &Path) -> Result<String> {
-    Command::new("qemu-io").args(["-f", "raw", "-c", "write -P 5 0 512"]).arg(image).run()
+    Command::new("qemu-io")
+        .args(["-f", "raw", "-c", "write -P 5 0 512"])
+        .arg(image)
+        .run()
 }
 
 #[test]
@@ -67,7 +73,9 @@ fn an_image_in_another_format_is_refused_unless_the_operator_declares_it_raw() -
         // The format is examined only at the import, since a guest may write anything later.
         cluster.node("ash").restart()?;
         let uri = cluster.node("ash").copy_uri("db");
-        let sector = wait_for("ash to serve", PATIENCE, || Connection::open(&uri)?.read(0, 512))?;
+        let sector = wait_for("ash to serve", PATIENCE, || {
+            Connection::open(&uri)?.read(0, 512)
+        })?;
         ensure!(sector.starts_with(b"QFI\xfb"));
         Ok(())
     })
@@ -101,19 +109,31 @@ fn qemu_can_read_an_imported_image_but_not_write_it_until_the_disk_is_deleted() 
         let path = empty_image(cluster)?;
         let uri = cluster.cli().disk_import("db", &path, "ash")?.attach_uri;
         let ensure_only_readable = || {
-            let refusal = write_with_qemu(&path).err().context("QEMU wrote to the image")?;
+            let refusal = write_with_qemu(&path)
+                .err()
+                .context("QEMU wrote to the image")?;
             ensure!(refusal.to_string().contains("lock"), "{refusal}");
             let mut compare = Command::new("qemu-img");
-            compare.args(words("compare -f raw -F raw")).arg(&path).arg(&uri).run().map(drop)
+            compare
+                .args(words("compare -f raw -F raw"))
+                .arg(&path)
+                .arg(&uri)
+                .run()
+                .map(drop)
         };
         ensure_only_readable()?;
 
         cluster.node("ash").restart()?;
-        wait_for("ash to serve", PATIENCE, || Connection::open(&uri)?.write(0, &[7; 512]))?;
+        wait_for("ash to serve", PATIENCE, || {
+            Connection::open(&uri)?.write(0, &[7; 512])
+        })?;
         ensure_only_readable()?;
 
         cluster.cli().disk_delete("db")?;
-        wait_for("the image to be released", PATIENCE, || write_with_qemu(&path)).map(drop)
+        wait_for("the image to be released", PATIENCE, || {
+            write_with_qemu(&path)
+        })
+        .map(drop)
     })
 }
 
@@ -128,11 +148,15 @@ fn an_image_that_qemu_opened_while_the_agent_was_down_is_not_served_until_it_is_
         cluster.node("ash").start()?;
         wait_until("an alert that names QEMU", PATIENCE, || {
             let alerts = cluster.cli().alerts()?;
-            Ok(alerts.iter().any(|alert| alert.message.contains("QEMU has it open for writing")))
+            Ok(alerts
+                .iter()
+                .any(|alert| alert.message.contains("QEMU has it open for writing")))
         })?;
 
         drop(qemu);
-        wait_for("ash to serve", PATIENCE, || Connection::open(&uri)?.write(0, &[7; 512]))
+        wait_for("ash to serve", PATIENCE, || {
+            Connection::open(&uri)?.write(0, &[7; 512])
+        })
     })
 }
 

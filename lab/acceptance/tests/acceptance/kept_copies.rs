@@ -27,8 +27,9 @@ pub(crate) fn read_mark(cluster: &Cluster, disk: &str, host: &str) -> Result<u8>
 pub(crate) fn await_alert(cluster: &Cluster, kind: &str, saying: &str) -> Result<()> {
     wait_for(&format!("the alert {kind}"), PATIENCE, || {
         let alerts = cluster.cli().alerts()?;
-        let is_firing =
-            alerts.iter().any(|alert| alert.kind == kind && alert.message.contains(saying));
+        let is_firing = alerts
+            .iter()
+            .any(|alert| alert.kind == kind && alert.message.contains(saying));
         ensure!(is_firing, "{alerts:?}");
         Ok(())
     })
@@ -51,8 +52,14 @@ fn lose_host(cluster: &Cluster, host: &str) -> Result<()> {
 fn copy_survives_return(cluster: &Cluster, host: &str, mark: u8) -> Result<()> {
     cluster.node(host).start()?;
     cluster.wait_until_up()?;
-    await_alert(cluster, "copy_kept", &format!("disk recover db --as NEW --from {host}"))?;
-    cluster.cli().disk_recover("db", "again", &["--from", host])?;
+    await_alert(
+        cluster,
+        "copy_kept",
+        &format!("disk recover db --as NEW --from {host}"),
+    )?;
+    cluster
+        .cli()
+        .disk_recover("db", "again", &["--from", host])?;
     assert_eq!(read_mark(cluster, "again", host)?, mark);
     Ok(())
 }
@@ -69,7 +76,12 @@ fn removing_a_host_writes_its_disks_off_and_keeps_their_copies_for_its_return() 
 
         copy_survives_return(cluster, "ash", 7)?;
         let written_off = Connection::open(&cluster.node("ash").copy_uri("db"));
-        ensure!(written_off.and_then(|connection| connection.read(0, 512)).is_err(), "it serves");
+        ensure!(
+            written_off
+                .and_then(|connection| connection.read(0, 512))
+                .is_err(),
+            "it serves"
+        );
         cluster.cli().disk_delete("db")?;
         ensure!(image.exists(), "deleting the disk deleted the kept copy");
         cluster.operate("disk discard-copy db --host ash")?;
@@ -111,7 +123,9 @@ fn the_standby_on_a_removed_host_is_kept_if_the_owner_is_lost_too() -> Result<()
         cluster.cli().disk_create("db", GIB, "ash")?;
         write_mark(cluster, "db", "ash", 7)?;
         cluster.operate("standby add db --to birch")?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
         cluster.node("birch").kill();
         lose_host(cluster, "ash")?;
         await_alert(cluster, "host_down", "birch")?;
@@ -131,7 +145,9 @@ fn a_damaged_standby_keeps_its_image_while_no_owner_can_send_it_again() -> Resul
         cluster.cli().disk_create("db", GIB, "ash")?;
         write_mark(cluster, "db", "ash", 7)?;
         cluster.operate("standby add db --to birch")?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
         let image = cluster.image("db", "birch")?;
         cluster.node("ash").kill();
         cluster.node("birch").stop()?;

@@ -20,30 +20,52 @@ fn metrics_address(agent: &Node) -> SocketAddr {
 
 fn start_prometheus(cluster: &Cluster, listen: SocketAddr) -> Result<Process> {
     let agents = cluster.with_role(Role::Agent).map(metrics_address);
-    let targets: Vec<_> = agents.chain([cluster.node("controller-0").listen_address()]).collect();
+    let targets: Vec<_> = agents
+        .chain([cluster.node("controller-0").listen_address()])
+        .collect();
     let example = fs::read_to_string(format!("{DEPLOY}/prometheus.yml"))?.replace("5s", "1s");
-    let (settings, _) = example.split_once("static_configs:").context("it lists its targets")?;
+    let (settings, _) = example
+        .split_once("static_configs:")
+        .context("it lists its targets")?;
     let path = |name| cluster.sandbox().path(name);
     fs::write(
         path("prometheus.yml"),
-        format!("{settings}static_configs: {}", json!([{ "targets": targets }])),
+        format!(
+            "{settings}static_configs: {}",
+            json!([{ "targets": targets }])
+        ),
     )?;
-    symlink(format!("{DEPLOY}/prometheus-rules.yml"), path("prometheus-rules.yml"))?;
+    symlink(
+        format!("{DEPLOY}/prometheus-rules.yml"),
+        path("prometheus-rules.yml"),
+    )?;
     symlink(cluster.issue("viewer", "prometheus")?, path("viewer"))?;
     let mut command = Command::new("prometheus");
     command
         .args(["--config.file=prometheus.yml", "--storage.tsdb.path=series"])
         .current_dir(path(""));
-    cluster.sandbox().spawn("prometheus", command.arg(format!("--web.listen-address={listen}")))
+    cluster.sandbox().spawn(
+        "prometheus",
+        command.arg(format!("--web.listen-address={listen}")),
+    )
 }
 
 /// The first value of `query`, once it has one.
 fn ask(prometheus: SocketAddr, query: &str) -> Result<f64> {
     wait_for(query, PATIENCE, || {
         let mut command = Command::new("promtool");
-        command.args(["query", "instant", "--format=json", &format!("http://{prometheus}"), query]);
+        command.args([
+            "query",
+            "instant",
+            "--format=json",
+            &format!("http://{prometheus}"),
+            query,
+        ]);
         let answer: Value = serde_json::from_str(&command.run()?)?;
-        Ok(answer[0]["value"][1].as_str().context("no series")?.parse()?)
+        Ok(answer[0]["value"][1]
+            .as_str()
+            .context("no series")?
+            .parse()?)
     })
 }
 
@@ -59,15 +81,20 @@ fn fetch(address: SocketAddr, identity: &Path) -> Command {
         "client-cert.pem",
     ]);
     command
-        .args(["--key", "client-key.pem", &format!("https://{address}/metrics")])
+        .args([
+            "--key",
+            "client-key.pem",
+            &format!("https://{address}/metrics"),
+        ])
         .current_dir(identity);
     command
 }
 
 /// The linter predates OpenMetrics, in which a counter is described without its `_total`.
 fn in_older_format(page: &str) -> String {
-    let counters =
-        page.lines().filter_map(|it| it.strip_prefix("# TYPE ")?.strip_suffix(" counter"));
+    let counters = page
+        .lines()
+        .filter_map(|it| it.strip_prefix("# TYPE ")?.strip_suffix(" counter"));
     counters.fold(page.into(), |page, name| {
         page.replace(&format!(" {name} "), &format!(" {name}_total "))
     })
@@ -87,15 +114,27 @@ fn prometheus_scrapes_every_daemon_and_answers_every_query_of_the_grafana_dashbo
         let disk = cluster.cli().disk_create("db", GIB, "ash")?;
         let mut write = Command::new("/usr/bin/python3");
         write.args(["-m", "nbd", "-c", "h.set_uri_allow_local_file(True)", "-c"]);
-        write.arg(format!("h.connect_uri('{}')", cluster.guest_uri(&disk.attach_uri, "db")?));
+        write.arg(format!(
+            "h.connect_uri('{}')",
+            cluster.guest_uri(&disk.attach_uri, "db")?
+        ));
         write.args(["-c", "h.pwrite(b'x' * 65536, 0)"]).run()?;
         cluster.operate("standby add db --to cedar")?;
         cluster.hold("db", "birch")?;
 
         ask(prometheus, "sum(up) == 4")?;
-        ask(prometheus, "tidewater_agent_disk_written_bytes_total{disk='db'} == 65536")?;
-        ask(prometheus, "tidewater_agent_move_sent_bytes_total{disk='db'} > 0")?;
-        ask(prometheus, "sum(tidewater_agent_copies{state='replica'}) == 2")?;
+        ask(
+            prometheus,
+            "tidewater_agent_disk_written_bytes_total{disk='db'} == 65536",
+        )?;
+        ask(
+            prometheus,
+            "tidewater_agent_move_sent_bytes_total{disk='db'} > 0",
+        )?;
+        ask(
+            prometheus,
+            "sum(tidewater_agent_copies{state='replica'}) == 2",
+        )?;
         ask(prometheus, "tidewater_moves{state='ready'} == 1")?;
         let dashboard: Value =
             serde_json::from_slice(&fs::read(format!("{DEPLOY}/grafana-dashboard.json"))?)?;
@@ -106,11 +145,22 @@ fn prometheus_scrapes_every_daemon_and_answers_every_query_of_the_grafana_dashbo
             }
         }
 
-        let (ash, page) = (metrics_address(cluster.node("ash")), cluster.sandbox().path("page"));
-        fs::write(&page, in_older_format(&fetch(ash, &cluster.issue("viewer", "vera")?).run()?))?;
-        Command::new("promtool").args(["check", "metrics"]).stdin(fs::File::open(page)?).run()?;
-        let refusal =
-            fetch(ash, &cluster.issue("guest", "db")?).run().err().context("a guest may look")?;
+        let (ash, page) = (
+            metrics_address(cluster.node("ash")),
+            cluster.sandbox().path("page"),
+        );
+        fs::write(
+            &page,
+            in_older_format(&fetch(ash, &cluster.issue("viewer", "vera")?).run()?),
+        )?;
+        Command::new("promtool")
+            .args(["check", "metrics"])
+            .stdin(fs::File::open(page)?)
+            .run()?;
+        let refusal = fetch(ash, &cluster.issue("guest", "db")?)
+            .run()
+            .err()
+            .context("a guest may look")?;
         ensure!(refusal.to_string().contains("403"), refusal);
 
         cluster.node("controller-0").kill();
@@ -122,17 +172,30 @@ fn prometheus_scrapes_every_daemon_and_answers_every_query_of_the_grafana_dashbo
 fn the_dashboard_command_lets_a_browser_look_through_any_controller_and_change_nothing()
 -> Result<()> {
     play(three_hosts()?.tls(true), |cluster| {
-        let controllers = format!("127.0.0.1:1,{}", cluster.node("controller-0").listen_address());
+        let controllers = format!(
+            "127.0.0.1:1,{}",
+            cluster.node("controller-0").listen_address()
+        );
         let mut command = Command::new(tidewater_rig::built_binary()?);
-        command.args(["dashboard", "--port=0", "--json", "--controller", &controllers, "--tls"]);
-        let relay =
-            cluster.sandbox().spawn("relay", command.arg(cluster.issue("operator", "olga")?))?;
+        command.args([
+            "dashboard",
+            "--port=0",
+            "--json",
+            "--controller",
+            &controllers,
+            "--tls",
+        ]);
+        let relay = cluster
+            .sandbox()
+            .spawn("relay", command.arg(cluster.issue("operator", "olga")?))?;
         let said: Value = wait_for("its address", PATIENCE, || {
             Ok(serde_json::from_slice(&fs::read(relay.log())?)?)
         })?;
         let request = |method: &str, path: &str| {
             let url = format!("{}{path}", said["url"].as_str().unwrap_or_default());
-            Command::new("curl").args(["-fsSi", "--noproxy", "*", "-X", method, &url]).run()
+            Command::new("curl")
+                .args(["-fsSi", "--noproxy", "*", "-X", method, &url])
+                .run()
         };
         assert!(request("GET", "")?.contains("content-security-policy"));
         assert!(request("GET", "v1/hosts?rack=south")?.contains("cedar"));

@@ -64,7 +64,10 @@ fn a_following_guest_sees_no_error_as_its_disk_tours_the_hosts(cluster: &Cluster
         cluster.move_to("db", host)?;
         writing.wait_for_more()?;
         let disk = cluster.cli().disk("db")?;
-        assert!(disk.epoch > std::mem::replace(&mut epoch, disk.epoch), "{disk:?}");
+        assert!(
+            disk.epoch > std::mem::replace(&mut epoch, disk.epoch),
+            "{disk:?}"
+        );
         assert_eq!(disk.attach_uri, cluster.node(host).follow_uri("db"));
     }
     writing.stop()?;
@@ -78,11 +81,25 @@ fn the_old_copy_refuses_a_connection_opened_before_the_handoff(cluster: &Cluster
     early.write(0, &early.read(0, 4096)?)?;
 
     cluster.move_to("db", "birch")?;
-    ensure!(early.write(0, &[1; 4096]).is_err(), "the stale copy took a write");
-    ensure!(early.execute(Request::Zero { offset: 0, length: MIB, fua: false }).is_err());
+    ensure!(
+        early.write(0, &[1; 4096]).is_err(),
+        "the stale copy took a write"
+    );
+    ensure!(
+        early
+            .execute(Request::Zero {
+                offset: 0,
+                length: MIB,
+                fua: false
+            })
+            .is_err()
+    );
     ensure!(early.read(0, 4096).is_err(), "the stale copy served a read");
     let disk = cluster.cli().disk("db")?;
-    assert_eq!(disk.copy_on("ash").map(|copy| copy.role), Some(CopyRole::Stale));
+    assert_eq!(
+        disk.copy_on("ash").map(|copy| copy.role),
+        Some(CopyRole::Stale)
+    );
     image::ensure_identical(&cluster.image("db", "ash")?, &cluster.image("db", "birch")?)?;
 
     cluster.node("ash").restart()?;
@@ -96,12 +113,20 @@ fn a_guest_faster_than_the_limit_is_still_moved(cluster: &Cluster) -> Result<()>
     let writing = guest.start(&cluster.node("ash").follow_uri("db"), Pattern::Sequential)?;
 
     let started = Instant::now();
-    let job = cluster.cli().move_start("db", &["--to", "birch", "--limit", "4MB", "--wait"])?;
+    let job = cluster
+        .cli()
+        .move_start("db", &["--to", "birch", "--limit", "4MB", "--wait"])?;
     // A cap is a promise and not a speed: no machine is too slow to keep it.
     let allowed_bytes = LIMIT * (started.elapsed().as_secs_f64() + 0.5);
     let sent_bytes = cluster.cli().move_show(&job.id)?.bytes_sent;
-    assert!((sent_bytes as f64) < allowed_bytes, "{sent_bytes} is over {allowed_bytes}");
-    assert!(sent_bytes >= guest.layout.filled_bytes(), "{sent_bytes} is less than the disk holds");
+    assert!(
+        (sent_bytes as f64) < allowed_bytes,
+        "{sent_bytes} is over {allowed_bytes}"
+    );
+    assert!(
+        sent_bytes >= guest.layout.filled_bytes(),
+        "{sent_bytes} is less than the disk holds"
+    );
     writing.stop()?;
     cluster.ensure_owner("db", "birch", &guest)
 }
@@ -110,7 +135,10 @@ fn a_guest_faster_than_the_limit_is_still_moved(cluster: &Cluster) -> Result<()>
 fn a_limit_can_be_lifted_while_the_move_runs() -> Result<()> {
     story(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
-        let id = cluster.cli().move_start("db", &["--to", "birch", "--limit", "10kB"])?.id;
+        let id = cluster
+            .cli()
+            .move_start("db", &["--to", "birch", "--limit", "10kB"])?
+            .id;
         cluster.cli().wait_for_move(&id, MoveState::Copying)?;
         cluster.operate(&format!("move limit {id} none"))?;
         cluster.operate(&format!("move show {id} --wait"))?;
@@ -122,8 +150,10 @@ fn a_limit_can_be_lifted_while_the_move_runs() -> Result<()> {
 fn a_move_that_waits_for_its_limit_is_in_contact_and_is_not_given_up() -> Result<()> {
     story(|cluster| {
         let disk = cluster.cli().disk_create("db", 64 * MIB, "ash")?;
-        let id =
-            cluster.cli().move_start("db", &["--to", "birch", "--hold", "--give-up", "4s"])?.id;
+        let id = cluster
+            .cli()
+            .move_start("db", &["--to", "birch", "--hold", "--give-up", "4s"])?
+            .id;
         cluster.cli().wait_for_move(&id, MoveState::Ready)?;
         cluster.operate(&format!("move limit {id} 50kB"))?;
 
@@ -136,7 +166,10 @@ fn a_move_that_waits_for_its_limit_is_in_contact_and_is_not_given_up() -> Result
             wait_until("the write to be sent", PATIENCE, || {
                 let job = cluster.cli().move_show(&id)?;
                 let waiting = job.other["waiting"].as_str().unwrap_or_default();
-                assert!(!job.state.is_final() && !waiting.contains("no contact"), "{job:?}");
+                assert!(
+                    !job.state.is_final() && !waiting.contains("no contact"),
+                    "{job:?}"
+                );
                 Ok(job.bytes_sent >= sent_before + bytes)
             })?;
         }
@@ -151,7 +184,11 @@ fn holes_and_zeroes_are_neither_sent_nor_stored() -> Result<()> {
         let connection = Connection::open(&cluster.node("ash").follow_uri("db"))?;
         connection.write(GIB, &vec![0; 32 << 20])?;
         connection.write(2 * GIB, &vec![1; 32 << 20])?;
-        connection.execute(Request::Zero { offset: 2 * GIB, length: 32 * MIB, fua: false })?;
+        connection.execute(Request::Zero {
+            offset: 2 * GIB,
+            length: 32 * MIB,
+            fua: false,
+        })?;
 
         let id = cluster.move_to("db", "birch")?.id;
         let (moved, slack) = (cluster.image("db", "birch")?, 2 * MIB);
@@ -168,7 +205,11 @@ fn what_was_trimmed_abroad_is_a_hole_after_the_trip_back() -> Result<()> {
         let connection = Connection::open(&cluster.node("ash").follow_uri("db"))?;
         connection.write(MIB, &vec![1; 16 << 20])?;
         cluster.move_to("db", "birch")?;
-        connection.execute(Request::Zero { offset: MIB, length: 16 * MIB, fua: false })?;
+        connection.execute(Request::Zero {
+            offset: MIB,
+            length: 16 * MIB,
+            fua: false,
+        })?;
 
         cluster.move_to("db", "ash")?;
         let back = cluster.image("db", "ash")?;
@@ -187,7 +228,9 @@ fn placement_passes_over_hosts_that_are_down_or_cordoned() -> Result<()> {
 
         cluster.operate("host uncordon birch")?;
         cluster.node("ash").kill();
-        wait_until("ash to be down", PATIENCE, || Ok(!cluster.cli().hosts()?[0].up))?;
+        wait_until("ash to be down", PATIENCE, || {
+            Ok(!cluster.cli().hosts()?[0].up)
+        })?;
         cluster.operate("move start db --wait")?;
         cluster.ensure_owner("db", "birch", &guest)
     })
@@ -202,7 +245,9 @@ fn a_limited_move_of_a_thin_disk_ends_under_a_guest_that_writes_32_mib_at_a_time
         fastrand::fill(&mut data);
         (0..4).try_for_each(|index| guest.write(index * 32 * MIB, &data))?;
 
-        let job = cluster.cli().move_start("db", &["--to", "birch", "--limit", "50MB"])?;
+        let job = cluster
+            .cli()
+            .move_start("db", &["--to", "birch", "--limit", "50MB"])?;
         let has_ended = AtomicBool::new(false);
         let job = std::thread::scope(|scope| {
             let writing = scope.spawn(|| {

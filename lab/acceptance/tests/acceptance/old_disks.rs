@@ -8,7 +8,9 @@ use crate::stage::{Stage, finish, story};
 
 fn write(cluster: &Cluster, guest: &Guest) -> Result<()> {
     let uri = cluster.node("ash").copy_uri("db");
-    wait_for("the owner to serve", PATIENCE, || Connection::open(&uri)?.read(0, 512))?;
+    wait_for("the owner to serve", PATIENCE, || {
+        Connection::open(&uri)?.read(0, 512)
+    })?;
     guest.start(&uri, Pattern::FlushHeavy)?.stop()
 }
 
@@ -20,13 +22,19 @@ fn synchronized(cluster: &Cluster) -> Result<Guest> {
 
 fn write_in_sync(cluster: &Cluster, guest: &Guest) -> Result<()> {
     write(cluster, guest)?;
-    cluster.cli().wait_for_standby("db", StandbyState::Current).map(drop)
+    cluster
+        .cli()
+        .wait_for_standby("db", StandbyState::Current)
+        .map(drop)
 }
 
 fn alert(cluster: &Cluster, kind: &str) -> Result<String> {
     wait_for(kind, PATIENCE, || {
         let mut alerts = cluster.cli().alerts()?.into_iter();
-        Ok(alerts.find(|alert| alert.kind == kind).context("it does not fire")?.message)
+        Ok(alerts
+            .find(|alert| alert.kind == kind)
+            .context("it does not fire")?
+            .message)
     })
 }
 
@@ -60,10 +68,17 @@ fn rebuilding_waits_for_the_standby_and_survives_crashes() -> Result<()> {
         cluster.node("birch").kill();
         ash.start()?;
         ensure!(alert(cluster, "copy_missing")?.contains("rebuilt from the standby on birch"));
-        ensure!(Connection::open(&ash.copy_uri("db")).is_err(), "an empty owner answered");
+        ensure!(
+            Connection::open(&ash.copy_uri("db")).is_err(),
+            "an empty owner answered"
+        );
         ash.kill();
         cluster.node("birch").start()?;
-        for point in ["rebuilt-before-point", "rebuilt-before-swap", "owner-before-open"] {
+        for point in [
+            "rebuilt-before-point",
+            "rebuilt-before-swap",
+            "owner-before-open",
+        ] {
             ash.start_with(|command| _ = command.env("TIDEWATER_CRASH_AT", point))?;
             wait_until(point, PATIENCE, || Ok(ash.exit_status().is_some()))?;
         }
@@ -97,13 +112,20 @@ fn with_no_better_copy_a_quarantined_one_serves_nothing_but_can_be_recovered() -
         let old = ash.snapshot()?;
         ash.start()?;
         let uri = ash.copy_uri("db");
-        wait_for("the owner to serve", PATIENCE, || Connection::open(&uri)?.write(0, &[7; 512]))?;
+        wait_for("the owner to serve", PATIENCE, || {
+            Connection::open(&uri)?.write(0, &[7; 512])
+        })?;
         ash.roll_back(&old)?;
         ash.start()?;
 
         ensure!(alert(cluster, "copy_quarantined")?.contains("recover db --as NEW --from ash"));
         cluster.operate("disk recover db --as rescued --from ash")?;
-        ensure!(Connection::open(&uri).and_then(|it| it.read(0, 512)).is_err(), "it served");
+        ensure!(
+            Connection::open(&uri)
+                .and_then(|it| it.read(0, 512))
+                .is_err(),
+            "it served"
+        );
         cluster.ensure_owner("rescued", "ash", &guest)
     })
 }

@@ -23,20 +23,31 @@ fn the_installed_package_moves_a_disk_and_comes_back_from_ten_kills_in_a_row() -
         return Ok(());
     }
     let containers = Containers::new()?;
-    containers.sandbox().explain(install_move_and_kill(&containers))
+    containers
+        .sandbox()
+        .explain(install_move_and_kill(&containers))
 }
 
 fn install_move_and_kill(containers: &Containers) -> Result<()> {
     let shared = containers.shared_directory();
     let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/package");
-    Command::new(script).arg(built_binary()?).arg(shared.join("tidewater.deb")).run()?;
+    Command::new(script)
+        .arg(built_binary()?)
+        .arg(shared.join("tidewater.deb"))
+        .run()?;
 
     let ash = containers.boot("ash")?;
     let birch = containers.boot("birch")?;
     let controller = format!("{}:7400", ash.place().address());
     for host in [&ash, &birch] {
-        host.shell(&format!("dpkg --install {}/tidewater.deb", shared.display()))?;
-        ensure!(host.unit_property(AGENT, "ActiveState")? == "inactive", "installing started it");
+        host.shell(&format!(
+            "dpkg --install {}/tidewater.deb",
+            shared.display()
+        ))?;
+        ensure!(
+            host.unit_property(AGENT, "ActiveState")? == "inactive",
+            "installing started it"
+        );
     }
     ash.shell(&format!("tidewater tls init {}/ca", shared.display()))?;
     start_controller(&ash, &shared)?;
@@ -60,7 +71,10 @@ fn install_move_and_kill(containers: &Containers) -> Result<()> {
     let certificates = authority.issue("guest", "db", None)?;
     let uri_through = |host: &Container| {
         let address = host.place().address();
-        format!("nbds://{address}:10809/follow/db?tls-certificates={}", certificates.display())
+        format!(
+            "nbds://{address}:10809/follow/db?tls-certificates={}",
+            certificates.display()
+        )
     };
     let guest = Guest::install(Layout::scattered(32 * MIB, 16 * MIB), &uri_through(&ash))?;
     let mut writing = guest.start(&uri_through(&ash), Pattern::Overlapping)?;
@@ -73,18 +87,29 @@ fn install_move_and_kill(containers: &Containers) -> Result<()> {
     let mut writing = guest.start_reconnecting(&uri_through(&birch), Pattern::Overlapping)?;
     for kill in 1..=KILLS {
         kill_and_await_restarts(&[(&birch, AGENT), (&ash, CONTROLLER)], kill)?;
-        writing.wait_for_more().with_context(|| format!("after kill {kill}"))?;
+        writing
+            .wait_for_more()
+            .with_context(|| format!("after kill {kill}"))?;
     }
     writing.stop()?;
     guest.verify_whole_disk(&uri_through(&birch))?;
 
     // On a slow machine the kills are too far apart to reach a limit, so ask systemd as well.
     for unit in [AGENT, CONTROLLER] {
-        ensure!(ash.unit_property(unit, "StartLimitIntervalUSec")? == "0", "{unit} can give up");
+        ensure!(
+            ash.unit_property(unit, "StartLimitIntervalUSec")? == "0",
+            "{unit} can give up"
+        );
         ash.shell(&format!("systemctl stop {unit}"))?;
-        ensure!(ash.unit_property(unit, "Result")? == "success", "{unit} did not stop cleanly");
+        ensure!(
+            ash.unit_property(unit, "Result")? == "success",
+            "{unit} did not stop cleanly"
+        );
     }
-    ensure!(ash.unit_property(AGENT, "NRestarts")? == "0", "the agent on ash crashed");
+    ensure!(
+        ash.unit_property(AGENT, "NRestarts")? == "0",
+        "the agent on ash crashed"
+    );
     Ok(())
 }
 
@@ -123,7 +148,9 @@ fn start_agent(host: &Container, shared: &Path, controller: &str) -> Result<()> 
 /// Kills each unit's process, and waits until systemd has restarted each `restarts` times in all.
 fn kill_and_await_restarts(units: &[(&Container, &str)], restarts: u32) -> Result<()> {
     for (host, unit) in units {
-        host.shell(&format!("systemctl kill --signal=KILL --kill-whom=main {unit}"))?;
+        host.shell(&format!(
+            "systemctl kill --signal=KILL --kill-whom=main {unit}"
+        ))?;
     }
     for (host, unit) in units {
         wait_until(&format!("restart {restarts} of {unit}"), PATIENCE, || {

@@ -33,11 +33,16 @@ fn a_move_gives_up_on_a_destination_that_stays_away() -> Result<()> {
     story(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         let mut writing = guest.start(&cluster.node("ash").copy_uri("db"), Pattern::Random)?;
-        let job =
-            cluster.cli().move_start("db", &["--to", "birch", "--hold", "--give-up", "3s"])?;
+        let job = cluster
+            .cli()
+            .move_start("db", &["--to", "birch", "--hold", "--give-up", "3s"])?;
         cluster.node("birch").kill();
         let failed = cluster.cli().wait_for_move(&job.id, MoveState::Failed)?;
-        ensure!(failed.error.is_some_and(|error| error.contains("gave up after 3 s")));
+        ensure!(
+            failed
+                .error
+                .is_some_and(|error| error.contains("gave up after 3 s"))
+        );
 
         cluster.node("birch").start()?;
         cluster.wait_until_up()?;
@@ -50,25 +55,35 @@ fn a_move_gives_up_on_a_destination_that_stays_away() -> Result<()> {
 #[test]
 fn stale_and_abandoned_copies_expire_but_an_imported_image_stays() -> Result<()> {
     let retention = ["--keep-stale=1s", "--keep-abandoned=1s"];
-    play(three_hosts()?.args(Role::Controller, &retention), |cluster| {
-        let imported = cluster.node("ash").import_dir().join("old.raw");
-        File::create(&imported)?.set_len(GIB)?;
-        let disk = cluster.cli().disk_import("db", &imported, "ash")?;
-        let guest = Guest::install(Layout::scattered(GIB, 8 * MIB), &disk.attach_uri)?;
-        let expires_on = |host| {
-            let copies = cluster.node(host).data_dir().join("copies");
-            wait_until("the copy to go", PATIENCE, || Ok(fs::read_dir(&copies)?.count() == 0))
-        };
+    play(
+        three_hosts()?.args(Role::Controller, &retention),
+        |cluster| {
+            let imported = cluster.node("ash").import_dir().join("old.raw");
+            File::create(&imported)?.set_len(GIB)?;
+            let disk = cluster.cli().disk_import("db", &imported, "ash")?;
+            let guest = Guest::install(Layout::scattered(GIB, 8 * MIB), &disk.attach_uri)?;
+            let expires_on = |host| {
+                let copies = cluster.node(host).data_dir().join("copies");
+                wait_until("the copy to go", PATIENCE, || {
+                    Ok(fs::read_dir(&copies)?.count() == 0)
+                })
+            };
 
-        cluster.move_to("db", "birch")?;
-        expires_on("ash")?;
-        cluster.cli().move_abort(&cluster.hold("db", "cedar")?.id)?;
-        expires_on("cedar")?;
-        cluster.move_to("db", "ash")?;
-        expires_on("birch")?;
-        assert_eq!(cluster.cli().disk("db")?.copies.len(), 1);
-        cluster.ensure_owner("db", "ash", &guest)?;
+            cluster.move_to("db", "birch")?;
+            expires_on("ash")?;
+            cluster.cli().move_abort(&cluster.hold("db", "cedar")?.id)?;
+            expires_on("cedar")?;
+            cluster.move_to("db", "ash")?;
+            expires_on("birch")?;
+            assert_eq!(cluster.cli().disk("db")?.copies.len(), 1);
+            cluster.ensure_owner("db", "ash", &guest)?;
 
-        guest.verify(&cluster.cli().disk_import("again", &imported, "ash")?.attach_uri)
-    })
+            guest.verify(
+                &cluster
+                    .cli()
+                    .disk_import("again", &imported, "ash")?
+                    .attach_uri,
+            )
+        },
+    )
 }

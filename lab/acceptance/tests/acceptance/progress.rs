@@ -20,7 +20,9 @@ fn shown_above(cluster: &Cluster, id: &str, bytes_sent: u64) -> Result<Move> {
 /// Kills every process, and starts only the controller and `hosts` again.
 fn crash(cluster: &Cluster, hosts: &[&str]) -> Result<()> {
     cluster.nodes().iter().for_each(Node::kill);
-    cluster.with_role(Role::Controller).try_for_each(Node::start)?;
+    cluster
+        .with_role(Role::Controller)
+        .try_for_each(Node::start)?;
     hosts.iter().try_for_each(|host| cluster.node(host).start())
 }
 
@@ -40,15 +42,21 @@ fn the_count_is_unknown_until_the_source_returns_and_then_goes_on() -> Result<()
     story(|cluster| {
         cluster.disk_with("db", "ash", Layout::scattered(GIB, 192 * MIB))?;
         let before = cluster.hold("db", "birch")?;
-        ensure!(before.bytes_sent > UNSAVED_BYTES_MAX + 48 * MIB, "{before:?}");
+        ensure!(
+            before.bytes_sent > UNSAVED_BYTES_MAX + 48 * MIB,
+            "{before:?}"
+        );
         crash(cluster, &[])?;
         let unknown = first_answer(cluster, &before.id)?;
         ensure!(unknown.other["is_unheard"] == true, "{unknown:?}");
 
         // The destination is still down, so the count can come only from the source's disk.
         cluster.node("ash").start()?;
-        let recalled =
-            shown_above(cluster, &before.id, before.bytes_sent - UNSAVED_BYTES_MAX - MIB)?;
+        let recalled = shown_above(
+            cluster,
+            &before.id,
+            before.bytes_sent - UNSAVED_BYTES_MAX - MIB,
+        )?;
         ensure!(recalled.other["is_unheard"] == false, "{recalled:?}");
 
         cluster.node("birch").start()?;
@@ -65,9 +73,13 @@ fn a_move_that_a_new_leader_aborts_keeps_its_count_for_good() -> Result<()> {
             controller.kill();
             controller.start()?;
         }
-        let aborted =
-            wait_for("an answer", PATIENCE, || Ok(cluster.cli().move_abort(&before.id)?))?;
-        ensure!(aborted.bytes_sent >= before.bytes_sent, "{before:?} became {aborted:?}");
+        let aborted = wait_for("an answer", PATIENCE, || {
+            Ok(cluster.cli().move_abort(&before.id)?)
+        })?;
+        ensure!(
+            aborted.bytes_sent >= before.bytes_sent,
+            "{before:?} became {aborted:?}"
+        );
         crash(cluster, &[])?;
         ensure!(first_answer(cluster, &before.id)?.bytes_sent == aborted.bytes_sent);
         Ok(())
@@ -79,12 +91,16 @@ fn a_move_to_the_standby_counts_on_after_a_restart_and_leaves_out_the_seeding() 
     story(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         cluster.cli().standby_add("db", &["--to", "birch"])?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
         let id = cluster.hold("db", "birch")?.id;
         let write = |bytes: u64| {
             let data: Vec<_> = (0..bytes).map(|_| fastrand::u8(..)).collect();
             let uri = cluster.node("ash").copy_uri("db");
-            wait_for("the owner to serve", PATIENCE, || Connection::open(&uri)?.write(0, &data))
+            wait_for("the owner to serve", PATIENCE, || {
+                Connection::open(&uri)?.write(0, &data)
+            })
         };
         write(MIB)?;
         let before = shown_above(cluster, &id, MIB)?;
@@ -94,9 +110,15 @@ fn a_move_to_the_standby_counts_on_after_a_restart_and_leaves_out_the_seeding() 
         cluster.node("ash").start()?;
         write(MIB / 4)?;
         cluster.cli().move_complete(&id, &[])?;
-        let sent_bytes = cluster.cli().wait_for_move(&id, MoveState::Completed)?.bytes_sent;
+        let sent_bytes = cluster
+            .cli()
+            .wait_for_move(&id, MoveState::Completed)?
+            .bytes_sent;
         let expected = before.bytes_sent + MIB / 4..guest.layout.filled_bytes();
-        ensure!(expected.contains(&sent_bytes), "{sent_bytes} is not in {expected:?}");
+        ensure!(
+            expected.contains(&sent_bytes),
+            "{sent_bytes} is not in {expected:?}"
+        );
         Ok(())
     })
 }

@@ -12,59 +12,87 @@ use crate::stage::{Stage, play, story, three_hosts};
 
 #[test]
 fn a_paused_leader_is_replaced_and_says_nothing_stale_when_it_wakes() -> Result<()> {
-    play(three_hosts()?.store(Store::Etcd { members: 1 }).controllers(2), |cluster| {
-        let guest = cluster.small_disk("db", "ash")?;
-        let mut writing = guest.start(&cluster.node("cedar").follow_uri("db"), Pattern::Random)?;
-        let leads = |node: &&Node| node.log().is_ok_and(|it| it.contains("this controller leads"));
-        let leader = cluster.with_role(Role::Controller).find(leads).context("nobody leads")?;
+    play(
+        three_hosts()?
+            .store(Store::Etcd { members: 1 })
+            .controllers(2),
+        |cluster| {
+            let guest = cluster.small_disk("db", "ash")?;
+            let mut writing =
+                guest.start(&cluster.node("cedar").follow_uri("db"), Pattern::Random)?;
+            let leads = |node: &&Node| {
+                node.log()
+                    .is_ok_and(|it| it.contains("this controller leads"))
+            };
+            let leader = cluster
+                .with_role(Role::Controller)
+                .find(leads)
+                .context("nobody leads")?;
 
-        leader.pause()?;
-        writing.wait_for_more()?;
-        wait_until("the other to lead", PATIENCE, || {
-            Ok(cluster.with_role(Role::Controller).filter(leads).count() == 2)
-        })?;
-        cluster.move_to("db", "birch")?;
-        leader.resume()?;
-        let woken = cluster.cli().through(leader.listen_address());
-        assert_eq!(woken.disk("db")?.owner, "birch");
-        woken.move_start("db", &["--to", "cedar", "--wait"])?;
-        writing.wait_for_more()?;
-        writing.stop()?;
-        cluster.ensure_owner("db", "cedar", &guest)
-    })
+            leader.pause()?;
+            writing.wait_for_more()?;
+            wait_until("the other to lead", PATIENCE, || {
+                Ok(cluster.with_role(Role::Controller).filter(leads).count() == 2)
+            })?;
+            cluster.move_to("db", "birch")?;
+            leader.resume()?;
+            let woken = cluster.cli().through(leader.listen_address());
+            assert_eq!(woken.disk("db")?.owner, "birch");
+            woken.move_start("db", &["--to", "cedar", "--wait"])?;
+            writing.wait_for_more()?;
+            writing.stop()?;
+            cluster.ensure_owner("db", "cedar", &guest)
+        },
+    )
 }
 
 #[test]
 fn what_a_move_has_sent_never_falls_while_the_leader_or_etcd_stands_still() -> Result<()> {
-    play(three_hosts()?.store(Store::Etcd { members: 1 }).controllers(2), |cluster| {
-        cluster.small_disk("db", "ash")?;
-        let job = cluster.hold("db", "birch")?;
-        let has_not_fallen = |node: &Node| -> Result<()> {
-            let cli = cluster.cli().through(node.listen_address());
-            let shown = wait_for("an answer", PATIENCE, || Ok(cli.moves()?))?;
-            ensure!(shown[0].bytes_sent >= job.bytes_sent, "{} said {shown:?}", node.name());
-            Ok(())
-        };
-        let controllers: Vec<_> = cluster.with_role(Role::Controller).collect();
-        for (paused, other) in [(0, 1), (1, 0)] {
-            controllers[paused].pause()?;
-            has_not_fallen(controllers[other])?;
-            controllers[paused].resume()?;
-            has_not_fallen(controllers[paused])?;
-        }
+    play(
+        three_hosts()?
+            .store(Store::Etcd { members: 1 })
+            .controllers(2),
+        |cluster| {
+            cluster.small_disk("db", "ash")?;
+            let job = cluster.hold("db", "birch")?;
+            let has_not_fallen = |node: &Node| -> Result<()> {
+                let cli = cluster.cli().through(node.listen_address());
+                let shown = wait_for("an answer", PATIENCE, || Ok(cli.moves()?))?;
+                ensure!(
+                    shown[0].bytes_sent >= job.bytes_sent,
+                    "{} said {shown:?}",
+                    node.name()
+                );
+                Ok(())
+            };
+            let controllers: Vec<_> = cluster.with_role(Role::Controller).collect();
+            for (paused, other) in [(0, 1), (1, 0)] {
+                controllers[paused].pause()?;
+                has_not_fallen(controllers[other])?;
+                controllers[paused].resume()?;
+                has_not_fallen(controllers[paused])?;
+            }
 
-        let etcd = cluster.with_role(Role::Etcd).next().context("there is no etcd")?;
-        etcd.pause()?;
-        std::thread::scope(|scope| {
-            // Part of the fault: the term runs out, and then a request's patience with elections.
-            sleep(Duration::from_secs(3));
-            let asking: Vec<_> =
-                controllers.iter().map(|node| scope.spawn(|| has_not_fallen(node))).collect();
-            sleep(Duration::from_secs(5));
-            etcd.resume()?;
-            asking.into_iter().try_for_each(|it| it.join().expect("no panic"))
-        })
-    })
+            let etcd = cluster
+                .with_role(Role::Etcd)
+                .next()
+                .context("there is no etcd")?;
+            etcd.pause()?;
+            std::thread::scope(|scope| {
+                // Part of the fault: the term runs out, and then a request's patience with elections.
+                sleep(Duration::from_secs(3));
+                let asking: Vec<_> = controllers
+                    .iter()
+                    .map(|node| scope.spawn(|| has_not_fallen(node)))
+                    .collect();
+                sleep(Duration::from_secs(5));
+                etcd.resume()?;
+                asking
+                    .into_iter()
+                    .try_for_each(|it| it.join().expect("no panic"))
+            })
+        },
+    )
 }
 
 /// After `back_up`, one disk moves, and another is made. Then what it returned puts the past back.
@@ -76,14 +104,20 @@ fn forget_a_move<Restore: FnOnce() -> Result<()>>(
     let restore = back_up()?;
     let mut writing = guest.start(&cluster.node("cedar").follow_uri("db"), Pattern::FlushHeavy)?;
     cluster.move_to("db", "birch")?;
-    let (epoch, later) = (cluster.cli().disk("db")?.epoch, cluster.small_disk("later", "cedar")?);
+    let (epoch, later) = (
+        cluster.cli().disk("db")?.epoch,
+        cluster.small_disk("later", "cedar")?,
+    );
 
     restore()?;
     cluster.node("controller-0").start()?;
     cluster.node("ash").restart()?;
     wait_for("the registry to catch up", PATIENCE, || {
         let revived = Connection::open(&cluster.node("ash").copy_uri("db"));
-        assert!(revived.and_then(|it| it.read(0, 512)).is_err(), "the former owner served");
+        assert!(
+            revived.and_then(|it| it.read(0, 512)).is_err(),
+            "the former owner served"
+        );
         ensure!(cluster.cli().disk("db")?.epoch >= epoch && cluster.cli().disk("later").is_ok());
         ensure!(cluster.cli().alerts()?.is_empty());
         Ok(())
@@ -98,14 +132,19 @@ fn forget_a_move<Restore: FnOnce() -> Result<()>>(
 
 /// Returns what replaces the registry with the backup, and leaves the controller stopped.
 pub(crate) fn back_up(cluster: &Cluster) -> Result<impl FnOnce() -> Result<()>> {
-    let (file, controller) = (cluster.sandbox().path("backup"), cluster.node("controller-0"));
+    let (file, controller) = (
+        cluster.sandbox().path("backup"),
+        cluster.node("controller-0"),
+    );
     cluster.operate(&format!("registry backup {}", file.display()))?;
     Ok(move || {
         controller.kill();
         let store = controller.data_dir();
         fs::remove_dir_all(&store)?;
         let (file, store) = (file.display(), store.display());
-        cluster.operate(&format!("registry restore {file} --store {store}")).map(drop)
+        cluster
+            .operate(&format!("registry restore {file} --store {store}"))
+            .map(drop)
     })
 }
 
@@ -116,7 +155,9 @@ pub(crate) fn snapshot_store(cluster: &Cluster) -> Result<impl FnOnce() -> Resul
     let database = store.join("registry.redb");
     let find_marker = move || {
         let entries: Result<Vec<_>, _> = fs::read_dir(&store)?.collect();
-        let marker = entries?.into_iter().find(|entry| entry.file_name() != "registry.redb");
+        let marker = entries?
+            .into_iter()
+            .find(|entry| entry.file_name() != "registry.redb");
         anyhow::Ok(marker.map(|entry| entry.path()))
     };
     let old_marker = find_marker()?;
@@ -182,14 +223,22 @@ fn lose_a_verdict(
     birch.start_with(|agent| _ = agent.env("TIDEWATER_CRASH_AT", "destination-after-swap"))?;
     if is_promotion {
         cluster.cli().standby_add("db", &["--to", "birch"])?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
     }
     let source = cluster.image("db", "ash")?;
     cluster.cli().move_start("db", &["--to", "birch"])?;
-    wait_until("the destination to die", PATIENCE, || Ok(!birch.is_running()))?;
+    wait_until("the destination to die", PATIENCE, || {
+        Ok(!birch.is_running())
+    })?;
     wait_until("the source to hear", PATIENCE, || {
         let is_deleted = source.parent().is_some_and(|directory| !directory.exists());
-        Ok(if is_promotion { is_deleted } else { ash.log()?.contains("handed_over=true") })
+        Ok(if is_promotion {
+            is_deleted
+        } else {
+            ash.log()?.contains("handed_over=true")
+        })
     })?;
 
     restore()?;
@@ -232,7 +281,9 @@ fn an_operator_recovers(
         );
         Ok(())
     })?;
-    cluster.cli().disk_recover("db", "again", &["--from", from])?;
+    cluster
+        .cli()
+        .disk_recover("db", "again", &["--from", from])?;
     cluster.cli().disk_delete("db")?;
     cluster.ensure_owner("again", from, &guest)
 }

@@ -14,8 +14,12 @@ const DATA_BYTES: u64 = 32 * MIB;
 
 fn protected_disk(cluster: &Cluster, flags: &[&str]) -> Result<Guest> {
     let guest = cluster.disk_with("db", "ash", Layout::scattered(SMALL, DATA_BYTES))?;
-    cluster.cli().standby_add("db", &[&["--to", "cedar"], flags].concat())?;
-    cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+    cluster
+        .cli()
+        .standby_add("db", &[&["--to", "cedar"], flags].concat())?;
+    cluster
+        .cli()
+        .wait_for_standby("db", StandbyState::Current)?;
     Ok(guest)
 }
 
@@ -24,14 +28,23 @@ fn mark(cluster: &Cluster, through: &str) -> Result<()> {
     let connection = Connection::open(&cluster.node(through).follow_uri("db"))?;
     assert_eq!(connection.size_bytes(), LARGE);
     assert_eq!(connection.read(SMALL, 8192)?, [0; 8192][..]);
-    [SMALL, LARGE - 512].into_iter().try_for_each(|offset| connection.write(offset, &[5; 512]))
+    [SMALL, LARGE - 512]
+        .into_iter()
+        .try_for_each(|offset| connection.write(offset, &[5; 512]))
 }
 
 fn ensure_marked(uri: &str) -> Result<()> {
     let connection = Connection::open(uri)?;
-    ensure!(connection.size_bytes() == LARGE, "{uri} has {} bytes", connection.size_bytes());
+    ensure!(
+        connection.size_bytes() == LARGE,
+        "{uri} has {} bytes",
+        connection.size_bytes()
+    );
     for offset in [SMALL, LARGE - 512] {
-        ensure!(connection.read(offset, 512)? == [5; 512][..], "{uri} lacks the write at {offset}");
+        ensure!(
+            connection.read(offset, 512)? == [5; 512][..],
+            "{uri} lacks the write at {offset}"
+        );
     }
     Ok(())
 }
@@ -43,16 +56,23 @@ fn a_disk_grows_under_its_guest_and_its_standby_keeps_every_point() -> Result<()
         let standby = cluster.node("cedar").copy_uri("db");
         let frozen = Connection::open(&standby)?;
         let end_before = frozen.read(SMALL - 4096, 4096)?;
-        let mut writing =
-            guest.start(&cluster.node("birch").follow_uri("db"), Pattern::Overlapping)?;
+        let mut writing = guest.start(
+            &cluster.node("birch").follow_uri("db"),
+            Pattern::Overlapping,
+        )?;
 
         cluster.refusal("disk resize db --size 512M")?;
         let grown = cluster.operate(&format!("disk resize db --size {LARGE}"))?;
         assert_ne!(grown["standby"]["state"], "seeding");
-        assert_eq!(Connection::open(&cluster.node("ash").copy_uri("db"))?.size_bytes(), LARGE);
+        assert_eq!(
+            Connection::open(&cluster.node("ash").copy_uri("db"))?.size_bytes(),
+            LARGE
+        );
         mark(cluster, "birch")?;
         writing.wait_for_more()?;
-        wait_for("the standby to have the new blocks", PATIENCE, || ensure_marked(&standby))?;
+        wait_for("the standby to have the new blocks", PATIENCE, || {
+            ensure_marked(&standby)
+        })?;
         assert_eq!(frozen.read(SMALL - 4096, 4096)?, end_before);
 
         cluster.move_to("db", "birch")?;
@@ -60,7 +80,9 @@ fn a_disk_grows_under_its_guest_and_its_standby_keeps_every_point() -> Result<()
         writing.stop()?;
         ensure_marked(&cluster.node("birch").copy_uri("db"))?;
         cluster.ensure_owner("db", "birch", &guest)?;
-        wait_for("the standby to be level", PATIENCE, || guest.verify(&standby))?;
+        wait_for("the standby to be level", PATIENCE, || {
+            guest.verify(&standby)
+        })?;
         Ok(cluster.cli().disk_verify("db")?)
     })
 }
@@ -73,7 +95,9 @@ fn a_sync_standby_of_a_grown_disk_is_promoted_with_every_write() -> Result<()> {
             guest.start(&cluster.node("birch").follow_uri("db"), Pattern::FlushHeavy)?;
         cluster.operate(&format!("disk resize db --size {LARGE}"))?;
         mark(cluster, "ash")?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
 
         cluster.node("ash").kill();
         cluster.cli().standby_promote("db")?;
@@ -97,7 +121,9 @@ fn a_standby_that_missed_the_resize_and_an_owner_that_crashed_after_it_agree() -
         cluster.node("cedar").start()?;
 
         let standby = cluster.node("cedar").copy_uri("db");
-        wait_for("the standby to catch up", PATIENCE, || ensure_marked(&standby))?;
+        wait_for("the standby to catch up", PATIENCE, || {
+            ensure_marked(&standby)
+        })?;
         guest.verify(&standby)?;
         ensure_identical(&cluster.image("db", "ash")?, &cluster.image("db", "cedar")?)
     })
@@ -124,7 +150,9 @@ fn a_size_is_either_served_or_refused_whatever_the_file_system_allows() -> Resul
     story(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         let size_bytes = match tempfile::tempfile()?.set_len(64 * TIB) {
-            Ok(()) => cluster.operate("disk resize db --size 64T").map(|_| 64 * TIB)?,
+            Ok(()) => cluster
+                .operate("disk resize db --size 64T")
+                .map(|_| 64 * TIB)?,
             Err(_) => cluster.refusal("disk resize db --size 64T").map(|_| GIB)?,
         };
         assert_eq!(

@@ -23,7 +23,9 @@ fn create(cluster: &Cluster) -> Result<()> {
 /// `ash` gets a sync standby on `birch` and dies. `birch` is promoted, and takes a write.
 fn fail_over(cluster: &Cluster) -> Result<()> {
     cluster.operate("standby add db --to birch --sync")?;
-    cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+    cluster
+        .cli()
+        .wait_for_standby("db", StandbyState::Current)?;
     cluster.node("ash").kill();
     cluster.operate("standby promote db")?;
     write_mark(cluster, "db", "birch", AFTER_FAILOVER)
@@ -39,13 +41,17 @@ fn fail_over_unseen<T>(cluster: &Cluster, copy: impl FnOnce() -> Result<T>) -> R
     let controller = cluster.node("controller-0");
     create(cluster)?;
     cluster.operate("standby add db --to birch --sync")?;
-    cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+    cluster
+        .cli()
+        .wait_for_standby("db", StandbyState::Current)?;
     for name in ["ash", "cedar", "controller-0"] {
         cluster.node(name).kill();
     }
     let saved = copy()?;
     controller.start()?;
-    wait_for("the promotion", PATIENCE, || cluster.operate("standby promote db"))?;
+    wait_for("the promotion", PATIENCE, || {
+        cluster.operate("standby promote db")
+    })?;
     write_mark(cluster, "db", "birch", AFTER_FAILOVER)?;
     Ok(saved)
 }
@@ -76,7 +82,12 @@ fn true_owner_takes_over(cluster: &Cluster, host: &str) -> Result<()> {
     })?;
     assert_eq!(read_mark(cluster, "db", host)?, AFTER_FAILOVER);
     let former = Connection::open(&cluster.node("ash").copy_uri("db"));
-    ensure!(former.and_then(|connection| connection.read(0, 512)).is_err(), "both serve");
+    ensure!(
+        former
+            .and_then(|connection| connection.read(0, 512))
+            .is_err(),
+        "both serve"
+    );
     await_no_alerts(cluster)
 }
 
@@ -177,7 +188,9 @@ fn an_owner_that_a_higher_epoch_displaces_is_kept_though_its_host_is_down() -> R
     displace_owner_that_has_own_writes(|cluster| {
         cluster.operate("registry new-generation")?;
         cluster.node("birch").start()?;
-        wait_until("the higher epoch", PATIENCE, || Ok(cluster.cli().disk("db")?.owner == "birch"))
+        wait_until("the higher epoch", PATIENCE, || {
+            Ok(cluster.cli().disk("db")?.owner == "birch")
+        })
     })
 }
 
@@ -234,7 +247,9 @@ fn a_source_waits_for_a_destination_whose_handoff_was_forgotten_and_that_copy_is
         controller.start()?;
         ash.stall_at("source-before-retire", PATIENCE)?;
         cluster.cli().move_complete(&job.id, &[])?;
-        wait_until("the handoff", PATIENCE, || Ok(!ash.is_stall_pending("source-before-retire")))?;
+        wait_until("the handoff", PATIENCE, || {
+            Ok(!ash.is_stall_pending("source-before-retire"))
+        })?;
         ash.kill();
         write_mark(cluster, "db", "birch", AFTER_FAILOVER)?;
         force_former_owner(cluster, revert)?;
@@ -278,10 +293,14 @@ fn an_owner_waits_on_when_its_standby_has_passed_the_disk_on_and_kept_nothing() 
         let promoted = cluster.image("db", "birch")?;
         cluster.operate("standby remove db")?;
         cluster.operate("standby add db --to cedar")?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
         cluster.operate("standby promote db")?;
         cluster.operate("standby remove db")?;
-        wait_until("the copy on birch to go", PATIENCE, || Ok(!promoted.exists()))?;
+        wait_until("the copy on birch to go", PATIENCE, || {
+            Ok(!promoted.exists())
+        })?;
         cluster.node("cedar").kill();
         restore()?;
 
@@ -311,7 +330,9 @@ fn the_copy_of_a_second_winner_is_kept_whatever_its_epoch() -> Result<()> {
         cluster.node("birch").start()?;
         await_alert(cluster, "copy_kept", "--from birch")?;
         assert_eq!(read_mark(cluster, "db", "ash")?, AFTER_FORCING);
-        cluster.cli().disk_recover("db", "other", &["--from", "birch"])?;
+        cluster
+            .cli()
+            .disk_recover("db", "other", &["--from", "birch"])?;
         assert_eq!(read_mark(cluster, "other", "birch")?, AFTER_FAILOVER);
 
         // The copy itself remembers that it is kept.
@@ -338,7 +359,9 @@ fn deleting_the_disk_spares_a_newer_copy_that_the_restored_registry_never_knew()
 
         cluster.node("birch").start()?;
         await_alert(cluster, "copy_kept", "--from birch")?;
-        cluster.cli().disk_recover("db", "again", &["--from", "birch"])?;
+        cluster
+            .cli()
+            .disk_recover("db", "again", &["--from", "birch"])?;
         assert_eq!(read_mark(cluster, "again", "birch")?, AFTER_FAILOVER);
         Ok(())
     })
@@ -352,7 +375,9 @@ fn an_owner_that_outlived_a_forgotten_promotion_is_not_recovered_from() -> Resul
         let others = ["birch", "cedar", "controller-0"];
         create(cluster)?;
         cluster.operate("standby add db --to birch --sync")?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
         cluster.partition(&["ash"], &others)?;
         cluster.operate("standby promote db")?;
         write_mark(cluster, "db", "birch", AFTER_FAILOVER)?;
@@ -379,8 +404,13 @@ fn an_owner_that_restarted_after_a_forgotten_promotion_is_not_recovered_from() -
 fn former_owner_is_not_recovered_from(cluster: &Cluster) -> Result<()> {
     wait_for("the recovery to be refused", PATIENCE, || {
         let recovered = cluster.operate("disk recover db --as old --from ash");
-        let Err(refusal) = recovered else { panic!("the overtaken copy was recovered from") };
-        ensure!(format!("{refusal:#}").contains("no point of the disk"), "{refusal:#}");
+        let Err(refusal) = recovered else {
+            panic!("the overtaken copy was recovered from")
+        };
+        ensure!(
+            format!("{refusal:#}").contains("no point of the disk"),
+            "{refusal:#}"
+        );
         Ok(())
     })?;
     assert_eq!(read_mark(cluster, "db", "birch")?, AFTER_FAILOVER);

@@ -18,7 +18,9 @@ const OLD: u8 = 1;
 const NEW: u8 = 2;
 
 fn connect(cluster: &Cluster, host: &str, disk: &str) -> Result<Connection> {
-    wait_for("the copy to serve", PATIENCE, || Connection::open(&cluster.node(host).copy_uri(disk)))
+    wait_for("the copy to serve", PATIENCE, || {
+        Connection::open(&cluster.node(host).copy_uri(disk))
+    })
 }
 
 fn write(guest: &Connection, value: u8) -> Result<()> {
@@ -38,7 +40,10 @@ fn read(cluster: &Cluster, host: &str, disk: &str) -> Result<u8> {
 fn alert(cluster: &Cluster, kind: &str) -> Result<String> {
     wait_for(kind, PATIENCE, || {
         let mut alerts = cluster.cli().alerts()?.into_iter();
-        Ok(alerts.find(|alert| alert.kind == kind).context("it does not fire")?.message)
+        Ok(alerts
+            .find(|alert| alert.kind == kind)
+            .context("it does not fire")?
+            .message)
     })
 }
 
@@ -49,7 +54,10 @@ fn create_disk(cluster: &Cluster) -> Result<()> {
 
 fn add_standby(cluster: &Cluster, flags: &str) -> Result<()> {
     cluster.operate(&format!("standby add db --to birch {flags}"))?;
-    cluster.cli().wait_for_standby("db", StandbyState::Current).map(drop)
+    cluster
+        .cli()
+        .wait_for_standby("db", StandbyState::Current)
+        .map(drop)
 }
 
 /// Copies the owner's directory without a restart, so that the copy is of the present epoch.
@@ -65,7 +73,9 @@ fn copy_owners_directory(cluster: &Cluster) -> Result<Snapshot> {
 fn write_unwitnessed_and_stop(cluster: &Cluster) -> Result<()> {
     cluster.node("controller-0").kill();
     write_and_flush(cluster, "ash", NEW)?;
-    wait_until("the standby to have it", PATIENCE, || Ok(read(cluster, "birch", "db")? == NEW))?;
+    wait_until("the standby to have it", PATIENCE, || {
+        Ok(read(cluster, "birch", "db")? == NEW)
+    })?;
     cluster.node("ash").kill();
     cluster.node("birch").kill();
     Ok(())
@@ -78,9 +88,15 @@ fn start_all_but_birch(cluster: &Cluster) -> Result<()> {
 
 fn ensure_owner_waits_for_birch(cluster: &Cluster) -> Result<()> {
     let message = alert(cluster, "owner_waiting")?;
-    ensure!(message.contains("for birch") && message.contains("disk force-start db"), "{message}");
+    ensure!(
+        message.contains("for birch") && message.contains("disk force-start db"),
+        "{message}"
+    );
     let disk = cluster.operate("disk show db")?;
-    ensure!(disk["waiting"]["hosts"] == json!(["birch"]) && disk["serving"] == false, "{disk}");
+    ensure!(
+        disk["waiting"]["hosts"] == json!(["birch"]) && disk["serving"] == false,
+        "{disk}"
+    );
     Ok(())
 }
 
@@ -104,7 +120,10 @@ fn a_rolled_back_owner_waits_for_its_late_sync_standby_and_is_rebuilt_from_it() 
         ensure_owner_waits_for_birch(cluster)?;
 
         cluster.node("birch").start()?;
-        assert_eq!(wait_for("the rebuilt copy", PATIENCE, || read(cluster, "ash", "db"))?, NEW);
+        assert_eq!(
+            wait_for("the rebuilt copy", PATIENCE, || read(cluster, "ash", "db"))?,
+            NEW
+        );
         Ok(())
     })
 }
@@ -121,7 +140,11 @@ fn a_directory_that_is_copied_back_over_the_same_inodes_is_not_taken_for_untouch
             let (ash, old) = (cluster.node("ash"), cluster.sandbox().path("old"));
             let shell = |script: &str| {
                 let mut command = Command::new("sh");
-                command.args(["-ec", script]).env("OLD", &old).env("DATA", ash.data_dir()).run()
+                command
+                    .args(["-ec", script])
+                    .env("OLD", &old)
+                    .env("DATA", ash.data_dir())
+                    .run()
             };
             create_disk(cluster)?;
             ash.pause()?;
@@ -145,7 +168,11 @@ fn a_directory_that_is_copied_back_over_the_same_inodes_is_not_taken_for_untouch
 fn a_standby_that_is_ahead_of_a_force_started_disk_is_kept_even_after_a_move() -> Result<()> {
     story(|cluster| {
         create_disk(cluster)?;
-        ensure!(cluster.refusal("disk force-start db")?.contains("not waiting"));
+        ensure!(
+            cluster
+                .refusal("disk force-start db")?
+                .contains("not waiting")
+        );
         let old = copy_owners_directory(cluster)?;
         add_standby(cluster, "--sync")?;
         write_unwitnessed_and_stop(cluster)?;
@@ -160,7 +187,9 @@ fn a_standby_that_is_ahead_of_a_force_started_disk_is_kept_even_after_a_move() -
 
         cluster.node("birch").start()?;
         alert(cluster, "copy_kept")?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
         assert_eq!(read(cluster, "cedar", "db")?, 19);
         cluster.operate("disk recover db --as rescued --from birch")?;
         assert_eq!(read(cluster, "birch", "rescued")?, NEW);
@@ -178,7 +207,10 @@ fn a_copy_that_is_put_back_without_its_intent_log_does_not_pass_for_newer() -> R
         let old = copy_owners_directory(cluster)?;
         write_unwitnessed_and_stop(cluster)?;
         ash.roll_back(&old)?;
-        Command::new("sh").args(["-c", "rm intents.*"]).current_dir(directory).run()?;
+        Command::new("sh")
+            .args(["-c", "rm intents.*"])
+            .current_dir(directory)
+            .run()?;
         cluster.node("birch").start()?;
         start_all_but_birch(cluster)?;
         alert(cluster, "copy_quarantined")?;
@@ -238,7 +270,9 @@ fn a_killed_owner_waits_for_its_sync_standby_only_if_the_controller_has_restarte
         start_all_but_birch(cluster)?;
         ensure_owner_waits_for_birch(cluster)?;
         birch.start()?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
 
         ash.kill();
         birch.kill();
@@ -263,11 +297,19 @@ fn a_sync_standby_that_was_put_back_from_a_copy_is_not_promoted() -> Result<()> 
         birch.roll_back(&old?)?;
         cluster.node("controller-0").start()?;
         birch.start()?;
-        wait_until("the standby to open", PATIENCE, || Ok(read(cluster, "birch", "db")? == OLD))?;
-        ensure!(cluster.refusal("standby promote db")?.contains("may lack flushed writes"));
+        wait_until("the standby to open", PATIENCE, || {
+            Ok(read(cluster, "birch", "db")? == OLD)
+        })?;
+        ensure!(
+            cluster
+                .refusal("standby promote db")?
+                .contains("may lack flushed writes")
+        );
 
         cluster.node("ash").start()?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
         cluster.node("ash").kill();
         cluster.operate("standby promote db")?;
         assert_eq!(read(cluster, "birch", "db")?, NEW);
@@ -280,7 +322,9 @@ fn story_on_devices(story: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
     if !have_root() {
         return Ok(());
     }
-    let hosts = three_hosts()?.namespaces().file_systems(FileSystem::Ext4, 512 * MIB);
+    let hosts = three_hosts()?
+        .namespaces()
+        .file_systems(FileSystem::Ext4, 512 * MIB);
     play(hosts.faulty_devices(), story)
 }
 
@@ -322,7 +366,9 @@ fn after_a_power_cut_that_a_controller_saw_an_owner_carries_on_without_its_sync_
         write_and_flush(cluster, "ash", 3)?;
 
         cluster.node("birch").start()?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
         assert_eq!(read(cluster, "birch", "db")?, 3);
         Ok(())
     })
@@ -345,8 +391,14 @@ fn a_sync_standby_protects_a_flush_from_the_moment_that_it_is_acknowledged() -> 
         cluster.node("controller-0").resume()?;
         ash.roll_back_device(&before_flush)?;
         ash.start()?;
-        assert_eq!(wait_for("the owner", PATIENCE, || read(cluster, "ash", "db"))?, NEW);
-        ensure!(cluster.image("db", "ash")? != first_copy, "the copy was not rebuilt");
+        assert_eq!(
+            wait_for("the owner", PATIENCE, || read(cluster, "ash", "db"))?,
+            NEW
+        );
+        ensure!(
+            cluster.image("db", "ash")? != first_copy,
+            "the copy was not rebuilt"
+        );
         Ok(())
     })
 }
@@ -359,7 +411,9 @@ fn lose_a_flushed_write(cluster: &Cluster) -> Result<()> {
     let await_raise = |step: &dyn Fn() -> Result<()>| {
         let before = std::fs::read(&state_file)?;
         step()?;
-        wait_until("the position to rise", PATIENCE, || Ok(std::fs::read(&state_file)? != before))?;
+        wait_until("the position to rise", PATIENCE, || {
+            Ok(std::fs::read(&state_file)? != before)
+        })?;
         anyhow::Ok(std::fs::File::open(&state_file)?.sync_data()?)
     };
     let guest = connect(cluster, "ash", "db")?;
@@ -390,7 +444,9 @@ fn a_device_reverted_to_between_a_write_and_its_flush_is_rebuilt_from_its_standb
         add_standby(cluster, "--sync")?;
         let first_copy = cluster.image("db", "ash")?;
         lose_a_flushed_write(cluster)?;
-        wait_until("a new copy", PATIENCE, || Ok(cluster.image("db", "ash")? != first_copy))?;
+        wait_until("a new copy", PATIENCE, || {
+            Ok(cluster.image("db", "ash")? != first_copy)
+        })?;
         assert_eq!(read(cluster, "ash", "db")?, NEW);
         Ok(())
     })

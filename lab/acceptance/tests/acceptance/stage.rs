@@ -15,14 +15,19 @@ pub(crate) const TIB: u64 = 1 << 40;
 /// `ash` and `birch` in the rack `north`, and `cedar` in `south`.
 pub(crate) fn three_hosts() -> Result<Builder> {
     let builder = Cluster::builder(built_binary()?);
-    Ok(builder.host("ash", "north").host("birch", "north").host("cedar", "south"))
+    Ok(builder
+        .host("ash", "north")
+        .host("birch", "north")
+        .host("cedar", "south"))
 }
 
 /// The logs are shown if the story fails, and it does if any process has crashed.
 pub(crate) fn play(builder: Builder, story: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
     let cluster = builder.start()?;
     cluster.client().enter()?;
-    cluster.sandbox().explain(story(&cluster).and_then(|()| cluster.ensure_no_crash()))
+    cluster
+        .sandbox()
+        .explain(story(&cluster).and_then(|()| cluster.ensure_no_crash()))
 }
 
 pub(crate) fn story(story: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
@@ -62,11 +67,20 @@ impl Stage for Cluster {
     }
 
     fn begin(&self, line: &str) -> Result<Child> {
-        Ok(self.cli().command(&words(line)).arg("--json").stdout(Stdio::piped()).spawn()?)
+        Ok(self
+            .cli()
+            .command(&words(line))
+            .arg("--json")
+            .stdout(Stdio::piped())
+            .spawn()?)
     }
 
     fn refusal(&self, line: &str) -> Result<String> {
-        let error = self.cli().run(&words(line)).err().with_context(|| format!("{line} worked"))?;
+        let error = self
+            .cli()
+            .run(&words(line))
+            .err()
+            .with_context(|| format!("{line} worked"))?;
         ensure!(error.is_refusal(), error);
         Ok(error.message)
     }
@@ -82,12 +96,20 @@ impl Stage for Cluster {
 
     fn move_to(&self, disk: &str, host: &str) -> Result<Move> {
         let job = self.cli().move_start(disk, &["--to", host, "--wait"])?;
-        ensure!(job.state == MoveState::Completed, "--wait exited 0 with {job:?}");
+        ensure!(
+            job.state == MoveState::Completed,
+            "--wait exited 0 with {job:?}"
+        );
         Ok(job)
     }
 
     fn alert_kinds(&self) -> Result<Vec<String>> {
-        Ok(self.cli().alerts()?.into_iter().map(|alert| alert.kind).collect())
+        Ok(self
+            .cli()
+            .alerts()?
+            .into_iter()
+            .map(|alert| alert.kind)
+            .collect())
     }
 
     fn hold(&self, disk: &str, host: &str) -> Result<Move> {
@@ -97,20 +119,31 @@ impl Stage for Cluster {
 
     fn image(&self, disk: &str, host: &str) -> Result<PathBuf> {
         let disk = self.cli().disk(disk)?;
-        Ok(disk.copy_on(host).with_context(|| format!("no copy on {host}: {disk:?}"))?.path.clone())
+        Ok(disk
+            .copy_on(host)
+            .with_context(|| format!("no copy on {host}: {disk:?}"))?
+            .path
+            .clone())
     }
 
     fn ensure_owner(&self, disk: &str, host: &str, guest: &Guest) -> Result<()> {
         let owner = self.cli().disk(disk)?.owner;
         ensure!(owner == host, "{disk} is on {owner}, not on {host}");
         let uri = self.node(host).copy_uri(disk);
-        let sector =
-            wait_for("the owner to serve", PATIENCE, || Connection::open(&uri)?.read(0, 512))?;
+        let sector = wait_for("the owner to serve", PATIENCE, || {
+            Connection::open(&uri)?.read(0, 512)
+        })?;
         guest.verify(&uri)?;
-        let running = self.with_role(tidewater_rig::Role::Agent).filter(|node| node.is_running());
+        let running = self
+            .with_role(tidewater_rig::Role::Agent)
+            .filter(|node| node.is_running());
         for node in running {
             let wrote = Connection::open(&node.copy_uri(disk)).and_then(|it| it.write(0, &sector));
-            ensure!(wrote.is_ok() == (node.name() == host), "{} answered {wrote:?}", node.name());
+            ensure!(
+                wrote.is_ok() == (node.name() == host),
+                "{} answered {wrote:?}",
+                node.name()
+            );
         }
         Ok(())
     }
@@ -119,7 +152,10 @@ impl Stage for Cluster {
 /// The exit code of a command from [`Stage::begin`], and the one value that it printed.
 pub(crate) fn finish(command: Child) -> Result<(Option<i32>, Value)> {
     let output = command.wait_with_output()?;
-    Ok((output.status.code(), serde_json::from_slice(&output.stdout)?))
+    Ok((
+        output.status.code(),
+        serde_json::from_slice(&output.stdout)?,
+    ))
 }
 
 /// The only move that is under way, once there is one.

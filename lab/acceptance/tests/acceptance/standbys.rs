@@ -18,7 +18,9 @@ fn catches_up(cluster: &Cluster, host: &str, guest: &Guest) -> Result<()> {
 fn protected_disk(cluster: &Cluster, flags: &[&str]) -> Result<Guest> {
     let guest = cluster.small_disk("db", "ash")?;
     cluster.cli().standby_add("db", flags)?;
-    cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+    cluster
+        .cli()
+        .wait_for_standby("db", StandbyState::Current)?;
     Ok(guest)
 }
 
@@ -29,7 +31,11 @@ fn a_standby_in_another_rack_lives_through_a_move() -> Result<()> {
         let mut writing =
             guest.start(&cluster.node("ash").follow_uri("db"), Pattern::Overlapping)?;
         cluster.move_to("db", "birch")?;
-        let standby = cluster.cli().disk("db")?.standby.context("the standby is gone")?;
+        let standby = cluster
+            .cli()
+            .disk("db")?
+            .standby
+            .context("the standby is gone")?;
         assert_eq!(standby.host, "cedar");
         assert_ne!(standby.state, StandbyState::Seeding);
         writing.wait_for_more()?;
@@ -54,7 +60,13 @@ fn after_a_swap_of_roles_the_former_owner_is_never_shown_as_seeding() -> Result<
             writing.wait_for_more()?;
         }
         writing.stop()?;
-        ensure!(!cluster.node("controller-0").log()?.contains("kind=standby_"), "an alert fired");
+        ensure!(
+            !cluster
+                .node("controller-0")
+                .log()?
+                .contains("kind=standby_"),
+            "an alert fired"
+        );
         catches_up(cluster, "cedar", &guest)
     })
 }
@@ -64,7 +76,11 @@ fn an_evacuation_rehomes_the_standbys_too() -> Result<()> {
     story(|cluster| {
         let guest = protected_disk(cluster, &["--to", "birch"])?;
         cluster.cli().evacuate(&["--host", "birch", "--wait"])?;
-        let standby = cluster.cli().disk("db")?.standby.context("the standby is gone")?;
+        let standby = cluster
+            .cli()
+            .disk("db")?
+            .standby
+            .context("the standby is gone")?;
         assert_eq!(standby.host, "cedar");
         guest.verify(&cluster.node("cedar").copy_uri("db"))
     })
@@ -75,13 +91,18 @@ fn a_paused_owner_wakes_to_find_its_standby_promoted_and_serves_nothing() -> Res
     story(|cluster| {
         let guest = protected_disk(cluster, &["--to", "birch", "--sync"])?;
         let early = Connection::open(&cluster.node("ash").copy_uri("db"))?;
-        guest.start(&cluster.node("ash").copy_uri("db"), Pattern::FlushHeavy)?.stop()?;
+        guest
+            .start(&cluster.node("ash").copy_uri("db"), Pattern::FlushHeavy)?
+            .stop()?;
 
         cluster.node("ash").pause()?;
         cluster.cli().standby_promote("db")?;
         cluster.node("ash").resume()?;
         ensure!(early.read(0, 512).is_err(), "the old owner served a read");
-        ensure!(early.write(0, &[1; 512]).is_err(), "the old owner acknowledged a write");
+        ensure!(
+            early.write(0, &[1; 512]).is_err(),
+            "the old owner acknowledged a write"
+        );
         cluster.ensure_owner("db", "birch", &guest)
     })
 }
@@ -93,10 +114,18 @@ fn promote_past_a_deaf_owner(delay: Duration) -> Result<()> {
     }
     play(three_hosts()?.namespaces(), |cluster| {
         cluster.cli().disk_create("db", GIB, "ash")?;
-        cluster.cli().standby_add("db", &["--to", "birch", "--sync"])?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .standby_add("db", &["--to", "birch", "--sync"])?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
         let early = Connection::open(&cluster.node("ash").copy_uri("db"))?;
-        early.execute(Request::Write { offset: 0, data: vec![7; 4096].into(), fua: true })?;
+        early.execute(Request::Write {
+            offset: 0,
+            data: vec![7; 4096].into(),
+            fua: true,
+        })?;
 
         cluster.block(&["controller-0", "birch", "cedar"], &["ash"])?;
         // Part of the fault: time for the owner to give up on its standby.
@@ -124,11 +153,25 @@ fn a_sync_standby_is_promoted_after_its_deaf_owner_has_given_up_on_it() -> Resul
 fn lag_raises_an_alert_while_the_standby_is_away_and_then_clears() -> Result<()> {
     story(|cluster| {
         let guest = protected_disk(cluster, &["--to", "birch"])?;
-        let is_firing = || Ok(cluster.cli().alerts()?.iter().any(|it| it.kind == "standby_lag"));
+        let is_firing = || {
+            Ok(cluster
+                .cli()
+                .alerts()?
+                .iter()
+                .any(|it| it.kind == "standby_lag"))
+        };
         cluster.node("birch").pause()?;
-        guest.start(&cluster.node("ash").copy_uri("db"), Pattern::Random)?.stop()?;
+        guest
+            .start(&cluster.node("ash").copy_uri("db"), Pattern::Random)?
+            .stop()?;
         wait_until("the alert to fire", PATIENCE, is_firing)?;
-        assert!(cluster.cli().disk("db")?.standby.is_some_and(|it| it.lag_seconds > 5.0));
+        assert!(
+            cluster
+                .cli()
+                .disk("db")?
+                .standby
+                .is_some_and(|it| it.lag_seconds > 5.0)
+        );
 
         cluster.node("birch").resume()?;
         wait_until("the alert to clear", PATIENCE, || Ok(!is_firing()?))?;
@@ -142,9 +185,15 @@ fn an_asynchronous_standby_is_never_promoted_blind_but_can_be_recovered() -> Res
         let guest = protected_disk(cluster, &["--to", "birch"])?;
         catches_up(cluster, "birch", &guest)?;
         cluster.node("ash").kill();
-        wait_until("ash to be down", PATIENCE, || Ok(!cluster.cli().hosts()?[0].up))?;
+        wait_until("ash to be down", PATIENCE, || {
+            Ok(!cluster.cli().hosts()?[0].up)
+        })?;
 
-        ensure!(cluster.refusal("standby promote db")?.contains("disk recover"));
+        ensure!(
+            cluster
+                .refusal("standby promote db")?
+                .contains("disk recover")
+        );
         cluster.cli().disk_recover("db", "rescued", &[])?;
         assert_eq!(cluster.cli().disk("db")?.owner, "ash");
         cluster.ensure_owner("rescued", "birch", &guest)

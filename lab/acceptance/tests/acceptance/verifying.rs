@@ -14,7 +14,10 @@ const FOR_GOOD: Duration = Duration::from_secs(3600);
 
 fn add_sync_standby(cluster: &Cluster) -> Result<()> {
     cluster.operate("standby add db --to birch --sync")?;
-    cluster.cli().wait_for_standby("db", StandbyState::Current).map(drop)
+    cluster
+        .cli()
+        .wait_for_standby("db", StandbyState::Current)
+        .map(drop)
 }
 
 #[test]
@@ -24,7 +27,9 @@ fn a_damaged_block_on_a_sync_standby_is_found_and_repaired_under_a_guest() -> Re
         add_sync_standby(cluster)?;
         let mut writing = guest.start(&cluster.node("ash").copy_uri("db"), Pattern::Overlapping)?;
         // The guest never writes this block.
-        let image = std::fs::File::options().write(true).open(cluster.image("db", "birch")?)?;
+        let image = std::fs::File::options()
+            .write(true)
+            .open(cluster.image("db", "birch")?)?;
         image.write_all_at(&[1], 1 << 20)?;
 
         assert_eq!(finish(cluster.begin("disk verify db")?)?.0, Some(1));
@@ -46,8 +51,13 @@ fn a_verification_whose_read_hangs_holds_up_neither_the_guest_nor_a_promotion() 
             Ok(!owner.is_stall_pending("verify-before-read"))
         })?;
 
-        guest.start(&owner.copy_uri("db"), Pattern::FlushHeavy)?.stop()?;
-        ensure!(verification.try_wait()?.is_none(), "the verification ended without its read");
+        guest
+            .start(&owner.copy_uri("db"), Pattern::FlushHeavy)?
+            .stop()?;
+        ensure!(
+            verification.try_wait()?.is_none(),
+            "the verification ended without its read"
+        );
         cluster.cli().standby_promote("db")?;
         // The command asks the new owner, or reports that the old one no longer serves the disk.
         verification.wait()?;
@@ -62,7 +72,9 @@ fn a_guest_stops_waiting_for_a_sync_standby_that_answers_but_cannot_catch_up() -
         add_sync_standby(cluster)?;
         let epoch = cluster.cli().disk("db")?.epoch;
         let owner = cluster.node("ash");
-        let image = std::fs::File::options().write(true).open(cluster.image("db", "birch")?)?;
+        let image = std::fs::File::options()
+            .write(true)
+            .open(cluster.image("db", "birch")?)?;
         image.write_all_at(&[1], 1 << 20)?;
         owner.stall_at("claim-before-read", FOR_GOOD)?;
         let mut verification = cluster.begin("disk verify db")?;
@@ -73,12 +85,23 @@ fn a_guest_stops_waiting_for_a_sync_standby_that_answers_but_cannot_catch_up() -
         let count_ended_streams = || anyhow::Ok(owner.log()?.matches("the stream ended").count());
         let ended_before = count_ended_streams()?;
         Connection::open(&owner.copy_uri("db"))?.write(0, &[7; 4096])?;
-        ensure!(count_ended_streams()? == ended_before, "the guest waited until the stream broke");
-        ensure!(cluster.cli().disk("db")?.epoch > epoch, "the owner went on without a new epoch");
+        ensure!(
+            count_ended_streams()? == ended_before,
+            "the guest waited until the stream broke"
+        );
+        ensure!(
+            cluster.cli().disk("db")?.epoch > epoch,
+            "the owner went on without a new epoch"
+        );
         owner.kill();
-        wait_until("ash to be down", PATIENCE, || Ok(!cluster.cli().hosts()?[0].up))?;
+        wait_until("ash to be down", PATIENCE, || {
+            Ok(!cluster.cli().hosts()?[0].up)
+        })?;
         cluster.refusal("standby promote db")?;
-        ensure!(!verification.wait()?.success(), "a verification of a damaged copy succeeded");
+        ensure!(
+            !verification.wait()?.success(),
+            "a verification of a damaged copy succeeded"
+        );
         Ok(())
     })
 }

@@ -17,16 +17,23 @@ fn a_controller_tells_an_agent_of_another_protocol_what_to_do() -> Result<()> {
     story(|cluster| {
         let body = r#"{"protocol_version": 999, "the_rest": "is unlike anything known"}"#;
         let mut stream = TcpStream::connect(cluster.node("controller-0").listen_address())?;
-        let head =
-            format!("POST /v1/agents/dogwood/report HTTP/1.0\r\nContent-Length: {}", body.len());
+        let head = format!(
+            "POST /v1/agents/dogwood/report HTTP/1.0\r\nContent-Length: {}",
+            body.len()
+        );
         stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes())?;
-        let answer = BufReader::new(stream).lines().collect::<Result<String, _>>()?;
+        let answer = BufReader::new(stream)
+            .lines()
+            .collect::<Result<String, _>>()?;
         ensure!(
             answer.contains("409") && answer.contains("dogwood speaks protocol 999"),
             "{answer}"
         );
         ensure!(answer.contains("Upgrade the older"), "{answer}");
-        ensure!(cluster.cli().hosts()?.len() == 3, "it has joined all the same");
+        ensure!(
+            cluster.cli().hosts()?.len() == 3,
+            "it has joined all the same"
+        );
         Ok(())
     })
 }

@@ -20,7 +20,11 @@ pub(super) struct Reading {
 
 impl Reading {
     pub(super) fn next(&self, hosts: &[(Place, Vec<Usage>)]) -> Result<Self> {
-        let mut next = Self { cpu_seconds: 0.0, wire_bytes: 0, ..*self };
+        let mut next = Self {
+            cpu_seconds: 0.0,
+            wire_bytes: 0,
+            ..*self
+        };
         for (place, processes) in hosts {
             next.wire_bytes += place.traffic()?.sent_bytes;
             let memory_bytes = processes.iter().map(|usage| usage.pss_bytes).sum();
@@ -38,7 +42,10 @@ impl Reading {
         figures.cost("wire_mib", mib(wire_bytes));
         figures.cost("wire_over_data", wire_bytes as f64 / data_bytes as f64);
         let data_gib = data_bytes as f64 / GIB as f64;
-        figures.cost("cpu_s_per_gib", (self.cpu_seconds - start.cpu_seconds) / data_gib);
+        figures.cost(
+            "cpu_s_per_gib",
+            (self.cpu_seconds - start.cpu_seconds) / data_gib,
+        );
         figures.cost("host_memory_mib", mib(self.host_memory_bytes));
         figures.cost("process_peak_mib", mib(self.process_peak_bytes));
     }

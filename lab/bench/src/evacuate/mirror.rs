@@ -67,8 +67,14 @@ impl<'a> Mirror<'a> {
             .map(|_| network.add(workload.link_mbit))
             .collect::<Result<Vec<_>>>()?;
         let pair = |(number, disk): (usize, &DiskPlan)| {
-            let hosts = [disk.source, workload.sources + number % workload.destinations];
-            let images = (sandbox.path(&disk.name), sandbox.path(&format!("{}-copy", disk.name)));
+            let hosts = [
+                disk.source,
+                workload.sources + number % workload.destinations,
+            ];
+            let images = (
+                sandbox.path(&disk.name),
+                sandbox.path(&format!("{}-copy", disk.name)),
+            );
             disk.content.write(&images.0)?;
             File::create(&images.1)?.set_len(disk.content.size_bytes)?;
             Ok(Pair {
@@ -86,17 +92,31 @@ impl<'a> Mirror<'a> {
             })
         };
         let pairs = plan.iter().enumerate().map(pair).collect::<Result<_>>()?;
-        Ok(Self { pairs, variant, tuning: workload.qemu, places, _network: network, sandbox })
+        Ok(Self {
+            pairs,
+            variant,
+            tuning: workload.qemu,
+            places,
+            _network: network,
+            sandbox,
+        })
     }
 
     fn admit(&mut self) -> Result<()> {
         let gentle = self.variant == Variant::Gentle;
-        let at_once = if gentle { self.tuning.gentle_at_once } else { usize::MAX };
+        let at_once = if gentle {
+            self.tuning.gentle_at_once
+        } else {
+            usize::MAX
+        };
         for host in 0..self.places.len() {
             let pairs = self.pairs.iter_mut();
             let unfinished =
                 pairs.filter(|pair| pair.hosts[0] == host && pair.stage != Stage::Done);
-            for pair in unfinished.take(at_once).filter(|pair| pair.stage == Stage::Queued) {
+            for pair in unfinished
+                .take(at_once)
+                .filter(|pair| pair.stage == Stage::Queued)
+            {
                 pair.start(self.variant, self.tuning)?;
             }
         }
@@ -108,12 +128,21 @@ impl Pair {
     fn start(&mut self, variant: Variant, tuning: QemuTuning) -> Result<()> {
         let (mode, granularity, buffer_mib, stage) = match variant {
             Variant::Usual => ("background", 64 << 10, 16, Stage::Converging),
-            Variant::Forceful => {
-                ("write-blocking", 64 << 10, tuning.forceful_buffer_mib, Stage::Converging)
-            }
-            Variant::Gentle => ("background", 4 << 10, tuning.gentle_buffer_mib, Stage::FirstPass),
+            Variant::Forceful => (
+                "write-blocking",
+                64 << 10,
+                tuning.forceful_buffer_mib,
+                Stage::Converging,
+            ),
+            Variant::Gentle => (
+                "background",
+                4 << 10,
+                tuning.gentle_buffer_mib,
+                Stage::FirstPass,
+            ),
         };
-        self.source.execute("blockdev-add", self.destination.as_blockdev("target"))?;
+        self.source
+            .execute("blockdev-add", self.destination.as_blockdev("target"))?;
         let job = json!({
             "job-id": "job", "device": "disk", "target": "target", "sync": "full",
             "copy-mode": mode, "granularity": granularity, "buf-size": buffer_mib * MIB,
@@ -170,14 +199,22 @@ impl Mover for Mirror<'_> {
         sleep(0.01);
         self.pairs.iter_mut().try_for_each(Pair::advance)?;
         self.admit()?;
-        Ok((0..self.pairs.len()).filter(|disk| self.pairs[*disk].stage == Stage::Done).collect())
+        Ok((0..self.pairs.len())
+            .filter(|disk| self.pairs[*disk].stage == Stage::Done)
+            .collect())
     }
 
     fn hosts(&self) -> Result<Vec<(Place, Vec<Usage>)>> {
-        let mut hosts: Vec<_> = self.places.iter().map(|place| (place.clone(), vec![])).collect();
+        let mut hosts: Vec<_> = self
+            .places
+            .iter()
+            .map(|place| (place.clone(), vec![]))
+            .collect();
         for pair in &self.pairs {
             hosts[pair.hosts[0]].1.push(pair.source.process.usage()?);
-            hosts[pair.hosts[1]].1.push(pair.destination.process.usage()?);
+            hosts[pair.hosts[1]]
+                .1
+                .push(pair.destination.process.usage()?);
         }
         Ok(hosts)
     }

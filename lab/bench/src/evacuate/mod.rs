@@ -79,7 +79,9 @@ pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Re
                 for ours in setup.products()? {
                     let figures = with_cluster(product::hosts(&ours, &workload), |cluster| {
                         let conditions = options.conditions;
-                        trial.run(&mut Evacuation::prepare(cluster, &workload, &plan, conditions)?)
+                        trial.run(&mut Evacuation::prepare(
+                            cluster, &workload, &plan, conditions,
+                        )?)
                     })?;
                     report.add(&ours.label, figures);
                 }
@@ -97,14 +99,19 @@ fn measure_limits<'a>(
 ) -> Result<Trial<'a>> {
     let bytes_on = |source| {
         let disks = plan.iter().filter(|disk| disk.source == source);
-        disks.map(|disk| disk.content.allocated_bytes() as f64).sum()
+        disks
+            .map(|disk| disk.content.allocated_bytes() as f64)
+            .sum()
     };
     let fullest_bytes = highest((0..workload.sources).map(bytes_on));
     let wire_limit_seconds = fullest_bytes / limits::goodput(&setup.dir, workload.link_mbit)?;
     let machine_limit_seconds = if options.no_machine_limit {
         f64::NAN
     } else {
-        limits::copy_seconds(&setup.dir, &plan.iter().map(|d| &d.content).collect::<Vec<_>>())?
+        limits::copy_seconds(
+            &setup.dir,
+            &plan.iter().map(|d| &d.content).collect::<Vec<_>>(),
+        )?
     };
     let ample_seconds = highest([4.0 * wire_limit_seconds, 4.0 * machine_limit_seconds, 60.0]);
     Ok(Trial {

@@ -50,11 +50,15 @@ struct Killed<'a> {
 }
 
 fn names(kind: &str, count: usize) -> Vec<String> {
-    (0..count).map(|number| format!("{kind}-{number}")).collect()
+    (0..count)
+        .map(|number| format!("{kind}-{number}"))
+        .collect()
 }
 
 pub(super) fn hosts(product: &Product, workload: &Workload) -> Builder {
-    let builder = product.cluster(workload.link_mbit).hosts(names("source", workload.sources));
+    let builder = product
+        .cluster(workload.link_mbit)
+        .hosts(names("source", workload.sources));
     builder.hosts(names("destination", workload.destinations))
 }
 
@@ -70,40 +74,71 @@ impl<'a> Evacuation<'a> {
             .iter()
             .map(|disk| Imported::new(cluster, &disk.name, &sources[disk.source], &disk.content))
             .collect::<Result<Vec<_>>>()?;
-        let protected = || plan.iter().zip(&disks).filter(|(disk, _)| disk.standby).map(|(_, d)| d);
+        let protected = || {
+            plan.iter()
+                .zip(&disks)
+                .filter(|(disk, _)| disk.standby)
+                .map(|(_, d)| d)
+        };
         let destinations = names("destination", workload.destinations);
         for (disk, host) in protected().zip(destinations.iter().cycle()) {
             cluster.cli().standby_add(&disk.name, &["--to", host])?;
         }
         for disk in protected() {
-            cluster.cli().wait_for_standby(&disk.name, StandbyState::Current)?;
+            cluster
+                .cli()
+                .wait_for_standby(&disk.name, StandbyState::Current)?;
             // Seeding may have warmed the cache.
             fadvise(File::open(&disk.path)?, 0, None, Advice::DontNeed)?;
         }
         let lags_seconds = protected().next().map(|_| Vec::new());
         let (command, moves, killed) = (None, Vec::new(), None);
-        Ok(Self { cluster, disks, conditions, sources, command, moves, lags_seconds, killed })
+        Ok(Self {
+            cluster,
+            disks,
+            conditions,
+            sources,
+            command,
+            moves,
+            lags_seconds,
+            killed,
+        })
     }
 
     fn kill_if_due(&mut self) -> Result<()> {
         let (Some(fraction), None) = (self.conditions.kill_destination_at, &self.killed) else {
             return Ok(());
         };
-        let data: u64 = self.disks.iter().map(|disk| disk.content.allocated_bytes()).sum();
+        let data: u64 = self
+            .disks
+            .iter()
+            .map(|disk| disk.content.allocated_bytes())
+            .sum();
         let sent: u64 = self.moves.iter().map(|job| job.bytes_sent).sum();
         let unfinished = || self.moves.iter().filter(|job| !job.state.is_final());
-        let busiest = unfinished().max_by_key(|job| job.bytes_sent).and_then(|job| job.to.as_ref());
+        let busiest = unfinished()
+            .max_by_key(|job| job.bytes_sent)
+            .and_then(|job| job.to.as_ref());
         if let (Some(host), true) = (busiest, sent as f64 >= fraction * data as f64) {
             let node = self.cluster.node(host);
-            let usage = Usage { pss_bytes: 0, ..node.usage()? };
+            let usage = Usage {
+                pss_bytes: 0,
+                ..node.usage()?
+            };
             node.kill();
             let mut unfinished_bytes = 0;
             for job in unfinished().filter(|job| job.to.as_ref() == Some(host)) {
                 let disk = self.cluster.cli().disk(&job.disk)?;
-                let held = disk.copy_on(host).map(|copy| image::allocated_bytes(&copy.path));
+                let held = disk
+                    .copy_on(host)
+                    .map(|copy| image::allocated_bytes(&copy.path));
                 unfinished_bytes += held.and_then(Result::ok).unwrap_or(0);
             }
-            self.killed = Some(Killed { node, usage, unfinished_bytes });
+            self.killed = Some(Killed {
+                node,
+                usage,
+                unfinished_bytes,
+            });
         }
         Ok(())
     }
@@ -116,7 +151,11 @@ impl Mover for Evacuation<'_> {
 
     fn attachment(&self, disk: usize) -> Result<Attachment> {
         let disk = &self.disks[disk];
-        if self.conditions.follow { disk.following() } else { disk.own_copy() }
+        if self.conditions.follow {
+            disk.following()
+        } else {
+            disk.own_copy()
+        }
     }
 
     fn guests_follow(&self) -> bool {
@@ -127,7 +166,10 @@ impl Mover for Evacuation<'_> {
         let mut args = vec!["evacuate", "--wait", "--json"];
         args.extend(self.sources.iter().flat_map(|host| ["--host", host]));
         let patient = self.cluster.cli().with_timeout(Duration::from_hours(24));
-        self.command = Some(self.sandbox().spawn("evacuate", &mut patient.command(&args))?);
+        self.command = Some(
+            self.sandbox()
+                .spawn("evacuate", &mut patient.command(&args))?,
+        );
         Ok(())
     }
 
@@ -146,11 +188,18 @@ impl Mover for Evacuation<'_> {
         self.moves = self.cluster.cli().moves()?;
         if let Some(lags) = &mut self.lags_seconds {
             let disks = self.cluster.cli().disks()?.into_iter();
-            lags.push(highest(disks.filter_map(|disk| Some(disk.standby?.lag_seconds))));
+            lags.push(highest(
+                disks.filter_map(|disk| Some(disk.standby?.lag_seconds)),
+            ));
         }
         self.kill_if_due()?;
-        let completed = self.moves.iter().filter(|job| job.state == MoveState::Completed);
-        Ok(completed.filter_map(|job| self.disks.iter().position(|d| d.name == job.disk)).collect())
+        let completed = self
+            .moves
+            .iter()
+            .filter(|job| job.state == MoveState::Completed);
+        Ok(completed
+            .filter_map(|job| self.disks.iter().position(|d| d.name == job.disk))
+            .collect())
     }
 
     fn hosts(&self) -> Result<Vec<(Place, Vec<Usage>)>> {
@@ -159,7 +208,9 @@ impl Mover for Evacuation<'_> {
             _ => node.usage(),
         };
         let nodes = self.cluster.nodes().iter();
-        nodes.map(|node| Ok((node.place().clone(), vec![usage(node)?]))).collect()
+        nodes
+            .map(|node| Ok((node.place().clone(), vec![usage(node)?])))
+            .collect()
     }
 
     fn images(&self, disk: usize) -> Result<(PathBuf, PathBuf)> {
@@ -176,12 +227,19 @@ impl Mover for Evacuation<'_> {
         moves.retain(|job| job.state == MoveState::Completed);
         for job in &moves {
             let owner = self.cluster.cli().disk(&job.disk)?.owner;
-            ensure!(!self.sources.contains(&owner), "{} is still on {owner}", job.disk);
+            ensure!(
+                !self.sources.contains(&owner),
+                "{} is still on {owner}",
+                job.disk
+            );
         }
         let pauses = || moves.iter().filter_map(|job| job.pause_ms);
         figures.cost("handoff_median_ms", percentile(pauses(), 0.5));
         figures.cost("handoff_longest_ms", highest(pauses()));
-        figures.cost("standby_lag_s", highest(self.lags_seconds.iter().flatten().copied()));
+        figures.cost(
+            "standby_lag_s",
+            highest(self.lags_seconds.iter().flatten().copied()),
+        );
         if let Some(killed) = &self.killed {
             figures.cost("killed_unfinished_mib", mib(killed.unfinished_bytes));
         }

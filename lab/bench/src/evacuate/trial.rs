@@ -43,20 +43,30 @@ impl Trial<'_> {
             let start = |job| Guest::recorded(mover.sandbox(), &at, job, &disk.content);
             disk.guest.as_ref().map(start).transpose()
         };
-        let mut guests: Vec<_> =
-            self.plan.iter().enumerate().map(start_guest).collect::<Result<_>>()?;
+        let mut guests: Vec<_> = self
+            .plan
+            .iter()
+            .enumerate()
+            .map(start_guest)
+            .collect::<Result<_>>()?;
         if guests.iter().any(Option::is_some) {
             sleep(self.warm_up_seconds);
         }
         let course = self.evacuate(mover, &mut guests)?;
         guests.iter_mut().flatten().try_for_each(Guest::stop)?;
-        let records = guests.into_iter().map(|guest| guest.map(Guest::finish).transpose());
+        let records = guests
+            .into_iter()
+            .map(|guest| guest.map(Guest::finish).transpose());
         let records: Vec<_> = records.collect::<Result<_>>()?;
 
         let mut figures = Figures::default();
         self.report_time(&course, &mut figures);
         report_guests(&course, &records, &mut figures);
-        let data_bytes = self.plan.iter().map(|disk| disk.content.allocated_bytes()).sum();
+        let data_bytes = self
+            .plan
+            .iter()
+            .map(|disk| disk.content.allocated_bytes())
+            .sum();
         course.readings[1].report_since(&course.readings[0], data_bytes, &mut figures);
         mover.own_figures(&mut figures)?;
         self.check(mover, &course, &records, &mut figures)?;
@@ -80,14 +90,27 @@ impl Trial<'_> {
                 (reading, read_at) = (reading.next(&mover.hosts()?)?, ended);
             }
             if over {
-                return Ok(Course { ordered, handed_over, ended, readings: [first, reading] });
+                return Ok(Course {
+                    ordered,
+                    handed_over,
+                    ended,
+                    readings: [first, reading],
+                });
             }
         }
     }
 
     fn report_time(&self, course: &Course, figures: &mut Figures) {
-        let left = course.handed_over.iter().filter(|time| time.is_none()).count();
-        let seconds = if left == 0 { course.ended - course.ordered } else { f64::NAN };
+        let left = course
+            .handed_over
+            .iter()
+            .filter(|time| time.is_none())
+            .count();
+        let seconds = if left == 0 {
+            course.ended - course.ordered
+        } else {
+            f64::NAN
+        };
         figures.cost("disks_not_moved", left as f64);
         figures.cost("time_s", seconds);
         figures.cost("wire_limit_s", self.wire_limit_seconds);
@@ -109,7 +132,10 @@ impl Trial<'_> {
         for (number, (disk, record)) in self.plan.iter().zip(records).enumerate() {
             let moved = course.handed_over[number].is_some();
             if let (Some(record), true) = (record, mover.guests_follow()) {
-                record.totals.ensure_no_error().with_context(|| disk.name.clone())?;
+                record
+                    .totals
+                    .ensure_no_error()
+                    .with_context(|| disk.name.clone())?;
             }
             if moved {
                 let (source, destination) = mover.images(number)?;
@@ -123,7 +149,10 @@ impl Trial<'_> {
                 destination_bytes += image::allocated_bytes(&destination)?;
             }
         }
-        figures.cost("space_over_source", destination_bytes as f64 / source_bytes as f64);
+        figures.cost(
+            "space_over_source",
+            destination_bytes as f64 / source_bytes as f64,
+        );
         Ok(())
     }
 }
@@ -135,11 +164,18 @@ fn report_guests(course: &Course, records: &[Option<Record>], figures: &mut Figu
         .zip(&course.handed_over)
         .enumerate()
         .filter_map(|(disk, (record, handed_over))| {
-            let (timeline, left) =
-                (&record.as_ref()?.timeline, handed_over.unwrap_or(course.ended));
+            let (timeline, left) = (
+                &record.as_ref()?.timeline,
+                handed_over.unwrap_or(course.ended),
+            );
             let felt = Felt::new(timeline, course.ordered, left);
             if felt.has_suffered() {
-                let Felt { share, worst_share, stall_seconds, .. } = felt;
+                let Felt {
+                    share,
+                    worst_share,
+                    stall_seconds,
+                    ..
+                } = felt;
                 eprintln!(
                     "disk-{disk}: share {share:.2}, at worst {worst_share:.2}; stall {:.0} ms; \
                      percent in each second: {:.0?}",
@@ -154,10 +190,19 @@ fn report_guests(course: &Course, records: &[Option<Record>], figures: &mut Figu
     let before = each(|felt| felt.bytes_per_second_before).reduce(|sum, rate| sum + rate);
     figures.merit("guests_before_mb_s", before.unwrap_or(f64::NAN) / 1e6);
     figures.merit("guest_share", lowest(each(|felt| felt.share)));
-    figures.merit("guest_share_worst_2s", lowest(each(|felt| felt.worst_share)));
-    figures.cost("stall_before_ms", highest(each(|felt| felt.stall_seconds_before)) * 1e3);
+    figures.merit(
+        "guest_share_worst_2s",
+        lowest(each(|felt| felt.worst_share)),
+    );
+    figures.cost(
+        "stall_before_ms",
+        highest(each(|felt| felt.stall_seconds_before)) * 1e3,
+    );
     figures.cost("stall_ms", highest(each(|felt| felt.stall_seconds)) * 1e3);
-    figures.cost("guest_p99_before_ms", highest(each(|felt| felt.p99_seconds_before)) * 1e3);
+    figures.cost(
+        "guest_p99_before_ms",
+        highest(each(|felt| felt.p99_seconds_before)) * 1e3,
+    );
     figures.cost("guest_p99_ms", highest(each(|felt| felt.p99_seconds)) * 1e3);
 }
 
@@ -181,14 +226,18 @@ impl Felt {
     fn new(timeline: &Timeline, ordered: f64, handed_over: f64) -> Self {
         // A guest that was refused at the handoff has left. One that failed earlier is stalled.
         let left = timeline.life.end;
-        let end =
-            if left > handed_over - NEWS_SECONDS { left.min(handed_over) } else { handed_over };
+        let end = if left > handed_over - NEWS_SECONDS {
+            left.min(handed_over)
+        } else {
+            handed_over
+        };
         let during = ordered..end;
         // The first fifth of the warm-up is start-up.
         let before = timeline.life.start + (ordered - timeline.life.start) / 5.0..ordered;
         let bytes_per_second_before = timeline.bytes_per_second(&before);
-        let seconds =
-            (0..).map(|second| ordered + f64::from(second)).take_while(|at| at + 1.0 < end);
+        let seconds = (0..)
+            .map(|second| ordered + f64::from(second))
+            .take_while(|at| at + 1.0 < end);
         let percent =
             |at| 100.0 * timeline.bytes_per_second(&(at..at + 1.0)) / bytes_per_second_before;
         Self {

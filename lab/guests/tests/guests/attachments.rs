@@ -10,14 +10,23 @@ use tidewater_rig::{Cluster, PATIENCE, Run, wait_for, wait_until};
 use crate::stage::{DISK, is_safe_to_power_off, play, three_hosts};
 
 fn attach(cluster: &Cluster, field: &str) -> Result<String> {
-    let attachment: Value = cluster.cli().json(&["disk", "attach", DISK, "--host", "cedar"])?;
-    Ok(attachment[field].as_str().context("no such field")?.to_owned())
+    let attachment: Value = cluster
+        .cli()
+        .json(&["disk", "attach", DISK, "--host", "cedar"])?;
+    Ok(attachment[field]
+        .as_str()
+        .context("no such field")?
+        .to_owned())
 }
 
 #[test]
 fn a_socket_outlives_its_agent_and_holds_its_host_while_it_is_in_use() -> Result<()> {
     play(three_hosts()?, |cluster| {
-        let detach = || cluster.cli().run(&["disk", "detach", DISK, "--host", "cedar"]);
+        let detach = || {
+            cluster
+                .cli()
+                .run(&["disk", "detach", DISK, "--host", "cedar"])
+        };
         let socket = attach(cluster, "socket")?;
         ensure!(is_safe_to_power_off(cluster, "cedar")?);
 
@@ -31,9 +40,13 @@ fn a_socket_outlives_its_agent_and_holds_its_host_while_it_is_in_use() -> Result
         })?;
 
         drop(hypervisor);
-        wait_until("cedar to be free", PATIENCE, || is_safe_to_power_off(cluster, "cedar"))?;
+        wait_until("cedar to be free", PATIENCE, || {
+            is_safe_to_power_off(cluster, "cedar")
+        })?;
         detach()?;
-        wait_until("the socket to go", PATIENCE, || Ok(!Path::new(&socket).exists()))
+        wait_until("the socket to go", PATIENCE, || {
+            Ok(!Path::new(&socket).exists())
+        })
     })
 }
 

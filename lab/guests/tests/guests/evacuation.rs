@@ -26,11 +26,16 @@ esac"#;
 fn ssh(cluster: &Cluster) -> String {
     let ways = cluster.with_role(Role::Agent).map(|host| {
         let command = host.place().command("sh");
-        let words = [command.get_program()].into_iter().chain(command.get_args());
+        let words = [command.get_program()]
+            .into_iter()
+            .chain(command.get_args());
         let words: Vec<_> = words.map(|word| word.to_string_lossy()).collect();
         format!("{}) {} -c \"$2\";; ", host.name(), words.join(" "))
     });
-    format!("sh -c '{COMPARE_MEMORY}; case $1 in {}esac' ssh", ways.collect::<String>())
+    format!(
+        "sh -c '{COMPARE_MEMORY}; case $1 in {}esac' ssh",
+        ways.collect::<String>()
+    )
 }
 
 fn example() -> PathBuf {
@@ -42,10 +47,14 @@ fn shell(cluster: &Cluster, script: &str) -> Result<Command> {
     let mut shell = cluster.client().command("sh");
     let programs = [built_binary()?, example()].map(|program| program.with_file_name(""));
     let path = env::var_os("PATH").unwrap_or_default();
-    shell
-        .args(["-c", script])
-        .env("PATH", env::join_paths(programs.into_iter().chain(env::split_paths(&path)))?);
-    shell.env("TIDEWATER_CONTROLLER", cluster.node("controller-0").listen_address().to_string());
+    shell.args(["-c", script]).env(
+        "PATH",
+        env::join_paths(programs.into_iter().chain(env::split_paths(&path)))?,
+    );
+    shell.env(
+        "TIDEWATER_CONTROLLER",
+        cluster.node("controller-0").listen_address().to_string(),
+    );
     shell
         .env("TIDEWATER_INSECURE", "1")
         .env("VM_SSH", ssh(cluster))
@@ -55,22 +64,34 @@ fn shell(cluster: &Cluster, script: &str) -> Result<Command> {
 
 /// Any QEMU that it starts ends with the sandbox.
 fn spawn(cluster: &Cluster, script: &str) -> Result<Process> {
-    cluster.sandbox().spawn("operator", &mut shell(cluster, script)?)
+    cluster
+        .sandbox()
+        .spawn("operator", &mut shell(cluster, script)?)
 }
 
 fn succeeds(mut process: Process) -> Result<bool> {
-    wait_until("a command to end", PATIENCE, || Ok(process.exit_status()?.is_some()))?;
+    wait_until("a command to end", PATIENCE, || {
+        Ok(process.exit_status()?.is_some())
+    })?;
     Ok(process.wait()?.success())
 }
 
 fn qmp(cluster: &Cluster, host: &str, request: &str) -> Result<Value> {
-    Ok(serde_json::from_str(&shell(cluster, &format!("qemu-vm qmp web {host} {request}"))?.run()?)?)
+    Ok(serde_json::from_str(
+        &shell(cluster, &format!("qemu-vm qmp web {host} {request}"))?.run()?,
+    )?)
 }
 
 fn start<'a>(cluster: &'a Cluster, host: &str, disks: &str) -> Result<Machine<'a>> {
     let mut guest = Machine::new(cluster.sandbox(), "web", host)?;
-    fs::write(cluster.sandbox().path("web/web.cmd"), guest.command_line("{host}"))?;
-    ensure!(succeeds(spawn(cluster, &format!("qemu-vm start web {host} {disks}"))?)?);
+    fs::write(
+        cluster.sandbox().path("web/web.cmd"),
+        guest.command_line("{host}"),
+    )?;
+    ensure!(succeeds(spawn(
+        cluster,
+        &format!("qemu-vm start web {host} {disks}")
+    )?)?);
     guest.await_boot()?;
     guest.run("open_disk && start_reading && start_writing")?;
     guest.wait_for_more()?;
@@ -81,12 +102,23 @@ fn start<'a>(cluster: &'a Cluster, host: &str, disks: &str) -> Result<Machine<'a
 fn a_vm_leaves_with_its_disks_and_stays_running_if_its_memory_cannot() -> Result<()> {
     play(three_hosts()?, |cluster| {
         let cli = cluster.cli();
-        cli.run(&["disk", "create", "logs", "--size", "64M", "--host", "ash", "--vm", "web"])?;
+        cli.run(&[
+            "disk", "create", "logs", "--size", "64M", "--host", "ash", "--vm", "web",
+        ])?;
         cli.run(&["host", "cordon", "cedar"])?;
         let mut guest = start(cluster, "ash", "db logs")?;
-        let evacuate = || spawn(cluster, "tidewater evacuate --host ash --exec 'qemu-vm migrate'");
+        let evacuate = || {
+            spawn(
+                cluster,
+                "tidewater evacuate --host ash --exec 'qemu-vm migrate'",
+            )
+        };
         let limit = |rate| {
-            qmp(cluster, "ash", &format!("migrate-set-parameters '{{\"max-bandwidth\":{rate}}}'"))
+            qmp(
+                cluster,
+                "ash",
+                &format!("migrate-set-parameters '{{\"max-bandwidth\":{rate}}}'"),
+            )
         };
         let owners = || anyhow::Ok([cli.disk(DISK)?.owner, cli.disk("logs")?.owner]);
         let cursor = cli.json::<Value>(&["events", "--once"])?["cursor"].take();
@@ -113,15 +145,24 @@ fn a_vm_leaves_with_its_disks_and_stays_running_if_its_memory_cannot() -> Result
         guest.wait_for_more()?;
         expect_no_harm(cluster, &guest)?;
 
-        let told: Value =
-            cli.json(&["events", "--once", "--after", cursor.as_str().unwrap_or_default()])?;
+        let told: Value = cli.json(&[
+            "events",
+            "--once",
+            "--after",
+            cursor.as_str().unwrap_or_default(),
+        ])?;
         let events = told["events"].as_array().into_iter().flatten();
         let of_disk =
             events.filter(|it| it["kind"] == "move" && it["vm"] == "web" && it["disk"] == DISK);
-        let mut states: Vec<_> = of_disk.filter_map(|event| event["state"].as_str()).collect();
+        let mut states: Vec<_> = of_disk
+            .filter_map(|event| event["state"].as_str())
+            .collect();
         states.retain(|state| ["ready", "aborted", "completed"].contains(state));
         states.dedup();
-        ensure!(states == ["ready", "aborted", "ready", "completed"], "{told}");
+        ensure!(
+            states == ["ready", "aborted", "ready", "completed"],
+            "{told}"
+        );
         Ok(())
     })
 }
@@ -149,7 +190,11 @@ fn a_vm_can_leave_ahead_of_its_disk_even_if_its_agent_is_dead_or_dies_meanwhile(
         cluster.wait_until_up()?;
 
         let limit = |rate| {
-            qmp(cluster, "cedar", &format!("migrate-set-parameters '{{\"max-bandwidth\":{rate}}}'"))
+            qmp(
+                cluster,
+                "cedar",
+                &format!("migrate-set-parameters '{{\"max-bandwidth\":{rate}}}'"),
+            )
         };
         limit(100_000)?;
         let migration = begin_migration(cluster, "cedar", "birch")?;
@@ -170,22 +215,35 @@ fn a_vm_can_leave_ahead_of_its_disk_even_if_its_agent_is_dead_or_dies_meanwhile(
 fn the_documented_libvirt_hook_leaves_one_attachment_and_reports_every_failure() -> Result<()> {
     play(three_hosts()?, |cluster| {
         let page = fs::read_to_string(repository().join("docs/guests.md"))?;
-        let hook = page.split("```").find_map(|block| block.strip_prefix("sh\n#!/bin/sh"));
+        let hook = page
+            .split("```")
+            .find_map(|block| block.strip_prefix("sh\n#!/bin/sh"));
         let hook = hook.context("docs/guests.md has no hook")?;
         let run_with = |virsh: &str| {
             let order =
                 "TIDEWATER_VM=web TIDEWATER_DISKS=db TIDEWATER_FROM=birch TIDEWATER_TO=cedar";
-            succeeds(spawn(cluster, &format!("{order}; virsh() {{ {virsh}; }}; {hook}"))?)
+            succeeds(spawn(
+                cluster,
+                &format!("{order}; virsh() {{ {virsh}; }}; {hook}"),
+            )?)
         };
         let attached =
             || anyhow::Ok(cluster.cli().json::<Value>(&["disk", "show", DISK])?["attached"].take());
-        let source: Value = cluster.cli().json(&["disk", "attach", DISK, "--host", "birch"])?;
+        let source: Value = cluster
+            .cli()
+            .json(&["disk", "attach", DISK, "--host", "birch"])?;
 
-        ensure!(!run_with("false")?, "a failed migration was called a success");
+        ensure!(
+            !run_with("false")?,
+            "a failed migration was called a success"
+        );
         ensure!(attached()? == json!(["birch"]));
 
         let left_behind = UnixStream::connect(source["socket"].as_str().context("no socket")?)?;
-        ensure!(!run_with("true")?, "a guest that stayed on the old host went unmentioned");
+        ensure!(
+            !run_with("true")?,
+            "a guest that stayed on the old host went unmentioned"
+        );
         drop(left_behind);
         ensure!(run_with("true")?);
         ensure!(attached()? == json!(["cedar"]));
@@ -204,7 +262,10 @@ fn the_news_of_a_lost_write_follows_an_idle_guest_that_migrates() -> Result<()> 
         ensure!(migrate(cluster, "birch", "cedar")?);
         guest.host = "cedar".into();
         ensure!(!guest.attempt(FLUSH)?.0, "a flush covered up a lost write");
-        ensure!(!guest.attempt(WRITE)?.0, "a write was taken after one was lost");
+        ensure!(
+            !guest.attempt(WRITE)?.0,
+            "a write was taken after one was lost"
+        );
         // The loss was the only reason: for a guest that starts afresh, the same socket works.
         guest.reboot()?;
         guest.run(&format!("{WRITE} && {FLUSH} && open_disk"))?;

@@ -15,7 +15,11 @@ fn a_fenced_guest_is_not_revived_by_reconnecting_to_a_new_attachment(
     protocol: Protocol,
 ) -> Result<()> {
     play(three_hosts()?, |cluster| {
-        let force = |host| cluster.cli().run(&["disk", "attach", DISK, "--host", host, "--force"]);
+        let force = |host| {
+            cluster
+                .cli()
+                .run(&["disk", "attach", DISK, "--host", host, "--force"])
+        };
         // QEMU fails a request only once this delay has passed.
         let disks = attach(cluster, "birch", protocol)?.replace("delay=60", "delay=2");
         let mut guest = boot(cluster, "birch", &disks)?;
@@ -41,21 +45,32 @@ fn a_fenced_guest_is_not_revived_by_reconnecting_to_a_new_attachment(
 #[test]
 fn a_dead_vhost_guests_write_does_not_land_over_a_successor_that_uses_nbd() -> Result<()> {
     play(three_hosts()?, |cluster| {
-        let guest = boot(cluster, "birch", &attach(cluster, "birch", Protocol::Vhost)?)?;
+        let guest = boot(
+            cluster,
+            "birch",
+            &attach(cluster, "birch", Protocol::Vhost)?,
+        )?;
         guest.run(&format!("stop_writing && umount /mnt && {FLUSH}"))?;
         let mut forwarded = cluster.node("ash").threads()?;
         forwarded.retain(|thread| thread.name == "forwarded");
-        let [serving] = &forwarded[..] else { anyhow::bail!("the owner runs {forwarded:?}") };
+        let [serving] = &forwarded[..] else {
+            anyhow::bail!("the owner runs {forwarded:?}")
+        };
         let stopped = serving.stop()?;
         guest.run(&format!("({WRITE} &) && sleep 1"))?;
         drop(guest);
 
-        let attachment: serde_json::Value =
-            cluster.cli().json(&["disk", "attach", DISK, "--host", "birch"])?;
+        let attachment: serde_json::Value = cluster
+            .cli()
+            .json(&["disk", "attach", DISK, "--host", "birch"])?;
         let uri = attachment["nbd_uri"].as_str().context("no nbd_uri")?;
         let successor = |verb: &str| {
             let request = format!("{verb} -P 2 {} 4k", 200_000 * 4096);
-            cluster.client().command("qemu-io").args(["-f", "raw", "-c", &request, uri]).run()
+            cluster
+                .client()
+                .command("qemu-io")
+                .args(["-f", "raw", "-c", &request, uri])
+                .run()
         };
         thread::scope(|scope| {
             let writing = scope.spawn(|| successor("write"));
@@ -66,7 +81,10 @@ fn a_dead_vhost_guests_write_does_not_land_over_a_successor_that_uses_nbd() -> R
         })?;
         wait_for("the dead guest's session to end", PATIENCE, || {
             let threads = cluster.node("ash").threads()?;
-            ensure!(threads.iter().all(|thread| thread.id != serving.id), "its thread is running");
+            ensure!(
+                threads.iter().all(|thread| thread.id != serving.id),
+                "its thread is running"
+            );
             Ok(())
         })?;
         successor("read").map(drop)

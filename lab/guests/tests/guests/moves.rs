@@ -39,8 +39,10 @@ fn a_standbys_point_mounts_with_every_file_that_was_synced_before_it() -> Result
         let guest = boot(cluster, "ash", &attach(cluster, "ash", Protocol::Vhost)?)?;
         cli.standby_add(DISK, &["--to", "cedar"])?;
         cli.wait_for_standby(DISK, StandbyState::Current)?;
-        let (first, mut inspector) =
-            (guest.synced()?, Machine::new(cluster.sandbox(), "inspector", "cedar")?);
+        let (first, mut inspector) = (
+            guest.synced()?,
+            Machine::new(cluster.sandbox(), "inspector", "cedar")?,
+        );
         let mut inspect = || inspect_point(cluster, &guest, &mut inspector);
 
         inspect()?;
@@ -58,7 +60,10 @@ fn a_standbys_point_mounts_with_every_file_that_was_synced_before_it() -> Result
         let stopped_at = Instant::now();
         wait_until("the standby to have the last write", PATIENCE, || {
             let quiet_seconds = stopped_at.elapsed().as_secs_f64();
-            Ok(cli.disk(DISK)?.standby.is_some_and(|it| it.lag_seconds < quiet_seconds))
+            Ok(cli
+                .disk(DISK)?
+                .standby
+                .is_some_and(|it| it.lag_seconds < quiet_seconds))
         })?;
         all.expect_in(&inspect()?)?;
         expect_no_harm(cluster, &guest)
@@ -67,14 +72,29 @@ fn a_standbys_point_mounts_with_every_file_that_was_synced_before_it() -> Result
 
 /// Mounts the standby's point as it is now, and returns the listing of its files.
 fn inspect_point(cluster: &Cluster, guest: &Machine, inspector: &mut Machine) -> Result<String> {
-    let (uri, image) = (cluster.node("cedar").copy_uri(DISK), cluster.sandbox().path("point.raw"));
+    let (uri, image) = (
+        cluster.node("cedar").copy_uri(DISK),
+        cluster.sandbox().path("point.raw"),
+    );
     // Each connection sees a point of its own.
-    let copy = || cluster.client().command("nbdcopy").args(["-C1", &uri]).arg(&image).run();
+    let copy = || {
+        cluster
+            .client()
+            .command("nbdcopy")
+            .args(["-C1", &uri])
+            .arg(&image)
+            .run()
+    };
     wait_for("the standby's point", PATIENCE, copy)?;
-    inspector
-        .boot(cluster.client(), &format!("-drive if=virtio,format=raw,file={}", image.display()))?;
+    inspector.boot(
+        cluster.client(),
+        &format!("-drive if=virtio,format=raw,file={}", image.display()),
+    )?;
     let listing = inspector.run("open_disk && list_files && umount /mnt")?;
     check_file_system(&image)?;
-    guest.synced()?.synced_before(&listing).expect_in(&listing)?;
+    guest
+        .synced()?
+        .synced_before(&listing)
+        .expect_in(&listing)?;
     Ok(listing)
 }

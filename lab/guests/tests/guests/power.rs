@@ -12,7 +12,9 @@ pub(crate) const WRITE: &str =
 pub(crate) const FLUSH: &str = "dd if=/dev/null of=/dev/vda conv=notrunc,fsync";
 
 pub(crate) fn hosts_with_plugs() -> Result<Builder> {
-    Ok(three_hosts()?.namespaces().file_systems(FileSystem::Ext4, 2 << 30))
+    Ok(three_hosts()?
+        .namespaces()
+        .file_systems(FileSystem::Ext4, 2 << 30))
 }
 
 /// Leaves the guest idle, with one write that is lost when ash's power is cut. ash is back after
@@ -22,12 +24,16 @@ pub(crate) fn lose_a_write(
     guest: &Machine,
     meanwhile: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
-    guest.run(&format!("stop_writing && umount /mnt && {FLUSH} && {WRITE}"))?;
+    guest.run(&format!(
+        "stop_writing && umount /mnt && {FLUSH} && {WRITE}"
+    ))?;
     let epoch = cluster.cli().disk(DISK)?.epoch;
     cluster.node("ash").cut_power(PowerLoss::Total)?;
     meanwhile()?;
     cluster.node("ash").start()?;
-    wait_until("ash to serve again", PATIENCE, || Ok(cluster.cli().disk(DISK)?.epoch > epoch))?;
+    wait_until("ash to serve again", PATIENCE, || {
+        Ok(cluster.cli().disk(DISK)?.epoch > epoch)
+    })?;
     cluster.wait_until_up()
 }
 
@@ -45,7 +51,10 @@ fn a_guest_whose_writes_may_be_lost_gets_errors_until_it_reboots(protocol: Proto
         lose_a_write(cluster, &guest, || cluster.node("birch").restart())?;
         for _ in 0..2 {
             ensure!(!guest.attempt(FLUSH)?.0, "a flush covered up a lost write");
-            ensure!(!guest.attempt(WRITE)?.0, "a write was taken after one was lost");
+            ensure!(
+                !guest.attempt(WRITE)?.0,
+                "a write was taken after one was lost"
+            );
             cluster.node("birch").restart()?;
             ensure!(
                 (attach(cluster, "birch", protocol)? == disks) == (protocol == Protocol::Vhost)

@@ -22,7 +22,9 @@ pub(crate) fn play(cluster: Builder, story: impl FnOnce(&Cluster) -> Result<()>)
         let image = cluster.node("ash").import_dir().join("db.raw");
         make_file_system(&image)?;
         let import = ["disk", "import", DISK, "--path", &image.to_string_lossy()];
-        cluster.cli().run(&[&import[..], &["--host", "ash", "--vm", "web"]].concat())?;
+        cluster
+            .cli()
+            .run(&[&import[..], &["--host", "ash", "--vm", "web"]].concat())?;
         story(&cluster)?;
         cluster.ensure_no_crash()
     };
@@ -31,10 +33,23 @@ pub(crate) fn play(cluster: Builder, story: impl FnOnce(&Cluster) -> Result<()>)
 
 /// The lines for QEMU's disk, as `disk attach` prints them.
 pub(crate) fn attach(cluster: &Cluster, host: &str, protocol: Protocol) -> Result<String> {
-    let printed = cluster.cli().command(&["disk", "attach", DISK, "--host", host]).run()?;
-    let heading = if protocol == Protocol::Vhost { "QEMU, with" } else { "QEMU over NBD" };
-    let recipe = printed.split("\n\n").find(|it| it.starts_with(heading)).context("no recipe")?;
-    let lines = recipe.lines().skip(1).filter(|line| !line.contains("memory-backend"));
+    let printed = cluster
+        .cli()
+        .command(&["disk", "attach", DISK, "--host", host])
+        .run()?;
+    let heading = if protocol == Protocol::Vhost {
+        "QEMU, with"
+    } else {
+        "QEMU over NBD"
+    };
+    let recipe = printed
+        .split("\n\n")
+        .find(|it| it.starts_with(heading))
+        .context("no recipe")?;
+    let lines = recipe
+        .lines()
+        .skip(1)
+        .filter(|line| !line.contains("memory-backend"));
     Ok(lines.collect::<String>())
 }
 
@@ -52,13 +67,23 @@ pub(crate) fn expect_no_harm(cluster: &Cluster, guest: &Machine) -> Result<()> {
     guest.run("stop_writing")?;
     guest.verify()?;
     guest.run("! dmesg | grep -E 'I/O error|EXT4-fs (error|warning)' && umount /mnt")?;
-    let (disk, image) = (cluster.cli().disk(DISK)?, cluster.sandbox().path("final.raw"));
+    let (disk, image) = (
+        cluster.cli().disk(DISK)?,
+        cluster.sandbox().path("final.raw"),
+    );
     let uri = cluster.guest_uri(&disk.attach_uri, DISK)?;
-    cluster.client().command("nbdcopy").arg(uri).arg(&image).run()?;
+    cluster
+        .client()
+        .command("nbdcopy")
+        .arg(uri)
+        .arg(&image)
+        .run()?;
     check_file_system(&image)
 }
 
 pub(crate) fn is_safe_to_power_off(cluster: &Cluster, host: &str) -> Result<bool> {
     let hosts = cluster.cli().hosts()?;
-    Ok(hosts.iter().any(|it| it.name == host && it.other["safe_to_power_off"] == true))
+    Ok(hosts
+        .iter()
+        .any(|it| it.name == host && it.other["safe_to_power_off"] == true))
 }

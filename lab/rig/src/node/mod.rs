@@ -86,7 +86,17 @@ impl Node {
             .then(|| WallClock::create(directory.with_added_extension("clock")))
             .transpose()?;
         let (name, state) = (name.into(), Mutex::default());
-        let node = Self { name, role, place, directory, mount, clock, state, network, sandbox };
+        let node = Self {
+            name,
+            role,
+            place,
+            directory,
+            mount,
+            clock,
+            state,
+            network,
+            sandbox,
+        };
         fs::create_dir(node.data_dir())?;
         fs::create_dir(node.import_dir())?;
         node.settle()?;
@@ -161,19 +171,28 @@ impl Node {
 
     /// Since it was last started.
     pub fn usage(&self) -> Result<Usage> {
-        Usage::of(self.process_id().with_context(|| format!("{} is not running", self.name))?)
+        Usage::of(
+            self.process_id()
+                .with_context(|| format!("{} is not running", self.name))?,
+        )
     }
 
     /// The threads of its process, oldest first. `Thread::stop` stops one of them.
     pub fn threads(&self) -> Result<Vec<Thread>> {
-        Thread::all_of(self.process_id().with_context(|| format!("{} is not running", self.name))?)
+        Thread::all_of(
+            self.process_id()
+                .with_context(|| format!("{} is not running", self.name))?,
+        )
     }
 
     /// Sets its wall clock this far ahead of the true time, or behind it if negative. A running
     /// process sees the jump within two seconds, and the offset outlasts restarts. The times in
     /// its log jump too. Needs `Builder::adjustable_clocks`.
     pub fn set_clock_offset(&self, seconds: i64) -> Result<()> {
-        self.clock.as_ref().context("this needs `Builder::adjustable_clocks`")?.set_offset(seconds)
+        self.clock
+            .as_ref()
+            .context("this needs `Builder::adjustable_clocks`")?
+            .set_offset(seconds)
     }
 
     /// Starts it unless it runs, restoring power if need be. Doesn't wait for it to answer.
@@ -193,8 +212,14 @@ impl Node {
         let mut command = self.place.command(&state.launch.program);
         command.env("TIDEWATER_STALL_DIR", self.stall_dir());
         command.envs(self.clock.iter().flat_map(WallClock::environment));
-        adjust(command.args(&state.launch.args).envs(state.launch.env.iter().cloned()));
-        let process = state.process.insert(self.sandbox.spawn(&self.name, &mut command)?);
+        adjust(
+            command
+                .args(&state.launch.args)
+                .envs(state.launch.env.iter().cloned()),
+        );
+        let process = state
+            .process
+            .insert(self.sandbox.spawn(&self.name, &mut command)?);
         if self.clock.is_some() {
             process.leftovers = WallClock::leftovers(process.id());
         }
@@ -235,7 +260,12 @@ impl Node {
 
     /// SIGTERM. Returns how the process ended.
     pub fn stop(&self) -> Result<ExitStatus> {
-        let mut process = self.state.lock().process.take().context("it was not started")?;
+        let mut process = self
+            .state
+            .lock()
+            .process
+            .take()
+            .context("it was not started")?;
         process.terminate()?;
         process.resume()?;
         process.wait()
@@ -247,17 +277,28 @@ impl Node {
     }
 
     pub fn pause(&self) -> Result<()> {
-        self.state.lock().process.as_mut().map_or(Ok(()), Process::pause)
+        self.state
+            .lock()
+            .process
+            .as_mut()
+            .map_or(Ok(()), Process::pause)
     }
 
     pub fn resume(&self) -> Result<()> {
-        self.state.lock().process.as_mut().map_or(Ok(()), Process::resume)
+        self.state
+            .lock()
+            .process
+            .as_mut()
+            .map_or(Ok(()), Process::resume)
     }
 
     /// The process sees no I/O error, its peers get no reset, and unsynced writes are lost.
     /// It stays off until `start` or `restore_power`. Needs namespaces and a file system.
     pub fn cut_power(&self, loss: PowerLoss) -> Result<()> {
-        let mount = self.mount.as_ref().context("power cuts need `Builder::file_systems`")?;
+        let mount = self
+            .mount
+            .as_ref()
+            .context("power cuts need `Builder::file_systems`")?;
         let mut state = self.state.lock();
         if state.powered_off {
             return Ok(());
@@ -300,7 +341,10 @@ impl Node {
 
     /// Kills it and puts its files back as they were.
     pub fn roll_back(&self, snapshot: &Snapshot) -> Result<()> {
-        ensure!(snapshot.0.path().exists(), "the snapshot is of a cluster that has ended");
+        ensure!(
+            snapshot.0.path().exists(),
+            "the snapshot is of a cluster that has ended"
+        );
         self.wipe()?;
         fs::remove_dir_all(self.import_dir())?;
         copy_files(snapshot.0.path(), &self.directory)?;
@@ -312,7 +356,9 @@ impl Node {
         if self.mount.is_some() {
             let root = fs::File::open(&self.directory)?;
             // The first call also reports writes that failed under a fault that has since ended.
-            syncfs(&root).or_else(|_earlier| syncfs(&root)).context("cannot sync its files")?;
+            syncfs(&root)
+                .or_else(|_earlier| syncfs(&root))
+                .context("cannot sync its files")?;
         }
         Ok(())
     }
@@ -320,6 +366,7 @@ impl Node {
 
 fn copy_files(from: &Path, to: &Path) -> Result<()> {
     let mut copy = Command::new("cp");
-    copy.args(["--archive", "--sparse=auto"]).args([from.join("data"), from.join("import")]);
+    copy.args(["--archive", "--sparse=auto"])
+        .args([from.join("data"), from.join("import")]);
     copy.arg(to).run().map(drop)
 }

@@ -27,7 +27,10 @@ impl Node {
     /// Starts a fault of the node's device, in place of any earlier one. It lasts until
     /// `repair_device` or a power cut. Needs `Builder::faulty_devices`.
     pub fn break_device(&self, fault: DeviceFault) -> Result<()> {
-        self.loop_mount()?.device()?.set_fault(Some(fault)).map(drop)
+        self.loop_mount()?
+            .device()?
+            .set_fault(Some(fault))
+            .map(drop)
     }
 
     /// Ends the device's fault, and returns how many operations it delayed or failed.
@@ -62,14 +65,22 @@ impl Node {
     /// Calling it again takes what has been freed since. Needs `Builder::file_systems`.
     pub fn fill_file_system(&self) -> Result<()> {
         self.loop_mount()?;
-        let filler = match File::options().create(true).append(true).open(self.filler_path()) {
+        let filler = match File::options()
+            .create(true)
+            .append(true)
+            .open(self.filler_path())
+        {
             Err(error) if error.kind() == io::ErrorKind::StorageFull => return Ok(()),
             opened => opened?,
         };
         let mut step_bytes = 1 << 30;
         while step_bytes >= 4096 {
-            match fallocate(&filler, FallocateFlags::empty(), filler.metadata()?.len(), step_bytes)
-            {
+            match fallocate(
+                &filler,
+                FallocateFlags::empty(),
+                filler.metadata()?.len(),
+                step_bytes,
+            ) {
                 Err(Errno::NOSPC) => step_bytes /= 2,
                 result => result?,
             }
@@ -104,7 +115,9 @@ impl Node {
     }
 
     fn loop_mount(&self) -> Result<&LoopMount> {
-        self.mount.as_ref().context("faults of storage need `Builder::file_systems`")
+        self.mount
+            .as_ref()
+            .context("faults of storage need `Builder::file_systems`")
     }
 
     fn filler_path(&self) -> PathBuf {
@@ -113,8 +126,13 @@ impl Node {
 }
 
 fn list_files(directory: &Path, files: &mut Vec<PathBuf>) -> io::Result<()> {
-    for entry in unless_removed(fs::read_dir(directory))?.into_iter().flatten() {
-        let Some(entry) = unless_removed(entry)? else { break };
+    for entry in unless_removed(fs::read_dir(directory))?
+        .into_iter()
+        .flatten()
+    {
+        let Some(entry) = unless_removed(entry)? else {
+            break;
+        };
         match unless_removed(entry.file_type())? {
             Some(kind) if kind.is_dir() => list_files(&entry.path(), files)?,
             Some(kind) if kind.is_file() => files.push(entry.path()),

@@ -31,7 +31,8 @@ impl Handle {
         if !self.disk.is_full() {
             return Ok(());
         }
-        self.disk.take_room(self.with(|inode| inode.unallocated_bytes(bytes)))
+        self.disk
+            .take_room(self.with(|inode| inode.unallocated_bytes(bytes)))
     }
 }
 
@@ -51,7 +52,10 @@ impl File for Handle {
         let data = parts.concat();
         let end = offset + data.len() as u64;
         let was_up = !self.disk.is_down();
-        let result = self.disk.begin_operation().and_then(|()| self.take_room(offset..end));
+        let result = self
+            .disk
+            .begin_operation()
+            .and_then(|()| self.take_room(offset..end));
         trace!("  {self}: write {offset}..{end}: {result:?}");
         if result.is_ok() {
             self.with(|inode| inode.write(&data, offset));

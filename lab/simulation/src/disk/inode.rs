@@ -63,7 +63,11 @@ fn sectors(offset: u64, length: usize) -> impl Iterator<Item = (u64, Range<usize
     (offset / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES)).map(move |number| {
         let start = number * SECTOR_BYTES;
         let (from, to) = (start.max(offset), end.min(start + SECTOR_BYTES));
-        (number, index(from - start)..index(to - start), index(from - offset)..index(to - offset))
+        (
+            number,
+            index(from - start)..index(to - start),
+            index(from - offset)..index(to - offset),
+        )
     })
 }
 
@@ -73,7 +77,12 @@ impl Inode {
     }
 
     pub(super) fn allocated_bytes(&self) -> u64 {
-        let mut blocks: Vec<_> = self.cached.sectors.keys().map(|it| it / BLOCK_SECTORS).collect();
+        let mut blocks: Vec<_> = self
+            .cached
+            .sectors
+            .keys()
+            .map(|it| it / BLOCK_SECTORS)
+            .collect();
         blocks.dedup();
         let mut allocated = self.preallocated.clone();
         allocated.extend(blocks.into_iter().map(|block| block..block + 1));
@@ -85,9 +94,16 @@ impl Inode {
         let is_allocated = |block: u64| {
             let sectors = block * BLOCK_SECTORS..(block + 1) * BLOCK_SECTORS;
             self.cached.sectors.range(sectors).next().is_some()
-                || self.preallocated.overlapping(block..block + 1).next().is_some()
+                || self
+                    .preallocated
+                    .overlapping(block..block + 1)
+                    .next()
+                    .is_some()
         };
-        blocks_of(bytes).filter(|block| !is_allocated(*block)).count() as u64 * BLOCK_BYTES
+        blocks_of(bytes)
+            .filter(|block| !is_allocated(*block))
+            .count() as u64
+            * BLOCK_BYTES
     }
 
     pub(super) fn allocate(&mut self, bytes: Range<u64>) {
@@ -111,7 +127,11 @@ impl Inode {
             self.set_length(offset + data.len() as u64);
         }
         for (number, in_sector, in_data) in sectors(offset, data.len()) {
-            let mut sector = self.cached.sectors.get(&number).map_or([0; 512], |old| **old);
+            let mut sector = self
+                .cached
+                .sectors
+                .get(&number)
+                .map_or([0; 512], |old| **old);
             sector[in_sector].copy_from_slice(&data[in_data]);
             self.change(Change::Sector(number, Some(Arc::new(sector))));
         }
@@ -119,25 +139,38 @@ impl Inode {
 
     /// As on a real file system, only whole blocks become holes.
     pub(super) fn punch(&mut self, bytes: Range<u64>) {
-        self.preallocated.remove(bytes.start.div_ceil(BLOCK_BYTES)..bytes.end / BLOCK_BYTES);
+        self.preallocated
+            .remove(bytes.start.div_ceil(BLOCK_BYTES)..bytes.end / BLOCK_BYTES);
         let numbers = bytes.start / SECTOR_BYTES..bytes.end / SECTOR_BYTES;
-        let present: Vec<u64> = self.cached.sectors.range(numbers).map(|(it, _)| *it).collect();
+        let present: Vec<u64> = self
+            .cached
+            .sectors
+            .range(numbers)
+            .map(|(it, _)| *it)
+            .collect();
         for number in present {
             let block = number / BLOCK_SECTORS * BLOCK_BYTES;
             let is_whole = bytes.start <= block && block + BLOCK_BYTES <= bytes.end;
-            self.change(Change::Sector(number, (!is_whole).then(|| Arc::new([0; 512]))));
+            self.change(Change::Sector(
+                number,
+                (!is_whole).then(|| Arc::new([0; 512])),
+            ));
         }
     }
 
     pub(super) fn set_length(&mut self, length: u64) {
         if length < self.length() {
-            self.preallocated.remove(length.div_ceil(BLOCK_BYTES)..u64::MAX);
+            self.preallocated
+                .remove(length.div_ceil(BLOCK_BYTES)..u64::MAX);
         }
         self.change(Change::Length(length));
     }
 
     pub(super) fn seek_data(&self, offset: u64) -> Option<u64> {
-        let mut later = self.cached.sectors.range(offset / BLOCK_BYTES * BLOCK_SECTORS..);
+        let mut later = self
+            .cached
+            .sectors
+            .range(offset / BLOCK_BYTES * BLOCK_SECTORS..);
         let block = later.next()?.0 / BLOCK_SECTORS;
         Some(offset.max(block * BLOCK_BYTES)).filter(|data| *data < self.length())
     }
@@ -150,26 +183,32 @@ impl Inode {
     }
 
     pub(super) fn sync(&mut self) {
-        self.unsynced.drain(..).for_each(|change| self.durable.apply(&change));
+        self.unsynced
+            .drain(..)
+            .for_each(|change| self.durable.apply(&change));
     }
 
     /// As on Linux, what was not written stays in the cache, and is never tried again.
     pub(super) fn fail_sync(&mut self) {
-        self.unsynced.retain(|change| matches!(change, Change::Length(_)) || fastrand::bool());
+        self.unsynced
+            .retain(|change| matches!(change, Change::Length(_)) || fastrand::bool());
         self.sync();
     }
 
     /// Forgets what only looked clean.
     pub(super) fn evict(&mut self) {
         self.cached = self.durable.clone();
-        self.unsynced.iter().for_each(|change| self.cached.apply(change));
+        self.unsynced
+            .iter()
+            .for_each(|change| self.cached.apply(change));
     }
 
     pub(super) fn lose_power(&mut self) {
         super::keep_any(&mut self.unsynced);
         self.sync();
         self.durable.cut_to(self.durable.length);
-        self.preallocated.remove(self.durable.length.div_ceil(BLOCK_BYTES)..u64::MAX);
+        self.preallocated
+            .remove(self.durable.length.div_ceil(BLOCK_BYTES)..u64::MAX);
         self.evict();
     }
 

@@ -105,20 +105,30 @@ impl Files {
     }
 
     fn sync(&mut self) {
-        self.unsynced.drain(..).for_each(|change| relink(&mut self.durable_names, change));
+        self.unsynced
+            .drain(..)
+            .for_each(|change| relink(&mut self.durable_names, change));
     }
 
     fn lose_power(&mut self) {
         keep_any(&mut self.unsynced);
         self.sync();
         self.names = self.durable_names.clone();
-        self.names.values().for_each(|inode| self.inodes[*inode].lose_power());
+        self.names
+            .values()
+            .for_each(|inode| self.inodes[*inode].lose_power());
     }
 }
 
 impl Disk {
     pub fn new(limits: Limits) -> Self {
-        Self(Arc::new(State { limits, ..State::default() }.into()))
+        Self(Arc::new(
+            State {
+                limits,
+                ..State::default()
+            }
+            .into(),
+        ))
     }
 
     /// Lets `operations` more succeed, and strikes the next.
@@ -192,7 +202,11 @@ impl Disk {
     /// Each file's name and length.
     pub fn list(&self) -> Vec<(PathBuf, u64)> {
         let files = &self.0.lock().files;
-        files.names.iter().map(|(name, it)| (name.clone(), files.inodes[*it].length())).collect()
+        files
+            .names
+            .iter()
+            .map(|(name, it)| (name.clone(), files.inodes[*it].length()))
+            .collect()
     }
 
     /// The offsets in a file that are not padding: those at or shortly before a byte that isn't 0.
@@ -201,7 +215,11 @@ impl Disk {
         let inode = &files.inodes[files.names[name]];
         let mut bytes = vec![0; index(inode.length()) + 7];
         inode.read(&mut bytes, 0);
-        (0..).zip(bytes.windows(8)).filter(|(_, it)| *it != [0; 8]).map(|(at, _)| at).collect()
+        (0..)
+            .zip(bytes.windows(8))
+            .filter(|(_, it)| *it != [0; 8])
+            .map(|(at, _)| at)
+            .collect()
     }
 
     /// Flips bits in one byte of a file.
@@ -241,12 +259,16 @@ impl Disk {
             Some((Fault::Full, 0)) => state.room_bytes = Some(0),
             Some((crash, 0)) => state.crash = Some(crash),
         }
-        state.crash.map_or(Ok(()), |crash| Err(io::Error::other(format!("simulated {crash:?}"))))
+        state.crash.map_or(Ok(()), |crash| {
+            Err(io::Error::other(format!("simulated {crash:?}")))
+        })
     }
 
     fn take_room(&self, bytes: u64) -> io::Result<()> {
         if let Some(room_bytes) = &mut self.0.lock().room_bytes {
-            *room_bytes = room_bytes.checked_sub(bytes).ok_or(io::ErrorKind::StorageFull)?;
+            *room_bytes = room_bytes
+                .checked_sub(bytes)
+                .ok_or(io::ErrorKind::StorageFull)?;
         }
         Ok(())
     }
@@ -257,7 +279,11 @@ impl Disk {
     }
 
     fn handle(&self, name: &Path, inode: usize) -> Arc<dyn File> {
-        Arc::new(Handle { disk: self.clone(), inode, name: name.into() })
+        Arc::new(Handle {
+            disk: self.clone(),
+            inode,
+            name: name.into(),
+        })
     }
 }
 
@@ -298,7 +324,12 @@ impl Directory for Disk {
     /// Space may run out between a look and a write, so a full disk often denies it.
     fn free_bytes(&self) -> io::Result<u64> {
         self.begin_operation()?;
-        Ok(self.0.lock().room_bytes.filter(|_| fastrand::bool()).unwrap_or(1 << 50))
+        Ok(self
+            .0
+            .lock()
+            .room_bytes
+            .filter(|_| fastrand::bool())
+            .unwrap_or(1 << 50))
     }
 
     fn cache_identity(&self, _name: &Path) -> Option<u64> {

@@ -36,12 +36,16 @@ impl World {
             self.observe();
             self.advance_operation();
             let is_idle = self.registry.requests.is_empty()
-                && HOSTS.iter().all(|host| self.host(*host).agent.inbox.is_empty());
+                && HOSTS
+                    .iter()
+                    .all(|host| self.host(*host).agent.inbox.is_empty());
             if is_idle || HOSTS.iter().any(|host| self.disk(*host).is_down()) {
                 return;
             }
             self.deliver_request();
-            HOSTS.into_iter().for_each(|host| self.deliver_message(host));
+            HOSTS
+                .into_iter()
+                .for_each(|host| self.deliver_message(host));
         }
         panic!("the agents come to rest");
     }
@@ -55,7 +59,9 @@ impl World {
         let Request { change, sender } = requests.swap_remove(fastrand::usize(..requests.len()));
         let won = self.registry.compare_and_swap(&change);
         let record = self.registry.record().clone();
-        let host = HOSTS.into_iter().find(|host| self.host(*host).agent.id == sender);
+        let host = HOSTS
+            .into_iter()
+            .find(|host| self.host(*host).agent.id == sender);
         if matches!(change, Change::Commit { .. }) {
             if let Some(winner) = self.winner().filter(|_| won) {
                 self.expect_fit_to_win(winner);
@@ -69,13 +75,23 @@ impl World {
             }
         }
         if let Some(host) = host {
-            self.send(host, Event::Answered { change, won, record });
+            self.send(
+                host,
+                Event::Answered {
+                    change,
+                    won,
+                    record,
+                },
+            );
         }
     }
 
     /// Queues `event` for the machine of `host`.
     pub(super) fn send(&mut self, host: Option<Peer>, event: Event) {
-        self.host_mut(host).agent.inbox.push_back(Message::Ownership(Box::new(event)));
+        self.host_mut(host)
+            .agent
+            .inbox
+            .push_back(Message::Ownership(Box::new(event)));
     }
 
     /// Gives the machine of `host` the oldest message in its queue.
@@ -117,7 +133,13 @@ impl World {
                     self.expect_fit_to_win(peer);
                 }
                 self.raise(Some(peer), Event::Go { from, id, tally });
-                if !self.host(Some(peer)).agent.machine.ownership().is_asking_for_epoch() {
+                if !self
+                    .host(Some(peer))
+                    .agent
+                    .machine
+                    .ownership()
+                    .is_asking_for_epoch()
+                {
                     self.disconnect(peer);
                 }
             }
@@ -182,7 +204,10 @@ impl World {
         match effect {
             Effect::Ownership(Action::Remember(memory)) => persist(&volume, memory)?,
             Effect::Ownership(Action::Swap(change)) => {
-                let request = Request { change, sender: agent.id };
+                let request = Request {
+                    change,
+                    sender: agent.id,
+                };
                 self.registry.requests.push(request);
             }
             Effect::Ownership(Action::Open(_)) => {
@@ -203,14 +228,21 @@ impl World {
             Effect::Ownership(Action::Refuse) => volume.refuse(),
             Effect::Handoff(work) => {
                 let id = fastrand::u64(..);
-                agent.operation = work.map(|work| Operation { id, work, has_started: false });
+                agent.operation = work.map(|work| Operation {
+                    id,
+                    work,
+                    has_started: false,
+                });
             }
             Effect::Announce(record) => {
                 let owner = &self.registry.record().owner;
                 assert_eq!(record.owner, *owner, "a source announces the true owner");
             }
             Effect::HandoffEnded { result: Ok(()), .. } => {
-                assert!(self.winner().is_some(), "a handoff that is reported has happened");
+                assert!(
+                    self.winner().is_some(),
+                    "a handoff that is reported has happened"
+                );
             }
             Effect::HandoffEnded { result: Err(_), .. } => {}
             Effect::Enrollment(_) | Effect::Failover(_) | Effect::WaitForStandby(_) => {

@@ -20,7 +20,11 @@ impl World {
         self.order_go(peer);
         self.exchange(peer);
         self.run_agents();
-        assert_eq!(self.owner.copy(), destination, "a level peer takes the disk");
+        assert_eq!(
+            self.owner.copy(),
+            destination,
+            "a level peer takes the disk"
+        );
     }
 
     /// Runs a handoff to `to` until the gate is closed and the command to say "go" is in the
@@ -39,12 +43,19 @@ impl World {
         self.start_move(to);
         for _ in 0..PREPARATION_EXCHANGES_MAX {
             self.run_agents();
-            let Some(Operation { id, work: HandoffOperation::Prepare(_), .. }) = self.operation()
+            let Some(Operation {
+                id,
+                work: HandoffOperation::Prepare(_),
+                ..
+            }) = self.operation()
             else {
                 return;
             };
             self.exchange(to);
-            if self.stream(to).is_none_or(|stream| stream.is_prepared_for(id)) {
+            if self
+                .stream(to)
+                .is_none_or(|stream| stream.is_prepared_for(id))
+            {
                 return;
             }
         }
@@ -76,7 +87,9 @@ impl World {
 
     /// Makes the source's operation time out or fail, whatever it has done so far.
     pub(crate) fn time_out(&mut self) {
-        let Some(Operation { id, work, .. }) = self.operation() else { return };
+        let Some(Operation { id, work, .. }) = self.operation() else {
+            return;
+        };
         let reason = match work {
             HandoffOperation::Prepare(_) => HandoffAbort::NoController("timed out".into()),
             HandoffOperation::Throttle(_) => HandoffAbort::StreamEnded,
@@ -91,25 +104,46 @@ impl World {
     pub(crate) fn obey(&mut self, peer: Peer) {
         let now = self.now;
         let pace = self.pace;
-        if let Some(declined) = self.on_stream(peer, |stream| stream.obey(now, &pace)).flatten() {
+        if let Some(declined) = self
+            .on_stream(peer, |stream| stream.obey(now, &pace))
+            .flatten()
+        {
             self.finish_operation(declined, HandoffEvent::Failed(HandoffAbort::StreamEnded));
         }
     }
 
     /// Starts the source's operation, or queues its result if it has one by now.
     pub(super) fn advance_operation(&mut self) {
-        let Some(Operation { id, work, has_started }) = self.operation() else { return };
-        self.owner.agent.operation = Some(Operation { id, work, has_started: true });
+        let Some(Operation {
+            id,
+            work,
+            has_started,
+        }) = self.operation()
+        else {
+            return;
+        };
+        self.owner.agent.operation = Some(Operation {
+            id,
+            work,
+            has_started: true,
+        });
         let event = match work {
             HandoffOperation::Prepare(attempt) if has_started => {
-                let stream = self.peer_with(attempt.to).and_then(|peer| self.stream(peer));
+                let stream = self
+                    .peer_with(attempt.to)
+                    .and_then(|peer| self.stream(peer));
                 let is_prepared = stream.is_some_and(|stream| stream.is_prepared_for(id));
                 is_prepared.then_some(HandoffEvent::Finished)
             }
             _ if has_started => None,
             HandoffOperation::Prepare(attempt) => {
-                let command = Command::Prepare { operation: id, from: attempt.from };
-                self.queue_command(attempt, command).err().map(HandoffEvent::Failed)
+                let command = Command::Prepare {
+                    operation: id,
+                    from: attempt.from,
+                };
+                self.queue_command(attempt, command)
+                    .err()
+                    .map(HandoffEvent::Failed)
             }
             HandoffOperation::Throttle(_) | HandoffOperation::BackOff(_) => {
                 Some(HandoffEvent::Finished)
@@ -118,9 +152,10 @@ impl World {
                 Ok(_) => HandoffEvent::Finished,
                 Err(error) => HandoffEvent::Failed(HandoffAbort::Storage(error.to_string())),
             }),
-            HandoffOperation::CutOver { attempt, .. } => {
-                self.order_cutover(id, attempt).err().map(HandoffEvent::Failed)
-            }
+            HandoffOperation::CutOver { attempt, .. } => self
+                .order_cutover(id, attempt)
+                .err()
+                .map(HandoffEvent::Failed),
         };
         if let Some(event) = event {
             self.finish_operation(id, event);
@@ -129,7 +164,11 @@ impl World {
 
     /// Fails the source's operation if it waits for the stream to `peer`, which has ended.
     pub(super) fn fail_operation_on(&mut self, peer: Peer) {
-        if let Some(Operation { id, work, has_started: true }) = self.operation()
+        if let Some(Operation {
+            id,
+            work,
+            has_started: true,
+        }) = self.operation()
             && let HandoffOperation::Prepare(attempt) | HandoffOperation::CutOver { attempt, .. } =
                 work
             && self.peer_with(attempt.to) == Some(peer)
@@ -144,26 +183,39 @@ impl World {
     }
 
     pub(super) fn peer_with(&self, copy: CopyId) -> Option<Peer> {
-        PEERS.into_iter().find(|peer| self.peers[*peer as usize].copy() == copy)
+        PEERS
+            .into_iter()
+            .find(|peer| self.peers[*peer as usize].copy() == copy)
     }
 
     fn operation(&self) -> Option<Operation> {
-        self.owner.agent.operation.filter(|_| !self.owner.disk.is_down())
+        self.owner
+            .agent
+            .operation
+            .filter(|_| !self.owner.disk.is_down())
     }
 
     fn order_cutover(&mut self, operation: u64, attempt: Attempt) -> Result<(), HandoffAbort> {
-        let job = attempt.move_in(&self.known_record).ok_or(HandoffAbort::Superseded)?;
+        let job = attempt
+            .move_in(&self.known_record)
+            .ok_or(HandoffAbort::Superseded)?;
         let successor = self.known_record.is_promotion(job).then_some(job.successor);
         let (standbys, heir) = bequest(&self.owner.volume, attempt.to, successor, 0)
             .ok_or(HandoffAbort::StreamEnded)?;
         self.owner.agent.heir = heir;
-        let cutover = Cutover { attempt, tally: Tally::default(), standbys };
+        let cutover = Cutover {
+            attempt,
+            tally: Tally::default(),
+            standbys,
+        };
         self.queue_command(attempt, Command::CutOver { operation, cutover })
     }
 
     fn queue_command(&mut self, attempt: Attempt, command: Command) -> Result<(), HandoffAbort> {
         let peer = self.peer_with(attempt.to).ok_or(HandoffAbort::Superseded)?;
-        let stream = self.streams[peer as usize].as_mut().ok_or(HandoffAbort::StreamEnded)?;
+        let stream = self.streams[peer as usize]
+            .as_mut()
+            .ok_or(HandoffAbort::StreamEnded)?;
         stream.commands.push_back(command);
         Ok(())
     }

@@ -62,7 +62,9 @@ impl World {
             let (disk, edit) = (Disk::new(limits), stamped(garbage, &(0..0)));
             let image = disk.create(IMAGE.as_ref()).expect("the disk is sound");
             if !edit.payload().is_empty() {
-                image.write_at(&[edit.payload()], edit.bytes().start).expect("the disk is sound");
+                image
+                    .write_at(&[edit.payload()], edit.bytes().start)
+                    .expect("the disk is sound");
             }
             Host::install(disk, new_copy(), sectors * SECTOR_BYTES, true)
         };
@@ -86,7 +88,10 @@ impl World {
         };
         let agent = Agent::start_owner(&world.owner.volume, &mut world.registry);
         let standby = holder(world.host(Some(Peer::Standby)).copy());
-        world.registry.order(&Change::AddStandby { holder: standby, mode: Mode::Async });
+        world.registry.order(&Change::AddStandby {
+            holder: standby,
+            mode: Mode::Async,
+        });
         world.install_owner_agent(agent.expect("the disk is sound"));
         world
     }
@@ -101,7 +106,10 @@ impl World {
     }
 
     pub fn write(&mut self, sectors: Range<u64>) {
-        assert!(self.edit(&stamped(sectors, &(0..0))), "the write is acknowledged");
+        assert!(
+            self.edit(&stamped(sectors, &(0..0))),
+            "the write is acknowledged"
+        );
     }
 
     /// Says whether the guest was told that it worked.
@@ -149,7 +157,10 @@ impl World {
         }
         let is_flushed = result.is_ok() && !self.owner.disk.is_down();
         if is_flushed {
-            assert!(!self.owner.disk.has_dropped_writes(), "no flush succeeds after a failed sync");
+            assert!(
+                !self.owner.disk.has_dropped_writes(),
+                "no flush succeeds after a failed sync"
+            );
             self.guest.flushed();
         }
         is_flushed
@@ -171,7 +182,8 @@ impl World {
     pub fn read(&mut self) {
         if !self.owner.disk.is_down() {
             let found = self.owners_disk();
-            self.guest.expect_acknowledged(found, "a read sees every acknowledged write");
+            self.guest
+                .expect_acknowledged(found, "a read sees every acknowledged write");
         }
     }
 
@@ -179,7 +191,11 @@ impl World {
         if self.streams[peer as usize].is_none() && self.is_up(peer) {
             let epoch = self.owner.volume.memory().won;
             self.raise(Some(peer), Event::Connected(epoch));
-            let Host { agent, volume: replica, .. } = &self.peers[peer as usize];
+            let Host {
+                agent,
+                volume: replica,
+                ..
+            } = &self.peers[peer as usize];
             if !self.is_up(peer) || !agent.machine.ownership().accepts_stream(epoch) {
                 return;
             }
@@ -201,7 +217,10 @@ impl World {
     /// Plans what is due. A claim that this makes waits to be read.
     pub fn turn(&mut self, peer: Peer) {
         let (now, pace) = (self.now, self.pace);
-        if self.stream(peer).is_some_and(|stream| !stream.has_said_go()) {
+        if self
+            .stream(peer)
+            .is_some_and(|stream| !stream.has_said_go())
+        {
             self.on_stream(peer, |stream| Ok(stream.outbound.turn(now, 0, &pace)?));
         }
     }
@@ -252,7 +271,13 @@ impl World {
             let Some(stream) = self.stream(peer).filter(|stream| !stream.has_said_go()) else {
                 continue;
             };
-            let is_settled = stream.outbound.view().backlog().owed_in(0..u64::MAX).count() == 0;
+            let is_settled = stream
+                .outbound
+                .view()
+                .backlog()
+                .owed_in(0..u64::MAX)
+                .count()
+                == 0;
             if is_settled && stream.outbound.is_level() && !stream.is_verifying {
                 self.check_standby();
                 let found = self.peers[peer as usize].image();
@@ -264,7 +289,8 @@ impl World {
 
     /// The bytes that the stream has sent as data or as hashes since this was last called.
     pub fn take_copied(&mut self, peer: Peer) -> Runs {
-        self.on_stream(peer, |stream| Ok(std::mem::take(&mut stream.copied))).unwrap_or_default()
+        self.on_stream(peer, |stream| Ok(std::mem::take(&mut stream.copied)))
+            .unwrap_or_default()
     }
 
     pub fn check_standby(&mut self) {
@@ -278,7 +304,9 @@ impl World {
     /// Crashes `peer`, or else the owner, unless it has crashed already, and starts it again.
     pub fn crash(&mut self, peer: Option<Peer>, fault: Fault) {
         self.disk(peer).crash(fault);
-        let Some(peer) = peer else { return self.restart_owner() };
+        let Some(peer) = peer else {
+            return self.restart_owner();
+        };
         if self.winner() == Some(peer) {
             self.swap_roles();
             return self.restart_owner();
@@ -298,7 +326,12 @@ impl World {
         self.guest.grow(index(size_bytes / SECTOR_BYTES));
         for host in self.peers.iter_mut().chain([&mut self.owner]) {
             host.size_bytes = size_bytes;
-            if host.volume.grow(size_bytes).or_else(|_| host.volume.grow(size_bytes)).is_err() {
+            if host
+                .volume
+                .grow(size_bytes)
+                .or_else(|_| host.volume.grow(size_bytes))
+                .is_err()
+            {
                 host.disk.crash(Fault::Kill);
             }
         }
@@ -320,7 +353,10 @@ impl World {
     /// Takes the next step of a comparison, if one is under way.
     pub(crate) fn verify(&mut self, peer: Peer) {
         let (now, pace) = (self.now, self.pace);
-        if self.stream(peer).is_some_and(|stream| stream.is_verifying && !stream.has_said_go()) {
+        if self
+            .stream(peer)
+            .is_some_and(|stream| stream.is_verifying && !stream.has_said_go())
+        {
             self.on_stream(peer, |stream| {
                 match stream.outbound.verify(now, 0, &pace)? {
                     VerifyAction::Wait => {}
@@ -407,7 +443,10 @@ impl World {
     }
 
     fn position(&self) -> Option<Position> {
-        self.owner.volume.tracker().map(|tracker| tracker.position(tracker.newest_sequence()))
+        self.owner
+            .volume
+            .tracker()
+            .map(|tracker| tracker.position(tracker.newest_sequence()))
     }
 
     fn note_position(&mut self) {

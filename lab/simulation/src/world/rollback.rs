@@ -16,7 +16,10 @@ pub struct Snapshot {
 impl World {
     /// Takes a snapshot of the device of `peer`, or else of the owner.
     pub fn snapshot(&self, peer: Option<Peer>) -> Snapshot {
-        Snapshot { files: self.disk(peer).snapshot(), copy: self.host(peer).copy() }
+        Snapshot {
+            files: self.disk(peer).snapshot(),
+            copy: self.host(peer).copy(),
+        }
     }
 
     /// Reverts the device of `peer` to `snapshot`, and starts that peer again.
@@ -51,7 +54,10 @@ impl World {
             return;
         }
         let position = self.owner.volume.durable_position();
-        assert!(position < witnessed, "an owner that lost flushed writes is behind its witness");
+        assert!(
+            position < witnessed,
+            "an owner that lost flushed writes is behind its witness"
+        );
 
         // The machine would quarantine an owner that has forgotten an epoch. It is left out here,
         // to show that the peers notice the rollback even if the owner does serve again.
@@ -60,17 +66,28 @@ impl World {
             epoch = epoch.next();
             let volume = &self.owner.volume;
             volume.begin_restart(StartGrounds::Presumed);
-            let memory = Memory { won: epoch, asked: epoch, ..volume.memory() };
-            volume.remember(memory).and_then(|()| open(volume)).expect("the disk is sound");
+            let memory = Memory {
+                won: epoch,
+                asked: epoch,
+                ..volume.memory()
+            };
+            volume
+                .remember(memory)
+                .and_then(|()| open(volume))
+                .expect("the disk is sound");
             for _ in 0..fastrand::u8(..20) {
-                volume.edit(&self.guest.random_edit()).expect("the disk is sound");
+                volume
+                    .edit(&self.guest.random_edit())
+                    .expect("the disk is sound");
                 volume.witness().expect("the disk is sound");
             }
             self.owner.disk.crash(Fault::Kill);
             self.owner.restart(false, |_| Ok(()));
         }
         for replica in &self.peers {
-            let admitted = replica.volume.admit_owner(self.owner.volume.restart_history());
+            let admitted = replica
+                .volume
+                .admit_owner(self.owner.volume.restart_history());
             let admitted = admitted.expect("the disk is sound");
             let held = replica.volume.furthest_heard();
             assert!(

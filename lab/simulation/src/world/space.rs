@@ -18,6 +18,9 @@ impl World {
     /// Checks that `what` has not failed for lack of space while the owner had enough in reserve.
     pub(super) fn expect_reserve_to_cover(&self, error: &io::Error, what: &str) {
         let has_enough = self.reserve().held_bytes() >= ENOUGH_BYTES;
-        assert!(!(has_enough && is_out_of_space(error)), "{what} always finds room: {error}");
+        assert!(
+            !(has_enough && is_out_of_space(error)),
+            "{what} always finds room: {error}"
+        );
     }
 }

@@ -22,20 +22,32 @@ impl World {
             "a destination wins only while the source's gate is closed"
         );
         let found = self.peers[peer as usize].image();
-        expect_equal(&found, &self.guest.current, "the copies are identical at \"go\"");
+        expect_equal(
+            &found,
+            &self.guest.current,
+            "the copies are identical at \"go\"",
+        );
     }
 
     /// Makes the winner the owner, and gives the winner's part to the old owner's image.
     ///
     /// This happens when either host hears of the win or crashes. The other one then hears too.
     pub(super) fn swap_roles(&mut self) {
-        let to = self.winner().expect("an owner stands down only for a winner");
+        let to = self
+            .winner()
+            .expect("an owner stands down only for a winner");
         trace!("  the {to:?} wins");
-        assert!(self.is_guest_paused(), "a source that has lost the disk does not serve again");
+        assert!(
+            self.is_guest_paused(),
+            "a source that has lost the disk does not serve again"
+        );
         let record = self.registry.record().clone();
         if !self.owner.disk.is_down() {
             self.raise(None, Event::Saw(record.clone()));
-            assert!(!self.owner.agent.machine.ownership().is_live(), "an old owner stands down");
+            assert!(
+                !self.owner.agent.machine.ownership().is_live(),
+                "an old owner stands down"
+            );
         }
         self.streams = [None, None];
         std::mem::swap(&mut self.owner, &mut self.peers[to as usize]);
@@ -47,10 +59,16 @@ impl World {
             _ => new_copy(),
         };
         let old = &mut self.peers[to as usize];
-        let heir = old.agent.heir.filter(|_| old.volume.close().is_ok() && !old.disk.is_down());
+        let heir = old
+            .agent
+            .heir
+            .filter(|_| old.volume.close().is_ok() && !old.disk.is_down());
         *old = Host::install(old.disk.clone(), successor, old.volume.size_bytes(), false);
         if let Some(Heir { checkpoint, point }) = heir {
-            old.volume.replica().assume(checkpoint, point).expect("the disk is sound");
+            old.volume
+                .replica()
+                .assume(checkpoint, point)
+                .expect("the disk is sound");
         }
         self.registry.release_retired_copies();
         self.known_record = self.registry.record().clone();
@@ -61,7 +79,10 @@ impl World {
         while !self.owner.disk.is_down()
             && self.owner.agent.machine.ownership().is_asking_for_epoch()
         {
-            assert!(!self.owner.agent.inbox.is_empty(), "a winner has an answer to hear");
+            assert!(
+                !self.owner.agent.inbox.is_empty(),
+                "a winner has an answer to hear"
+            );
             self.deliver_message(None);
         }
         if self.owner.disk.is_down() || self.owner.agent.machine.ownership().serving().is_some() {
@@ -96,7 +117,8 @@ impl World {
         });
         self.owner.agent = started.expect("the owner has started");
         self.known_record = self.registry.record().clone();
-        self.guest.restarted(self.owners_disk(), losses.lost_cache, losses.admits_loss);
+        self.guest
+            .restarted(self.owners_disk(), losses.lost_cache, losses.admits_loss);
         self.note_position();
     }
 

@@ -78,8 +78,15 @@ impl Attachment<'_> {
             return None;
         }
         let has_written = self.acknowledged_writes.iter().map(|write| write.end).min();
-        let since = if self.is_older_than(other) { 0 } else { has_written? };
-        let later = other.acknowledged_writes.iter().filter(|write| write.start > since);
+        let since = if self.is_older_than(other) {
+            0
+        } else {
+            has_written?
+        };
+        let later = other
+            .acknowledged_writes
+            .iter()
+            .filter(|write| write.start > since);
         later.map(|write| write.end).min()
     }
 }
@@ -106,7 +113,9 @@ impl<'a> Attachments<'a> {
             attached: Vec::new(),
         };
         attachments.identify();
-        disk.connections.iter().for_each(|connection| attachments.note_writes(connection));
+        disk.connections
+            .iter()
+            .for_each(|connection| attachments.note_writes(connection));
         attachments.find_fences();
         attachments.find_live_times();
         attachments.find_attached_times();
@@ -115,38 +124,57 @@ impl<'a> Attachments<'a> {
 
     /// The position in `all` of the attachment that a connection used.
     pub(super) fn position_of(&self, connection: &Connection) -> Option<usize> {
-        let Export::Attached(command) = connection.export else { return None };
+        let Export::Attached(command) = connection.export else {
+            return None;
+        };
         self.by_command.get(&command).copied()
     }
 
     /// The attachment that a connection used.
     pub(super) fn of(&self, connection: &Connection) -> Option<&Attachment<'a>> {
-        self.position_of(connection).map(|position| &self.all[position])
+        self.position_of(connection)
+            .map(|position| &self.all[position])
     }
 
     /// The whole time around `span` in which the disk was certainly attached.
     pub(super) fn attached_around(&self, span: Span) -> Option<Span> {
-        self.attached.iter().copied().find(|attached| attached.contains(span))
+        self.attached
+            .iter()
+            .copied()
+            .find(|attached| attached.contains(span))
     }
 
     /// Whether any `disk attach` may have taken effect by `time`.
     pub(super) fn may_have_been_attached(&self, time: Time) -> bool {
-        let attaches = self.commands.iter().filter(|command| command.attach().is_some());
-        attaches.filter_map(|command| self.effect(command)).any(|effect| effect.start <= time)
+        let attaches = self
+            .commands
+            .iter()
+            .filter(|command| command.attach().is_some());
+        attaches
+            .filter_map(|command| self.effect(command))
+            .any(|effect| effect.start <= time)
     }
 
     /// When a command may have taken effect. One that was refused by a replaced registry may have
     /// been carried out by the lost one, and the hosts then pass that change on.
     fn effect(&self, command: &AttachmentCommand) -> Option<Span> {
         let met_a_restore = || self.restores.overlap(command.span);
-        command.effect().or_else(|| met_a_restore().then(|| command.span.extended(LATE_EFFECT)))
+        command
+            .effect()
+            .or_else(|| met_a_restore().then(|| command.span.extended(LATE_EFFECT)))
     }
 
     fn identify(&mut self) {
         for (index, command) in self.commands.iter().enumerate() {
-            let Some((host, name)) = command.printed() else { continue };
-            let known = self.all.iter().position(|known| (known.host, known.name) == (host, name));
-            self.by_command.insert(index, known.unwrap_or(self.all.len()));
+            let Some((host, name)) = command.printed() else {
+                continue;
+            };
+            let known = self
+                .all
+                .iter()
+                .position(|known| (known.host, known.name) == (host, name));
+            self.by_command
+                .insert(index, known.unwrap_or(self.all.len()));
             if known.is_none() {
                 self.all.push(Attachment {
                     host,
@@ -172,11 +200,16 @@ impl<'a> Attachments<'a> {
         let previous = earlier.clone().rfind(|command| command.export.is_some());
         let since = previous.map_or(0, |previous| previous.span.end);
         let mut effects = earlier.filter_map(|command| self.effect(command));
-        effects.find(|effect| effect.end > since).unwrap_or(self.commands[index].span).start
+        effects
+            .find(|effect| effect.end > since)
+            .unwrap_or(self.commands[index].span)
+            .start
     }
 
     fn note_writes(&mut self, connection: &Connection) {
-        let Some(position) = self.position_of(connection) else { return };
+        let Some(position) = self.position_of(connection) else {
+            return;
+        };
         let attachment = &mut self.all[position];
         for request in &connection.requests {
             if matches!(request.action, Action::Write { .. }) {
@@ -198,20 +231,29 @@ impl<'a> Attachments<'a> {
                     continue;
                 }
                 if let Some(since) = attachment.overtaken_by(other) {
-                    fences.push(Fence { since, cause: FenceCause::NewcomerWrote });
+                    fences.push(Fence {
+                        since,
+                        cause: FenceCause::NewcomerWrote,
+                    });
                     successors.push(other_position);
                 }
                 let replaces = other.host == attachment.host || other.is_made_exclusively();
                 if replaces && other_position > position {
                     let since = other.first_command.span.end;
-                    fences.push(Fence { since, cause: FenceCause::Replaced });
+                    fences.push(Fence {
+                        since,
+                        cause: FenceCause::Replaced,
+                    });
                 }
             }
             for command in self.by_command.keys().map(|index| &self.commands[*index]) {
                 if forces_out(command, attachment.host)
                     && command.span.start > attachment.first_command.span.end
                 {
-                    fences.push(Fence { since: command.span.end, cause: FenceCause::Forced });
+                    fences.push(Fence {
+                        since: command.span.end,
+                        cause: FenceCause::Forced,
+                    });
                 }
             }
             self.all[position].fence = fences.into_iter().min();
@@ -232,13 +274,19 @@ impl<'a> Attachments<'a> {
                 continue;
             }
             let detach = AttachmentOrder::Detach(host.into());
-            let by_command = self
-                .first_effect(command, |other| other.order == detach || forces_out(other, host));
+            let by_command = self.first_effect(command, |other| {
+                other.order == detach || forces_out(other, host)
+            });
             let newcomers = self.all.iter().filter(|other| {
                 other.host != host && other.first_command.span.start > command.span.start
             });
-            let end = newcomers.map(|other| other.first_write_sent).fold(by_command, Time::min);
-            self.all[position].live.push(Span { start: command.span.end, end });
+            let end = newcomers
+                .map(|other| other.first_write_sent)
+                .fold(by_command, Time::min);
+            self.all[position].live.push(Span {
+                start: command.span.end,
+                end,
+            });
         }
     }
 
@@ -247,14 +295,22 @@ impl<'a> Attachments<'a> {
         let may_be_last_detach = |command: &AttachmentCommand| {
             matches!(command.order, AttachmentOrder::Detach(_))
                 && self.effect(command).is_some_and(|effect| {
-                    self.all.iter().all(|attachment| !attachment.is_live(effect))
+                    self.all
+                        .iter()
+                        .all(|attachment| !attachment.is_live(effect))
                 })
         };
         let mut attached: Vec<Span> = Vec::new();
         for command in self.by_command.keys().map(|index| &self.commands[*index]) {
-            if attached.last().is_none_or(|last| last.end < command.span.end) {
+            if attached
+                .last()
+                .is_none_or(|last| last.end < command.span.end)
+            {
                 let end = self.first_effect(command, may_be_last_detach);
-                attached.push(Span { start: command.span.end, end });
+                attached.push(Span {
+                    start: command.span.end,
+                    end,
+                });
             }
         }
         self.attached = attached;
@@ -267,14 +323,21 @@ impl<'a> Attachments<'a> {
         fits: impl Fn(&AttachmentCommand) -> bool,
     ) -> Time {
         let is_later = |other: &&AttachmentCommand| {
-            self.effect(other).is_some_and(|effect| effect.end >= command.span.start)
+            self.effect(other)
+                .is_some_and(|effect| effect.end >= command.span.start)
         };
-        let first = self.commands.iter().filter(is_later).find(|other| fits(other));
+        let first = self
+            .commands
+            .iter()
+            .filter(is_later)
+            .find(|other| fits(other));
         first.map_or(NEVER, |other| other.span.start)
     }
 }
 
 /// Whether this is a `disk attach --force` for another host than `host`.
 fn forces_out(command: &AttachmentCommand, host: &str) -> bool {
-    command.attach().is_some_and(|(to, mode)| to != host && mode == AttachMode::Force)
+    command
+        .attach()
+        .is_some_and(|(to, mode)| to != host && mode == AttachMode::Force)
 }

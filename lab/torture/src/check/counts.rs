@@ -40,20 +40,35 @@ impl Counts {
     pub fn of(history: &History) -> Self {
         let mut counts = Self::default();
         // A fault that is only assumed never ends.
-        let faults: Vec<_> = history.faults.iter().filter(|it| it.span.end != NEVER).collect();
+        let faults: Vec<_> = history
+            .faults
+            .iter()
+            .filter(|it| it.span.end != NEVER)
+            .collect();
         for fault in &faults {
-            let is_cut = matches!(fault.kind, FaultKind::PowerCut | FaultKind::RegistryPowerCut);
+            let is_cut = matches!(
+                fault.kind,
+                FaultKind::PowerCut | FaultKind::RegistryPowerCut
+            );
             counts.add("faults", 1);
             counts.add(&format!("faults:{:?}", fault.kind), 1);
             counts.add("faults:aimed", fault.detail.contains("aimed").into());
-            counts.add("faults:at-crash-points", fault.detail.starts_with("at ").into());
-            counts.add("faults:late-peers", fault.detail.contains("late peer").into());
+            counts.add(
+                "faults:at-crash-points",
+                fault.detail.starts_with("at ").into(),
+            );
+            counts.add(
+                "faults:late-peers",
+                fault.detail.contains("late peer").into(),
+            );
             if fault.kind.destroys_storage() || fault.kind.replaces_registry() {
                 let is_other = |other: &&&Fault| {
                     other.node != fault.node && other.kind != FaultKind::ClockJump
                 };
-                let is_combined =
-                    faults.iter().filter(is_other).any(|other| other.span.overlaps(fault.span));
+                let is_combined = faults
+                    .iter()
+                    .filter(is_other)
+                    .any(|other| other.span.overlaps(fault.span));
                 counts.add("faults:losses-during-others", is_combined.into());
             }
             counts.add("power-cuts", is_cut.into());
@@ -64,25 +79,49 @@ impl Counts {
             counts.add("disks:2TiB", (disk.size_bytes >= 2 << 40).into());
             counts.add_commands(disk, &faults);
             counts.add_attachments(disk, &faults, &restores);
-            disk.connections.iter().for_each(|connection| counts.add_requests(connection));
+            disk.connections
+                .iter()
+                .for_each(|connection| counts.add_requests(connection));
         }
         counts
     }
 
     fn add_commands(&mut self, disk: &DiskHistory, faults: &[&Fault]) {
-        for (name, state) in [("handoffs", MoveState::Completed), ("aborts", MoveState::Aborted)] {
+        for (name, state) in [
+            ("handoffs", MoveState::Completed),
+            ("aborts", MoveState::Aborted),
+        ] {
             let ended = disk.moves.iter().filter(|seen| seen.value.state == state);
-            self.add(name, ended.map(|seen| &seen.value.id).collect::<BTreeSet<_>>().len() as u64);
+            self.add(
+                name,
+                ended
+                    .map(|seen| &seen.value.id)
+                    .collect::<BTreeSet<_>>()
+                    .len() as u64,
+            );
         }
-        self.add("lag-alerts", disk.lag_alerts.iter().filter(|seen| seen.value).count() as u64);
-        for command in disk.commands.iter().filter(|command| command.outcome == Outcome::Done) {
+        self.add(
+            "lag-alerts",
+            disk.lag_alerts.iter().filter(|seen| seen.value).count() as u64,
+        );
+        for command in disk
+            .commands
+            .iter()
+            .filter(|command| command.outcome == Outcome::Done)
+        {
             match &command.order {
                 Order::Promote => {
-                    let before = disk.views.iter().rfind(|it| it.span.end < command.span.start);
+                    let before = disk
+                        .views
+                        .iter()
+                        .rfind(|it| it.span.end < command.span.start);
                     let owner = before.map(|view| &view.value.owner);
                     let mut during = faults.iter().filter(|it| it.span.overlaps(command.span));
                     self.add("promotions", 1);
-                    self.add("promotions:under-faults", during.clone().next().is_some().into());
+                    self.add(
+                        "promotions:under-faults",
+                        during.clone().next().is_some().into(),
+                    );
                     let was_struck = during.any(|fault| fault.node.as_ref() == owner);
                     self.add("promotions:owner-struck", was_struck.into());
                 }
@@ -98,13 +137,20 @@ impl Counts {
     fn add_attachments(&mut self, disk: &DiskHistory, faults: &[&Fault], restores: &Restores) {
         let attachments = Attachments::new(disk, restores);
         self.add("attachments", attachments.all.len() as u64);
-        for fence in attachments.all.iter().filter_map(|attachment| attachment.fence) {
+        for fence in attachments
+            .all
+            .iter()
+            .filter_map(|attachment| attachment.fence)
+        {
             let name = match fence.cause {
                 FenceCause::Forced => "fences:forced",
                 FenceCause::NewcomerWrote => "fences:by-first-write",
                 FenceCause::Replaced => continue,
             };
-            let moment = Span { start: fence.since, end: fence.since };
+            let moment = Span {
+                start: fence.since,
+                end: fence.since,
+            };
             let is_under_fault = faults.iter().any(|fault| fault.span.contains(moment));
             self.add("fences", 1);
             self.add(name, 1);
@@ -126,7 +172,10 @@ impl Counts {
             let writes = requests.filter(|request| matches!(request.action, Action::Write { .. }));
             let (name, count) = if attachment.is_some() {
                 let is_fenced = |sent| fence.is_some_and(|fence| fence.since < sent);
-                ("writes-after-fences", writes.filter(|write| is_fenced(write.span.start)).count())
+                (
+                    "writes-after-fences",
+                    writes.filter(|write| is_fenced(write.span.start)).count(),
+                )
             } else {
                 let is_attached = |span| attachments.attached_around(span).is_some();
                 (
@@ -139,7 +188,13 @@ impl Counts {
     }
 
     fn add_requests(&mut self, connection: &Connection) {
-        let [mut writes, mut refused, mut flushes, mut reads, mut sectors_read] = [0; 5];
+        let [
+            mut writes,
+            mut refused,
+            mut flushes,
+            mut reads,
+            mut sectors_read,
+        ] = [0; 5];
         for request in &connection.requests {
             match (&request.action, request.answer) {
                 (Action::Write { .. }, Answer::Done) => writes += 1,
@@ -152,8 +207,10 @@ impl Counts {
                 _ => {}
             }
         }
-        let abandoned =
-            connection.requests.iter().filter(|request| request.answer == Answer::Abandoned);
+        let abandoned = connection
+            .requests
+            .iter()
+            .filter(|request| request.answer == Answer::Abandoned);
         self.add("deep-queues-abandoned", (abandoned.count() >= 100).into());
         self.add("writes", writes);
         self.add("writes-refused", refused);
@@ -189,20 +246,26 @@ impl FromStr for Counts {
             let (name, count) = entry.split_once('=').context("a count is written NAME=N")?;
             Ok((name.into(), count.parse()?))
         };
-        text.split(',').map(entry).collect::<anyhow::Result<_>>().map(Self)
+        text.split(',')
+            .map(entry)
+            .collect::<anyhow::Result<_>>()
+            .map(Self)
     }
 }
 
 impl<'a> Sum<&'a Self> for Counts {
     fn sum<I: Iterator<Item = &'a Self>>(all: I) -> Self {
         let mut total = Self::default();
-        all.flat_map(|counts| &counts.0).for_each(|(name, count)| total.add(name, *count));
+        all.flat_map(|counts| &counts.0)
+            .for_each(|(name, count)| total.add(name, *count));
         total
     }
 }
 
 impl fmt::Display for Counts {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        self.0.iter().try_for_each(|(name, count)| writeln!(out, "{count:>10} {name}"))
+        self.0
+            .iter()
+            .try_for_each(|(name, count)| writeln!(out, "{count:>10} {name}"))
     }
 }

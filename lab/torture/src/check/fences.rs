@@ -45,7 +45,9 @@ fn check_commands(
         let is_deleted =
             command.order == AttachmentOrder::Delete && command.outcome == Outcome::Done;
         if is_deleted && is_attached(command.span) {
-            findings.add(Breach::DeletedWhileAttached, command.span.end, || format!("{command:?}"));
+            findings.add(Breach::DeletedWhileAttached, command.span.end, || {
+                format!("{command:?}")
+            });
         }
     }
     for (position, attachment) in attachments.all.iter().enumerate() {
@@ -56,7 +58,9 @@ fn check_commands(
                 || format!("the host's attachment was live, yet {command:?} made another");
             findings.add(Breach::WronglyFenced, command.span.end, evidence);
         } else if attachment.is_made_exclusively() && is_attached(command.span) {
-            findings.add(Breach::SecondAttachment, command.span.end, || format!("{command:?}"));
+            findings.add(Breach::SecondAttachment, command.span.end, || {
+                format!("{command:?}")
+            });
         }
     }
 }
@@ -67,8 +71,17 @@ fn check_answer(
     attachments: &Attachments,
     findings: &mut Findings,
 ) {
-    let Request { span, action, answer } = request;
-    let describe = || format!("{:?} on {}: {request:?}", connection.export, connection.host);
+    let Request {
+        span,
+        action,
+        answer,
+    } = request;
+    let describe = || {
+        format!(
+            "{:?} on {}: {request:?}",
+            connection.export, connection.host
+        )
+    };
     let Some(attachment) = attachments.of(connection) else {
         if *answer == Answer::Done
             && matches!(action, Action::Write { .. })
@@ -99,18 +112,29 @@ fn check_contents(
     findings: &mut Findings,
 ) {
     let Span { start, end } = read.span;
-    let claim = Claim { before: start, only_flushed: false, answered: end, witness: Some(witness) };
+    let claim = Claim {
+        before: start,
+        only_flushed: false,
+        answered: end,
+        witness: Some(witness),
+    };
     let is_live = witness.connection.export.is_live();
     let attached = attachments.attached_around(read.span);
     for (sector, content) in read.found() {
-        let Some(write) = ledger.write_of(content) else { continue };
+        let Some(write) = ledger.write_of(content) else {
+            continue;
+        };
         let found = || format!("sector {sector} read {start}..{end} held {write}");
         // An earlier point of the disk may lack any later write.
         let hidden_write = |since, is_later: &dyn Fn(&Write) -> bool| {
-            is_live.then(|| ledger.missing_among(sector, since, claim, is_later)).flatten()
+            is_live
+                .then(|| ledger.missing_among(sector, since, claim, is_later))
+                .flatten()
         };
         if let Some(attachment) = attachments.of(write.connection) {
-            let Some(fence) = attachment.fence else { continue };
+            let Some(fence) = attachment.fence else {
+                continue;
+            };
             if write.sent > fence.since {
                 let evidence = || format!("{}, sent after {fence:?}", found());
                 findings.add(Breach::FencedWriteLanded, end, evidence);

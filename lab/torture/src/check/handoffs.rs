@@ -19,9 +19,16 @@ pub(super) struct Handoffs<'a> {
 impl<'a> Handoffs<'a> {
     pub(super) fn new(disk: &'a DiskHistory, history: &'a History, restores: &'a Restores) -> Self {
         let mut stories: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for seen in disk.moves.iter().filter(|seen| !restores.overlap(seen.span)) {
+        for seen in disk
+            .moves
+            .iter()
+            .filter(|seen| !restores.overlap(seen.span))
+        {
             let registry = restores.count_before(seen.span.start);
-            stories.entry((registry, &seen.value.id)).or_default().push(seen);
+            stories
+                .entry((registry, &seen.value.id))
+                .or_default()
+                .push(seen);
         }
         Self {
             restores,
@@ -33,12 +40,17 @@ impl<'a> Handoffs<'a> {
 
     /// The earliest that an evacuation of `host` may have begun `within` this time.
     pub(super) fn first_evacuation(&self, host: &str, within: Span) -> Option<Time> {
-        let fitting = self.evacuations.iter().filter(|(of, at)| *of == host && at.overlaps(within));
+        let fitting = self
+            .evacuations
+            .iter()
+            .filter(|(of, at)| *of == host && at.overlaps(within));
         fitting.map(|(_, at)| at.start.max(within.start)).min()
     }
 
     pub(super) fn may_have_promoted(&self, within: Span) -> bool {
-        self.promotions.iter().any(|promotion| promotion.overlaps(within))
+        self.promotions
+            .iter()
+            .any(|promotion| promotion.overlaps(within))
     }
 
     /// Whether a move that `fits` may have handed the disk over `within` this time.
@@ -70,13 +82,19 @@ pub(super) fn decision(story: &[&Seen<Move>]) -> Span {
 
 /// An evacuation concerns every disk, but is filed with the one whose operator ordered it.
 fn evacuations(history: &History) -> impl Iterator<Item = (&str, Span)> {
-    history.disks.values().flat_map(|disk| &disk.commands).filter_map(|command| {
-        let Order::Other(what) = &command.order else { return None };
-        let host = what.strip_prefix("evacuate ")?;
-        match command.outcome {
-            Outcome::Done => Some((host, command.span)),
-            Outcome::Unknown(_) => Some((host, command.span.extended(60 * SECOND))),
-            Outcome::Refused(_) => None,
-        }
-    })
+    history
+        .disks
+        .values()
+        .flat_map(|disk| &disk.commands)
+        .filter_map(|command| {
+            let Order::Other(what) = &command.order else {
+                return None;
+            };
+            let host = what.strip_prefix("evacuate ")?;
+            match command.outcome {
+                Outcome::Done => Some((host, command.span)),
+                Outcome::Unknown(_) => Some((host, command.span.extended(60 * SECOND))),
+                Outcome::Refused(_) => None,
+            }
+        })
 }

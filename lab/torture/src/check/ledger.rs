@@ -34,7 +34,10 @@ impl Write<'_> {
     fn settled(&self) -> Time {
         match self.endangered {
             NEVER => self.acknowledged,
-            _ => self.vouched.min(self.connection.span.end).max(self.acknowledged),
+            _ => self
+                .vouched
+                .min(self.connection.span.end)
+                .max(self.acknowledged),
         }
     }
 
@@ -45,15 +48,22 @@ impl Write<'_> {
 
 impl fmt::Display for Write<'_> {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Request { span, action, answer } = self.request;
+        let Request {
+            span,
+            action,
+            answer,
+        } = self.request;
         let Connection { host, export, .. } = self.connection;
         write!(
             out,
             "[{action:?} by {export:?} on {host}, {}..{}, {answer:?}",
             span.start, span.end
         )?;
-        let times =
-            [("flushed", self.flushed), ("power cut", self.endangered), ("vouched", self.vouched)];
+        let times = [
+            ("flushed", self.flushed),
+            ("power cut", self.endangered),
+            ("vouched", self.vouched),
+        ];
         for (what, time) in times.into_iter().filter(|(_, time)| *time != NEVER) {
             write!(out, ", {what} {time}")?;
         }
@@ -81,7 +91,10 @@ pub(super) struct Witness<'a> {
 
 impl<'a> Witness<'a> {
     pub(super) fn new(connection: &'a Connection) -> Self {
-        Self { connection, since: connection.first_success() }
+        Self {
+            connection,
+            since: connection.first_success(),
+        }
     }
 
     fn answers_for(self, write: &Write) -> bool {
@@ -116,7 +129,10 @@ impl<'a> Ledger<'a> {
             faults
                 .iter()
                 .filter(move |fault| wanted(fault.kind))
-                .map(|fault| Span { end: fault.off_since, ..fault.span })
+                .map(|fault| Span {
+                    end: fault.off_since,
+                    ..fault.span
+                })
         };
         let cuts: Vec<_> = spans(FaultKind::may_lose_unflushed_writes).collect();
         let upsets = spans(FaultKind::destroys_storage).chain(disk.promotions());
@@ -156,7 +172,16 @@ impl<'a> Ledger<'a> {
         cuts: &[Span],
         owners: &Owners,
     ) {
-        let Request { span, action: Action::Write { sectors, content, fua }, answer } = request
+        let Request {
+            span,
+            action:
+                Action::Write {
+                    sectors,
+                    content,
+                    fua,
+                },
+            answer,
+        } = request
         else {
             return;
         };
@@ -179,8 +204,15 @@ impl<'a> Ledger<'a> {
         };
         if *answer == Answer::Done {
             write.acknowledged = span.end;
-            write.flushed = if *fua { span.end } else { self.first_flush(span.end, |_| true) };
-            let at_risk = Span { start: sent, end: write.flushed };
+            write.flushed = if *fua {
+                span.end
+            } else {
+                self.first_flush(span.end, |_| true)
+            };
+            let at_risk = Span {
+                start: sent,
+                end: write.flushed,
+            };
             let cuts = cuts.iter().filter(|cut| !fua && cut.overlaps(at_risk));
             if let Some(start) = cuts.map(|cut| cut.start).min() {
                 write.endangered = start;
@@ -195,10 +227,19 @@ impl<'a> Ledger<'a> {
                 self.acknowledged[sector].push((sent, index));
             }
             if *content == Content::Zero && !is_refused {
-                let before = self.zeroes[sector].last().map(|last| last.1).unwrap_or_default();
+                let before = self.zeroes[sector]
+                    .last()
+                    .map(|last| last.1)
+                    .unwrap_or_default();
                 let acknowledged = before.acknowledged.max(write.acknowledged);
                 let settled = before.settled.max(write.settled());
-                self.zeroes[sector].push((sent, Origin { acknowledged, settled }));
+                self.zeroes[sector].push((
+                    sent,
+                    Origin {
+                        acknowledged,
+                        settled,
+                    },
+                ));
             }
         }
         self.writes.push(write);
@@ -221,16 +262,22 @@ impl<'a> Ledger<'a> {
     /// When the last flush was sent that had been answered by `time`.
     pub(super) fn last_flush(&self, time: Time) -> Time {
         let earlier = &self.flushes[..self.flushes.partition_point(|(span, _)| span.start < time)];
-        earlier.iter().rfind(|(span, _)| span.end < time).map_or(0, |(span, _)| span.start)
+        earlier
+            .iter()
+            .rfind(|(span, _)| span.end < time)
+            .map_or(0, |(span, _)| span.start)
     }
 
     pub(super) fn write_of(&self, content: Content) -> Option<&Write<'a>> {
-        let Content::Stamp(stamp) = content else { return None };
+        let Content::Stamp(stamp) = content else {
+            return None;
+        };
         Some(&self.writes[*self.by_stamp.get(&stamp)?])
     }
 
     pub(super) fn describe(&self, content: Content) -> String {
-        self.write_of(content).map_or_else(|| format!("{content:?}"), Write::to_string)
+        self.write_of(content)
+            .map_or_else(|| format!("{content:?}"), Write::to_string)
     }
 
     /// `None` if nobody had sent such content by the time that it was read.
@@ -241,7 +288,10 @@ impl<'a> Ledger<'a> {
             return Some(sent.last().map(|last| last.1).unwrap_or_default());
         }
         let write = self.write_of(content).filter(|write| write.sent <= read)?;
-        Some(Origin { acknowledged: write.acknowledged, settled: write.settled() })
+        Some(Origin {
+            acknowledged: write.acknowledged,
+            settled: write.settled(),
+        })
     }
 
     /// A write that the reader is owed, and that must have replaced content of this origin.
@@ -260,12 +310,20 @@ impl<'a> Ledger<'a> {
         let writes = &self.acknowledged[sector as usize];
         let later = &writes[writes.partition_point(|(sent, _)| *sent <= since)..];
         let in_time = later.iter().take_while(|(sent, _)| *sent < claim.before);
-        in_time.map(|(_, index)| &self.writes[*index]).find(|write| {
-            let due = if claim.only_flushed { write.flushed } else { write.acknowledged };
-            let is_safe = !write.is_endangered_by(claim.answered)
-                || write.vouched < claim.before
-                || claim.witness.is_some_and(|witness| witness.answers_for(write));
-            due < claim.before && is_safe && fits(write)
-        })
+        in_time
+            .map(|(_, index)| &self.writes[*index])
+            .find(|write| {
+                let due = if claim.only_flushed {
+                    write.flushed
+                } else {
+                    write.acknowledged
+                };
+                let is_safe = !write.is_endangered_by(claim.answered)
+                    || write.vouched < claim.before
+                    || claim
+                        .witness
+                        .is_some_and(|witness| witness.answers_for(write));
+                due < claim.before && is_safe && fits(write)
+            })
     }
 }

@@ -28,7 +28,9 @@ use verdict::Findings;
 pub fn check(history: &History) -> Vec<Violation> {
     let mut findings = Findings::default();
     for surprise in &history.surprises {
-        findings.add(Breach::Surprise, surprise.span.end, || surprise.value.clone());
+        findings.add(Breach::Surprise, surprise.span.end, || {
+            surprise.value.clone()
+        });
     }
     for recovery in &history.recoveries {
         let is_late = u128::from(recovery.span.end - recovery.span.start) > RECOVERY.as_micros();
@@ -64,7 +66,11 @@ fn check_calms(
     attachments: &Attachments,
     findings: &mut Findings,
 ) {
-    for connection in disk.connections.iter().filter(|one| one.export.follows_the_disk()) {
+    for connection in disk
+        .connections
+        .iter()
+        .filter(|one| one.export.follows_the_disk())
+    {
         let mut last_success = None;
         for request in &connection.requests {
             let is_excused = || match attachments.of(connection) {

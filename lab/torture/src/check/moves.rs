@@ -26,8 +26,13 @@ pub(super) fn check(
         }
     }
     for view in &owners.by_start {
-        let Some(last) = owners.before(view.span) else { continue };
-        let between = Span { start: last.span.start, end: view.span.end };
+        let Some(last) = owners.before(view.span) else {
+            continue;
+        };
+        let between = Span {
+            start: last.span.start,
+            end: view.span.end,
+        };
         let goes_there = |job: &Move| job.to.as_ref() == Some(&view.value.owner);
         if last.value.owner != view.value.owner
             // A restore erases the history of moves.
@@ -74,7 +79,11 @@ fn find_lie<'a>(
     let orders = |order: Order| disk.commands.iter().filter(move |it| it.order == order);
     let is_done = |command: &Command| command.outcome == Outcome::Done;
     let is_remembered = |command: &Command| {
-        is_done(command) && !restores.overlap(Span { start: command.span.start, end: end.span.end })
+        is_done(command)
+            && !restores.overlap(Span {
+                start: command.span.start,
+                end: end.span.end,
+            })
     };
     let life = decision(story);
     let lie = match state {
@@ -85,7 +94,9 @@ fn find_lie<'a>(
             "its destination did not become the owner"
         }
         MoveState::Completed => {
-            let released = orders(Order::Complete(id.clone())).map(|it| it.span.start).min();
+            let released = orders(Order::Complete(id.clone()))
+                .map(|it| it.span.start)
+                .min();
             let is_held = orders(Order::Hold(id.clone())).next().is_some()
                 && released.unwrap_or(NEVER) > end.span.end;
             let was_promoted = disk.promotions().any(|promotion| promotion.overlaps(life));
@@ -97,11 +108,17 @@ fn find_lie<'a>(
             let destroyed = faults.iter().filter(|fault| fault.kind.destroys_storage());
             let destroyed = destroyed.map(|fault| fault.span.extended(30 * SECOND));
             let mut deletions = orders(Order::Other(format!("disk delete {}", end.value.disk)));
-            let blames_deletion = end.value.error.as_ref().is_some_and(|it| it.contains("deleted"));
+            let blames_deletion = end
+                .value
+                .error
+                .as_ref()
+                .is_some_and(|it| it.contains("deleted"));
             let has_cause = orders(Order::Abort(id.clone())).next().is_some()
                 || blames_deletion && deletions.any(|it| is_done(it) && it.span.overlaps(life))
                 || is_of_a_refused_promotion(story, &end.value, disk, owners)
-                || destroyed.chain(disk.promotions()).any(|cause| cause.overlaps(life));
+                || destroyed
+                    .chain(disk.promotions())
+                    .any(|cause| cause.overlaps(life));
             (!has_cause).then_some("it should have tried again")?
         }
     };
@@ -115,10 +132,14 @@ fn is_of_a_refused_promotion(
     disk: &DiskHistory,
     owners: &Owners,
 ) -> bool {
-    let (MoveState::Aborted, Some(error)) = (end.state, &end.error) else { return false };
+    let (MoveState::Aborted, Some(error)) = (end.state, &end.error) else {
+        return false;
+    };
     let is_its_start = |command: &Command| story.iter().any(|seen| seen.span == command.span);
     let is_its_promotion = |command: &Command| {
-        let standby = owners.before(command.span).and_then(|view| view.value.standby.as_ref());
+        let standby = owners
+            .before(command.span)
+            .and_then(|view| view.value.standby.as_ref());
         command.order == Order::Promote
             && matches!(&command.outcome, Outcome::Refused(why) if why.contains(error))
             && standby.map(|standby| &standby.host) == end.to.as_ref()
@@ -131,20 +152,37 @@ fn is_of_a_refused_promotion(
 
 /// Whether the standby had just been shown as in sync, with only its owner in any trouble.
 fn must_promote(span: Span, faults: &[Fault], owners: &Owners) -> bool {
-    let Some(Seen { span: shown, value: view }) = owners.before(span) else { return false };
+    let Some(Seen {
+        span: shown,
+        value: view,
+    }) = owners.before(span)
+    else {
+        return false;
+    };
     let is_in_sync = view.standby.as_ref().is_some_and(|standby| {
         standby.mode == StandbyMode::Sync && standby.state == StandbyState::Current
     });
-    let is_moving = view.copies.iter().any(|copy| copy.role == CopyRole::Incoming);
-    let lately = Span { start: span.start.saturating_sub(10 * SECOND), end: span.end };
+    let is_moving = view
+        .copies
+        .iter()
+        .any(|copy| copy.role == CopyRole::Incoming);
+    let lately = Span {
+        start: span.start.saturating_sub(10 * SECOND),
+        end: span.end,
+    };
     // No promise rests on a clock, so a clock's jump is no trouble.
-    let faults = faults.iter().filter(|fault| fault.kind != FaultKind::ClockJump);
+    let faults = faults
+        .iter()
+        .filter(|fault| fault.kind != FaultKind::ClockJump);
     let faults: Vec<_> = faults.filter(|fault| fault.span.overlaps(lately)).collect();
     // An owner that is only slow, or cut off from some, may still drop its standby.
     let silences_the_owner = |fault: &Fault| {
         fault.node.as_ref() == Some(&view.owner)
             && fault.kind.silences_node()
-            && fault.span.contains(Span { start: shown.start, end: span.end })
+            && fault.span.contains(Span {
+                start: shown.start,
+                end: span.end,
+            })
     };
     is_in_sync && !is_moving && matches!(faults[..], [only] if silences_the_owner(only))
 }

@@ -20,48 +20,78 @@ pub(super) struct Owners<'a> {
 
 impl<'a> Owners<'a> {
     pub(super) fn new(disk: &'a DiskHistory, restores: &Restores) -> Self {
-        let mut by_start: Vec<_> =
-            disk.views.iter().filter(|view| !restores.overlap(view.span)).collect();
-        let of_epoch = by_start.iter().map(|view| (view.value.epoch, &*view.value.owner)).collect();
+        let mut by_start: Vec<_> = disk
+            .views
+            .iter()
+            .filter(|view| !restores.overlap(view.span))
+            .collect();
+        let of_epoch = by_start
+            .iter()
+            .map(|view| (view.value.epoch, &*view.value.owner))
+            .collect();
         let mut by_end = by_start.clone();
         by_start.sort_by_key(|view| view.span.start);
         by_end.sort_by_key(|view| view.span.end);
-        Self { by_start, by_end, of_epoch }
+        Self {
+            by_start,
+            by_end,
+            of_epoch,
+        }
     }
 
     pub(super) fn before(&self, span: Span) -> Option<&'a Seen<Disk>> {
-        let count = self.by_end.partition_point(|view| view.span.end < span.start);
+        let count = self
+            .by_end
+            .partition_point(|view| view.span.end < span.start);
         self.by_end[..count].last().copied()
     }
 
     fn after(&self, span: Span) -> Option<&'a Seen<Disk>> {
-        let count = self.by_start.partition_point(|view| view.span.start <= span.end);
+        let count = self
+            .by_start
+            .partition_point(|view| view.span.start <= span.end);
         self.by_start.get(count).copied()
     }
 
     /// False only if every epoch that `span` could have met is known to be another host's.
     pub(super) fn may_be(&self, host: &str, span: Span) -> bool {
-        let Some((before, after)) = self.before(span).zip(self.after(span)) else { return true };
+        let Some((before, after)) = self.before(span).zip(self.after(span)) else {
+            return true;
+        };
         let mut epochs = before.value.epoch..=after.value.epoch;
         epochs.any(|epoch| self.of_epoch.get(&epoch).is_none_or(|owner| *owner == host))
     }
 
     /// False if the host had been seen as no standby since it was last seen as the owner.
     fn may_be_standby(&self, connection: &Connection, handoffs: &Handoffs) -> bool {
-        let opening = Span { end: connection.first_success(), ..connection.span };
-        let Some(after) = self.after(opening) else { return true };
+        let opening = Span {
+            end: connection.first_success(),
+            ..connection.span
+        };
+        let Some(after) = self.after(opening) else {
+            return true;
+        };
         // A restore may have forgotten a standby that was added after the last view.
         let since_last_view = self.before(opening).map_or(0, |before| before.span.start);
-        if handoffs.restores.overlap(Span { start: since_last_view, end: opening.end }) {
+        if handoffs.restores.overlap(Span {
+            start: since_last_view,
+            end: opening.end,
+        }) {
             return true;
         }
         // Between two views, it may have swapped roles with its standby and then been replaced.
-        if let Some(Seen { span: shown, value: before }) = self.before(opening)
+        if let Some(Seen {
+            span: shown,
+            value: before,
+        }) = self.before(opening)
             && before.owner == connection.host
             && let Some(standby) = &before.standby
             && self.may_be(&standby.host, opening)
         {
-            let between = Span { start: shown.start, end: opening.end };
+            let between = Span {
+                start: shown.start,
+                end: opening.end,
+            };
             let is_swap =
                 |job: &Move| job.from == before.owner && job.to.as_ref() == Some(&standby.host);
             if handoffs.may_have_promoted(between) || handoffs.may_have_moved(between, is_swap) {
@@ -70,19 +100,44 @@ impl<'a> Owners<'a> {
         }
         // One evacuation may have sent the standby there, and another sent it on. It takes a stale
         // copy's bytes for its seed, and leaves none behind.
-        if let Some(Seen { span: shown, value: before }) = self.before(opening)
+        if let Some(Seen {
+            span: shown,
+            value: before,
+        }) = self.before(opening)
             && let Some(standby) = &before.standby
-            && before.copy_on(&connection.host).is_some_and(|copy| copy.role == CopyRole::Stale)
+            && before
+                .copy_on(&connection.host)
+                .is_some_and(|copy| copy.role == CopyRole::Stale)
             && after.value.copy_on(&connection.host).is_none()
-            && let until_served = (Span { start: shown.start, end: opening.end })
+            && let until_served = (Span {
+                start: shown.start,
+                end: opening.end,
+            })
             && let Some(start) = handoffs.first_evacuation(&standby.host, until_served)
-            && handoffs.first_evacuation(&connection.host, Span { start, ..after.span }).is_some()
+            && handoffs
+                .first_evacuation(
+                    &connection.host,
+                    Span {
+                        start,
+                        ..after.span
+                    },
+                )
+                .is_some()
         {
             return true;
         }
-        for view in self.by_start.iter().rev().filter(|view| view.span.start <= after.span.end) {
+        for view in self
+            .by_start
+            .iter()
+            .rev()
+            .filter(|view| view.span.start <= after.span.end)
+        {
             let role = view.value.copy_on(&connection.host).map(|copy| copy.role);
-            let is_named = view.value.standby.as_ref().is_some_and(|it| it.host == connection.host);
+            let is_named = view
+                .value
+                .standby
+                .as_ref()
+                .is_some_and(|it| it.host == connection.host);
             if is_named || role == Some(CopyRole::Standby) {
                 return true;
             } else if view.value.owner == connection.host && view.span.end < opening.start {
@@ -106,18 +161,30 @@ pub(super) fn check(
     findings: &mut Findings,
 ) {
     for Seen { span, value: view } in owners.by_start.iter().copied() {
-        let has_fallen = owners.before(*span).is_some_and(|last| last.value.epoch > view.epoch);
-        let owning = view.copies.iter().filter(|copy| copy.role == CopyRole::Owner);
-        let mut claimants = owning.map(|copy| &*copy.host).chain([owners.of_epoch[&view.epoch]]);
+        let has_fallen = owners
+            .before(*span)
+            .is_some_and(|last| last.value.epoch > view.epoch);
+        let owning = view
+            .copies
+            .iter()
+            .filter(|copy| copy.role == CopyRole::Owner);
+        let mut claimants = owning
+            .map(|copy| &*copy.host)
+            .chain([owners.of_epoch[&view.epoch]]);
         if has_fallen || claimants.any(|host| host != view.owner) {
-            findings
-                .add(Breach::Epoch, span.end, || format!("{view:?}: {}", owners.describe(*span)));
+            findings.add(Breach::Epoch, span.end, || {
+                format!("{view:?}: {}", owners.describe(*span))
+            });
         }
     }
     for connection in &disk.connections {
         let (host, export) = (&connection.host, connection.export);
         let mut is_first_read = true;
-        for request in connection.requests.iter().filter(|it| it.answer == Answer::Done) {
+        for request in connection
+            .requests
+            .iter()
+            .filter(|it| it.answer == Answer::Done)
+        {
             let span = request.span;
             let (breach, is_allowed) = match (export, &request.action) {
                 (Export::Frozen, Action::Write { .. }) => (Breach::SecondWriter, false),
@@ -127,17 +194,23 @@ pub(super) fn check(
                 // An old owner has until `promote` returns to stop serving reads.
                 (Export::Copy, Action::Read { .. }) => {
                     let is_in_grace = || handoffs.may_have_promoted(span);
-                    (Breach::StaleCopyRead, owners.may_be(host, span) || is_in_grace())
+                    (
+                        Breach::StaleCopyRead,
+                        owners.may_be(host, span) || is_in_grace(),
+                    )
                 }
-                (Export::Frozen, Action::Read { .. }) if std::mem::take(&mut is_first_read) => {
-                    (Breach::StaleCopyRead, owners.may_be_standby(connection, handoffs))
-                }
+                (Export::Frozen, Action::Read { .. }) if std::mem::take(&mut is_first_read) => (
+                    Breach::StaleCopyRead,
+                    owners.may_be_standby(connection, handoffs),
+                ),
                 _ => continue,
             };
             if !is_allowed {
                 let opened = connection.span.start;
                 let served = format!("{export:?} on {host}, opened {opened}, served {span:?}");
-                findings.add(breach, span.end, || format!("{served}: {}", owners.describe(span)));
+                findings.add(breach, span.end, || {
+                    format!("{served}: {}", owners.describe(span))
+                });
             }
         }
     }

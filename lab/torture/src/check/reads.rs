@@ -16,7 +16,12 @@ pub(super) struct Reading<'a> {
 
 impl Reading<'_> {
     fn describe(&self, sector: u32, content: Content, ledger: &Ledger) -> String {
-        let Connection { host, export, span: open, .. } = self.witness.connection;
+        let Connection {
+            host,
+            export,
+            span: open,
+            ..
+        } = self.witness.connection;
         let Span { start, end } = self.request.span;
         let (found, opened) = (ledger.describe(content), open.start);
         format!(
@@ -34,8 +39,15 @@ pub(super) fn check<'a>(
 ) {
     for connection in disk.connections.iter().filter(|one| one.export.is_live()) {
         let witness = Witness::new(connection);
-        let reads = connection.requests.iter().filter(|request| request.is_good_read());
-        readings.extend(reads.map(|request| Reading { span: request.span, witness, request }));
+        let reads = connection
+            .requests
+            .iter()
+            .filter(|request| request.is_good_read());
+        readings.extend(reads.map(|request| Reading {
+            span: request.span,
+            witness,
+            request,
+        }));
     }
     readings.sort_by_key(|reading| reading.span.start);
 
@@ -44,19 +56,31 @@ pub(super) fn check<'a>(
         let Span { start, end } = reading.span;
         let is_live = reading.witness.connection.export.is_live();
         let witness = Some(reading.witness);
-        let claim = Claim { before: start, only_flushed: false, answered: end, witness };
+        let claim = Claim {
+            before: start,
+            only_flushed: false,
+            answered: end,
+            witness,
+        };
         for (sector, content) in reading.request.found() {
             let found = || reading.describe(sector, content, ledger);
             let Some(origin) = ledger.origin(sector, content, end) else {
                 findings.add(Breach::Corruption, end, found);
                 continue;
             };
-            if ledger.write_of(content).is_some_and(|write| write.is_refused) {
+            if ledger
+                .write_of(content)
+                .is_some_and(|write| write.is_refused)
+            {
                 findings.add(Breach::RefusedWriteLanded, end, found);
             }
             if is_live && let Some(write) = ledger.missing(sector, origin, claim) {
                 let is_hidden = write.is_endangered_by(end);
-                let breach = if is_hidden { Breach::HiddenLoss } else { Breach::LostWrite };
+                let breach = if is_hidden {
+                    Breach::HiddenLoss
+                } else {
+                    Breach::LostWrite
+                };
                 findings.add(breach, end, || format!("{}, not {write}", found()));
                 continue;
             }
@@ -65,13 +89,17 @@ pub(super) fn check<'a>(
                 && other != content
                 && origin.settled < earlier.span.start
                 && earlier.span.end < start
-                && !ledger
-                    .upsets
-                    .iter()
-                    .any(|it| it.overlaps(Span { start: earlier.span.start, end }))
+                && !ledger.upsets.iter().any(|it| {
+                    it.overlaps(Span {
+                        start: earlier.span.start,
+                        end,
+                    })
+                })
             {
                 let before = || earlier.describe(sector, other, ledger);
-                findings.add(Breach::Diverged, end, || format!("{}, but {}", found(), before()));
+                findings.add(Breach::Diverged, end, || {
+                    format!("{}, but {}", found(), before())
+                });
             }
             if is_live {
                 previous[sector as usize] = Some((reading, content));

@@ -27,24 +27,38 @@ pub(super) fn check<'a>(
     for connection in disk.connections.iter().filter(|one| !one.export.is_live()) {
         let image = image(connection, findings);
         let answered = connection.first_success();
-        let writes = image.iter().filter_map(|(_, content)| ledger.write_of(*content));
+        let writes = image
+            .iter()
+            .filter_map(|(_, content)| ledger.write_of(*content));
         let newest = writes.max_by_key(|write| write.sent);
         let mut demand = |breach, before, only_flushed, why: &dyn Fn() -> String| {
-            let claim = Claim { before, only_flushed, answered, witness: None };
+            let claim = Claim {
+                before,
+                only_flushed,
+                answered,
+                witness: None,
+            };
             for &(sector, content) in &image {
                 let origin = ledger.origin(sector, content, answered);
                 if let Some(write) = origin.and_then(|it| ledger.missing(sector, it, claim)) {
                     findings.add(breach, answered, || {
-                        let Connection { host, export, span, .. } = connection;
+                        let Connection {
+                            host, export, span, ..
+                        } = connection;
                         let (opened, found) = (span.start, ledger.describe(content));
                         let image = format!("{export:?} image on {host}, opened {opened}");
-                        format!("{image}: sector {sector} held {found}, not {write}, yet {}", why())
+                        format!(
+                            "{image}: sector {sector} held {found}, not {write}, yet {}",
+                            why()
+                        )
                     });
                 }
             }
         };
         if let Some(newest) = newest {
-            demand(Breach::InconsistentPoint, newest.sent, true, &|| format!("it has {newest}"));
+            demand(Breach::InconsistentPoint, newest.sent, true, &|| {
+                format!("it has {newest}")
+            });
         }
         if let Some((before, view)) = reported_point(disk, faults, connection)
             && !restores.overlap(view.span)
@@ -53,9 +67,22 @@ pub(super) fn check<'a>(
             demand(Breach::LagUnderReported, before, false, &why);
         }
         let start = newest.map_or(0, |newest| ledger.last_flush(newest.sent));
-        let (span, witness) = (Span { start, end: answered }, Witness::new(connection));
-        let reads = connection.requests.iter().filter(|request| request.is_good_read());
-        readings.extend(reads.map(|request| Reading { span, witness, request }));
+        let (span, witness) = (
+            Span {
+                start,
+                end: answered,
+            },
+            Witness::new(connection),
+        );
+        let reads = connection
+            .requests
+            .iter()
+            .filter(|request| request.is_good_read());
+        readings.extend(reads.map(|request| Reading {
+            span,
+            witness,
+            request,
+        }));
     }
     readings
 }
@@ -76,7 +103,10 @@ fn image(connection: &Connection, findings: &mut Findings) -> Vec<(u32, Content)
             }
         }
     }
-    (0..).zip(image).filter_map(|(sector, content)| Some((sector, content?))).collect()
+    (0..)
+        .zip(image)
+        .filter_map(|(sector, content)| Some((sector, content?)))
+        .collect()
 }
 
 /// The newest point that this standby was reported to have, before the connection was opened.
@@ -85,12 +115,21 @@ fn reported_point<'a>(
     faults: &[Fault],
     connection: &Connection,
 ) -> Option<(Time, &'a Seen<Disk>)> {
-    let view = disk.views.iter().rfind(|view| view.span.end < connection.span.start)?;
+    let view = disk
+        .views
+        .iter()
+        .rfind(|view| view.span.end < connection.span.start)?;
     let standby = view.value.standby.as_ref()?;
     let lag = Duration::try_from_secs_f64(standby.lag_seconds).unwrap_or_default();
-    let point = view.span.start.saturating_sub(Time::try_from(lag.as_micros()).ok()?);
+    let point = view
+        .span
+        .start
+        .saturating_sub(Time::try_from(lag.as_micros()).ok()?);
     // A report is true of the storage that the standby had at its point, not of what replaced it.
-    let since_the_point = Span { start: point, end: connection.first_success() };
+    let since_the_point = Span {
+        start: point,
+        end: connection.first_success(),
+    };
     let was_destroyed = faults.iter().any(|fault| {
         fault.kind.destroys_storage()
             && fault.node.as_ref() == Some(&standby.host)
@@ -107,12 +146,23 @@ fn check_alerts(disk: &DiskHistory, restores: &Restores, findings: &mut Findings
         standby.is_some_and(|it| it.lag_seconds > 5.0 && it.state != StandbyState::Seeding)
     };
     for silence in disk.lag_alerts.iter().filter(|alert| !alert.value) {
-        let from = disk.views.iter().rposition(|it| it.span.end + 2 * SECOND < silence.span.start);
-        let until = disk.views.iter().position(|it| it.span.start > silence.span.end);
-        if let Some(around) = from.zip(until).and_then(|(from, until)| disk.views.get(from..=until))
+        let from = disk
+            .views
+            .iter()
+            .rposition(|it| it.span.end + 2 * SECOND < silence.span.start);
+        let until = disk
+            .views
+            .iter()
+            .position(|it| it.span.start > silence.span.end);
+        if let Some(around) = from
+            .zip(until)
+            .and_then(|(from, until)| disk.views.get(from..=until))
             && around.iter().all(is_lagging)
             && let [first, .., last] = around
-            && !restores.overlap(Span { start: first.span.start, end: last.span.end })
+            && !restores.overlap(Span {
+                start: first.span.start,
+                end: last.span.end,
+            })
         {
             let evidence = || format!("{:?} at {:?}", around[0].value.standby, around[0].span);
             findings.add(Breach::AlertMissing, silence.span.end, evidence);

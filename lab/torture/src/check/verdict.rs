@@ -67,9 +67,18 @@ pub struct Violation {
 
 impl fmt::Display for Violation {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Self { breach, at, evidence, occurrences, .. } = self;
+        let Self {
+            breach,
+            at,
+            evidence,
+            occurrences,
+            ..
+        } = self;
         let subject = self.disk.as_deref().unwrap_or("the cluster");
-        write!(out, "{breach:?} on {subject} at {at} µs ({occurrences} in all): {evidence}")
+        write!(
+            out,
+            "{breach:?} on {subject} at {at} µs ({occurrences} in all): {evidence}"
+        )
     }
 }
 
@@ -83,10 +92,19 @@ pub(super) struct Findings {
 
 impl Findings {
     pub(super) fn add(&mut self, breach: Breach, at: Time, evidence: impl FnOnce() -> String) {
-        let violation = self.earliest.entry((self.disk.clone(), breach)).or_insert_with(|| {
-            let disk = self.disk.clone();
-            Violation { breach, disk, at, evidence: String::new(), occurrences: 0 }
-        });
+        let violation = self
+            .earliest
+            .entry((self.disk.clone(), breach))
+            .or_insert_with(|| {
+                let disk = self.disk.clone();
+                Violation {
+                    breach,
+                    disk,
+                    at,
+                    evidence: String::new(),
+                    occurrences: 0,
+                }
+            });
         if violation.occurrences == 0 || at < violation.at {
             (violation.at, violation.evidence) = (at, evidence());
         }

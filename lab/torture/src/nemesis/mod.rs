@@ -66,7 +66,15 @@ impl<'a> Nemesis<'a> {
         crash_points: &'a [String],
     ) -> Self {
         let (victims, network, snapshots) = Default::default();
-        Self { cluster, stage, kinds, crash_points, victims, network, snapshots }
+        Self {
+            cluster,
+            stage,
+            kinds,
+            crash_points,
+            victims,
+            network,
+            snapshots,
+        }
     }
 
     /// Makes some seconds of faults, and returns once all have ended.
@@ -92,7 +100,8 @@ impl<'a> Nemesis<'a> {
     /// Starts any process that ended by itself, which none may do.
     pub(crate) fn revive(&self, node: &Node) -> Result<()> {
         if let Some(status) = node.exit_status() {
-            self.stage.surprise(format!("{} ended by itself: {status}", node.name()));
+            self.stage
+                .surprise(format!("{} ended by itself: {status}", node.name()));
             node.start()?;
         }
         Ok(())
@@ -105,8 +114,16 @@ impl<'a> Nemesis<'a> {
             (Round::Storm, 20, self.wants_storms()),
             (Round::StallHandoffs, 9, self.wants(ThreadStall)),
             (Round::RollBackDevice, 5, self.wants(DeviceRolledBack)),
-            (Round::ReplaceRegistry(RegistryRestored), 3, self.wants(RegistryRestored)),
-            (Round::ReplaceRegistry(RegistryLost), 3, self.wants(RegistryLost)),
+            (
+                Round::ReplaceRegistry(RegistryRestored),
+                3,
+                self.wants(RegistryRestored),
+            ),
+            (
+                Round::ReplaceRegistry(RegistryLost),
+                3,
+                self.wants(RegistryLost),
+            ),
         ];
         let wanted = rounds.into_iter().filter(|(_, _, is_wanted)| *is_wanted);
         weighted(wanted.map(|(round, weight, _)| (round, weight)), random).unwrap_or(Round::Storm)
@@ -114,7 +131,11 @@ impl<'a> Nemesis<'a> {
 
     /// Keeps moving the wall clocks of single processes, on top of whatever else goes wrong.
     fn jump_clocks(&self, is_over: &AtomicBool, mut random: Rng) -> Result<()> {
-        let nodes = self.cluster.nodes().iter().filter(|node| node.role() != Role::Etcd);
+        let nodes = self
+            .cluster
+            .nodes()
+            .iter()
+            .filter(|node| node.role() != Role::Etcd);
         let nodes: Vec<_> = nodes.collect();
         while !is_over.load(Ordering::Relaxed) {
             let node = nodes[random.usize(..nodes.len())];
@@ -122,7 +143,13 @@ impl<'a> Nemesis<'a> {
             let seconds = random.i64(60..1200) * if random.bool() { 1 } else { -1 };
             let start = self.stage.now();
             node.set_clock_offset(seconds)?;
-            self.record(FaultKind::ClockJump, node, start, None, format!("{seconds:+} s"));
+            self.record(
+                FaultKind::ClockJump,
+                node,
+                start,
+                None,
+                format!("{seconds:+} s"),
+            );
             for _ in 0..random.u32(20..100) {
                 if !is_over.load(Ordering::Relaxed) {
                     sleep_ms(50);
@@ -152,18 +179,32 @@ impl<'a> Nemesis<'a> {
         let span = self.stage.since(start);
         let off_since = off_since.unwrap_or(span.end);
         let node = Some(node.name().into());
-        self.stage.history.lock().faults.push(Fault { span, kind, off_since, node, detail });
+        self.stage.history.lock().faults.push(Fault {
+            span,
+            kind,
+            off_since,
+            node,
+            detail,
+        });
     }
 
     /// The aftermath of a round whose last fault has just ended.
     fn aftermath(&self, destroyed: Option<&Node>) -> Aftermath {
-        let destroyed = destroyed.map(|node| node.name().into()).into_iter().collect();
-        Aftermath { ended: self.stage.now(), destroyed }
+        let destroyed = destroyed
+            .map(|node| node.name().into())
+            .into_iter()
+            .collect();
+        Aftermath {
+            ended: self.stage.now(),
+            destroyed,
+        }
     }
 }
 
 /// Picks one of `choices`, each with a chance in proportion to its weight.
 fn weighted<T: Copy>(choices: impl IntoIterator<Item = (T, usize)>, random: &mut Rng) -> Option<T> {
-    let tickets = choices.into_iter().flat_map(|(choice, weight)| vec![choice; weight]);
+    let tickets = choices
+        .into_iter()
+        .flat_map(|(choice, weight)| vec![choice; weight]);
     random.choice(tickets.collect::<Vec<_>>())
 }

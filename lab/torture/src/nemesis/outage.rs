@@ -51,12 +51,24 @@ impl<'a> Nemesis<'a> {
             other => unreachable!("{other:?} is not an outage"),
         }
         let is_off = !matches!(kind, FaultKind::Pause | FaultKind::Partition);
-        Ok(Outage { node, kind, start, off_since: is_off.then(|| self.stage.now()), detail })
+        Ok(Outage {
+            node,
+            kind,
+            start,
+            off_since: is_off.then(|| self.stage.now()),
+            detail,
+        })
     }
 
     /// Brings the node back, and records the fault. Ending one partition ends them all.
     pub(super) fn end_outage(&self, outage: Outage) -> Result<()> {
-        let Outage { node, kind, start, off_since, detail } = outage;
+        let Outage {
+            node,
+            kind,
+            start,
+            off_since,
+            detail,
+        } = outage;
         match kind {
             FaultKind::Pause => node.resume()?,
             FaultKind::Partition => self.cluster.heal()?,
@@ -69,12 +81,19 @@ impl<'a> Nemesis<'a> {
     /// Kills every controller, so that they all forget what the hosts have reported.
     pub(super) fn kill_controllers(&self, random: &mut Rng) -> Result<Vec<Outage<'a>>> {
         let controllers = self.cluster.with_role(Role::Controller);
-        controllers.map(|node| self.begin_outage(node, FaultKind::Kill, random)).collect()
+        controllers
+            .map(|node| self.begin_outage(node, FaultKind::Kill, random))
+            .collect()
     }
 
     /// Silences a host that knows what the others have forgotten, for it to return after them.
     pub(super) fn delay_peer(&self, node: &'a Node, random: &mut Rng) -> Result<Outage<'a>> {
-        let kinds = [FaultKind::Partition, FaultKind::Pause, FaultKind::Kill, FaultKind::PowerCut];
+        let kinds = [
+            FaultKind::Partition,
+            FaultKind::Pause,
+            FaultKind::Kill,
+            FaultKind::PowerCut,
+        ];
         let mut outage = self.begin_outage(node, kinds[random.usize(..kinds.len())], random)?;
         outage.detail += " of a late peer";
         Ok(outage)
@@ -83,5 +102,9 @@ impl<'a> Nemesis<'a> {
 
 pub(super) fn any_power_loss(random: &mut Rng) -> PowerLoss {
     let seed = random.u64(..);
-    if random.bool() { PowerLoss::Total } else { PowerLoss::Partial { seed } }
+    if random.bool() {
+        PowerLoss::Total
+    } else {
+        PowerLoss::Partial { seed }
+    }
 }

@@ -22,7 +22,12 @@ impl<'a> Nemesis<'a> {
     /// `kind` says whether there is a backup.
     pub(super) fn replace_registry(&self, kind: FaultKind, random: &mut Rng) -> Result<Aftermath> {
         // The registry is the only witness of a disk whose owner was destroyed in an earlier round.
-        if self.stage.subjects().iter().any(|disk| disk.is_doomed.load(Ordering::Relaxed)) {
+        if self
+            .stage
+            .subjects()
+            .iter()
+            .any(|disk| disk.is_doomed.load(Ordering::Relaxed))
+        {
             return Ok(self.aftermath(None));
         }
         let backup = self.cluster.sandbox().path("registry-backup.json");
@@ -32,8 +37,14 @@ impl<'a> Nemesis<'a> {
             sleep_ms(random.u64(..3000));
         }
         let promotion = self.await_promotion();
-        let first = promotion.as_ref().map_or_else(|| self.any_agent(random), |(_, owner)| owner);
-        let outages = [(FaultKind::Kill, 3), (FaultKind::PowerCut, 3), (FaultKind::Pause, 1)];
+        let first = promotion
+            .as_ref()
+            .map_or_else(|| self.any_agent(random), |(_, owner)| owner);
+        let outages = [
+            (FaultKind::Kill, 3),
+            (FaultKind::PowerCut, 3),
+            (FaultKind::Pause, 1),
+        ];
         let outage = weighted(outages, random).expect("there is a choice");
         let first_outage = self.begin_outage(first, outage, random)?;
         let new_owner = promotion.and_then(|(disk, _)| self.await_new_owner(&disk, first));
@@ -43,10 +54,15 @@ impl<'a> Nemesis<'a> {
         self.stage.stop_operators();
         let others = self.stage.hosts.keys().filter(|host| *host != first.name());
         let late = new_owner.or_else(|| random.choice(others.cloned().collect::<Vec<_>>()));
-        let late = self.cluster.node(&late.expect("a cluster has more than one host"));
+        let late = self
+            .cluster
+            .node(&late.expect("a cluster has more than one host"));
         let late = self.delay_peer(late, random)?;
 
-        self.cluster.nodes().iter().try_for_each(|node| self.revive(node))?;
+        self.cluster
+            .nodes()
+            .iter()
+            .try_for_each(|node| self.revive(node))?;
         let start = self.stage.now();
         self.cluster.replace_registry(backup.as_deref())?;
         // The registry was the witness of these.
@@ -61,7 +77,13 @@ impl<'a> Nemesis<'a> {
             self.vouch_for_the_hosts();
         }
         let span = self.stage.since(start);
-        let fault = Fault { span, kind, off_since: span.end, node: None, detail: String::new() };
+        let fault = Fault {
+            span,
+            kind,
+            off_since: span.end,
+            node: None,
+            detail: String::new(),
+        };
         self.stage.history.lock().faults.push(fault);
         self.delete_resurrected_disks();
         Ok(aftermath)
@@ -73,7 +95,12 @@ impl<'a> Nemesis<'a> {
         let until = self.stage.now() + 6 * SECOND;
         while self.stage.now() < until {
             let aim = self.stage.await_aim(Duration::from_secs(1));
-            if let Some(Aim::Promotion { disk, owner, is_in_sync: true }) = aim {
+            if let Some(Aim::Promotion {
+                disk,
+                owner,
+                is_in_sync: true,
+            }) = aim
+            {
                 return Some((disk, self.cluster.node(&owner)));
             }
         }
@@ -111,7 +138,11 @@ impl<'a> Nemesis<'a> {
         if let Err(error) = thawed {
             let span = self.stage.since(faults_ended);
             let still_wrong = Some(format!("{error:#}"));
-            self.stage.history.lock().recoveries.push(Recovery { span, disk: None, still_wrong });
+            self.stage.history.lock().recoveries.push(Recovery {
+                span,
+                disk: None,
+                still_wrong,
+            });
         }
     }
 
@@ -124,17 +155,29 @@ impl<'a> Nemesis<'a> {
             return;
         }
         for subject in self.stage.subjects() {
-            let Ok(view) = self.stage.view(&subject.name) else { continue };
-            let awaited = view.other.get("waiting").and_then(|wait| wait["hosts"].as_array());
+            let Ok(view) = self.stage.view(&subject.name) else {
+                continue;
+            };
+            let awaited = view
+                .other
+                .get("waiting")
+                .and_then(|wait| wait["hosts"].as_array());
             let has_nothing_newer = |host: &Value| {
                 let mut copies = view.copies.iter().filter(|copy| *host == *copy.host);
                 copies.all(|copy| copy.role == CopyRole::Stale && copy.epoch < view.epoch)
             };
             if awaited.is_some_and(|hosts| hosts.iter().all(has_nothing_newer)) {
-                let answer = self.stage.ask(|cli| cli.run(&["disk", "force-start", &view.name]));
+                let answer = self
+                    .stage
+                    .ask(|cli| cli.run(&["disk", "force-start", &view.name]));
                 let order = Order::Other("force-start".into());
-                let command = Command { span: answer.span, order, outcome: outcome(&answer.value) };
-                self.stage.record(&view.name, |history| history.commands.push(command));
+                let command = Command {
+                    span: answer.span,
+                    order,
+                    outcome: outcome(&answer.value),
+                };
+                self.stage
+                    .record(&view.name, |history| history.commands.push(command));
             }
         }
     }
@@ -147,7 +190,8 @@ impl<'a> Nemesis<'a> {
         let subjects = self.stage.subjects();
         for disk in listed {
             if subjects.iter().all(|subject| subject.name != disk.name) {
-                self.stage.ask(|cli| cli.run(&["disk", "delete", &disk.name, "--force"]));
+                self.stage
+                    .ask(|cli| cli.run(&["disk", "delete", &disk.name, "--force"]));
             }
         }
     }

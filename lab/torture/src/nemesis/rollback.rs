@@ -37,17 +37,24 @@ impl<'a> Nemesis<'a> {
         self.stage.await_stopped_operators();
         // Most moves that are under way end within this time, and would otherwise spoil the round.
         sleep_ms(500);
-        let Ok((node, disks)) = self.choose_owner(random) else { return Ok(self.aftermath(None)) };
+        let Ok((node, disks)) = self.choose_owner(random) else {
+            return Ok(self.aftermath(None));
+        };
         let kills_controllers = random.u8(..3) > 0;
         let has_witness = |disk: &&DiskAtRisk| !kills_controllers || !disk.peers.is_empty();
         let (witnessed, unwitnessed): (Vec<_>, Vec<_>) = disks.iter().partition(has_witness);
 
         // With idle guests, a flush is the only thing that happens after the snapshot.
         let are_guests_idle = random.bool();
-        let idle = disks.iter().filter(|disk| are_guests_idle || !has_witness(disk));
+        let idle = disks
+            .iter()
+            .filter(|disk| are_guests_idle || !has_witness(disk));
         let idle_guests: Vec<_> = idle.map(|disk| disk.subject.quiet.write()).collect();
         let submit = |disks: &[&DiskAtRisk], action: &dyn Fn(&Subject) -> Action| {
-            disks.iter().all(|disk| self.submit(node, &disk.subject, action(&disk.subject)).is_ok())
+            disks.iter().all(|disk| {
+                self.submit(node, &disk.subject, action(&disk.subject))
+                    .is_ok()
+            })
         };
         let sector = random.u32(..SECTORS);
         let write = |subject: &Subject| session::write(subject, sector..sector + 1, false);
@@ -64,8 +71,11 @@ impl<'a> Nemesis<'a> {
         }
         sleep_ms(WITNESS_TIME_MS);
 
-        let controllers =
-            if kills_controllers { self.kill_controllers(random)? } else { Vec::new() };
+        let controllers = if kills_controllers {
+            self.kill_controllers(random)?
+        } else {
+            Vec::new()
+        };
         self.revive(node)?;
         let start = self.stage.now();
         node.roll_back_device(&snapshot)?;
@@ -74,14 +84,28 @@ impl<'a> Nemesis<'a> {
         let peers: BTreeSet<_> = disks.iter().flat_map(|disk| &disk.peers).collect();
         let delay = |peer: &String| self.delay_peer(self.cluster.node(peer), random);
         let late_peers: Vec<_> = peers.into_iter().map(delay).collect::<Result<_>>()?;
-        controllers.into_iter().try_for_each(|outage| self.end_outage(outage))?;
+        controllers
+            .into_iter()
+            .try_for_each(|outage| self.end_outage(outage))?;
         node.start()?;
-        let detail = if are_guests_idle { "between a write and its flush" } else { "under load" };
-        self.record(FaultKind::DeviceRolledBack, node, start, Some(off_since), detail.into());
+        let detail = if are_guests_idle {
+            "between a write and its flush"
+        } else {
+            "under load"
+        };
+        self.record(
+            FaultKind::DeviceRolledBack,
+            node,
+            start,
+            Some(off_since),
+            detail.into(),
+        );
 
         drop(idle_guests);
         sleep_ms(random.u64(2000..5000));
-        late_peers.into_iter().try_for_each(|outage| self.end_outage(outage))?;
+        late_peers
+            .into_iter()
+            .try_for_each(|outage| self.end_outage(outage))?;
         Ok(self.aftermath(Some(node)))
     }
 
@@ -91,15 +115,28 @@ impl<'a> Nemesis<'a> {
         let mut disks = Vec::new();
         for subject in self.stage.subjects() {
             let view = self.stage.view(&subject.name)?;
-            let standby = view.standby.filter(|standby| standby.state == StandbyState::Current);
+            let standby = view
+                .standby
+                .filter(|standby| standby.state == StandbyState::Current);
             let ready = moves.iter().filter(|job| job.state == MoveState::Ready);
-            let destinations =
-                ready.filter(|job| job.disk == view.name).flat_map(|job| job.to.clone());
+            let destinations = ready
+                .filter(|job| job.disk == view.name)
+                .flat_map(|job| job.to.clone());
             let peers = destinations.chain(standby.map(|standby| standby.host));
             let peers = peers.filter(|peer| *peer != view.owner).collect();
-            disks.push((view.owner, DiskAtRisk { subject, epoch: view.epoch, peers }));
+            disks.push((
+                view.owner,
+                DiskAtRisk {
+                    subject,
+                    epoch: view.epoch,
+                    peers,
+                },
+            ));
         }
-        let with_peers: Vec<_> = disks.iter().filter(|(_, disk)| !disk.peers.is_empty()).collect();
+        let with_peers: Vec<_> = disks
+            .iter()
+            .filter(|(_, disk)| !disk.peers.is_empty())
+            .collect();
         let node = match random.choice(with_peers) {
             Some((owner, _)) => self.cluster.node(owner),
             None => self.any_agent(random),

@@ -60,7 +60,9 @@ impl<'a> Nemesis<'a> {
                     }));
                 }
             }
-            stalls.into_iter().try_for_each(|stall| stall.join().expect("faults don't panic"))
+            stalls
+                .into_iter()
+                .try_for_each(|stall| stall.join().expect("faults don't panic"))
         })?;
         agents().try_for_each(|agent| agent.repair_device().map(drop))?;
         Ok(self.aftermath(None))
@@ -77,12 +79,17 @@ impl<'a> Nemesis<'a> {
         to: &'a Node,
         random: &mut Rng,
     ) -> Option<(&'a Node, &'a str)> {
-        let points = self.crash_points.iter().filter_map(|point| match point.split('-').next() {
-            Some("source" | "stream") => Some((from, point.as_str())),
-            Some("destination" | "owner") => Some((to, point.as_str())),
-            _ => None,
-        });
-        random.choice(points.collect::<Vec<_>>()).filter(|_| random.u8(..3) == 0)
+        let points = self
+            .crash_points
+            .iter()
+            .filter_map(|point| match point.split('-').next() {
+                Some("source" | "stream") => Some((from, point.as_str())),
+                Some("destination" | "owner") => Some((to, point.as_str())),
+                _ => None,
+            });
+        random
+            .choice(points.collect::<Vec<_>>())
+            .filter(|_| random.u8(..3) == 0)
     }
 
     /// Has the agent itself put to sleep the next thread that reaches `point`.
@@ -99,7 +106,13 @@ impl<'a> Nemesis<'a> {
         self.victims.lock().remove(node.name());
         if has_begun {
             thread::sleep(hold);
-            self.record(FaultKind::ThreadStall, node, start, None, format!("at {point} aimed"));
+            self.record(
+                FaultKind::ThreadStall,
+                node,
+                start,
+                None,
+                format!("at {point} aimed"),
+            );
         }
         Ok(())
     }
@@ -122,7 +135,9 @@ impl<'a> Nemesis<'a> {
         let Some(copy) = view.as_ref().and_then(|view| view.copy_on(node.name())) else {
             return Ok(());
         };
-        let Some(steps) = Steps::watch(&copy.path.with_file_name("state"))? else { return Ok(()) };
+        let Some(steps) = Steps::watch(&copy.path.with_file_name("state"))? else {
+            return Ok(());
+        };
         let hold_ms = choose_hold_ms(random);
         if random.u8(..3) == 0 {
             let count = random.u32(..8);
@@ -176,7 +191,13 @@ impl<'a> Nemesis<'a> {
         if !stopped.is_empty() {
             sleep_ms(hold_ms);
             drop(stopped);
-            self.record(FaultKind::ThreadStall, node, start, None, format!("{threads:?}{note}"));
+            self.record(
+                FaultKind::ThreadStall,
+                node,
+                start,
+                None,
+                format!("{threads:?}{note}"),
+            );
         }
     }
 }
@@ -196,7 +217,10 @@ fn any_thread(node: &Node, random: &mut Rng) -> Option<Thread> {
     let threads = node.threads().unwrap_or_default();
     let mut by_job: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for thread in &threads {
-        by_job.entry(thread.name.split(' ').next()).or_default().push(thread);
+        by_job
+            .entry(thread.name.split(' ').next())
+            .or_default()
+            .push(thread);
     }
     let of_one_job = random.choice(by_job.into_values())?;
     random.choice(of_one_job).cloned()
@@ -206,12 +230,20 @@ fn any_thread(node: &Node, random: &mut Rng) -> Option<Thread> {
 /// about two a second on each host, so this takes the newest three. Each serves one disk only.
 fn newest_threads(node: &Node, name: &str) -> Vec<Thread> {
     let threads = node.threads().unwrap_or_default();
-    threads.into_iter().rev().filter(|thread| thread.name == name).take(3).collect()
+    threads
+        .into_iter()
+        .rev()
+        .filter(|thread| thread.name == name)
+        .take(3)
+        .collect()
 }
 
 /// Leaves out the threads that have ended, or that are stopped already.
 fn stop_all(threads: &[Thread]) -> Vec<StoppedThread> {
-    threads.iter().filter_map(|thread| thread.stop().ok()).collect()
+    threads
+        .iter()
+        .filter_map(|thread| thread.stop().ok())
+        .collect()
 }
 
 /// The steps of one handoff on one host, seen as writes to a file.
@@ -225,7 +257,10 @@ impl Steps {
     fn watch(file: &Path) -> Result<Option<Self>> {
         let watcher = inotify::init(CreateFlags::CLOEXEC)?;
         match inotify::add_watch(&watcher, file, WatchFlags::MODIFY) {
-            Ok(_) => Ok(Some(Self { watcher, deadline: Instant::now() + HANDOFF_TIMEOUT })),
+            Ok(_) => Ok(Some(Self {
+                watcher,
+                deadline: Instant::now() + HANDOFF_TIMEOUT,
+            })),
             Err(Errno::NOENT) => Ok(None),
             Err(error) => Err(error.into()),
         }

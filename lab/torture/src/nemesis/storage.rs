@@ -28,7 +28,11 @@ impl<'a> Nemesis<'a> {
         if random.bool() {
             files.retain(|_| random.bool());
         }
-        let in_a_sync = if random.bool() { Operation::Write } else { Operation::Flush };
+        let in_a_sync = if random.bool() {
+            Operation::Write
+        } else {
+            Operation::Flush
+        };
         let fault = match kind {
             FaultKind::SlowReads => DeviceFault::Slow(Operation::Read, delay),
             FaultKind::SlowSyncs => DeviceFault::Slow(in_a_sync, delay),
@@ -60,9 +64,17 @@ impl<'a> Nemesis<'a> {
             let evictor = affects_reads.then(|| scope.spawn(evict));
             sleep_ms(hold_ms);
             if let hits @ 1.. = node.repair_device()? {
-                self.record(kind, node, start, None, format!("{what}, {hits} times{note}"));
+                self.record(
+                    kind,
+                    node,
+                    start,
+                    None,
+                    format!("{what}, {hits} times{note}"),
+                );
             }
-            evictor.map_or(Ok(()), |evictor| evictor.join().expect("faults don't panic"))
+            evictor.map_or(Ok(()), |evictor| {
+                evictor.join().expect("faults don't panic")
+            })
         })?;
         if kind == FaultKind::FailingSyncs && node.file_system() == Some(FileSystem::Ext4) {
             // ext4 goes on failing reads of some of those blocks until it is mounted anew.

@@ -37,7 +37,9 @@ enum Destruction<'a> {
 impl<'a> Nemesis<'a> {
     pub(super) fn wants_storms(&self) -> bool {
         let kinds = WEIGHTS.map(|(kind, _, _)| kind).into_iter();
-        kinds.chain([FaultKind::Emptied, FaultKind::RolledBack]).any(|kind| self.wants(kind))
+        kinds
+            .chain([FaultKind::Emptied, FaultKind::RolledBack])
+            .any(|kind| self.wants(kind))
     }
 
     pub(super) fn storm(&self, random: &mut Rng) -> Result<Aftermath> {
@@ -67,7 +69,10 @@ impl<'a> Nemesis<'a> {
         let random = &mut random;
         while self.stage.now() < until {
             sleep_ms(random.u64(..500));
-            let aim = random.bool().then(|| self.stage.await_aim(Duration::from_secs(1))).flatten();
+            let aim = random
+                .bool()
+                .then(|| self.stage.await_aim(Duration::from_secs(1)))
+                .flatten();
             // Some outlast the timeouts and the lag alert.
             let is_long = random.u8(..8) == 0;
             let mut hold_ms = random.u64(if is_long { 5000..10_000 } else { 0..2000 });
@@ -86,7 +91,9 @@ impl<'a> Nemesis<'a> {
             if self.victims.lock().insert(node.name()) {
                 let scale_ms = 8 << random.u32(..5);
                 sleep_ms(random.u64(..scale_ms));
-                let note = aim.map(|aim| format!(" aimed at {aim:?}")).unwrap_or_default();
+                let note = aim
+                    .map(|aim| format!(" aimed at {aim:?}"))
+                    .unwrap_or_default();
                 let struck = self.strike(node, hold_ms, &note, random);
                 self.victims.lock().remove(node.name());
                 struck.with_context(|| format!("in a fault of {}", node.name()))?;
@@ -96,8 +103,14 @@ impl<'a> Nemesis<'a> {
     }
 
     fn any_registry_node(&self, random: &mut Rng) -> &'a Node {
-        let nodes = self.cluster.nodes().iter().filter(|node| node.role() != Role::Agent);
-        random.choice(nodes.collect::<Vec<_>>()).expect("a cluster has a controller")
+        let nodes = self
+            .cluster
+            .nodes()
+            .iter()
+            .filter(|node| node.role() != Role::Agent);
+        random
+            .choice(nodes.collect::<Vec<_>>())
+            .expect("a cluster has a controller")
     }
 
     /// Makes one fault, holds it for `hold_ms`, and records it with `note` added to its detail.
@@ -131,8 +144,9 @@ impl<'a> Nemesis<'a> {
         random: &mut Rng,
     ) -> Result<()> {
         let ends_an_agent = node.role() == Role::Agent && kind != FaultKind::Pause;
-        let point =
-            random.choice(self.crash_points).filter(|_| ends_an_agent && random.u8(..4) == 0);
+        let point = random
+            .choice(self.crash_points)
+            .filter(|_| ends_an_agent && random.u8(..4) == 0);
         let crash = point.map(|point| self.crash_at(node, point)).transpose()?;
         let mut outage = self.begin_outage(node, kind, random)?;
         if let Some((start, detail)) = crash {
@@ -154,17 +168,29 @@ impl<'a> Nemesis<'a> {
         let start = self.stage.now();
         node.kill();
         node.start_with(|command| _ = command.env("TIDEWATER_CRASH_AT", point))?;
-        let crash = wait_until("the crash", Duration::from_secs(5), || Ok(!node.is_running()));
+        let crash = wait_until("the crash", Duration::from_secs(5), || {
+            Ok(!node.is_running())
+        });
         node.kill();
-        Ok((start, format!("{} {point} ", if crash.is_ok() { "at" } else { "short of" })))
+        Ok((
+            start,
+            format!("{} {point} ", if crash.is_ok() { "at" } else { "short of" }),
+        ))
     }
 
     fn partition(&self, node: &Node, hold_ms: u64, note: &str, random: &mut Rng) -> Result<()> {
-        let Some(_network) = self.network.try_lock() else { return Ok(()) };
+        let Some(_network) = self.network.try_lock() else {
+            return Ok(());
+        };
         let shape = random.u8(..4);
         let mut near = vec![node.name()];
         let mut far = Vec::new();
-        for other in self.cluster.nodes().iter().filter(|other| other.name() != node.name()) {
+        for other in self
+            .cluster
+            .nodes()
+            .iter()
+            .filter(|other| other.name() != node.name())
+        {
             match shape {
                 1 if other.role() == Role::Agent => {}
                 2 if other.role() != Role::Agent => {}
@@ -206,7 +232,9 @@ impl<'a> Nemesis<'a> {
 
     /// Returns the host whose storage it destroyed.
     fn destroy_storage(&self, destruction: Destruction<'a>, random: &mut Rng) -> Result<&'a Node> {
-        let aim = self.stage.await_aim(Duration::from_millis(random.u64(..1000)));
+        let aim = self
+            .stage
+            .await_aim(Duration::from_millis(random.u64(..1000)));
         let node = match (&destruction, &aim) {
             (Destruction::RollBack(node, _), _) => node,
             (_, Some(Aim::Handoff { from, .. })) if random.bool() => self.cluster.node(from),
@@ -231,7 +259,9 @@ impl<'a> Nemesis<'a> {
         self.snapshots.lock().remove(node.name());
         sleep_ms(random.u64(..2000));
         node.start()?;
-        let detail = aim.map(|aim| format!("aimed at {aim:?}")).unwrap_or_default();
+        let detail = aim
+            .map(|aim| format!("aimed at {aim:?}"))
+            .unwrap_or_default();
         self.record(kind, node, start, None, detail);
         self.victims.lock().remove(node.name());
         Ok(node)

@@ -13,12 +13,19 @@ use crate::config::Config;
 /// Gives the next request `answer`.
 fn respond(controller: &TcpListener, answer: &SwapAnswer) {
     let mut connection = BufReader::new(controller.accept().unwrap().0);
-    let head = connection.by_ref().lines().map(Result::unwrap).take_while(|it| !it.is_empty());
+    let head = connection
+        .by_ref()
+        .lines()
+        .map(Result::unwrap)
+        .take_while(|it| !it.is_empty());
     let lengths = head.filter_map(|it| it.strip_prefix("content-length: ")?.parse::<usize>().ok());
     let mut request = vec![0; lengths.sum()];
     connection.read_exact(&mut request).unwrap();
     let body = serde_json::to_string(answer).unwrap();
-    let head = format!("HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}", body.len());
+    let head = format!(
+        "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}",
+        body.len()
+    );
     write!(connection.get_mut(), "{head}\r\n\r\n{body}").unwrap();
 }
 
@@ -31,8 +38,17 @@ async fn a_verdict_of_the_lost_registry_is_void_once_the_restored_one_has_taken_
     let config: Config =
         clap::FromArgMatches::from_arg_matches(&command.get_matches_from(flags.split(' ')))
             .unwrap();
-    let owner = Holder { host: config.name.clone(), copy: CopyId(1) };
-    let record = Record::new(DiskId::nil(), "db".parse().unwrap(), 512, Origin::Zeroes, owner);
+    let owner = Holder {
+        host: config.name.clone(),
+        copy: CopyId(1),
+    };
+    let record = Record::new(
+        DiskId::nil(),
+        "db".parse().unwrap(),
+        512,
+        Origin::Zeroes,
+        owner,
+    );
     let client = Client::new(vec![address.to_string()], &Security::insecure());
     let context = Context::new(
         config,
@@ -45,13 +61,25 @@ async fn a_verdict_of_the_lost_registry_is_void_once_the_restored_one_has_taken_
     *context.reports_to.lock() = 2;
     std::thread::spawn(move || {
         for (generation, won) in [(1, true), (2, false)] {
-            let mark = RegistryMark { generation, revision: 1 };
-            let located = Located { mark, record: record.clone(), peers: BTreeMap::new() };
+            let mark = RegistryMark {
+                generation,
+                revision: 1,
+            };
+            let located = Located {
+                mark,
+                record: record.clone(),
+                peers: BTreeMap::new(),
+            };
             respond(&controller, &SwapAnswer { won, located });
         }
     });
-    let change = Change::Supplant { copy: CopyId(2), from: Epoch(1) };
-    let (won, briefing) =
-        context.swap(DiskId::nil(), change, Vec::new(), Default::default(), true).await.unwrap();
+    let change = Change::Supplant {
+        copy: CopyId(2),
+        from: Epoch(1),
+    };
+    let (won, briefing) = context
+        .swap(DiskId::nil(), change, Vec::new(), Default::default(), true)
+        .await
+        .unwrap();
     assert_eq!((won, briefing.generation), (false, 2));
 }

@@ -100,7 +100,11 @@ impl Replica {
     }
 
     pub fn durable_position(&self) -> Position {
-        self.points.lock().durable.map(|point| point.position).unwrap_or_default()
+        self.points
+            .lock()
+            .durable
+            .map(|point| point.position)
+            .unwrap_or_default()
     }
 
     /// Call between streams. Drops edits that belong to no point, and makes the image durable
@@ -122,7 +126,9 @@ impl Replica {
     ) -> io::Result<()> {
         self.settle()?;
         self.with(|inner| {
-            let Stage::Spill(spill) = &inner.stage else { return enlarge() };
+            let Stage::Spill(spill) = &inner.stage else {
+                return enlarge();
+            };
             spill.lengthen(size_bytes)?;
             enlarge()?;
             self.reload(inner)
@@ -145,7 +151,11 @@ impl Replica {
             }
             self.reload(inner)?;
             let spill = Spill::create(&*self.directory, self.image.size_bytes())?;
-            let staging = Staging::Spill { salt: spill.salt(), index_bytes: 0, committed: false };
+            let staging = Staging::Spill {
+                salt: spill.salt(),
+                index_bytes: 0,
+                committed: false,
+            };
             self.state.update(|state| state.staging = staging)?;
             inner.stage = Stage::Spill(spill);
             Ok(())
@@ -182,7 +192,10 @@ impl Replica {
     pub fn read(&self, bytes: Range<u64>) -> io::Result<Bytes> {
         if self.point().is_none() {
             // Nothing is staged, so several threads can read at once.
-            return self.image.check().and_then(|()| self.image.read_once(bytes));
+            return self
+                .image
+                .check()
+                .and_then(|()| self.image.read_once(bytes));
         }
         self.with(|inner| {
             self.fold(inner)?;
@@ -205,7 +218,10 @@ impl Replica {
     /// What the seed has at `bytes`, if this copy has nothing there yet. Nothing vouches for it.
     pub fn read_seed(&self, bytes: Range<u64>) -> Option<Bytes> {
         let seed = self.seed.lock().clone()?;
-        self.image.is_hole(&bytes).ok()?.then(|| seed.read_once(bytes).ok())?
+        self.image
+            .is_hole(&bytes)
+            .ok()?
+            .then(|| seed.read_once(bytes).ok())?
     }
 
     /// The stream so far equals the disk at `point`. Unless `durably`, a power cut may take the
@@ -218,7 +234,14 @@ impl Replica {
                 Stage::Spill(spill) => {
                     self.expect_room(spill.fold_bytes_max(&self.image))?;
                     let (salt, index_bytes) = (spill.salt(), spill.sync()?);
-                    self.store_point(point, Staging::Spill { salt, index_bytes, committed: true })?;
+                    self.store_point(
+                        point,
+                        Staging::Spill {
+                            salt,
+                            index_bytes,
+                            committed: true,
+                        },
+                    )?;
                     self.reload(inner)?;
                 }
                 _ if newest.is_none() => {
@@ -235,7 +258,11 @@ impl Replica {
             let bytes_max = self.directory.limits().unfolded_bytes;
             let is_heavy =
                 matches!(&inner.stage, Stage::Journal(it) if it.unfolded_bytes() > bytes_max);
-            if durably || is_heavy { self.fold(inner) } else { Ok(()) }
+            if durably || is_heavy {
+                self.fold(inner)
+            } else {
+                Ok(())
+            }
         })
     }
 
@@ -254,13 +281,17 @@ impl Replica {
                 let (salt, index_bytes) = (spill.salt(), spill.sync()?);
                 crash::point("checkpoint-after-sync");
                 self.state.update(|state| {
-                    state.staging = Staging::Spill { salt, index_bytes, committed: false };
+                    state.staging = Staging::Spill {
+                        salt,
+                        index_bytes,
+                        committed: false,
+                    };
                     store(state);
                 })
             }
-            Stage::Journal(journal) if journal.has_uncommitted() => {
-                Err(io::Error::other("the sender cut a checkpoint in the middle of a point"))
-            }
+            Stage::Journal(journal) if journal.has_uncommitted() => Err(io::Error::other(
+                "the sender cut a checkpoint in the middle of a point",
+            )),
             _ => self.fold(inner).and_then(|()| self.state.update(store)),
         })
     }
@@ -273,11 +304,17 @@ impl Replica {
     /// Frees the journal's older segment by syncing the image. The stream can go on meanwhile.
     pub fn retire_segment(&self) -> io::Result<()> {
         let before = self.state.get().staging;
-        let Some(point) = self.inner.lock().retiring else { return Ok(()) };
+        let Some(point) = self.inner.lock().retiring else {
+            return Ok(());
+        };
         self.image.sync()?;
         self.with(|inner| {
             let is_same = self.state.get().staging == before && inner.retiring == Some(point);
-            if is_same { self.finish_retiring(inner) } else { Ok(()) }
+            if is_same {
+                self.finish_retiring(inner)
+            } else {
+                Ok(())
+            }
         })
     }
 
@@ -290,9 +327,15 @@ impl Replica {
             // A stream that was under way has lost its place.
             inner.stage = Stage::Unknown;
         }
-        self.fold(inner).inspect_err(|_| inner.stage = Stage::Unknown)?;
-        let Some(point) = self.point().filter(|_| !inner.is_resigned) else { return Ok(None) };
-        inner.image.freeze(&*self.directory, point, pinned_bytes_max).map(Some)
+        self.fold(inner)
+            .inspect_err(|_| inner.stage = Stage::Unknown)?;
+        let Some(point) = self.point().filter(|_| !inner.is_resigned) else {
+            return Ok(None);
+        };
+        inner
+            .image
+            .freeze(&*self.directory, point, pinned_bytes_max)
+            .map(Some)
     }
 
     pub(crate) fn sever_readers(&self) {
@@ -311,14 +354,17 @@ impl Replica {
             self.state
                 .update(|state| (state.checkpoint, state.staging) = (None, Staging::Nothing))?;
             inner.stage = Stage::Empty;
-            SPILL_FILES.iter().try_for_each(|name| self.directory.remove(Path::new(name)))?;
+            SPILL_FILES
+                .iter()
+                .try_for_each(|name| self.directory.remove(Path::new(name)))?;
         }
         Ok(())
     }
 
     /// Starts out as the standby that this image is known to be.
     pub fn assume(&self, checkpoint: Checkpoint, point: Point) -> io::Result<()> {
-        self.state.update(|state| state.checkpoint = Some(checkpoint))?;
+        self.state
+            .update(|state| state.checkpoint = Some(checkpoint))?;
         self.store_point(point, Staging::Nothing)
     }
 
@@ -327,7 +373,9 @@ impl Replica {
         let inner = &mut *self.inner.lock();
         self.image.check()?;
         if matches!(inner.stage, Stage::Unknown) {
-            return Err(io::Error::other("the copy is recovering from an earlier error"));
+            return Err(io::Error::other(
+                "the copy is recovering from an earlier error",
+            ));
         }
         step(inner).inspect_err(|_| inner.stage = Stage::Unknown)
     }
@@ -335,7 +383,10 @@ impl Replica {
     fn journal<'a>(&self, inner: &'a mut Inner) -> io::Result<&'a mut Journal> {
         if matches!(inner.stage, Stage::Empty) {
             let journal = Journal::create(&*self.directory, self.directory.salt()?)?;
-            let staging = Staging::Journal { salt: journal.salt(), first: 0 };
+            let staging = Staging::Journal {
+                salt: journal.salt(),
+                first: 0,
+            };
             self.state.update(|state| state.staging = staging)?;
             inner.stage = Stage::Journal(journal);
         }
@@ -351,8 +402,12 @@ impl Replica {
     }
 
     fn fold(&self, inner: &mut Inner) -> io::Result<()> {
-        let Stage::Journal(journal) = &mut inner.stage else { return Ok(()) };
-        let Some(point) = journal.fold(&mut inner.image)? else { return Ok(()) };
+        let Stage::Journal(journal) = &mut inner.stage else {
+            return Ok(());
+        };
+        let Some(point) = journal.fold(&mut inner.image)? else {
+            return Ok(());
+        };
         self.points.lock().durable = Some(point);
         let (bytes, is_at_point) = (journal.segment_bytes(), !journal.has_uncommitted());
         let segment_bytes = self.directory.limits().segment_bytes;
@@ -371,14 +426,22 @@ impl Replica {
         let (Some(point), Stage::Journal(journal)) = (inner.retiring.take(), &inner.stage) else {
             return Ok(());
         };
-        let staging = Staging::Journal { salt: journal.salt(), first: journal.segment() };
-        self.state.update(|state| (state.point, state.staging) = (Some(point), staging))
+        let staging = Staging::Journal {
+            salt: journal.salt(),
+            first: journal.segment(),
+        };
+        self.state
+            .update(|state| (state.point, state.staging) = (Some(point), staging))
     }
 
     fn store_point(&self, point: Point, staging: Staging) -> io::Result<()> {
-        self.state.update(|state| (state.point, state.staging) = (Some(point), staging))?;
+        self.state
+            .update(|state| (state.point, state.staging) = (Some(point), staging))?;
         *self.seed.lock() = None;
-        *self.points.lock() = Points { newest: Some(point), durable: Some(point) };
+        *self.points.lock() = Points {
+            newest: Some(point),
+            durable: Some(point),
+        };
         Ok(())
     }
 
@@ -395,7 +458,11 @@ impl Replica {
     /// A replica can wait for space, but the guests of the disks that its host owns cannot. So it
     /// leaves them as much free space as the reserve has, which grows with what the host owns.
     fn expect_room(&self, bytes: u64) -> io::Result<()> {
-        let headroom_bytes = self.directory.reserve().wanted_bytes().max(HEADROOM_BYTES_MIN);
+        let headroom_bytes = self
+            .directory
+            .reserve()
+            .wanted_bytes()
+            .max(HEADROOM_BYTES_MIN);
         if self.directory.free_bytes()? < bytes + headroom_bytes {
             let message = "No space left for this copy; it carries on once its host has room";
             return Err(io::Error::new(io::ErrorKind::StorageFull, message));

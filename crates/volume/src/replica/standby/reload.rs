@@ -27,7 +27,13 @@ impl Replica {
             Ok((folded, stage)) => (folded.or(point), stage),
             Err(error) if is_corrupt(&error) => {
                 tracing::error!(%error, "a standby's staging is damaged; it will be compared by hash");
-                let is_untouched = matches!(staging, Staging::Spill { committed: false, .. });
+                let is_untouched = matches!(
+                    staging,
+                    Staging::Spill {
+                        committed: false,
+                        ..
+                    }
+                );
                 let point = point.filter(|_| is_untouched);
                 if point.is_none() {
                     inner.image.sever_all();
@@ -41,7 +47,8 @@ impl Replica {
         };
         if staging != Staging::Nothing && matches!(stage, Stage::Empty) {
             self.image.sync()?;
-            self.state.update(|state| (state.point, state.staging) = (point, Staging::Nothing))?;
+            self.state
+                .update(|state| (state.point, state.staging) = (point, Staging::Nothing))?;
             for name in JOURNAL_FILES.iter().chain(&SPILL_FILES) {
                 self.directory.remove(Path::new(name))?;
             }
@@ -52,8 +59,13 @@ impl Replica {
         }
         let mut points = self.points.lock();
         // An idle standby's point gets younger without being stored again.
-        let same = points.newest.filter(|it| Some(it.position) == point.map(|it| it.position));
-        *points = Points { newest: same.or(point), durable: point };
+        let same = points
+            .newest
+            .filter(|it| Some(it.position) == point.map(|it| it.position));
+        *points = Points {
+            newest: same.or(point),
+            durable: point,
+        };
         inner.stage = stage;
         Ok(())
     }
@@ -65,10 +77,15 @@ impl Replica {
     ) -> io::Result<(Option<Point>, Stage)> {
         match staging {
             Staging::Nothing => Ok((None, Stage::Empty)),
-            Staging::Journal { salt, first } => {
-                Ok((Journal::replay(&*self.directory, salt, first, image)?, Stage::Empty))
-            }
-            Staging::Spill { salt, index_bytes, committed } => {
+            Staging::Journal { salt, first } => Ok((
+                Journal::replay(&*self.directory, salt, first, image)?,
+                Stage::Empty,
+            )),
+            Staging::Spill {
+                salt,
+                index_bytes,
+                committed,
+            } => {
                 let spill =
                     Spill::open(&*self.directory, self.image.size_bytes(), salt, index_bytes)?;
                 if !committed {

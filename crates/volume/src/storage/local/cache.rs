@@ -24,7 +24,11 @@ pub(super) fn usage(file: &fs::File, bytes: Range<u64>) -> Option<Usage> {
     // SAFETY: the call reads the two words of `range`, and writes the five of `pages`.
     let result = unsafe { libc::syscall(CACHESTAT, file.as_raw_fd(), &range, &mut pages, 0) };
     let [cached, dirty, in_write_back, ..] = pages.map(|it| it * rustix::param::page_size() as u64);
-    (result == 0).then_some(Usage { cached, dirty, in_write_back })
+    (result == 0).then_some(Usage {
+        cached,
+        dirty,
+        in_write_back,
+    })
 }
 
 pub(super) fn sync_range(

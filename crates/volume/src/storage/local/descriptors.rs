@@ -23,7 +23,11 @@ pub(super) struct Descriptors {
 
 impl Descriptors {
     pub(super) fn new(plain: fs::File) -> Self {
-        Self { plain, exact: OnceLock::new(), direct: OnceLock::new() }
+        Self {
+            plain,
+            exact: OnceLock::new(),
+            direct: OnceLock::new(),
+        }
     }
 
     /// With no reading ahead. The kernel takes any read that follows cached pages for part of a
@@ -44,12 +48,16 @@ impl Descriptors {
         if !is_large || !offset.is_multiple_of(ALIGNMENT as u64) || !parts.iter().all(is_aligned) {
             return None;
         }
-        self.direct.get_or_init(|| self.reopen(OFlags::DIRECT)).as_ref()
+        self.direct
+            .get_or_init(|| self.reopen(OFlags::DIRECT))
+            .as_ref()
     }
 
     fn reopen(&self, flags: OFlags) -> Option<fs::File> {
         let path = format!("/proc/self/fd/{}", self.plain.as_raw_fd());
         let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
-        rustix::fs::open(path, flags, Mode::empty()).ok().map(fs::File::from)
+        rustix::fs::open(path, flags, Mode::empty())
+            .ok()
+            .map(fs::File::from)
     }
 }

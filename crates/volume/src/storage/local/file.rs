@@ -77,7 +77,9 @@ impl LocalFile {
         let zeroes = vec![0; 1 << 20];
         for data in data_in(self, bytes) {
             for piece in pieces(data?, zeroes.len() as u64) {
-                self.open.plain.write_all_at(&zeroes[within(&piece, piece.start)], piece.start)?;
+                self.open
+                    .plain
+                    .write_all_at(&zeroes[within(&piece, piece.start)], piece.start)?;
             }
         }
         Ok(())
@@ -125,13 +127,19 @@ impl File for LocalFile {
             Some(direct) => ring::try_read(direct, buffer, offset),
             None => None,
         };
-        let read = read.or_else(|| plainly(self.open.exact()?, buffer, UNCACHED)).unwrap_or(0);
+        let read = read
+            .or_else(|| plainly(self.open.exact()?, buffer, UNCACHED))
+            .unwrap_or(0);
         // Whatever stopped those, this reads the rest, or finds the real error.
         self.read_at(&mut buffer[read..], offset + read as u64)
     }
 
     fn write_once(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
-        match self.open.direct(parts, offset).map(|direct| write_all(direct, parts, offset)) {
+        match self
+            .open
+            .direct(parts, offset)
+            .map(|direct| write_all(direct, parts, offset))
+        {
             // The device wants a coarser alignment.
             Some(Err(error)) if error.kind() == io::ErrorKind::InvalidInput => {
                 self.write_at(parts, offset)
@@ -143,7 +151,12 @@ impl File for LocalFile {
 
     fn punch(&self, bytes: Range<u64>) -> io::Result<()> {
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        match rustix::fs::fallocate(&self.open.plain, flags, bytes.start, bytes.end - bytes.start) {
+        match rustix::fs::fallocate(
+            &self.open.plain,
+            flags,
+            bytes.start,
+            bytes.end - bytes.start,
+        ) {
             Err(Errno::OPNOTSUPP) => self.overwrite_with_zeroes(bytes),
             result => Ok(result?),
         }
@@ -152,7 +165,12 @@ impl File for LocalFile {
     fn allocate(&self, bytes: Range<u64>) -> io::Result<()> {
         let length = bytes.end - bytes.start;
         Ok(rustix::io::retry_on_intr(|| {
-            rustix::fs::fallocate(&self.open.plain, FallocateFlags::KEEP_SIZE, bytes.start, length)
+            rustix::fs::fallocate(
+                &self.open.plain,
+                FallocateFlags::KEEP_SIZE,
+                bytes.start,
+                length,
+            )
         })?)
     }
 
@@ -189,9 +207,15 @@ impl File for LocalFile {
     fn read_cached(&self, buffer: &mut [u8], offset: u64) -> bool {
         let wanted = buffer.len();
         let slices = &mut [IoSliceMut::new(buffer)];
-        let is_next = self.read_until.swap(offset + wanted as u64, Ordering::Relaxed) == offset;
-        let file =
-            if is_next { &self.open.plain } else { self.open.exact().unwrap_or(&self.open.plain) };
+        let is_next = self
+            .read_until
+            .swap(offset + wanted as u64, Ordering::Relaxed)
+            == offset;
+        let file = if is_next {
+            &self.open.plain
+        } else {
+            self.open.exact().unwrap_or(&self.open.plain)
+        };
         rustix::io::preadv2(file, slices, offset, ReadWriteFlags::NOWAIT) == Ok(wanted)
     }
 
@@ -208,18 +232,26 @@ impl File for LocalFile {
     }
 
     fn await_write_back(&self, bytes: Range<u64>) -> io::Result<()> {
-        let Some(file) = self.open.exact() else { return Ok(()) };
+        let Some(file) = self.open.exact() else {
+            return Ok(());
+        };
         cache::sync_range(file, bytes, libc::SYNC_FILE_RANGE_WAIT_BEFORE)
     }
 
     fn mend(&self, data: &[u8], offset: u64) -> io::Result<()> {
         let usage = cache::usage(&self.open.plain, offset..offset + data.len() as u64);
         let is_at_risk = usage.is_some_and(|usage| usage.in_write_back > 0);
-        let Some(file) = self.open.exact().filter(|_| is_at_risk) else { return Ok(()) };
+        let Some(file) = self.open.exact().filter(|_| is_at_risk) else {
+            return Ok(());
+        };
         // Writing it again is how to sync this part alone.
         let written =
             rustix::io::pwritev2(file, &[IoSlice::new(data)], offset, ReadWriteFlags::DSYNC)?;
-        if written == data.len() { Ok(()) } else { file.sync_data() }
+        if written == data.len() {
+            Ok(())
+        } else {
+            file.sync_data()
+        }
     }
 
     fn lock_for(&self, copy: CopyId) -> io::Result<()> {

@@ -78,7 +78,9 @@ impl ImportedFile {
         for part in parent.iter().skip(1) {
             directory = openat(&directory, part, directory_flags, Mode::empty())?;
         }
-        Ok(Self(openat(&directory, name, no_links | access, Mode::empty())?.into()))
+        Ok(Self(
+            openat(&directory, name, no_links | access, Mode::empty())?.into(),
+        ))
     }
 
     /// The open file.
@@ -195,7 +197,10 @@ mod tests {
 
         ImportedFile::open(&root.join("images/db"))?;
         for path in ["linked/db", "images/link", "images/../images/db"] {
-            assert!(ImportedFile::open(&root.join(path)).is_err(), "{path} was opened");
+            assert!(
+                ImportedFile::open(&root.join(path)).is_err(),
+                "{path} was opened"
+            );
         }
         Ok(())
     }

@@ -34,8 +34,15 @@ impl LocalDirectory {
         let device = rustix::fs::stat(&self.0).ok()?.st_dev;
         let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
         // A partition has its disk's queue.
-        let read = |up| fs::read(format!("/sys/dev/block/{major}:{minor}/{up}queue/stable_writes"));
-        read("").or_else(|_| read("../")).ok().map(|setting| setting.starts_with(b"1"))
+        let read = |up| {
+            fs::read(format!(
+                "/sys/dev/block/{major}:{minor}/{up}queue/stable_writes"
+            ))
+        };
+        read("")
+            .or_else(|_| read("../"))
+            .ok()
+            .map(|setting| setting.starts_with(b"1"))
     }
 }
 
@@ -44,7 +51,10 @@ impl Directory for LocalDirectory {
         let opened = if name.is_absolute() {
             ImportedFile::open(name).map(ImportedFile::into_file)
         } else {
-            fs::File::options().read(true).write(true).open(self.0.join(name))
+            fs::File::options()
+                .read(true)
+                .write(true)
+                .open(self.0.join(name))
         };
         match opened {
             Ok(file) => Ok(Some(Arc::new(LocalFile::new(file)))),

@@ -18,7 +18,11 @@ pub(super) struct Admission {
 
 impl Admission {
     pub(super) fn new(files: StageFiles) -> Self {
-        Self { files, space: None, last_refused: 0 }
+        Self {
+            files,
+            space: None,
+            last_refused: 0,
+        }
     }
 }
 

@@ -31,10 +31,13 @@ impl Tracker {
 
     /// The thread that syncs lasts only while there is something to sync, since most disks idle.
     pub(super) fn sync_soon(&self) {
-        let Some(syncer) = self.this.get().and_then(Weak::upgrade) else { return };
+        let Some(syncer) = self.this.get().and_then(Weak::upgrade) else {
+            return;
+        };
         if !std::mem::replace(&mut self.front.lock().has_syncer, true)
-            && let Err(error) =
-                std::thread::Builder::new().name("sync".into()).spawn(move || syncer.keep_syncing())
+            && let Err(error) = std::thread::Builder::new()
+                .name("sync".into())
+                .spawn(move || syncer.keep_syncing())
         {
             tracing::warn!(%error, "cannot sync the image until the next write");
             self.front.lock().has_syncer = false;
@@ -43,7 +46,10 @@ impl Tracker {
 
     /// Whether the guest is running ahead of the device, in the cache.
     pub(crate) fn is_sync_overdue(&self) -> bool {
-        self.front.lock().syncing_since.is_some_and(|since| since.elapsed() > 2 * SYNC_INTERVAL)
+        self.front
+            .lock()
+            .syncing_since
+            .is_some_and(|since| since.elapsed() > 2 * SYNC_INTERVAL)
     }
 
     fn keep_committing(&self) {
@@ -96,8 +102,9 @@ impl Tracker {
             due = Instant::now() + SYNC_INTERVAL;
             self.front.lock().syncing_since = Some(Instant::now());
             let gently = self.image.write_back_gently();
-            if let Err(error) =
-                gently.and_then(|()| self.sync_image()).and_then(|()| self.record_sync())
+            if let Err(error) = gently
+                .and_then(|()| self.sync_image())
+                .and_then(|()| self.record_sync())
             {
                 tracing::warn!(%error, "cannot sync the image");
             }

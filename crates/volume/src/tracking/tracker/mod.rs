@@ -81,7 +81,10 @@ impl Tracker {
         image: &Arc<Image>,
         brake: &Arc<Brake>,
     ) -> io::Result<Arc<Self>> {
-        let fresh = Recovered { sequence: state.get().sequence, views: Default::default() };
+        let fresh = Recovered {
+            sequence: state.get().sequence,
+            views: Default::default(),
+        };
         Self::start(directory, state, image, brake, fresh, false)
     }
 
@@ -93,7 +96,9 @@ impl Tracker {
         brake: &Arc<Brake>,
         files: FileEvidence,
     ) -> io::Result<Option<Arc<Self>>> {
-        let Some(salt) = state.get().intents else { return Ok(None) };
+        let Some(salt) = state.get().intents else {
+            return Ok(None);
+        };
         match recover(&**directory, image, salt, state.get().sequence) {
             Ok(recovered) => {
                 state.update(|state| state.sequence = recovered.sequence)?;
@@ -112,7 +117,11 @@ impl Tracker {
                 tracing::error!(%error, "change tracking is lost; peers will be compared by hash");
                 // Files that were copied while in use may not fit together. They may also be old,
                 // which a leap would hide from every witness.
-                let leap = if files == FileEvidence::Replaced { 0 } else { SEQUENCE_LEAP };
+                let leap = if files == FileEvidence::Replaced {
+                    0
+                } else {
+                    SEQUENCE_LEAP
+                };
                 state.update(|state| {
                     state.intents = None;
                     state.sequence = state.sequence.saturating_add(leap);
@@ -162,7 +171,12 @@ impl Tracker {
             brake: Arc::clone(brake),
             admission: Admission::new(stage_files).into(),
             front: front.into(),
-            log: Mutex::new(Log { intents, logged: sequence, synced, weight }),
+            log: Mutex::new(Log {
+                intents,
+                logged: sequence,
+                synced,
+                weight,
+            }),
             commit_due: Condvar::new(),
             this: OnceLock::new(),
         }))
@@ -173,7 +187,12 @@ impl Tracker {
     }
 
     pub fn view(&self, peer: CopyId) -> Option<Arc<View>> {
-        self.front.lock().views.iter().find(|view| view.peer() == peer).cloned()
+        self.front
+            .lock()
+            .views
+            .iter()
+            .find(|view| view.peer() == peer)
+            .cloned()
     }
 
     /// Starts the view of `ledger.peer` over. It is owed `owed`, and all past the horizon.
@@ -183,8 +202,12 @@ impl Tracker {
         let mut log = self.log.lock();
         self.finish_batch(&mut log)?;
         self.record(&mut log, Entry::View { ledger, owed })?;
-        let backlog =
-            Backlog::new(ledger, dirty, (log.logged, log.weight), self.directory.limits());
+        let backlog = Backlog::new(
+            ledger,
+            dirty,
+            (log.logged, log.weight),
+            self.directory.limits(),
+        );
         let view = View::new(backlog, &self.image);
         let views = &mut self.front.lock().views;
         views.retain(|old| old.peer() != ledger.peer);
@@ -194,7 +217,11 @@ impl Tracker {
 
     /// Drops all views but those of `kept`, and says how many are left.
     pub fn retain_views(&self, kept: &[CopyId]) -> io::Result<usize> {
-        for peer in self.views().iter().map(|view| view.peer()).filter(|peer| !kept.contains(peer))
+        for peer in self
+            .views()
+            .iter()
+            .map(|view| view.peer())
+            .filter(|peer| !kept.contains(peer))
         {
             let mut log = self.log.lock();
             self.record(&mut log, Entry::Dropped { peer })?;
@@ -208,7 +235,9 @@ impl Tracker {
         let mut log = self.log.lock();
         // A batch that is logged but not in the backlog would be forgotten with the rest.
         self.finish_batch(&mut log)?;
-        let is_live = self.view(view.peer()).is_some_and(|live| Arc::ptr_eq(&live, view));
+        let is_live = self
+            .view(view.peer())
+            .is_some_and(|live| Arc::ptr_eq(&live, view));
         let settlements = view.backlog().settle(number);
         if settlements.is_empty() || !is_live {
             return Ok(());
@@ -221,7 +250,10 @@ impl Tracker {
 
     /// The disk's position once `sequence` has been applied.
     pub fn position(&self, sequence: u64) -> Position {
-        Position { epoch: self.state.get().memory.won, sequence }
+        Position {
+            epoch: self.state.get().memory.won,
+            sequence,
+        }
     }
 
     pub fn applied_sequence(&self) -> u64 {
@@ -236,7 +268,11 @@ impl Tracker {
     /// Every write that was acknowledged before this instant is in the backlogs.
     pub fn applied_until(&self) -> Instant {
         let now = Instant::now();
-        self.front.lock().stage.waiting_since().map_or(now, |since| since.min(now))
+        self.front
+            .lock()
+            .stage
+            .waiting_since()
+            .map_or(now, |since| since.min(now))
     }
 
     pub fn fault(&self) -> Option<String> {
@@ -246,7 +282,10 @@ impl Tracker {
     /// The last batch applied, unless tracking has ended, and the edits since that touch `bytes`.
     pub(crate) fn staged_in(&self, bytes: &Range<u64>) -> (Option<u64>, Vec<Edit>) {
         let front = self.front.lock();
-        ((!front.halted).then_some(front.applied), front.stage.edits_in(bytes))
+        (
+            (!front.halted).then_some(front.applied),
+            front.stage.edits_in(bytes),
+        )
     }
 
     /// Makes sure that there will be a batch after `sequence`, which must have been committed. If the
@@ -273,7 +312,9 @@ impl Tracker {
         let wanted = self.newest_sequence();
         while self.applied_sequence() < wanted {
             let mut log = self.log.lock();
-            let Some(batch) = self.seal_unless_applied(wanted) else { break };
+            let Some(batch) = self.seal_unless_applied(wanted) else {
+                break;
+            };
             self.commit_batch(&mut log, &batch)?;
         }
         Ok(())
@@ -320,7 +361,11 @@ impl Tracker {
     }
 
     fn log_and_apply(&self, log: &mut Log, batch: &Batch) -> io::Result<()> {
-        let Batch { sequence, ref edits, .. } = *batch;
+        let Batch {
+            sequence,
+            ref edits,
+            ..
+        } = *batch;
         if log.logged < sequence {
             crash::point("batch-before-intent");
             let runs = edits.iter().map(Edit::blocks).collect();
@@ -330,7 +375,9 @@ impl Tracker {
         }
         let views = self.views();
         views.iter().for_each(|view| view.backlog().begin(sequence));
-        edits.iter().try_for_each(|edit| self.image.apply_from_reserve(edit))?;
+        edits
+            .iter()
+            .try_for_each(|edit| self.image.apply_from_reserve(edit))?;
         log.weight += batch.weight();
         for view in &views {
             view.backlog().record(edits, (sequence, log.weight));
@@ -366,19 +413,27 @@ impl Tracker {
         log: &mut Log,
         entries: impl IntoIterator<Item = Entry>,
     ) -> io::Result<()> {
-        let Front { applied, synced, halted, .. } = *self.front.lock();
+        let Front {
+            applied,
+            synced,
+            halted,
+            ..
+        } = *self.front.lock();
         if halted {
             return Err(io::Error::other("change tracking has stopped"));
         }
         if log.intents.is_broken() {
             if applied < log.logged {
-                return Err(io::Error::other("the intent log waits for a batch to be applied"));
+                return Err(io::Error::other(
+                    "the intent log waits for a batch to be applied",
+                ));
             }
             self.image.sync()?;
             log.intents.rewrite(&self.views(), applied, true)?;
         }
-        let news =
-            synced.filter(|_| synced > log.synced).map(|sequence| Entry::Synced { sequence });
+        let news = synced
+            .filter(|_| synced > log.synced)
+            .map(|sequence| Entry::Synced { sequence });
         let entries: Vec<_> = news.into_iter().chain(entries).collect();
         log.intents.record(&entries)?;
         log.synced = synced;
@@ -413,7 +468,11 @@ impl Tracker {
 }
 
 fn remove_files(directory: &dyn Directory) {
-    for name in STAGE_FILES.map(Into::into).into_iter().chain([0, 1].map(file_name)) {
+    for name in STAGE_FILES
+        .map(Into::into)
+        .into_iter()
+        .chain([0, 1].map(file_name))
+    {
         // Left behind, it is ignored, and started over when tracking next starts.
         let _ = directory.remove(Path::new(&name));
     }

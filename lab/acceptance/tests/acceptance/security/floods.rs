@@ -57,12 +57,22 @@ async fn flood(target: SocketAddr, is_over: &AtomicBool, under_way: impl Fn()) -
 #[test]
 fn a_disk_moves_into_a_host_whose_every_port_is_flooded() -> Result<()> {
     let files = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files })?;
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: files,
+            maximum: files,
+        },
+    )?;
     under_tls(|cluster| {
         let (guest, uri) = tenant(cluster, "db", "ash")?;
         let (birch, controller) = (cluster.node("birch"), cluster.node("controller-0"));
         let mut writing = guest.start(&uri, Pattern::Random)?;
-        let targets = [birch.listen_address(), birch.nbd_address(), controller.listen_address()];
+        let targets = [
+            birch.listen_address(),
+            birch.nbd_address(),
+            controller.listen_address(),
+        ];
         let (is_over, (started, starts)) = (&AtomicBool::new(false), std::sync::mpsc::channel());
         thread::scope(|scope| {
             let floods = targets.map(|target| {
@@ -71,14 +81,20 @@ fn a_disk_moves_into_a_host_whose_every_port_is_flooded() -> Result<()> {
                     .spawn(move || speak(flood(target, is_over, || started.send(()).unwrap_or(()))))
             });
             let story = || {
-                targets.iter().try_for_each(|_| starts.recv_timeout(PATIENCE))?;
+                targets
+                    .iter()
+                    .try_for_each(|_| starts.recv_timeout(PATIENCE))?;
                 cluster.move_to("db", "birch")?;
                 writing.wait_for_more().and_then(|()| writing.stop())?;
                 guest.verify(&cluster.guest_uri(&birch.follow_uri("db"), "db")?)
             };
             let outcome = story();
             is_over.store(true, Relaxed);
-            outcome.and(floods.into_iter().try_for_each(|flood| flood.join().expect("no panic")))
+            outcome.and(
+                floods
+                    .into_iter()
+                    .try_for_each(|flood| flood.join().expect("no panic")),
+            )
         })?;
         ensure_memory_below(cluster, "birch", 256 * MIB)
     })
@@ -109,11 +125,15 @@ fn a_peers_enormous_or_cut_short_frame_ends_only_its_own_connection() -> Result<
 /// An NBD connection in its transmission phase, under TLS.
 async fn attach(guest: &Rogue<'_>, address: SocketAddr, export: &str) -> Result<Connection> {
     let mut plain = TcpStream::connect(address).await?;
-    plain.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x05\0\0\0\0").await?;
+    plain
+        .write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x05\0\0\0\0")
+        .await?;
     plain.read_exact(&mut [0; 18 + 20]).await?;
     let mut connection = guest.security.start_tls(plain.into()).await?;
     let length = u32::try_from(export.len())?.to_be_bytes();
-    connection.write_all(&[b"IHAVEOPT\0\0\0\x01", &length[..], export.as_bytes()].concat()).await?;
+    connection
+        .write_all(&[b"IHAVEOPT\0\0\0\x01", &length[..], export.as_bytes()].concat())
+        .await?;
     connection.flush().await?;
     connection.read_exact(&mut [0; 10]).await?;
     Ok(connection)
@@ -123,15 +143,19 @@ async fn attach(guest: &Rogue<'_>, address: SocketAddr, export: &str) -> Result<
 fn a_guest_gets_no_more_connections_by_spelling_its_export_another_way() -> Result<()> {
     under_tls(|cluster| {
         tenant(cluster, "greedy", "ash")?;
-        let (greedy, address) =
-            (Rogue::new(cluster, "guest", "greedy")?, cluster.node("birch").nbd_address());
+        let (greedy, address) = (
+            Rogue::new(cluster, "guest", "greedy")?,
+            cluster.node("birch").nbd_address(),
+        );
         speak(async {
             let mut open = Vec::new();
             for _ in 0..CONNECTIONS_PER_EXPORT_MAX {
                 open.push(attach(&greedy, address, "follow/greedy").await?);
             }
-            let continuity =
-                Rogue::new(cluster, "host", "ash")?.record("greedy").await?.continuity();
+            let continuity = Rogue::new(cluster, "host", "ash")?
+                .record("greedy")
+                .await?
+                .continuity();
             let alias = format!("follow/greedy@{continuity}");
             refused(attach(&greedy, address, &alias).await, "")?;
             open.pop();
@@ -142,7 +166,12 @@ fn a_guest_gets_no_more_connections_by_spelling_its_export_another_way() -> Resu
 }
 
 fn read_request(offset: u64, length: u32) -> Vec<u8> {
-    [b"\x25\x60\x95\x13\0\0\0\0a cookie", &offset.to_be_bytes()[..], &length.to_be_bytes()].concat()
+    [
+        b"\x25\x60\x95\x13\0\0\0\0a cookie",
+        &offset.to_be_bytes()[..],
+        &length.to_be_bytes(),
+    ]
+    .concat()
 }
 
 #[test]
@@ -151,7 +180,11 @@ fn a_guest_that_asks_for_terabytes_and_reads_nothing_holds_up_nobody() -> Result
         tenant(cluster, "greedy", "ash")?;
         let (neighbour, uri) = tenant(cluster, "db", "ash")?;
         let greedy = Rogue::new(cluster, "guest", "greedy")?;
-        let impossible = [read_request(u64::MAX - 511, 1024), read_request(0, u32::MAX)].concat();
+        let impossible = [
+            read_request(u64::MAX - 511, 1024),
+            read_request(0, u32::MAX),
+        ]
+        .concat();
         let requests = [impossible, read_request(0, 32 << 20).repeat(500)].concat();
         speak(async {
             let mut stuck = Vec::new();
@@ -183,7 +216,9 @@ fn rubbish_in_any_file_of_one_copy_leaves_the_agent_serving_the_others() -> Resu
         let (neighbour, uri) = tenant(cluster, "db", "ash")?;
         tenant(cluster, "hurt", "ash")?;
         cluster.operate("standby add hurt --to birch")?;
-        cluster.cli().wait_for_standby("hurt", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("hurt", StandbyState::Current)?;
         let (ash, image) = (cluster.node("ash"), cluster.image("hurt", "ash")?);
         ash.kill();
         let mut files = Vec::new();
@@ -191,12 +226,17 @@ fn rubbish_in_any_file_of_one_copy_leaves_the_agent_serving_the_others() -> Resu
             files.extend(Some(entry?.path()).filter(|path| *path != image));
         }
         // Each is read only if those after it are sound.
-        files
-            .sort_by_key(|path| ["state", "identity"].iter().position(|name| path.ends_with(name)));
+        files.sort_by_key(|path| {
+            ["state", "identity"]
+                .iter()
+                .position(|name| path.ends_with(name))
+        });
         for file in files.iter().chain([&ash.data_dir().join("host")]) {
             fs::write(file, [0xff; 20_000])?;
             ash.start()?;
-            wait_for("the other disk to be served", PATIENCE, || neighbour.verify(&uri))?;
+            wait_for("the other disk to be served", PATIENCE, || {
+                neighbour.verify(&uri)
+            })?;
             cluster.ensure_no_crash()?;
             ash.kill();
         }

@@ -21,12 +21,22 @@ fn a_disk_opens_to_its_guest_and_to_operators_through_any_host_and_to_nobody_els
         let (guest, _) = tenant(cluster, "db", "ash")?;
         tenant(cluster, "web", "ash")?;
         let (ash, cedar) = (cluster.node("ash"), cluster.node("cedar"));
-        for uri in [ash.copy_uri("db"), ash.follow_uri("db"), cedar.follow_uri("db")] {
+        for uri in [
+            ash.copy_uri("db"),
+            ash.follow_uri("db"),
+            cedar.follow_uri("db"),
+        ] {
             refused(nbdinfo("--size", &uri), "TLS")?;
-            for (role, name) in
-                [("guest", "web"), ("viewer", "db"), ("host", "db"), ("controller", "db")]
-            {
-                refused(nbdinfo("--size", &showing(&cluster.issue(role, name)?, &uri)), "policy")?;
+            for (role, name) in [
+                ("guest", "web"),
+                ("viewer", "db"),
+                ("host", "db"),
+                ("controller", "db"),
+            ] {
+                refused(
+                    nbdinfo("--size", &showing(&cluster.issue(role, name)?, &uri)),
+                    "policy",
+                )?;
             }
             for (role, name) in [("guest", "db"), ("operator", "olga")] {
                 let uri = showing(&cluster.issue(role, name)?, &uri);
@@ -36,10 +46,19 @@ fn a_disk_opens_to_its_guest_and_to_operators_through_any_host_and_to_nobody_els
 
         let anonymous = cluster.sandbox().path("anonymous");
         fs::create_dir(&anonymous)?;
-        fs::copy(cluster.issue("guest", "db")?.join("ca-cert.pem"), anonymous.join("ca-cert.pem"))?;
-        refused(nbdinfo("--size", &showing(&anonymous, &ash.copy_uri("db"))), "")?;
+        fs::copy(
+            cluster.issue("guest", "db")?.join("ca-cert.pem"),
+            anonymous.join("ca-cert.pem"),
+        )?;
+        refused(
+            nbdinfo("--size", &showing(&anonymous, &ash.copy_uri("db"))),
+            "",
+        )?;
         let listed = nbdinfo("--list", &cluster.guest_uri(&ash.copy_uri(""), "db")?)?;
-        ensure!(listed.contains("export=\"db\"") && !listed.contains("web\""), "{listed}");
+        ensure!(
+            listed.contains("export=\"db\"") && !listed.contains("web\""),
+            "{listed}"
+        );
         Ok(())
     })
 }
@@ -48,8 +67,10 @@ fn a_disk_opens_to_its_guest_and_to_operators_through_any_host_and_to_nobody_els
 fn qemu_is_vouched_for_under_either_version_of_tls() -> Result<()> {
     under_tls(|cluster| {
         tenant(cluster, "db", "ash")?;
-        let (directory, cedar) =
-            (cluster.issue("guest", "db")?, cluster.node("cedar").nbd_address());
+        let (directory, cedar) = (
+            cluster.issue("guest", "db")?,
+            cluster.node("cedar").nbd_address(),
+        );
         for version in ["1.2", "1.3"] {
             let credentials = format!(
                 "tls-creds-x509,id=tls,endpoint=client,dir={},priority=NORMAL:-VERS-ALL:+VERS-TLS{version}",
@@ -59,8 +80,16 @@ fn qemu_is_vouched_for_under_either_version_of_tls() -> Result<()> {
             let export =
                 format!("driver=nbd,host={host},port={port},export=follow/db,tls-creds=tls");
             let mut qemu = Command::new("timeout");
-            qemu.args(["120", "qemu-io", "--object", &credentials, "--image-opts", &export]);
-            qemu.args(["-c", "write -P 7 0 4K", "-c", "read -P 7 0 4K"]).run()?;
+            qemu.args([
+                "120",
+                "qemu-io",
+                "--object",
+                &credentials,
+                "--image-opts",
+                &export,
+            ]);
+            qemu.args(["-c", "write -P 7 0 4K", "-c", "read -P 7 0 4K"])
+                .run()?;
         }
         Ok(())
     })
@@ -75,7 +104,9 @@ fn an_expired_certificate_opens_nothing_but_its_open_connection_follows_the_disk
             reissue(cluster, "guest", "db", "--valid-for 3s").and_then(|_| Connection::open(&uri))
         })?;
         open.write(0, &[7; 512])?;
-        wait_for("the certificate to expire", PATIENCE, || refused(nbdinfo("--size", &uri), ""))?;
+        wait_for("the certificate to expire", PATIENCE, || {
+            refused(nbdinfo("--size", &uri), "")
+        })?;
         cluster.move_to("db", "birch")?;
         assert_eq!(open.read(0, 512)?, [7; 512][..]);
         Ok(())
@@ -92,7 +123,9 @@ fn a_unix_socket_needs_no_certificate_and_reaches_only_the_hosts_own_disks() -> 
             agent.arg("--nbd-socket").arg(&socket);
         })?;
         let uri = format!("nbd+unix:///follow/db?socket={}", socket.display());
-        wait_for("a refusal", PATIENCE, || refused(Connection::open(&uri), "disk attach db"))?;
+        wait_for("a refusal", PATIENCE, || {
+            refused(Connection::open(&uri), "disk attach db")
+        })?;
         assert_eq!(socket.metadata()?.permissions().mode() & 0o777, 0o660);
 
         cluster.move_to("db", "cedar")?;

@@ -24,17 +24,29 @@ fn a_host_is_served_a_disk_only_with_a_part_in_it_or_its_guests_voucher() -> Res
             let record = cedar.record("db").await?;
             let meet =
                 async |role, name| cedar.meet(&Rogue::new(cluster, role, name)?.security).await;
-            refused(cedar.forward(&record, None).await, "cedar has no part in db")?;
+            refused(
+                cedar.forward(&record, None).await,
+                "cedar has no part in db",
+            )?;
             for (role, name) in [("guest", "web"), ("viewer", "db"), ("host", "ash")] {
                 let voucher = meet(role, name).await?;
                 refused(cedar.forward(&record, Some(voucher)).await, "may not open")?;
             }
 
             let (genuine, other) = (meet("guest", "db").await?, meet("guest", "web").await?);
-            let public_only = Voucher { chain: genuine.chain.clone(), ..other };
-            refused(cedar.forward(&record, Some(public_only)).await, "BadSignature")?;
+            let public_only = Voucher {
+                chain: genuine.chain.clone(),
+                ..other
+            };
+            refused(
+                cedar.forward(&record, Some(public_only)).await,
+                "BadSignature",
+            )?;
             for voucher in [genuine.clone(), meet("operator", "olga").await?] {
-                cedar.forward(&record, Some(voucher)).await.map_err(anyhow::Error::msg)?;
+                cedar
+                    .forward(&record, Some(voucher))
+                    .await
+                    .map_err(anyhow::Error::msg)?;
             }
             let session = Session {
                 through: "ash".parse()?,
@@ -42,14 +54,22 @@ fn a_host_is_served_a_disk_only_with_a_part_in_it_or_its_guests_voucher() -> Res
                 id: 0,
                 requester: Requester::Plain,
             };
-            let as_another = Wish::Forward { session, attempt: 0, voucher: Some(genuine.clone()) };
+            let as_another = Wish::Forward {
+                session,
+                attempt: 0,
+                voucher: Some(genuine.clone()),
+            };
             let (_, answer) = cedar.ask(&record, &record.owner, as_another).await?;
             ensure!(matches!(answer, Answer::Forbidden(_)), "{answer:?}");
             let guest = Rogue::new(cluster, "guest", "db")?;
             refused(guest.forward(&record, Some(genuine)).await, "is not a host")?;
 
             cluster.operate("standby add db --to cedar")?;
-            cedar.forward(&record, None).await.map(drop).map_err(anyhow::Error::msg)
+            cedar
+                .forward(&record, None)
+                .await
+                .map(drop)
+                .map_err(anyhow::Error::msg)
         })
     })
 }
@@ -61,8 +81,10 @@ fn what_a_dead_agent_forwarded_never_lands_once_its_successor_is_served() -> Res
         // Each host needs a part in the disk, and attachments would let only one of them write.
         cluster.operate("standby add db --to birch")?;
         cluster.hold("db", "cedar")?;
-        let (birch, cedar) =
-            (Rogue::new(cluster, "host", "birch")?, Rogue::new(cluster, "host", "cedar")?);
+        let (birch, cedar) = (
+            Rogue::new(cluster, "host", "birch")?,
+            Rogue::new(cluster, "host", "cedar")?,
+        );
         speak(async {
             let record = cedar.record("db").await?;
             let open = async |host: &Rogue<'_>, through: &str, incarnation| {
@@ -73,17 +95,31 @@ fn what_a_dead_agent_forwarded_never_lands_once_its_successor_is_served() -> Res
                     requester: Requester::Plain,
                 };
                 let connection = host.forward_in(session, &record, None).await;
-                connection.map(tidewater_nbd::Client::over).map_err(anyhow::Error::msg)
+                connection
+                    .map(tidewater_nbd::Client::over)
+                    .map_err(anyhow::Error::msg)
             };
-            let write = Request::Write { offset: 0, data: vec![1; 512].into(), fua: false };
-            let (dead, bystander) =
-                (open(&cedar, "cedar", 1).await?, open(&birch, "birch", 1).await?);
-            ensure!(open(&birch, "cedar", 2).await.is_err(), "one host spoke for another");
+            let write = Request::Write {
+                offset: 0,
+                data: vec![1; 512].into(),
+                fua: false,
+            };
+            let (dead, bystander) = (
+                open(&cedar, "cedar", 1).await?,
+                open(&birch, "birch", 1).await?,
+            );
+            ensure!(
+                open(&birch, "cedar", 2).await.is_err(),
+                "one host spoke for another"
+            );
             let _sibling = open(&cedar, "cedar", 1).await?;
             dead.execute(write.clone()).await?;
 
             let successor = open(&cedar, "cedar", 2).await?;
-            ensure!(dead.execute(write.clone()).await.is_err(), "a late write has landed");
+            ensure!(
+                dead.execute(write.clone()).await.is_err(),
+                "a late write has landed"
+            );
             successor.execute(write.clone()).await?;
             Ok(bystander.execute(write).await.map(drop)?)
         })
@@ -101,7 +137,12 @@ fn an_operators_voucher_ends_with_its_certificate() -> Result<()> {
         })?;
         let record = speak(cedar.record("db"))?;
         wait_for("the voucher to expire", PATIENCE, || {
-            speak(async { refused(cedar.forward(&record, Some(voucher.clone())).await, "expired") })
+            speak(async {
+                refused(
+                    cedar.forward(&record, Some(voucher.clone())).await,
+                    "expired",
+                )
+            })
         })
     })
 }
@@ -111,7 +152,9 @@ fn only_the_owner_writes_to_a_replica_and_nobody_to_the_owner() -> Result<()> {
     under_tls(|cluster| {
         tenant(cluster, "db", "ash")?;
         cluster.operate("standby add db --to birch")?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
         for name in ["birch", "cedar"] {
             let rogue = Rogue::new(cluster, "host", name)?;
             speak(async {
@@ -119,7 +162,11 @@ fn only_the_owner_writes_to_a_replica_and_nobody_to_the_owner() -> Result<()> {
                 let (from, epoch) = (record.owner.copy, record.epoch);
                 for (holder, _) in record.copies() {
                     for wish in [
-                        Wish::Mirror { from, epoch, history: Default::default() },
+                        Wish::Mirror {
+                            from,
+                            epoch,
+                            history: Default::default(),
+                        },
                         Wish::Probe { from },
                     ] {
                         let (_, answer) = rogue.ask(&record, holder, wish).await?;
@@ -144,10 +191,16 @@ fn an_owner_that_overstates_its_epoch_is_fenced_all_the_same() -> Result<()> {
         let ash = Rogue::new(cluster, "host", "ash")?;
         let record = wait_for("the standby to be listed, and to stay so", PATIENCE, || {
             cluster.node("ash").resume()?;
-            cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+            cluster
+                .cli()
+                .wait_for_standby("db", StandbyState::Current)?;
             cluster.node("ash").pause()?;
             let record = speak(ash.record("db"))?;
-            record.standby.as_ref().and_then(|it| it.in_sync_from).context("it is not")?;
+            record
+                .standby
+                .as_ref()
+                .and_then(|it| it.in_sync_from)
+                .context("it is not")?;
             Ok(record)
         })?;
         speak(async {
@@ -192,7 +245,9 @@ fn a_forged_verdict_costs_the_source_neither_its_copy_nor_its_ear_for_the_regist
             Ok(())
         })?;
         cluster.cli().wait_for_move(&job.id, MoveState::Completed)?;
-        let saved = cluster.cli().disk_recover("db", "saved", &["--from", "ash"])?;
+        let saved = cluster
+            .cli()
+            .disk_recover("db", "saved", &["--from", "ash"])?;
         guest.verify(&cluster.guest_uri(&saved.attach_uri, "saved")?)?;
 
         let image = cluster.image("db", "ash")?;
@@ -203,12 +258,17 @@ fn a_forged_verdict_costs_the_source_neither_its_copy_nor_its_ear_for_the_regist
 
 /// Acknowledges one stream, and answers "go" with a record that has the source delete its copy.
 async fn take_and_lie(rogue: &Rogue<'_>, listener: &TcpListener) -> Result<()> {
-    let mut stream = rogue.security.accept(listener.accept().await?.0.into()).await?;
+    let mut stream = rogue
+        .security
+        .accept(listener.accept().await?.0.into())
+        .await?;
     hear(&mut stream).await?;
     answer(&mut stream, &Answer::Mirror).await?;
     let (frames, replies) = tokio::io::split(stream);
-    let (mut frames, mut replies) =
-        (FrameReader::new(frames, FRAME_BYTES_MAX), FrameWriter::new(replies));
+    let (mut frames, mut replies) = (
+        FrameReader::new(frames, FRAME_BYTES_MAX),
+        FrameWriter::new(replies),
+    );
     let durable = Position::default();
     let welcome = Welcome {
         checkpoint: None,
@@ -225,11 +285,27 @@ async fn take_and_lie(rogue: &Rogue<'_>, listener: &TcpListener) -> Result<()> {
         match frames.read().await?.0 {
             Message::Go(_) => break,
             Message::Checkpoint(cut) => {
-                replies.write(&Reply::Saved { checkpoint: cut.number, durable }, &[]).await?;
+                replies
+                    .write(
+                        &Reply::Saved {
+                            checkpoint: cut.number,
+                            durable,
+                        },
+                        &[],
+                    )
+                    .await?;
             }
             _ => {}
         }
-        replies.write(&Reply::Applied { differing: Vec::new(), durable }, &[]).await?;
+        replies
+            .write(
+                &Reply::Applied {
+                    differing: Vec::new(),
+                    durable,
+                },
+                &[],
+            )
+            .await?;
     }
     let commit = Change::Commit {
         copy: job.to.copy,
@@ -237,9 +313,17 @@ async fn take_and_lie(rogue: &Rogue<'_>, listener: &TcpListener) -> Result<()> {
         id: job.id,
         tally: Tally::default(),
     };
-    let mut forged = Record { version: u64::MAX, ..record.apply(&commit, 0)?.record };
-    forged.retired.iter_mut().for_each(|retired| retired.discard = true);
-    replies.write(&Reply::Verdict(Box::new(forged)), &[]).await?;
+    let mut forged = Record {
+        version: u64::MAX,
+        ..record.apply(&commit, 0)?.record
+    };
+    forged
+        .retired
+        .iter_mut()
+        .for_each(|retired| retired.discard = true);
+    replies
+        .write(&Reply::Verdict(Box::new(forged)), &[])
+        .await?;
     // The source hears the lie before the registry can tell it anything.
     while frames.read::<Message>().await.is_ok() {}
     let swapped = rogue.api.swap(&job.to.host, &swap(&record, commit)).await?;
@@ -252,11 +336,16 @@ fn a_revoked_host_is_cut_off_everywhere_until_it_has_a_new_certificate() -> Resu
     under_tls(|cluster| {
         tenant(cluster, "db", "ash")?;
         cluster.operate("standby add db --to cedar")?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
         let cedar = Rogue::new(cluster, "host", "cedar")?;
         speak(async {
             let record = cedar.record("db").await?;
-            let mut session = cedar.forward(&record, None).await.map_err(anyhow::Error::msg)?;
+            let mut session = cedar
+                .forward(&record, None)
+                .await
+                .map_err(anyhow::Error::msg)?;
             cluster.operate("host revoke cedar")?;
             if let Ok(byte) = session.read_u8().await {
                 bail!("the session should have ended, and sent {byte}");
@@ -268,6 +357,9 @@ fn a_revoked_host_is_cut_off_everywhere_until_it_has_a_new_certificate() -> Resu
 
         reissue(cluster, "host", "cedar", "")?;
         cluster.wait_until_up()?;
-        cluster.cli().wait_for_standby("db", StandbyState::Current).map(drop)
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)
+            .map(drop)
     })
 }

@@ -27,7 +27,9 @@ fn under_tls(story: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
 fn boot_and_play(cluster: &Cluster, story: impl FnOnce() -> Result<()>) -> Result<()> {
     cluster.nodes().iter().try_for_each(|node| node.start())?;
     let played = cluster.wait_until_up().and_then(|()| story());
-    cluster.sandbox().explain(played.and_then(|()| cluster.ensure_no_crash()))
+    cluster
+        .sandbox()
+        .explain(played.and_then(|()| cluster.ensure_no_crash()))
 }
 
 /// A disk with data, and its guest's URI through `host`.
@@ -39,15 +41,25 @@ fn tenant(cluster: &Cluster, disk: &str, host: &str) -> Result<(Guest, String)> 
 
 /// `uri`, for whoever has the certificates in `directory`.
 fn showing(directory: &Path, uri: &str) -> String {
-    format!("{}?tls-certificates={}", uri.replace("nbd:", "nbds:"), directory.display())
+    format!(
+        "{}?tls-certificates={}",
+        uri.replace("nbd:", "nbds:"),
+        directory.display()
+    )
 }
 
 /// Issues anew into the directory that the cluster keeps for this role and name.
 fn reissue(cluster: &Cluster, role: &str, name: &str, flags: &str) -> Result<PathBuf> {
     let out = cluster.issue(role, name)?;
     let mut issue = Command::new(built_binary()?);
-    issue.args(["tls", "issue"]).arg(out.with_file_name("ca")).args(words(flags));
-    issue.args(["--role", role, "--name", name, "--out"]).arg(&out).run()?;
+    issue
+        .args(["tls", "issue"])
+        .arg(out.with_file_name("ca"))
+        .args(words(flags));
+    issue
+        .args(["--role", role, "--name", name, "--out"])
+        .arg(&out)
+        .run()?;
     Ok(out)
 }
 
@@ -55,7 +67,10 @@ fn reissue(cluster: &Cluster, role: &str, name: &str, flags: &str) -> Result<Pat
 fn refused<T: Debug, E: Debug>(outcome: Result<T, E>, reason: &str) -> Result<()> {
     match outcome {
         Ok(granted) => bail!("expected {reason:?}, and got {granted:?}"),
-        Err(error) => ensure!(format!("{error:?}").contains(reason), "not {reason:?}: {error:?}"),
+        Err(error) => ensure!(
+            format!("{error:?}").contains(reason),
+            "not {reason:?}: {error:?}"
+        ),
     }
     Ok(())
 }

@@ -24,7 +24,11 @@ const CHANGES: [&str; 8] = [
 
 fn curl(directory: &Path, line: &str) -> Result<String> {
     let common = words("--fail --noproxy * --cacert ca-cert.pem");
-    Command::new("curl").current_dir(directory).args(common).args(words(line)).run()
+    Command::new("curl")
+        .current_dir(directory)
+        .args(common)
+        .args(words(line))
+        .run()
 }
 
 #[test]
@@ -33,7 +37,11 @@ fn only_an_operator_changes_anything_and_each_change_is_logged_with_its_name() -
         tenant(cluster, "db", "ash")?;
         let cli = |role, name| anyhow::Ok(cluster.cli().with_identity(&cluster.issue(role, name)?));
         let viewer = cli("viewer", "vera")?;
-        let others = ["evacuate --host ash", "standby promote db", "disk recover db --as copy"];
+        let others = [
+            "evacuate --host ash",
+            "standby promote db",
+            "disk recover db --as copy",
+        ];
         for outsider in [&viewer, &cli("guest", "db")?, &cli("host", "ash")?] {
             for line in CHANGES.iter().chain(&others) {
                 refused(outsider.run(&words(line)), "may not")?;
@@ -43,8 +51,15 @@ fn only_an_operator_changes_anything_and_each_change_is_logged_with_its_name() -
         assert_eq!((viewer.disks()?.len(), viewer.moves()?.len()), (1, 0));
 
         let olga = cli("operator", "olga")?;
-        let logged =
-            || anyhow::Ok(cluster.node("controller-0").log()?.matches("operator olga").count());
+        let logged = || {
+            anyhow::Ok(
+                cluster
+                    .node("controller-0")
+                    .log()?
+                    .matches("operator olga")
+                    .count(),
+            )
+        };
         for line in CHANGES {
             let before = logged()?;
             olga.run(&words(line))?;
@@ -57,8 +72,10 @@ fn only_an_operator_changes_anything_and_each_change_is_logged_with_its_name() -
 #[test]
 fn the_api_answers_nobody_without_a_certificate() -> Result<()> {
     under_tls(|cluster| {
-        let (address, viewer) =
-            (cluster.node("controller-0").listen_address(), cluster.issue("viewer", "vera")?);
+        let (address, viewer) = (
+            cluster.node("controller-0").listen_address(),
+            cluster.issue("viewer", "vera")?,
+        );
         for path in ["/", "/v1/disks", "/metrics", "/healthz", "/openapi.json"] {
             curl(&viewer, &format!("{OWN} https://{address}{path}"))?;
             for scheme in ["https", "http"] {
@@ -72,8 +89,10 @@ fn the_api_answers_nobody_without_a_certificate() -> Result<()> {
 #[test]
 fn another_sites_page_cannot_act_with_the_certificate_in_an_operators_browser() -> Result<()> {
     under_tls(|cluster| {
-        let (address, olga) =
-            (cluster.node("controller-0").listen_address(), cluster.issue("operator", "olga")?);
+        let (address, olga) = (
+            cluster.node("controller-0").listen_address(),
+            cluster.issue("operator", "olga")?,
+        );
         let post = |flags: &str| {
             let url = format!("https://{address}/v1/hosts/ash/cordon");
             curl(&olga, &format!("{OWN} -X POST {flags} {url}"))
@@ -90,13 +109,24 @@ fn etcd_set_up_as_the_manual_says_lets_in_only_controllers() -> Result<()> {
     let builder = three_hosts()?.tls(true).store(Store::Etcd { members: 1 });
     let flags = ["--client-cert-auth", "--client-cert-allowed-hostname", name];
     let cluster = builder.args(Role::Etcd, &flags).build()?;
-    let controller = reissue(&cluster, "controller", "controller-0", &format!("--address {name}"))?;
+    let controller = reissue(
+        &cluster,
+        "controller",
+        "controller-0",
+        &format!("--address {name}"),
+    )?;
     boot_and_play(&cluster, || {
         tenant(&cluster, "db", "ash")?;
         let list = |directory: &Path, flags: &str| {
             let mut etcdctl = Command::new("etcdctl");
-            etcdctl.arg(format!("--endpoints=https://{}", cluster.node("etcd-0").listen_address()));
-            etcdctl.current_dir(directory).args(words("--cacert ca-cert.pem")).args(words(flags));
+            etcdctl.arg(format!(
+                "--endpoints=https://{}",
+                cluster.node("etcd-0").listen_address()
+            ));
+            etcdctl
+                .current_dir(directory)
+                .args(words("--cacert ca-cert.pem"))
+                .args(words(flags));
             etcdctl.args(["get", "", "--prefix", "--keys-only"]).run()
         };
         refused(list(&controller, "--command-timeout 2s"), "")?;

@@ -65,8 +65,15 @@ fn pretended_copy(record: &Record, disk: DiskId, copy: CopyId) -> CopyReport {
         size_bytes: record.size_bytes,
         imported_path: None,
         state: CopyState::Serving,
-        memory: Memory { won: Epoch(99), asked: Epoch(99), ..Memory::default() },
-        durable: Position { epoch: Epoch(u64::MAX), sequence: u64::MAX },
+        memory: Memory {
+            won: Epoch(99),
+            asked: Epoch(99),
+            ..Memory::default()
+        },
+        durable: Position {
+            epoch: Epoch(u64::MAX),
+            sequence: u64::MAX,
+        },
         allocated_bytes: u64::MAX,
         write_bytes_per_second: u64::MAX,
         writes_per_second: u64::MAX,
@@ -87,9 +94,19 @@ fn a_host_reports_and_swaps_only_for_itself() -> Result<()> {
         speak(async {
             let (record, own) = (cedar.record("db").await?, "cedar".parse()?);
             let (copy, from) = (record.owner.copy, record.epoch);
-            let claim =
-                swap(&record, Change::Claim { copy, from, lost_writes: true, size_bytes: 0 });
-            refused(cedar.api.report(&ash, &report(cluster, Vec::new())).await, "may not")?;
+            let claim = swap(
+                &record,
+                Change::Claim {
+                    copy,
+                    from,
+                    lost_writes: true,
+                    size_bytes: 0,
+                },
+            );
+            refused(
+                cedar.api.report(&ash, &report(cluster, Vec::new())).await,
+                "may not",
+            )?;
             refused(cedar.api.orders(&ash, None).await, "may not")?;
             refused(cedar.api.swap(&ash, &claim).await, "may not")?;
             refused(cedar.api.swap(&own, &claim).await, "only for its own")?;
@@ -110,8 +127,10 @@ fn a_host_that_makes_up_a_restore_is_given_neither_a_disk_nor_its_name() -> Resu
         let (guest, uri) = tenant(cluster, "db", "ash")?;
         let writing = guest.start(&uri, Pattern::Random)?;
         cluster.node("cedar").kill();
-        let (cedar, operator) =
-            (Rogue::new(cluster, "host", "cedar")?, Rogue::new(cluster, "operator", "rig")?);
+        let (cedar, operator) = (
+            Rogue::new(cluster, "host", "cedar")?,
+            Rogue::new(cluster, "operator", "rig")?,
+        );
         speak(async {
             let (record, own) = (cedar.record("db").await?, "cedar".parse()?);
             let copies = [(record.id, 1), (DiskId::max(), 2)];
@@ -121,10 +140,18 @@ fn a_host_that_makes_up_a_restore_is_given_neither_a_disk_nor_its_name() -> Resu
             refused(cedar.api.report(&own, &report).await, "no registry has had")?;
 
             let generation = operator.api.status().await?.generation;
-            report.seen = RegistryMark { generation, revision: u64::MAX };
+            report.seen = RegistryMark {
+                generation,
+                revision: u64::MAX,
+            };
             loop {
                 report.number += 1;
-                report.echo = cedar.api.report(&own, &report).await.ok().map(|it| (it.stamp, 0));
+                report.echo = cedar
+                    .api
+                    .report(&own, &report)
+                    .await
+                    .ok()
+                    .map(|it| (it.stamp, 0));
                 let status = operator.api.status().await?;
                 if status.generation > generation && status.awaited_hosts.is_empty() {
                     break;
@@ -134,7 +161,12 @@ fn a_host_that_makes_up_a_restore_is_given_neither_a_disk_nor_its_name() -> Resu
             assert_eq!(cedar.record("db").await?, record);
             refused(cedar.forward(&record, None).await, "no part")
         })?;
-        for line in ["host list", "disk list", "alerts", "move start db --to birch --wait"] {
+        for line in [
+            "host list",
+            "disk list",
+            "alerts",
+            "move start db --to birch --wait",
+        ] {
             cluster.operate(line)?;
         }
         writing.stop()

@@ -24,7 +24,9 @@ fn authority_of(cluster: &Cluster) -> Result<PathBuf> {
 
 /// Issues one more certificate to a name, into a new directory.
 fn issue_another(cluster: &Cluster, role: Role, name: &str) -> Result<PathBuf> {
-    let out = cluster.sandbox().path(&format!("tls-{}", fastrand::u64(..)));
+    let out = cluster
+        .sandbox()
+        .path(&format!("tls-{}", fastrand::u64(..)));
     let validity = authority::DEFAULT_VALIDITY;
     authority::issue(&authority_of(cluster)?, role, name, &[], validity, &out)?;
     Ok(out)
@@ -46,11 +48,20 @@ fn wait_for_refusal(cluster: &Cluster, host: &str, directory: &Path) -> Result<(
 fn revoking_something_that_does_not_exist_is_an_error() -> Result<()> {
     under_tls(|cluster| {
         let authority = authority_of(cluster)?.display().to_string();
-        let olga = cluster.cli().with_identity(&cluster.issue("operator", "olga")?);
+        let olga = cluster
+            .cli()
+            .with_identity(&cluster.issue("operator", "olga")?);
         let strangers = cluster.sandbox().path("strangers");
         authority::init(&strangers)?;
         let validity = authority::DEFAULT_VALIDITY;
-        authority::issue(&strangers, Role::Operator, "olga", &[], validity, &strangers)?;
+        authority::issue(
+            &strangers,
+            Role::Operator,
+            "olga",
+            &[],
+            validity,
+            &strangers,
+        )?;
 
         for line in [
             "host revoke birhc".to_owned(),
@@ -106,7 +117,9 @@ fn a_revoked_guest_is_cut_off_and_stays_out_of_an_agent_that_restarts_alone() ->
 
         cluster.operate("tls revoke --role guest --name db")?;
         for connection in connections {
-            wait_until("the connection to end", PATIENCE, || Ok(connection.read(0, 512).is_err()))?;
+            wait_until("the connection to end", PATIENCE, || {
+                Ok(connection.read(0, 512).is_err())
+            })?;
         }
         let ash = cluster.node("ash");
         wait_until("ash to store the revocation", PATIENCE, || {
@@ -118,7 +131,9 @@ fn a_revoked_guest_is_cut_off_and_stays_out_of_an_agent_that_restarts_alone() ->
 
         cluster.node("controller-0").start()?;
         reissue(cluster, "guest", "db", "")?;
-        wait_for("the new certificate to work", PATIENCE, || guest.verify(&uri))
+        wait_for("the new certificate to work", PATIENCE, || {
+            guest.verify(&uri)
+        })
     })
 }
 
@@ -134,7 +149,9 @@ fn one_certificate_is_revoked_by_its_file_or_its_serial_and_its_namesakes_are_no
         let listed = list.args(words("tls list --json")).arg(&authority).run()?;
         let listed: Vec<Value> = serde_json::from_str(&listed)?;
         let newest = listed.iter().rfind(|entry| entry["role"] == "guest");
-        let serial = newest.and_then(|entry| entry["serial"].as_str()).context("none is listed")?;
+        let serial = newest
+            .and_then(|entry| entry["serial"].as_str())
+            .context("none is listed")?;
 
         cluster.operate(&revoke_file(&by_file.join("client-cert.pem")))?;
         cluster.operate(&format!(
@@ -154,12 +171,17 @@ fn the_owner_ends_a_session_that_a_host_forwards_for_a_revoked_guest() -> Result
         let cedar = Rogue::new(cluster, "host", "cedar")?;
         speak(async {
             let record = cedar.record("db").await?;
-            let voucher = cedar.meet(&Security::load(cluster.issue("guest", "db")?)?).await?;
+            let voucher = cedar
+                .meet(&Security::load(cluster.issue("guest", "db")?)?)
+                .await?;
             let session = cedar.forward(&record, Some(voucher.clone())).await;
             let mut session = session.map_err(anyhow::Error::msg)?;
 
             cluster.operate("tls revoke --role guest --name db")?;
-            ensure!(session.read_u8().await.is_err(), "the session should have ended");
+            ensure!(
+                session.read_u8().await.is_err(),
+                "the session should have ended"
+            );
             refused(cedar.forward(&record, Some(voucher)).await, "Revoked")
         })
     })
@@ -186,18 +208,26 @@ fn a_host_stops_forwarding_to_a_revoked_owner_until_it_has_a_new_certificate() -
 
 #[test]
 fn no_operator_can_revoke_the_certificate_that_it_uses_through_any_controller() -> Result<()> {
-    let builder = three_hosts()?.tls(true).store(Store::Etcd { members: 1 }).controllers(2);
+    let builder = three_hosts()?
+        .tls(true)
+        .store(Store::Etcd { members: 1 })
+        .controllers(2);
     play(builder, |cluster| {
         let old = cluster.issue("operator", "olga")?;
         for controller in ["controller-0", "controller-1"] {
             let address = cluster.node(controller).listen_address();
             let olga = cluster.cli().through(address).with_identity(&old);
-            for line in ["tls revoke --role operator --name olga --force", &revoke_file(&old)] {
+            for line in [
+                "tls revoke --role operator --name olga --force",
+                &revoke_file(&old),
+            ] {
                 refused(olga.run(&words(line)), "could lock everyone out")?;
             }
         }
 
-        let new = cluster.cli().with_identity(&issue_another(cluster, Role::Operator, "olga")?);
+        let new = cluster
+            .cli()
+            .with_identity(&issue_another(cluster, Role::Operator, "olga")?);
         new.run(&words(&revoke_file(&old)))?;
         refused(cluster.cli().with_identity(&old).hosts(), "revoked")?;
         Ok(new.hosts().map(drop)?)
@@ -208,10 +238,16 @@ fn no_operator_can_revoke_the_certificate_that_it_uses_through_any_controller() 
 fn a_controllers_certificate_is_replaced_and_revoked_while_it_leads() -> Result<()> {
     under_tls(|cluster| {
         let current = cluster.issue("controller", "controller-0")?;
-        refused(cluster.operate(&revoke_file(&current)), "the leading controller")?;
+        refused(
+            cluster.operate(&revoke_file(&current)),
+            "the leading controller",
+        )?;
 
         let stolen = cluster.sandbox().path("stolen");
-        Command::new("cp").arg("-r").args([&current, &stolen]).run()?;
+        Command::new("cp")
+            .arg("-r")
+            .args([&current, &stolen])
+            .run()?;
         let thief = cluster.cli().with_identity(&stolen);
         thief.hosts()?;
         reissue(cluster, "controller", "controller-0", "")?;
@@ -224,7 +260,10 @@ fn a_controllers_certificate_is_replaced_and_revoked_while_it_leads() -> Result<
 
 #[test]
 fn a_revoked_controller_neither_serves_nor_leads_until_it_has_a_new_certificate() -> Result<()> {
-    let builder = three_hosts()?.tls(true).store(Store::Etcd { members: 1 }).controllers(2);
+    let builder = three_hosts()?
+        .tls(true)
+        .store(Store::Etcd { members: 1 })
+        .controllers(2);
     play(builder, |cluster| {
         let first = cluster.node("controller-0");
         let second = cluster.node("controller-1");
@@ -237,13 +276,20 @@ fn a_revoked_controller_neither_serves_nor_leads_until_it_has_a_new_certificate(
         first.kill();
         second.start()?;
         wait_until("the second controller to withdraw", PATIENCE, || {
-            Ok(second.log()?.contains("this controller's certificate is revoked"))
+            Ok(second
+                .log()?
+                .contains("this controller's certificate is revoked"))
         })?;
         let mut health = Command::new("curl");
         health.current_dir(cluster.issue("viewer", "vera")?);
         health.args(words("--noproxy * --cacert ca-cert.pem"));
         health.args(words("--cert client-cert.pem --key client-key.pem"));
-        refused(health.arg(format!("https://{}/healthz", second.listen_address())).run(), "")?;
+        refused(
+            health
+                .arg(format!("https://{}/healthz", second.listen_address()))
+                .run(),
+            "",
+        )?;
 
         reissue(
             cluster,
@@ -290,7 +336,10 @@ fn an_agent_asks_a_revoked_controller_for_no_more_orders_on_an_open_connection()
             at_unix_seconds: 0,
             serials: [thief.identity().context("no identity")?.serial].into(),
         };
-        let orders = Orders { revoked: vec![revocation], ..Orders::default() };
+        let orders = Orders {
+            revoked: vec![revocation],
+            ..Orders::default()
+        };
         let orders = serde_json::to_string(&orders)?;
         let controller = cluster.node("controller-0");
         controller.kill();
@@ -303,12 +352,17 @@ fn an_agent_asks_a_revoked_controller_for_no_more_orders_on_an_open_connection()
                 else {
                     continue;
                 };
-                if request_head(&mut connection).await.is_some_and(|head| head.contains("/orders"))
+                if request_head(&mut connection)
+                    .await
+                    .is_some_and(|head| head.contains("/orders"))
                 {
                     break connection;
                 }
             };
-            let head = format!("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", orders.len());
+            let head = format!(
+                "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n",
+                orders.len()
+            );
             connection.write_all((head + &orders).as_bytes()).await?;
             connection.flush().await?;
             // A report that was already on its way may still use the connection.

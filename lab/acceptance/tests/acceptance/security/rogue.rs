@@ -20,8 +20,10 @@ pub(super) struct Rogue<'a> {
 
 /// Runs the part of a story that speaks protocols.
 pub(super) fn speak<T>(part: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(1)
+        .enable_all()
+        .build()?;
     runtime.block_on(async { tokio::time::timeout(2 * PATIENCE, part).await? })
 }
 
@@ -42,7 +44,9 @@ impl<'a> Rogue<'a> {
     }
 
     pub(super) async fn dial(&self, host: &str) -> io::Result<Connection> {
-        self.security.connect(&self.cluster.node(host).listen_address().to_string(), host).await
+        self.security
+            .connect(&self.cluster.node(host).listen_address().to_string(), host)
+            .await
     }
 
     pub(super) async fn ask(
@@ -52,8 +56,15 @@ impl<'a> Rogue<'a> {
         wish: Wish,
     ) -> io::Result<(Connection, Answer)> {
         let mut connection = self.dial(of.host.as_str()).await?;
-        let answer =
-            greet(&mut connection, &Greeting { disk: record.id, copy: of.copy, wish }).await?;
+        let answer = greet(
+            &mut connection,
+            &Greeting {
+                disk: record.id,
+                copy: of.copy,
+                wish,
+            },
+        )
+        .await?;
         Ok((connection, answer))
     }
 
@@ -65,7 +76,12 @@ impl<'a> Rogue<'a> {
     ) -> Result<Connection, String> {
         let through = self.name.parse().expect("its name would do for a host");
         self.forward_in(
-            Session { through, incarnation: 0, id: fastrand::u64(..), requester: Requester::Plain },
+            Session {
+                through,
+                incarnation: 0,
+                id: fastrand::u64(..),
+                requester: Requester::Plain,
+            },
             record,
             voucher,
         )
@@ -78,7 +94,11 @@ impl<'a> Rogue<'a> {
         record: &Record,
         voucher: Option<Voucher>,
     ) -> Result<Connection, String> {
-        let wish = Wish::Forward { session, attempt: 0, voucher };
+        let wish = Wish::Forward {
+            session,
+            attempt: 0,
+            voucher,
+        };
         match self.ask(record, &record.owner, wish).await {
             Ok((connection, Answer::Forward { .. })) => Ok(connection),
             Ok((_, refusal)) => Err(format!("{refusal:?}")),
@@ -89,8 +109,10 @@ impl<'a> Rogue<'a> {
     /// What it learns when `client` connects to it.
     pub(super) async fn meet(&self, client: &Security) -> Result<Voucher> {
         let (near, far) = UnixStream::pair()?;
-        let (accepted, _) =
-            tokio::try_join!(self.security.accept(near.into()), client.start_tls(far.into()))?;
+        let (accepted, _) = tokio::try_join!(
+            self.security.accept(near.into()),
+            client.start_tls(far.into())
+        )?;
         accepted.voucher().cloned().context("no voucher")
     }
 }

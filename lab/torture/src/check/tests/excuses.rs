@@ -68,8 +68,14 @@ fn a_restore_may_abort_only_a_move_that_was_under_way() {
     };
     assert_eq!(end("aborted", |_| {}), []);
     assert_eq!(end("failed", |_| {}), [MoveFaked]);
-    assert_eq!(end("aborted", |story| story.show_move("copying")), [MoveFaked]);
-    assert_eq!(end("aborted", |story| story.now += 60 * SECOND), [MoveFaked]);
+    assert_eq!(
+        end("aborted", |story| story.show_move("copying")),
+        [MoveFaked]
+    );
+    assert_eq!(
+        end("aborted", |story| story.now += 60 * SECOND),
+        [MoveFaked]
+    );
 }
 
 #[test]
@@ -91,7 +97,10 @@ fn a_clock_jump_is_no_reason_to_refuse_a_promotion() {
             story.fault(other);
             story.show(1, "ash", 0.0);
             story.order(Order::Promote, Outcome::Refused("no".into()));
-            story.history.faults[0].span = Span { start: 0, end: story.tick().end };
+            story.history.faults[0].span = Span {
+                start: 0,
+                end: story.tick().end,
+            };
         })
     };
     assert_eq!(refuse(Pause, ClockJump), [PromotionRefused]);

@@ -16,7 +16,12 @@ impl Story {
     fn give(&mut self, order: AttachmentOrder, outcome: Outcome, export: Option<String>) -> usize {
         let span = self.tick();
         let commands = &mut self.disk().attachment_commands;
-        commands.push(AttachmentCommand { span, order, outcome, export });
+        commands.push(AttachmentCommand {
+            span,
+            order,
+            outcome,
+            export,
+        });
         commands.len() - 1
     }
 
@@ -57,9 +62,18 @@ fn a_second_host_needs_a_flag_unless_the_first_may_have_been_detached() {
     assert_eq!(attach_birch(Exclusive, |_| {}), [SecondAttachment]);
     assert_eq!(attach_birch(Migrating, |_| {}), []);
     assert_eq!(attach_birch(Force, |_| {}), []);
-    assert_eq!(attach_birch(Exclusive, |story| story.detach("ash", Outcome::Done)), []);
-    assert_eq!(attach_birch(Exclusive, |story| story.detach("ash", unknown())), []);
-    assert_eq!(attach_birch(Exclusive, |story| story.detach("ash", refused())), [SecondAttachment]);
+    assert_eq!(
+        attach_birch(Exclusive, |story| story.detach("ash", Outcome::Done)),
+        []
+    );
+    assert_eq!(
+        attach_birch(Exclusive, |story| story.detach("ash", unknown())),
+        []
+    );
+    assert_eq!(
+        attach_birch(Exclusive, |story| story.detach("ash", refused())),
+        [SecondAttachment]
+    );
     let detach_another = |story: &mut Story| story.detach("cedar", Outcome::Done);
     assert_eq!(attach_birch(Exclusive, detach_another), [SecondAttachment]);
     let maybe_attach = |story: &mut Story| story.fail_to_attach("birch", Migrating, unknown());
@@ -78,8 +92,14 @@ fn a_plain_export_may_not_write_while_the_disk_is_attached() {
     };
     let detach = |story: &mut Story| story.detach("ash", Outcome::Done);
     assert_eq!(write(Answer::Error(EPERM), |_| {}, Zero), []);
-    assert_eq!(write(Answer::Done, detach, Stamp(1)), [PlainWriteWhileAttached]);
-    assert_eq!(write(Answer::Abandoned, |_| {}, Stamp(1)), [PlainWriteWhileAttached]);
+    assert_eq!(
+        write(Answer::Done, detach, Stamp(1)),
+        [PlainWriteWhileAttached]
+    );
+    assert_eq!(
+        write(Answer::Abandoned, |_| {}, Stamp(1)),
+        [PlainWriteWhileAttached]
+    );
     assert_eq!(write(Answer::Abandoned, detach, Stamp(1)), []);
 }
 
@@ -114,8 +134,14 @@ fn a_forced_fence_holds_through_every_fault_once_the_command_has_exited_0() {
             })
         };
         assert_eq!(write(true, Answer::Error(EPERM), Zero), []);
-        assert_eq!(write(true, Answer::Done, Stamp(1)), [FencedGuestServed, FencedWriteLanded]);
-        assert_eq!(write(true, Answer::Error(EIO), Stamp(1)), [FencedWriteLanded]);
+        assert_eq!(
+            write(true, Answer::Done, Stamp(1)),
+            [FencedGuestServed, FencedWriteLanded]
+        );
+        assert_eq!(
+            write(true, Answer::Error(EIO), Stamp(1)),
+            [FencedWriteLanded]
+        );
         assert_eq!(write(false, Answer::Done, Stamp(1)), []);
         assert_eq!(write(false, Answer::Error(EPERM), Zero), []);
     }
@@ -135,7 +161,10 @@ fn a_migration_fences_the_old_guest_at_the_newcomers_first_write() {
     let write = |story: &mut Story, on| story.write(on, 1, Stamp(2)).answer = Answer::Done;
     let try_write = |story: &mut Story, on| story.write(on, 1, Stamp(2)).answer = Answer::Dropped;
     assert_eq!(old_guest_writes(flush, Answer::Done), []);
-    assert_eq!(old_guest_writes(flush, Answer::Error(EPERM)), [WronglyFenced]);
+    assert_eq!(
+        old_guest_writes(flush, Answer::Error(EPERM)),
+        [WronglyFenced]
+    );
     assert_eq!(old_guest_writes(write, Answer::Done), [FencedGuestServed]);
     assert_eq!(old_guest_writes(write, Answer::Error(EPERM)), []);
     assert_eq!(old_guest_writes(try_write, Answer::Done), []);
@@ -165,7 +194,10 @@ fn attachments_of_unknown_age_may_not_write_in_turns() {
     let write_in_order = |order: &[usize]| {
         breaches(|story| {
             story.fail_to_attach("ash", Exclusive, unknown());
-            let guests = [story.attach("birch", Migrating, 2), story.attach("ash", Exclusive, 1)];
+            let guests = [
+                story.attach("birch", Migrating, 2),
+                story.attach("ash", Exclusive, 1),
+            ];
             for (stamp, guest) in (1..).zip(order) {
                 story.write(guests[*guest], 0, Stamp(stamp));
             }
@@ -193,7 +225,10 @@ fn attaching_a_fenced_host_again_does_not_revive_its_old_attachment() {
 fn a_live_attachment_is_neither_replaced_nor_disturbed() {
     let after_attaching = |then: fn(&mut Story, usize)| {
         breaches(|story| {
-            story.history.calms.push(Span { start: 0, end: NEVER });
+            story.history.calms.push(Span {
+                start: 0,
+                end: NEVER,
+            });
             let guest = story.attach("ash", Exclusive, 1);
             story.write(guest, 0, Stamp(1));
             then(story, guest);
@@ -210,7 +245,10 @@ fn a_live_attachment_is_neither_replaced_nor_disturbed() {
     assert_eq!(after_attaching(replace), [WronglyFenced]);
     let drop_guest = |story: &mut Story, on| story.write(on, 0, Stamp(2)).answer = Answer::Dropped;
     assert_eq!(after_attaching(drop_guest), [GuestDisturbed]);
-    assert_eq!(after_attaching(|story, guest| story.read(guest, &[Zero])), [LostWrite]);
+    assert_eq!(
+        after_attaching(|story, guest| story.read(guest, &[Zero])),
+        [LostWrite]
+    );
 }
 
 #[test]
@@ -249,7 +287,14 @@ fn an_attached_disk_is_not_deleted_without_force() {
     let delete = |is_detached, outcome| {
         breaches(|story| {
             story.attach("ash", Exclusive, 1);
-            story.detach("ash", if is_detached { Outcome::Done } else { refused() });
+            story.detach(
+                "ash",
+                if is_detached {
+                    Outcome::Done
+                } else {
+                    refused()
+                },
+            );
             story.give(AttachmentOrder::Delete, outcome, None);
         })
     };
@@ -268,6 +313,9 @@ fn only_proved_fences_are_counted() -> anyhow::Result<()> {
     story.attach("ash", Migrating, 4);
     story.fail_to_attach("birch", Force, unknown());
     let targets = "fences=3,fences:forced=1,fences:by-first-write=1".parse()?;
-    assert_eq!(Counts::of(&story.history).shortfalls(&targets), ["2 fences, of 3"]);
+    assert_eq!(
+        Counts::of(&story.history).shortfalls(&targets),
+        ["2 fences, of 3"]
+    );
     Ok(())
 }

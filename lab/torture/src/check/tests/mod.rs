@@ -14,7 +14,15 @@ use crate::history::{
 fn only_a_power_cut_may_lose_a_write_and_only_an_unflushed_one() {
     let lose = |is_flushed, fua, fault| {
         breaches(|story| {
-            story.ask(0, Action::Write { sectors: 0..1, content: Stamp(1), fua }, Answer::Done);
+            story.ask(
+                0,
+                Action::Write {
+                    sectors: 0..1,
+                    content: Stamp(1),
+                    fua,
+                },
+                Answer::Done,
+            );
             if is_flushed {
                 let other = story.open("ash", Copy);
                 story.flush(other);
@@ -28,7 +36,11 @@ fn only_a_power_cut_may_lose_a_write_and_only_an_unflushed_one() {
     assert_eq!(lose(false, false, FaultKind::PowerCut), []);
     assert_eq!(lose(true, false, FaultKind::PowerCut), [LostWrite]);
     assert_eq!(lose(false, true, FaultKind::PowerCut), [LostWrite]);
-    for fault in [FaultKind::Kill, FaultKind::RegistryPowerCut, FaultKind::RolledBack] {
+    for fault in [
+        FaultKind::Kill,
+        FaultKind::RegistryPowerCut,
+        FaultKind::RolledBack,
+    ] {
         assert_eq!(lose(false, false, fault), [LostWrite]);
     }
 }
@@ -166,7 +178,10 @@ fn a_move_that_was_undecided_afterwards_does_not_explain_a_new_owner() {
 fn epochs_only_rise_and_have_one_owner() {
     assert_eq!(breaches(|story| story.show(2, "ash", 0.0)), []);
     assert_eq!(breaches(|story| story.show(0, "ash", 0.0)), [Epoch]);
-    assert_eq!(breaches(|story| story.show(1, "birch", 0.0)), [Epoch, OwnerChanged]);
+    assert_eq!(
+        breaches(|story| story.show(1, "birch", 0.0)),
+        [Epoch, OwnerChanged]
+    );
 }
 
 #[test]
@@ -202,16 +217,28 @@ fn deleting_a_disk_aborts_its_move_and_says_so() {
     let (delete, why) = ("disk delete db", Some("the disk was deleted"));
     assert_eq!(end_after(delete, Outcome::Done, "aborted", why), []);
     assert_eq!(end_after(delete, Outcome::Done, "failed", why), [MoveFaked]);
-    assert_eq!(end_after(delete, Outcome::Done, "aborted", None), [MoveFaked]);
-    assert_eq!(end_after(delete, Outcome::Refused(String::new()), "aborted", why), [MoveFaked]);
-    assert_eq!(end_after("disk delete db-as-1", Outcome::Done, "aborted", why), [MoveFaked]);
+    assert_eq!(
+        end_after(delete, Outcome::Done, "aborted", None),
+        [MoveFaked]
+    );
+    assert_eq!(
+        end_after(delete, Outcome::Refused(String::new()), "aborted", why),
+        [MoveFaked]
+    );
+    assert_eq!(
+        end_after("disk delete db-as-1", Outcome::Done, "aborted", why),
+        [MoveFaked]
+    );
 }
 
 #[test]
 fn a_refused_promotion_ends_its_own_move_and_no_other() {
     let end_move = |host: &str, state, error: Option<&str>| {
         breaches(|story| {
-            story.order(Order::Promote, Outcome::Refused("cannot promote: cedar went down".into()));
+            story.order(
+                Order::Promote,
+                Outcome::Refused("cannot promote: cedar went down".into()),
+            );
             story.show_move_to(host, state, error);
         })
     };
@@ -240,7 +267,10 @@ fn a_standby_shows_one_point_that_respects_flush_order() {
     assert_eq!(images(true, &[[Stamp(1), Zero]]), []);
     assert_eq!(images(false, &[[Zero, Stamp(2)]]), []);
     assert_eq!(images(true, &[[Zero, Stamp(2)]]), [InconsistentPoint]);
-    assert_eq!(images(true, &[[Zero, Zero], [Stamp(1), Zero]]), [PointNotFrozen]);
+    assert_eq!(
+        images(true, &[[Zero, Zero], [Stamp(1), Zero]]),
+        [PointNotFrozen]
+    );
 }
 
 #[test]
@@ -302,7 +332,10 @@ fn a_current_sync_standby_of_a_dead_owner_is_promoted() {
 fn without_faults_a_guest_sees_no_error() {
     let fail = |calm_end| {
         breaches(|story| {
-            story.history.calms.push(Span { start: 0, end: calm_end });
+            story.history.calms.push(Span {
+                start: 0,
+                end: calm_end,
+            });
             story.flush(0);
             story.write(0, 0, Stamp(1)).answer = Answer::Dropped;
         })
@@ -314,17 +347,28 @@ fn without_faults_a_guest_sees_no_error() {
 #[test]
 fn recovery_takes_thirty_seconds_at_most() {
     let recover = |end, still_wrong| {
-        let recovery = Recovery { span: Span { start: 0, end }, disk: None, still_wrong };
+        let recovery = Recovery {
+            span: Span { start: 0, end },
+            disk: None,
+            still_wrong,
+        };
         breaches(|story| story.history.recoveries.push(recovery))
     };
     assert_eq!(recover(29 * SECOND, None), []);
     assert_eq!(recover(31 * SECOND, None), [NoRecovery]);
-    assert_eq!(recover(29 * SECOND, Some("a move is stuck".into())), [NoRecovery]);
+    assert_eq!(
+        recover(29 * SECOND, Some("a move is stuck".into())),
+        [NoRecovery]
+    );
 }
 
 #[test]
 fn a_run_in_which_nothing_happened_falls_short() {
-    assert!(!Counts::of(&History::default()).shortfalls(&Counts::least()).is_empty());
+    assert!(
+        !Counts::of(&History::default())
+            .shortfalls(&Counts::least())
+            .is_empty()
+    );
 }
 
 #[test]

@@ -20,19 +20,28 @@ impl Story {
     pub(super) fn with_stale_copy(&mut self, host: &str) {
         let copy = json!({"host": host, "role": "stale", "epoch": 0, "uri": "", "path": ""});
         let view = self.disk().views.last_mut().unwrap();
-        view.value.copies.push(serde_json::from_value(copy).unwrap());
+        view.value
+            .copies
+            .push(serde_json::from_value(copy).unwrap());
     }
 
     /// As another disk's operator would.
     pub(super) fn evacuate(&mut self, host: &str) {
         let (span, order) = (self.tick(), Order::Other(format!("evacuate {host}")));
         let other = self.history.disks.entry("other".into()).or_default();
-        other.commands.push(Command { span, order, outcome: Outcome::Done });
+        other.commands.push(Command {
+            span,
+            order,
+            outcome: Outcome::Done,
+        });
     }
 
     pub(super) fn tick(&mut self) -> Span {
         self.now += 10;
-        Span { start: self.now, end: self.now + 5 }
+        Span {
+            start: self.now,
+            end: self.now + 5,
+        }
     }
 
     pub(super) fn disk(&mut self) -> &mut DiskHistory {
@@ -41,7 +50,12 @@ impl Story {
 
     pub(super) fn open(&mut self, host: &str, export: Export) -> usize {
         let (host, span) = (host.into(), self.tick());
-        self.disk().connections.push(Connection { host, export, span, requests: Vec::new() });
+        self.disk().connections.push(Connection {
+            host,
+            export,
+            span,
+            requests: Vec::new(),
+        });
         self.disk().connections.len() - 1
     }
 
@@ -49,13 +63,21 @@ impl Story {
         let span = self.tick();
         let connection = &mut self.disk().connections[on];
         connection.span.end = span.end;
-        connection.requests.push_mut(Request { span, action, answer })
+        connection.requests.push_mut(Request {
+            span,
+            action,
+            answer,
+        })
     }
 
     pub(super) fn write(&mut self, on: usize, sector: u32, content: Content) -> &mut Request {
         self.ask(
             on,
-            Action::Write { sectors: sector..sector + 1, content, fua: false },
+            Action::Write {
+                sectors: sector..sector + 1,
+                content,
+                fua: false,
+            },
             Answer::Done,
         )
     }
@@ -92,7 +114,10 @@ impl Story {
         let standby = json!({"host": "cedar", "mode": "sync", "state": "current", "lag_seconds": lag_seconds});
         let view = json!({"name": "db", "size_bytes": 0, "epoch": epoch, "owner": owner,
                           "attach_uri": "", "copies": [], "standby": standby});
-        let seen = Seen { span: self.tick(), value: serde_json::from_value(view).unwrap() };
+        let seen = Seen {
+            span: self.tick(),
+            value: serde_json::from_value(view).unwrap(),
+        };
         self.disk().views.push(seen);
     }
 
@@ -103,13 +128,20 @@ impl Story {
     pub(super) fn show_move_to(&mut self, to: &str, state: &str, error: Option<&str>) {
         let job = json!({"id": "m", "disk": "db", "from": "ash", "to": to, "state": state, "error": error,
                          "passes": 0, "bytes_sent": 0, "bytes_remaining": 0});
-        let seen = Seen { span: self.tick(), value: serde_json::from_value(job).unwrap() };
+        let seen = Seen {
+            span: self.tick(),
+            value: serde_json::from_value(job).unwrap(),
+        };
         self.disk().moves.push(seen);
     }
 
     pub(super) fn order(&mut self, order: Order, outcome: Outcome) {
         let span = self.tick();
-        self.disk().commands.push(Command { span, order, outcome });
+        self.disk().commands.push(Command {
+            span,
+            order,
+            outcome,
+        });
     }
 }
 
@@ -119,5 +151,8 @@ pub(super) fn breaches(tell: impl FnOnce(&mut Story)) -> Vec<Breach> {
     story.show(1, "ash", 0.0);
     story.open("birch", Follow);
     tell(&mut story);
-    check(&story.history).iter().map(|violation| violation.breach).collect()
+    check(&story.history)
+        .iter()
+        .map(|violation| violation.breach)
+        .collect()
 }
