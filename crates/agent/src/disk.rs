@@ -36,7 +36,7 @@ impl DirectoryGone {
 #[derive(Debug)]
 pub(crate) struct Disk {
     context: Arc<Context>,
-    pub news: News,
+    pub record_cache: News,
     pub copies: watch::Sender<BTreeMap<CopyId, Arc<Copy>>>,
     /// The copies that should be here and aren't, and why.
     pub missing: Mutex<BTreeMap<CopyId, io::Error>>,
@@ -54,7 +54,7 @@ impl Disk {
     pub(crate) fn new(context: &Arc<Context>) -> Self {
         Self {
             context: Arc::clone(context),
-            news: News::default(),
+            record_cache: News::default(),
             copies: watch::Sender::default(),
             missing: Mutex::default(),
             attention: Notify::new(),
@@ -87,19 +87,19 @@ impl Disk {
     pub(crate) fn roles(&self, record: &Record) -> Vec<(CopyId, Role)> {
         let here = record
             .copies()
-            .filter(|(holder, _)| holder.host == *self.context.name());
+            .filter(|(location, _)| location.host == *self.context.name());
         let generation = self
-            .news
-            .briefing()
-            .map_or(0, |briefing| briefing.generation);
+            .record_cache
+            .cached_record()
+            .map_or(0, |cached_record| cached_record.generation);
         let is_spared = |id| {
             self.copy(id).is_some_and(|copy| {
-                record.discards_unknown_winner(id, copy.volume.memory().won, generation)
+                record.discards_unknown_winner(id, copy.volume.epochs().won, generation)
             })
         };
-        here.map(|(holder, role)| match role {
-            Role::Discarded if is_spared(holder.copy) => (holder.copy, Role::Retired),
-            _ => (holder.copy, role),
+        here.map(|(location, role)| match role {
+            Role::Discarded if is_spared(location.copy) => (location.copy, Role::Retired),
+            _ => (location.copy, role),
         })
         .collect()
     }
@@ -110,11 +110,11 @@ impl Disk {
 
     /// Opens the copies `found` at start-up, and from then on follows the record.
     pub(crate) async fn run(self: Arc<Self>, found: Vec<CopyId>, find: Finder) {
-        let mut news = self.news.subscribe();
+        let mut news = self.record_cache.subscribe();
         let mut releasing = BTreeSet::new();
         let mut busy = self.busy.lock().await;
         for id in found {
-            let (shelf, _turn) = (self.shelf(), self.context.start_turns.acquire().await);
+            let (shelf, _turn) = (self.shelf(), self.context.start_permits.acquire().await);
             match unblock(move || shelf.open(id)).await {
                 Ok(volume) => volume.into_iter().for_each(|volume| self.adopt(volume)),
                 Err(error) => tracing::error!(copy = %id, %error, "cannot open a copy"),
@@ -126,7 +126,7 @@ impl Disk {
             if self.deleted.is_cancelled() {
                 return self.sweep().await;
             }
-            if let Some(record) = self.news.record() {
+            if let Some(record) = self.record_cache.record() {
                 self.reconcile(&record, &find, &mut releasing).await;
             }
             drop(busy);
@@ -143,7 +143,7 @@ impl Disk {
 
     /// A retired copy may never have been made, and nothing waits for one.
     fn lacks_a_needed_copy(&self) -> bool {
-        let Some(record) = self.news.record() else {
+        let Some(record) = self.record_cache.record() else {
             return false;
         };
         self.missing
@@ -174,7 +174,7 @@ impl Disk {
                 self.close(id).await;
             }
             let has_failed_for_good =
-                record.epoch == Epoch::UNBORN && self.missing.lock().contains_key(&id);
+                record.epoch == Epoch::UNINITIALIZED && self.missing.lock().contains_key(&id);
             if self.copy(id).is_some() || has_failed_for_good {
                 continue;
             }
@@ -236,13 +236,14 @@ impl Disk {
                 return unblock(move || shelf.create_from_import(&record, id, &image)).await;
             }
             let is_sound = self.close(seed.id()).await;
-            let (seed, heir) = (
+            let (seed, standby_seed) = (
                 seed.id(),
-                seed.heir().filter(|_| is_sound && role == Role::Standby),
+                seed.standby_seed()
+                    .filter(|_| is_sound && role == Role::Standby),
             );
-            return unblock(move || shelf.create_from_seed(&record, id, seed, heir)).await;
+            return unblock(move || shelf.create_from_seed(&record, id, seed, standby_seed)).await;
         }
-        if record.epoch > Epoch::UNBORN {
+        if record.epoch > Epoch::UNINITIALIZED {
             return Err(io::Error::other(DirectoryGone));
         }
         let source = if let Origin::Recovery { from } = record.origin {
@@ -303,7 +304,7 @@ impl Disk {
     }
 
     fn adopt(&self, volume: Volume) {
-        let copy = copy::start(&self.context, &self.news, volume);
+        let copy = copy::start(&self.context, &self.record_cache, volume);
         self.missing.lock().remove(&copy.id());
         self.copies
             .send_modify(|copies| drop(copies.insert(copy.id(), copy)));

@@ -192,7 +192,7 @@ impl<D: BlockDevice> BlockDevice for PacedReads<D> {
         if let Request::Read { length, .. } = request {
             let paid = self.pacer.pay(length.into(), READ_DELAY_MAX);
             if self.hung_up.run_until_cancelled(paid).await.is_none() {
-                return Err(Error::Severed("the guest has gone".into()));
+                return Err(Error::MustDisconnect("the guest has gone".into()));
             }
         }
         self.device.execute(request).await

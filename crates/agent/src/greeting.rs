@@ -16,7 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use crate::context::Context;
 
 /// From dialling to the answer. Whoever answers takes less, even if it has to wait for something.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
 /// Room for a voucher with a long chain.
 const BYTES_MAX: usize = 64 << 10;
 
@@ -25,7 +25,7 @@ pub struct Greeting {
     pub disk: DiskId,
     /// The copy that is wanted.
     pub copy: CopyId,
-    pub wish: Wish,
+    pub request: Wish,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,7 +41,7 @@ pub enum Wish {
     Forward {
         session: Session,
         attempt: u64,
-        voucher: Option<Voucher>,
+        cert_proof: Option<Voucher>,
     },
     /// An owner that is starting asks where its replica has got to.
     Probe { from: CopyId },
@@ -64,7 +64,7 @@ pub struct Session {
 pub enum Answer {
     Mirror,
     Forward {
-        unbroken_since: Epoch,
+        no_loss_since: Epoch,
         size_bytes: u64,
     },
     Probe(Position),
@@ -92,7 +92,7 @@ pub(crate) async fn dial(
         .address_of(host)
         .ok_or_else(|| io::Error::other(format!("{host} has no address")))?;
     let dialled = async {
-        let mut connection = match greeting.wish {
+        let mut connection = match greeting.request {
             Wish::Mirror { .. } => {
                 context
                     .security
@@ -105,7 +105,7 @@ pub(crate) async fn dial(
         SockRef::from(&connection).set_linger(Some(Duration::ZERO))?;
         // The reason ends up in logs and reports.
         let brief = |reason: String| reason.chars().take(500).collect::<String>();
-        match greet(&mut connection, greeting).await? {
+        match send_hello(&mut connection, greeting).await? {
             Answer::Refused(reason) => Err(io::Error::other(brief(reason))),
             Answer::Forbidden(reason) => Err(io::Error::new(
                 io::ErrorKind::PermissionDenied,
@@ -114,7 +114,7 @@ pub(crate) async fn dial(
             answer => Ok((connection, answer)),
         }
     };
-    let result = tokio::time::timeout(PATIENCE, dialled)
+    let result = tokio::time::timeout(TIMEOUT, dialled)
         .await
         .map_err(io::Error::from)
         .flatten();
@@ -122,7 +122,7 @@ pub(crate) async fn dial(
 }
 
 /// The caller's side.
-pub async fn greet(
+pub async fn send_hello(
     connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
     greeting: &Greeting,
 ) -> io::Result<Answer> {
@@ -134,13 +134,15 @@ pub async fn greet(
 }
 
 /// The side of whoever is called.
-pub async fn hear(connection: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<Greeting> {
+pub async fn read_hello(
+    connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
+) -> io::Result<Greeting> {
     exchange_versions(connection).await?;
     Ok(FrameReader::new(connection, BYTES_MAX).read().await?.0)
 }
 
-pub async fn answer(connection: &mut Connection, answer: &Answer) -> io::Result<()> {
-    tokio::time::timeout(PATIENCE, FrameWriter::new(connection).write(answer, &[]))
+pub async fn send_response(connection: &mut Connection, answer: &Answer) -> io::Result<()> {
+    tokio::time::timeout(TIMEOUT, FrameWriter::new(connection).write(answer, &[]))
         .await?
         .map(drop)
 }

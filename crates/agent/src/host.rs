@@ -31,7 +31,7 @@ pub(crate) struct Host {
     pub sockets: Mutex<BTreeMap<DiskName, Result<PathBuf, String>>>,
     pub forwarded_bytes: AtomicU64,
     /// The errands in the orders, and the results of those that have ended.
-    pub errands: Mutex<BTreeMap<u64, Option<Result<Verified, String>>>>,
+    pub host_tasks: Mutex<BTreeMap<u64, Option<Result<Verified, String>>>>,
 }
 
 /// Counts one guest's connection for as long as it is held.
@@ -52,7 +52,7 @@ impl Host {
             attached: Mutex::default(),
             sockets: Mutex::default(),
             forwarded_bytes: 0.into(),
-            errands: Mutex::default(),
+            host_tasks: Mutex::default(),
         })
     }
 
@@ -75,7 +75,7 @@ impl Host {
     pub(crate) fn prune(&self, wanted: impl Fn(&DiskId) -> bool) {
         let mut disks = self.disks.lock();
         let idle = disks.extract_if(|id, (disk, _)| {
-            let is_known = disk.news.record().is_some() || disk.deleted.is_cancelled();
+            let is_known = disk.record_cache.record().is_some() || disk.deleted.is_cancelled();
             !wanted(id) && is_known && disk.is_idle()
         });
         idle.for_each(|(_, (_, task))| task.abort());
@@ -98,7 +98,7 @@ impl Host {
         let known = self
             .disks()
             .into_iter()
-            .filter_map(|disk| disk.news.record().map(|it| (disk, it)));
+            .filter_map(|disk| disk.record_cache.record().map(|it| (disk, it)));
         known.filter(|(_, record)| !record.deleted)
     }
 

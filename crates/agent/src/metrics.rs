@@ -19,11 +19,11 @@ use crate::host::Host;
 use crate::report::Reporter;
 
 const SCRAPES_MAX: usize = 16;
-const SCRAPE_PATIENCE: Duration = Duration::from_secs(10);
+const SCRAPE_TIMEOUT: Duration = Duration::from_secs(10);
 const REQUEST_BYTES_MAX: usize = 16 << 10;
 
 pub(crate) async fn serve(listener: Listener, host: Arc<Host>, registration: Registration) {
-    let lobby = Lobby::new(SCRAPES_MAX, SCRAPE_PATIENCE);
+    let lobby = Lobby::new(SCRAPES_MAX, SCRAPE_TIMEOUT);
     loop {
         let connection = listener.accept().await;
         let origin = connection.origin();
@@ -146,7 +146,7 @@ fn guests(host: &Host, report: &Report, scrape: &mut Scrape) {
     of_owners(
         "disk_throttled_seconds",
         "How long a mirror has held the guest back",
-        |it| it.brake().held().as_secs_f64(),
+        |it| it.backpressure().held().as_secs_f64(),
     );
 }
 
@@ -168,7 +168,7 @@ fn mirrors(report: &Report, scrape: &mut Scrape) {
         "move_sent_bytes",
         "What a move from this host has sent",
         "disk",
-        of_moves(|job| job.tally.bytes_sent),
+        of_moves(|job| job.move_stats.bytes_sent),
     );
     scrape.family(
         "move_remaining_bytes",
@@ -176,7 +176,7 @@ fn mirrors(report: &Report, scrape: &mut Scrape) {
         "disk",
         of_moves(|job| job.bytes_remaining),
     );
-    let owed = report
+    let unreplicated = report
         .standbys
         .iter()
         .filter_map(|it| Some((name(it.disk)?, it.bytes_remaining as f64)));
@@ -184,6 +184,6 @@ fn mirrors(report: &Report, scrape: &mut Scrape) {
         "standby_remaining_bytes",
         "What the standby of a disk here is owed",
         "disk",
-        owed,
+        unreplicated,
     );
 }

@@ -25,7 +25,7 @@ pub(crate) async fn follow(host: Arc<Host>, revocations: Revocations) {
                 backoff = Backoff::up_to(RETRY_MAX);
                 token = Some(orders.token);
                 revocations.replace(context, std::mem::take(&mut orders.revoked));
-                obey(&host, orders);
+                apply_orders(&host, orders);
             }
             // Reports fail too, and say why.
             Err(_) => backoff.pause().await,
@@ -33,15 +33,15 @@ pub(crate) async fn follow(host: Arc<Host>, revocations: Revocations) {
     }
 }
 
-fn obey(host: &Arc<Host>, orders: Orders) {
+fn apply_orders(host: &Arc<Host>, orders: Orders) {
     let Orders {
         mark,
         records,
         deleted,
         peers,
-        witnessed,
+        high_water_marks: witnessed,
         rack_grant,
-        errands,
+        host_tasks,
         ..
     } = orders;
     let context = &host.context;
@@ -54,18 +54,18 @@ fn obey(host: &Arc<Host>, orders: Orders) {
     for record in records {
         let seen = record
             .copies()
-            .filter_map(|(holder, _)| witnessed.get_key_value(&holder.copy));
+            .filter_map(|(location, _)| witnessed.get_key_value(&location.copy));
         let witnessed = Some(seen.map(|(copy, position)| (*copy, *position)).collect());
         let disk = host.keep(record.id, Vec::new());
         if record.attached.contains(context.name()) {
-            attached.insert(record.id, disk.news.clone());
+            attached.insert(record.id, disk.record_cache.clone());
         }
-        disk.news.learn(Briefing {
+        disk.record_cache.learn(Briefing {
             generation: mark.generation,
             is_owner_monitored: orders.monitored.contains(&record.owner.copy),
-            is_registry_vouched_for: orders.vouched_for.contains(&record.owner.copy),
+            is_registry_vouched_for: orders.verify_cert_proof.contains(&record.owner.copy),
             record: Arc::new(record),
-            witnessed,
+            high_water_marks: witnessed,
         });
     }
     *host.attached.lock() = attached;
@@ -80,23 +80,23 @@ fn obey(host: &Arc<Host>, orders: Orders) {
     host.prune(|id| wanted.contains(id));
     host.has_orders.send_replace(true);
 
-    let mut known = host.errands.lock();
-    known.retain(|id, _| errands.iter().any(|(listed, _)| listed == id));
-    for (id, errand) in errands {
+    let mut known = host.host_tasks.lock();
+    known.retain(|id, _| host_tasks.iter().any(|(listed, _)| listed == id));
+    for (id, host_task) in host_tasks {
         known.entry(id).or_insert_with(|| {
-            tokio::spawn(run(Arc::clone(host), id, errand));
+            tokio::spawn(run(Arc::clone(host), id, host_task));
             None
         });
     }
 }
 
-async fn run(host: Arc<Host>, id: u64, errand: Errand) {
-    let result = match errand {
+async fn run(host: Arc<Host>, id: u64, host_task: Errand) {
+    let result = match host_task {
         Errand::Verify(disk) => verify(&host, disk).await,
         Errand::Fit { copy, size_bytes } => fit(&host, copy, size_bytes).await,
         Errand::ForceStart(copy) => force_start(&host, copy),
     };
-    host.errands
+    host.host_tasks
         .lock()
         .entry(id)
         .and_modify(|slot| *slot = Some(result));
@@ -106,7 +106,7 @@ async fn run(host: Arc<Host>, id: u64, errand: Errand) {
 async fn verify(host: &Host, disk: DiskId) -> Result<Verified, String> {
     let owner = host
         .disk(disk)
-        .and_then(|disk| disk.copy(disk.news.record()?.owner.copy));
+        .and_then(|disk| disk.copy(disk.record_cache.record()?.owner.copy));
     copy::verify(owner.ok_or("the disk's owner is not on this host; try again")?).await
 }
 

@@ -72,13 +72,13 @@ impl Shelf {
     }
 
     /// A replica that starts from the image of `seed`, a copy that is closed and discarded.
-    /// The sender compares by hash, unless `heir` says what the image is.
+    /// The sender compares by hash, unless `standby_seed` says what the image is.
     pub(crate) fn create_from_seed(
         &self,
         record: &Record,
         copy: CopyId,
         seed: CopyId,
-        heir: Option<Heir>,
+        standby_seed: Option<Heir>,
     ) -> io::Result<Volume> {
         let directory = self.clear(copy)?;
         let is_seeded = fs::rename(
@@ -87,8 +87,8 @@ impl Shelf {
         )
         .is_ok();
         let volume = self.create(directory, record, copy)?;
-        if let Some(Heir { checkpoint, point }) = heir.filter(|_| is_seeded) {
-            volume.replica().assume(checkpoint, point)?;
+        if let Some(Heir { checkpoint, point }) = standby_seed.filter(|_| is_seeded) {
+            volume.replica().become_standby(checkpoint, point)?;
         }
         Ok(volume)
     }
@@ -147,8 +147,8 @@ impl Shelf {
         copy: CopyId,
         source: &Volume,
     ) -> io::Result<Volume> {
-        let frozen = if source.memory().won == Epoch::UNBORN {
-            source.replica().freeze(u64::MAX)?
+        let frozen = if source.epochs().won == Epoch::UNINITIALIZED {
+            source.replica().open_snapshot(u64::MAX)?
         } else {
             None
         };
@@ -166,7 +166,7 @@ impl Shelf {
                     .into(),
             ));
         }
-        source.commit()?;
+        source.apply_staged()?;
         let directory = self.clear(copy)?;
         let image = directory.create(Path::new(IMAGE_FILE))?;
         let size_bytes = source.size_bytes().min(record.size_bytes);

@@ -30,7 +30,7 @@ const BUSY_INTERVAL: Duration = Duration::from_millis(250);
 const REPORTS_PER_WHOLE: u64 = 32;
 const INTERVAL_MIN: Duration = Duration::from_millis(10);
 /// A report doesn't wait longer than this for a slow disk.
-const WITNESS_PATIENCE: Duration = Duration::from_millis(50);
+const SEQUENCE_BUMP_TIMEOUT: Duration = Duration::from_millis(50);
 
 pub(crate) struct Reporter {
     host: Arc<Host>,
@@ -55,9 +55,10 @@ pub(crate) async fn keep_reporting(
     let mut reporter = Reporter::new(host, registration);
     let (mut witnessing, mut is_failing) = (None, false);
     loop {
-        let round =
-            witnessing.get_or_insert_with(|| tokio::spawn(witness(Arc::clone(&reporter.host))));
-        if timeout(WITNESS_PATIENCE, round).await.is_ok() {
+        let round = witnessing.get_or_insert_with(|| {
+            tokio::spawn(bump_durable_sequences(Arc::clone(&reporter.host)))
+        });
+        if timeout(SEQUENCE_BUMP_TIMEOUT, round).await.is_ok() {
             witnessing = None;
         }
         let mut report = reporter.measure();
@@ -125,12 +126,12 @@ fn interval(report: &Report) -> Duration {
 }
 
 /// Advances the position of each copy that has been written, so that a rollback would show.
-async fn witness(host: Arc<Host>) {
+async fn bump_durable_sequences(host: Arc<Host>) {
     let mut copies = host.copies();
-    copies.retain(|copy| copy.volume.needs_witness());
+    copies.retain(|copy| copy.volume.needs_sequence_bump());
     let rounds = copies
         .into_iter()
-        .map(|copy| unblock(move || copy.volume.witness()));
+        .map(|copy| unblock(move || copy.volume.bump_durable_sequence()));
     for error in rounds
         .collect::<tokio::task::JoinSet<_>>()
         .join_all()
@@ -216,7 +217,7 @@ impl Reporter {
             moves: Vec::new(),
             standbys: Vec::new(),
             lag_bounds: self.lag_bounds.at(now),
-            errands: host.errands.lock().iter().filter_map(ended).collect(),
+            host_tasks: host.host_tasks.lock().iter().filter_map(ended).collect(),
         };
         let mut old_meters = std::mem::take(&mut self.meters);
         for disk in host.disks() {
@@ -239,7 +240,7 @@ impl Reporter {
 }
 
 fn missing(disk: &Disk) -> Vec<CopyReport> {
-    let Some(record) = disk.news.record() else {
+    let Some(record) = disk.record_cache.record() else {
         return Vec::new();
     };
     let report = |(copy, error): (&CopyId, &std::io::Error)| CopyReport {
@@ -249,19 +250,19 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
         size_bytes: record.size_bytes,
         imported_path: None,
         state: CopyState::Missing,
-        memory: Memory::default(),
+        epochs: Memory::default(),
         durable: Position::default(),
         allocated_bytes: 0,
         write_bytes_per_second: 0,
         writes_per_second: 0,
         flushes_per_second: 0,
         bytes_received: 0,
-        opening: 0,
+        open_id: 0,
         point_taken_at: None,
-        unbroken_since: None,
+        no_loss_since: None,
         attachments: Attachments::default(),
-        last_heard: disk.news.reign(),
-        rivals: Vec::new(),
+        last_heard: disk.record_cache.owner_epoch(),
+        possible_owners: Vec::new(),
         predecessors: Predecessors::default(),
         was_replaced: false,
         is_claiming: false,

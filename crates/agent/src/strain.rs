@@ -19,10 +19,10 @@ const WAITING_MIN: f64 = 0.5;
 /// The share of its usual requests that a guest is to keep.
 const KEPT_MIN: f64 = 0.97;
 /// A guest may fall this many seconds' work behind that, so that one slow moment costs no time.
-const ARREARS_MAX: f64 = 0.06;
+const DEFICIT_MAX: f64 = 0.06;
 /// How long it takes a change to count as usual. While copying may be the cause, it takes long.
-const HABIT_SECONDS: f64 = 0.7;
-const DOUBTED_HABIT_SECONDS: f64 = 300.0;
+const EWMA_WINDOW_SECONDS: f64 = 0.7;
+const SLOW_EWMA_WINDOW_SECONDS: f64 = 300.0;
 /// By then copying is as slow as it gets, so what the guest still lacks has another cause, such as
 /// the tracking of its own writes. It is then to keep only `CONCESSION` of what it has.
 const HOPELESS_SECONDS: f64 = 2.0;
@@ -37,7 +37,7 @@ struct Guest {
     recent: f64,
     usual: f64,
     /// In seconds at its usual rate.
-    arrears: f64,
+    deficit: f64,
     /// How much longer it has lately been strained than not.
     strained_seconds: f64,
     concession: Concession,
@@ -56,7 +56,7 @@ pub(crate) async fn keep_watching(host: Arc<Host>) {
         let copies = host.copies();
         let is_copying = copies.iter().any(|copy| copy.is_copying());
         let period = std::mem::replace(&mut looked_at, Instant::now()).elapsed();
-        let (mut known, mut is_strained, mut is_active) =
+        let (mut known, mut is_under_pressure, mut is_active) =
             (std::mem::take(&mut guests), false, false);
         for copy in copies {
             let activity = copy.volume.activity();
@@ -65,11 +65,11 @@ pub(crate) async fn keep_watching(host: Arc<Host>) {
                 ..Guest::default()
             });
             is_active |= activity != guest.last;
-            is_strained |=
+            is_under_pressure |=
                 guest.observe(activity, period, is_copying) || copy.volume.is_sync_overdue();
             guests.insert(copy.id(), guest);
         }
-        host.context.device.set_strained(is_strained);
+        host.context.device.set_under_pressure(is_under_pressure);
         tokio::time::sleep(if is_active { PERIOD } else { IDLE_PERIOD }).await;
     }
 }
@@ -83,28 +83,29 @@ impl Guest {
         );
         let rate = activity.requests.saturating_sub(last.requests) as f64 / seconds.max(1e-3);
         let is_waiting = activity.waited.saturating_sub(last.waited) > period.mul_f64(WAITING_MIN);
-        let follow = |mean: f64, habit: f64| mean + (rate - mean) * (seconds / habit).min(1.0);
-        self.recent = follow(self.recent, HABIT_SECONDS);
+        let follow =
+            |mean: f64, ewma_window: f64| mean + (rate - mean) * (seconds / ewma_window).min(1.0);
+        self.recent = follow(self.recent, EWMA_WINDOW_SECONDS);
         self.concession.seconds_left -= seconds;
         if !is_copying {
             self.concession = Concession::default();
         }
         if !(is_waiting && is_copying) {
-            (self.usual, self.arrears) = (follow(self.usual, HABIT_SECONDS), 0.0);
+            (self.usual, self.deficit) = (follow(self.usual, EWMA_WINDOW_SECONDS), 0.0);
             self.strained_seconds = (self.strained_seconds - seconds).max(0.0);
             return false;
         }
-        self.usual = follow(self.usual, DOUBTED_HABIT_SECONDS);
+        self.usual = follow(self.usual, SLOW_EWMA_WINDOW_SECONDS);
         let due = if self.concession.seconds_left > 0.0 {
             self.concession.rate
         } else {
             self.usual
         };
         let lost = seconds * (KEPT_MIN - rate / due.max(1.0));
-        self.arrears = (self.arrears + lost).clamp(0.0, 2.0 * ARREARS_MAX);
-        let is_strained = lost > 0.0 && self.arrears > ARREARS_MAX;
+        self.deficit = (self.deficit + lost).clamp(0.0, 2.0 * DEFICIT_MAX);
+        let is_under_pressure = lost > 0.0 && self.deficit > DEFICIT_MAX;
         self.strained_seconds =
-            (self.strained_seconds + if is_strained { seconds } else { -seconds }).max(0.0);
+            (self.strained_seconds + if is_under_pressure { seconds } else { -seconds }).max(0.0);
         if self.strained_seconds >= HOPELESS_SECONDS {
             let seconds = (2.0 * self.concession.seconds).max(FIRST_CONCESSION_SECONDS);
             self.concession = Concession {
@@ -114,7 +115,7 @@ impl Guest {
             };
             self.strained_seconds = 0.0;
         }
-        is_strained
+        is_under_pressure
     }
 }
 

@@ -82,7 +82,8 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub lag_bounds: BTreeMap<CopyId, LagBound>,
     /// Repeated for as long as the orders list the errand.
-    pub errands: Vec<(u64, Result<Verified, String>)>,
+    #[serde(rename = "errands")]
+    pub host_tasks: Vec<(u64, Result<Verified, String>)>,
 }
 
 /// A moment on one controller's monotonic clock.
@@ -118,8 +119,9 @@ pub struct Receipt {
 pub struct LagBound {
     /// The lag at the time of the message that carries this bound.
     pub seconds: f64,
-    /// As in [`StandbyReport::opening`].
-    pub opening: u64,
+    /// As in [`StandbyReport::open_id`].
+    #[serde(rename = "opening")]
+    pub open_id: u64,
     /// As in [`StandbyReport::durable`].
     pub durable: Position,
 }
@@ -133,12 +135,14 @@ pub struct CopyReport {
     pub size_bytes: u64,
     pub imported_path: Option<PathBuf>,
     pub state: CopyState,
-    pub memory: Memory,
+    #[serde(rename = "memory")]
+    pub epochs: Memory,
     /// Survives power loss. Controllers keep the highest that they hear of, as its witness.
     pub durable: Position,
     /// Random, for each time that the copy is opened. Within one, `durable` never falls.
     #[serde(default)]
-    pub opening: u64,
+    #[serde(rename = "opening")]
+    pub open_id: u64,
     pub allocated_bytes: u64,
     /// What the guest writes.
     pub write_bytes_per_second: u64,
@@ -152,14 +156,16 @@ pub struct CopyReport {
     /// label for people, and is never used to work out a lag.
     pub point_taken_at: Option<u64>,
     /// As the record had it when this copy last opened. Only a restored registry needs telling.
-    pub unbroken_since: Option<Epoch>,
+    #[serde(rename = "unbroken_since")]
+    pub no_loss_since: Option<Epoch>,
     /// The latest owner that the agent has heard of since it started, unless that is at the epoch
     /// which this copy has won. It too is for a restored registry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_heard: Option<Reign>,
     /// For an owner: the replicas that could have taken the disk from it without its knowledge.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub rivals: Vec<Holder>,
+    #[serde(rename = "rivals")]
+    pub possible_owners: Vec<Holder>,
     /// The earlier owners that this copy descends from. A restored registry keeps any other copy
     /// that has owned the disk and never handed it on.
     #[serde(default, skip_serializing_if = "Predecessors::is_empty")]
@@ -211,7 +217,8 @@ pub struct MoveReport {
     /// Tells this try from one that went to another destination.
     pub to: CopyId,
     pub phase: Phase,
-    pub tally: Tally,
+    #[serde(rename = "tally")]
+    pub move_stats: Tally,
     pub bytes_remaining: u64,
     pub copy_bytes_per_second: u64,
     pub dirty_bytes_per_second: u64,
@@ -252,9 +259,10 @@ pub struct StandbyReport {
     pub lag_seconds: Option<f64>,
     /// What the standby has said it holds durably: the owner is its witness too.
     pub durable: Position,
-    /// The [`CopyReport::opening`] in which it said that, and of which the lag was measured.
+    /// The [`CopyReport::open_id`] in which it said that, and of which the lag was measured.
     #[serde(default)]
-    pub opening: u64,
+    #[serde(rename = "opening")]
+    pub open_id: u64,
     pub bytes_per_second: u64,
     pub bytes_remaining: u64,
     pub error: Option<String>,
@@ -275,7 +283,8 @@ pub struct Orders {
     pub peers: BTreeMap<HostName, String>,
     /// For each copy on this host, the highest position at which anyone has seen it; for an
     /// owner that includes its standbys' positions. A rise alone does not change the token.
-    pub witnessed: BTreeMap<CopyId, Position>,
+    #[serde(rename = "witnessed")]
+    pub high_water_marks: BTreeMap<CopyId, Position>,
     /// The owners on this host that the leader has heard at work, with no gap in its listening since.
     /// For these, `witnessed` is as recent as the last report that could be delivered. A change of
     /// this alone does not change the token.
@@ -284,10 +293,12 @@ pub struct Orders {
     /// The owners on this host that the leader has heard at work in its present term. The leader
     /// would know if the registry had gone back since. This does not change the token either.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub vouched_for: BTreeSet<CopyId>,
+    #[serde(rename = "vouched_for")]
+    pub verify_cert_proof: BTreeSet<CopyId>,
     /// This host's share of its rack's uplink, and the peers that are behind it.
     pub rack_grant: Option<RackGrant>,
-    pub errands: Vec<(u64, Errand)>,
+    #[serde(rename = "errands")]
+    pub host_tasks: Vec<(u64, Errand)>,
     pub revoked: Vec<crate::Revocation>,
 }
 
@@ -328,7 +339,8 @@ pub struct SwapRequest {
     pub seen: RegistryMark,
     /// Hosts that this copy has mirrored to, and that may therefore have won an epoch which a
     /// restored registry knows nothing of.
-    pub rivals: Vec<HostName>,
+    #[serde(rename = "rivals")]
+    pub possible_owners: Vec<HostName>,
     /// The record from which this copy last learnt of a new replica. A registry with an older
     /// record has been rolled back, though its revision may have caught up through other changes.
     #[serde(default)]

@@ -44,7 +44,11 @@ impl Client {
         .await
     }
 
-    pub async fn swap(&self, host: &HostName, swap: &SwapRequest) -> Answer<SwapAnswer> {
+    pub async fn compare_and_swap(
+        &self,
+        host: &HostName,
+        swap: &SwapRequest,
+    ) -> Answer<SwapAnswer> {
         let path = format!("/v1/agents/{host}/swap");
         self.call(Pace::Brief, Method::POST, &path, |request| {
             request.json(swap)
@@ -156,7 +160,7 @@ impl Client {
     pub async fn force_delete_disk(&self, disk: &DiskName) -> Answer<Disk> {
         let path = format!("/v1/disks/{disk}");
         let options = DeleteOptions { force: true };
-        self.call(Pace::Patient, Method::DELETE, &path, |request| {
+        self.call(Pace::WaitForLeader, Method::DELETE, &path, |request| {
             request.query(&options)
         })
         .await
@@ -189,7 +193,7 @@ impl Client {
     ) -> Answer<Attachment> {
         let path = format!("/v1/disks/{disk}/attachments/{host}");
         let options = AttachOptions { mode };
-        self.call(Pace::Patient, Method::PUT, &path, |request| {
+        self.call(Pace::WaitForLeader, Method::PUT, &path, |request| {
             request.query(&options)
         })
         .await
@@ -292,7 +296,7 @@ impl Client {
     /// Waits up to about 20 seconds for events later than the cursor `after`.
     pub async fn events(&self, after: Option<&str>) -> Answer<Events> {
         let query = |request: RequestBuilder| request.query(&[("after", after)]);
-        self.call(Pace::Patient, Method::GET, "/v1/events", query)
+        self.call(Pace::WaitForLeader, Method::GET, "/v1/events", query)
             .await
     }
 
@@ -314,7 +318,9 @@ impl Client {
         let (mut all, mut paging) = (Vec::new(), Paging::default());
         loop {
             let query = |request: RequestBuilder| request.query(filter).query(&paging);
-            let page: Page<T> = self.call(Pace::Patient, Method::GET, path, query).await?;
+            let page: Page<T> = self
+                .call(Pace::WaitForLeader, Method::GET, path, query)
+                .await?;
             all.extend(page.items);
             paging.after = page.next;
             if paging.after.is_none() {
@@ -324,7 +330,7 @@ impl Client {
     }
 
     async fn bare<T: DeserializeOwned>(&self, method: Method, path: &str) -> Answer<T> {
-        self.call(Pace::Patient, method, path, |request| request)
+        self.call(Pace::WaitForLeader, method, path, |request| request)
             .await
     }
 
@@ -334,8 +340,10 @@ impl Client {
         path: &str,
         body: &impl Serialize,
     ) -> Answer<T> {
-        self.call(Pace::Patient, method, path, |request| request.json(body))
-            .await
+        self.call(Pace::WaitForLeader, method, path, |request| {
+            request.json(body)
+        })
+        .await
     }
 
     async fn call<T: DeserializeOwned>(

@@ -24,8 +24,8 @@ const BRIEF_TIMEOUT: Duration = Duration::from_millis(2500);
 const POLL_TIMEOUT: Duration = Duration::from_secs(30);
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(5);
 /// Long enough for an election, or if nothing listens, for a restart.
-const PATIENCE: Duration = Duration::from_secs(12);
-const PATIENCE_WHEN_ABSENT: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(12);
+const TIMEOUT_WHEN_ABSENT: Duration = Duration::from_secs(2);
 const PASS_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,7 +35,7 @@ pub(crate) enum Pace {
     /// One pass, and the answer may be held back until there is news.
     Poll,
     /// Takes as long as the controller stays healthy, and waits out an election.
-    Patient,
+    WaitForLeader,
 }
 
 #[derive(Debug)]
@@ -94,7 +94,7 @@ impl Controllers {
         path: &str,
         fill: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Bytes, ClientError> {
-        let id = (pace == Pace::Patient && method != Method::GET).then(uuid::Uuid::new_v4);
+        let id = (pace == Pace::WaitForLeader && method != Method::GET).then(uuid::Uuid::new_v4);
         let build = |url: &str, is_retry: bool| {
             let mut request = fill(self.http().request(method.clone(), format!("{url}{path}")));
             if let Some(id) = id {
@@ -117,15 +117,15 @@ impl Controllers {
                 Err(no_verdict) => no_verdict,
             };
             // A request that ran long before it failed still gets its full share of retries.
-            let ran_long = started.elapsed() > PATIENCE;
+            let ran_long = started.elapsed() > TIMEOUT;
             let since =
                 *first_failure.get_or_insert(if ran_long { Instant::now() } else { started });
             let patience = if delivered {
-                PATIENCE
+                TIMEOUT
             } else {
-                PATIENCE_WHEN_ABSENT
+                TIMEOUT_WHEN_ABSENT
             };
-            if pace != Pace::Patient || since.elapsed() > patience {
+            if pace != Pace::WaitForLeader || since.elapsed() > patience {
                 let effect = if delivered && id.is_some() {
                     "The change may still take effect: look before trying again"
                 } else if was_answered {
@@ -179,7 +179,7 @@ impl Controllers {
                 Ok(body) => Ok(body),
                 // Only the refusal of a retry rules out the other tries.
                 Err(Failure::Refused(refusal))
-                    if pace == Pace::Patient && overlapped && !is_retry =>
+                    if pace == Pace::WaitForLeader && overlapped && !is_retry =>
                 {
                     *delivered = true;
                     reasons.push(format!("{}: {refusal}", self.urls[index]));
@@ -208,7 +208,7 @@ impl Controllers {
     async fn suspect(&self, pace: Pace, index: Option<usize>) {
         match (pace, index) {
             (Pace::Brief, Some(_)) => sleep(HEAD_START).await,
-            (Pace::Patient, Some(index)) => self.unwell(index, HEAD_START).await,
+            (Pace::WaitForLeader, Some(index)) => self.unwell(index, HEAD_START).await,
             (Pace::Poll, _) | (_, None) => std::future::pending().await,
         }
     }
@@ -240,7 +240,7 @@ impl Controllers {
                     self.preferred.send_modify(|_| ());
                 }
                 Pace::Poll => drop(timeout(POLL_TIMEOUT, preferred.changed()).await),
-                Pace::Patient => self.unwell(index, HEALTH_TIMEOUT).await,
+                Pace::WaitForLeader => self.unwell(index, HEALTH_TIMEOUT).await,
             }
         };
         tokio::select! {

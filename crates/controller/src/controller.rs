@@ -41,7 +41,7 @@ pub(crate) struct Controller {
     pub peers: reqwest::Client,
     pub cluster: RwLock<Cluster>,
     /// How far the catalog has got. `None` while it can't be trusted at all.
-    pub mirrored: watch::Sender<Option<Revision>>,
+    pub cached_revision: watch::Sender<Option<Revision>>,
     /// When the registry last answered.
     pub confirmed_at: Mutex<Option<Instant>>,
     pub leader: watch::Sender<Leader>,
@@ -55,7 +55,7 @@ pub(crate) struct Controller {
     pub alerting: Mutex<()>,
     pub inbox: Inbox,
     /// Every disk is claimed when its agent starts. These leave the registry room for the rest.
-    pub claim_turns: Semaphore,
+    pub claim_permits: Semaphore,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -95,7 +95,7 @@ impl Controller {
             security,
             address,
             store,
-            mirrored: watch::Sender::new(None),
+            cached_revision: watch::Sender::new(None),
             confirmed_at: Mutex::new(None),
             leader: watch::Sender::new(Leader::Unknown),
             bells: Mutex::default(),
@@ -104,7 +104,7 @@ impl Controller {
             planning: tokio::sync::Mutex::new(()),
             alerting: Mutex::new(()),
             inbox: Inbox::default(),
-            claim_turns: Semaphore::new(COMMITS_AT_ONCE),
+            claim_permits: Semaphore::new(COMMITS_AT_ONCE),
         }
     }
 
@@ -115,7 +115,7 @@ impl Controller {
     /// Waits until the catalog has every transaction that was committed before the call, so that
     /// what is read from it next is linearizable.
     pub(crate) async fn catch_up(&self) -> Answer<()> {
-        let known = *self.mirrored.borrow();
+        let known = *self.cached_revision.borrow();
         let head = self.store.head().await?;
         if known > Some(head) {
             self.suspect_restore.notify_one();
@@ -127,7 +127,7 @@ impl Controller {
     }
 
     pub(crate) async fn reach(&self, revision: Revision) -> Answer<()> {
-        let mut mirrored = self.mirrored.subscribe();
+        let mut mirrored = self.cached_revision.subscribe();
         match timeout(
             CATCH_UP_TIMEOUT,
             mirrored.wait_for(|now| *now >= Some(revision)),
@@ -196,7 +196,7 @@ impl Controller {
                     .request
                     .and_then(|id| cluster.catalog.requests.get(&id))
                 {
-                    return serde_json::from_value(earlier.verdict.clone().map_err(Failure)?)
+                    return serde_json::from_value(earlier.cas_result.clone().map_err(Failure)?)
                         .map_err(|_| {
                             Failure::invalid("this request id was used for another request")
                         });
@@ -221,7 +221,7 @@ impl Controller {
                     None,
                     &RequestEntry {
                         at: Timestamp::now(),
-                        verdict,
+                        cas_result: verdict,
                     },
                 );
             }
@@ -251,7 +251,7 @@ impl Controller {
     }
 
     pub(crate) async fn until<T>(&self, mut look: impl FnMut(&Cluster) -> Option<T>) -> T {
-        let mut mirrored = self.mirrored.subscribe();
+        let mut mirrored = self.cached_revision.subscribe();
         loop {
             if let Some(found) = self.read(&mut look) {
                 return found;
@@ -323,7 +323,7 @@ impl Controller {
     }
 
     /// A disk as the catalog has it, once a swap of its roles has settled.
-    pub(crate) async fn settled_disk(&self, name: &DiskName) -> Answer<Disk> {
+    pub(crate) async fn disk_after_role_change(&self, name: &DiskName) -> Answer<Disk> {
         self.until(|cluster| match cluster.record(name) {
             Ok(record) if cluster.awaits_successor(record) => None,
             found => Some(found.map(|record| cluster.disk(record))),
@@ -343,7 +343,7 @@ impl Controller {
     }
 
     /// Only for hosts that are registered, which bounds the table.
-    pub(crate) fn bell(&self, host: &HostName) -> watch::Receiver<()> {
+    pub(crate) fn subscribe(&self, host: &HostName) -> watch::Receiver<()> {
         self.bells
             .lock()
             .entry(host.clone())
@@ -351,7 +351,7 @@ impl Controller {
             .subscribe()
     }
 
-    pub(crate) fn ring<'a>(&self, hosts: impl IntoIterator<Item = &'a HostName>) {
+    pub(crate) fn notify<'a>(&self, hosts: impl IntoIterator<Item = &'a HostName>) {
         let bells = self.bells.lock();
         hosts
             .into_iter()

@@ -95,7 +95,7 @@ pub enum Error {
     Io(String),
     /// Any answer could mislead the guest, so its connection must be dropped without one.
     #[error("the connection cannot go on: {0}")]
-    Severed(String),
+    MustDisconnect(String),
 }
 
 impl Request {

@@ -17,9 +17,9 @@ const SHORT_SYNC: Duration = Duration::from_millis(8);
 const LONG_SYNC: Duration = Duration::from_millis(400);
 const ROUNDS_MAX: u32 = 12;
 /// A sync this long may have met a burst of other work on the device. A handoff waits for that to
-/// pass, though for no longer than `PATIENCE`.
+/// pass, though for no longer than `TIMEOUT`.
 pub(crate) const BUSY_SYNC: Duration = Duration::from_millis(40);
-pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(crate) struct Checkpoints {
@@ -55,11 +55,15 @@ const NUMBERS_PER_EPOCH: u64 = 1 << 32;
 ///
 /// A number must never name two checkpoints. A peer that was rolled back has forgotten some, and a
 /// later snapshot of it may bring them back, so counting on from the one it `resumed_from` is not
-/// enough. `last_cut` covers this process's earlier streams. Every restart and handoff begins a new
+/// enough. `last_checkpoint_number` covers this process's earlier streams. Every restart and handoff begins a new
 /// `epoch`, whose range lies above all numbers that earlier processes used.
-pub(crate) fn highest_used_number(epoch: Epoch, last_cut: u64, resumed_from: u64) -> u64 {
+pub(crate) fn highest_used_number(
+    epoch: Epoch,
+    last_checkpoint_number: u64,
+    resumed_from: u64,
+) -> u64 {
     let range_start = epoch.0.saturating_mul(NUMBERS_PER_EPOCH).min(COUNT_MAX / 2);
-    range_start.max(last_cut).max(resumed_from)
+    range_start.max(last_checkpoint_number).max(resumed_from)
 }
 
 impl Checkpoints {
@@ -114,7 +118,7 @@ impl Checkpoints {
 impl RunUp {
     pub(crate) fn new(written: u64, now: Instant) -> Self {
         Self {
-            patient_until: now + PATIENCE,
+            patient_until: now + TIMEOUT,
             started: now,
             sent_at: now,
             written: (written, written),
@@ -150,7 +154,7 @@ impl RunUp {
     }
 
     /// How far `Brake::written` may go, if the guest must be slowed. It never stops the guest.
-    pub(crate) fn ceiling(&self, now: Instant) -> Option<u64> {
+    pub(crate) fn backpressure_limit(&self, now: Instant) -> Option<u64> {
         let time = now.saturating_duration_since(self.started);
         let rate = self.bytes_per_second?.max(1 << 20);
         Some(self.written.0 + (64 << 10) + crate::flight::bytes_in(time, rate))
@@ -163,16 +167,16 @@ mod tests {
 
     /// The last sync's length in milliseconds, and whether the guest was slowed. Rates are in bytes
     /// a millisecond, and every sync takes `fixed` more than its bytes do.
-    fn run_up(guest: u64, disk: u64, fixed: u64) -> (u64, bool) {
+    fn pre_sync(guest: u64, disk: u64, fixed: u64) -> (u64, bool) {
         let (mut now, mut written, mut unsynced) = (Instant::now(), 0, guest * 1000);
-        let mut run_up = RunUp::new(written, now);
+        let mut pre_sync = RunUp::new(written, now);
         loop {
             let took = fixed + unsynced / disk;
             now += Duration::from_millis(took);
-            let ceiling = run_up.ceiling(now);
+            let ceiling = pre_sync.backpressure_limit(now);
             unsynced = (guest * took).min(ceiling.map_or(u64::MAX, |ceiling| ceiling - written));
             written += unsynced;
-            if !run_up.goes_on(written, Duration::ZERO, now) {
+            if !pre_sync.goes_on(written, Duration::ZERO, now) {
                 return (fixed + unsynced / disk, ceiling.is_some());
             }
         }
@@ -180,28 +184,28 @@ mod tests {
 
     #[test]
     fn a_disk_that_outruns_the_guest_gets_to_a_short_sync_with_no_slowing() {
-        assert_eq!(run_up(100_000, 1_000_000, 1), (1, false));
+        assert_eq!(pre_sync(100_000, 1_000_000, 1), (1, false));
     }
 
     #[test]
     fn a_guest_that_outruns_the_disk_is_slowed_until_the_sync_is_short() {
-        let (millis, was_slowed) = run_up(100_000, 50_000, 1);
+        let (millis, was_slowed) = pre_sync(100_000, 50_000, 1);
         assert!(was_slowed && millis < 50, "{millis} ms");
     }
 
     #[test]
     fn a_burst_of_other_work_on_the_device_is_sat_out() {
         let mut now = Instant::now();
-        let mut run_up = RunUp::new(0, now);
+        let mut pre_sync = RunUp::new(0, now);
         let verdicts = [100, 300, 300, 300, 2].map(|millis| {
             now += Duration::from_millis(millis);
-            run_up.goes_on(0, Duration::ZERO, now)
+            pre_sync.goes_on(0, Duration::ZERO, now)
         });
         assert_eq!(verdicts, [true, true, true, true, false]);
     }
 
     #[test]
     fn a_disk_that_is_slow_for_any_sync_is_not_waited_for_for_ever() {
-        assert_eq!(run_up(1000, 1_000_000, 700).0, 700);
+        assert_eq!(pre_sync(1000, 1_000_000, 700).0, 700);
     }
 }

@@ -29,7 +29,7 @@ pub(crate) struct Observation {
     pub pass: u64,
     pub bytes_remaining: u64,
     /// Until the first pass has reached the end of the disk, `bytes_remaining` is an estimate.
-    pub is_swept: bool,
+    pub is_scanned: bool,
     /// The data that the guest has added ahead of the first pass, which that pass had to copy too.
     pub added_bytes: u64,
     /// The data that the first pass has left for the second on purpose.
@@ -76,7 +76,7 @@ impl Convergence {
         let is_free = !seen.is_outrun && seen.rewrites <= REWRITES_MAX;
         // Only the first pass measures rewrites.
         let may_retry = pass <= 1 && self.retry.is_some_and(|(at, _)| now >= at);
-        if has_stopped_shrinking || (seen.is_swept && bytes_remaining <= seen.little_bytes) {
+        if has_stopped_shrinking || (seen.is_scanned && bytes_remaining <= seen.little_bytes) {
             self.mode = Mode::Converging;
         } else if self.mode == Mode::Eager && !is_free {
             let failed = self
@@ -105,7 +105,7 @@ mod tests {
             let seen = Observation {
                 pass,
                 bytes_remaining,
-                is_swept: pass > 1 || gib == 0,
+                is_scanned: pass > 1 || gib == 0,
                 added_bytes: 0,
                 deferred_bytes: 0,
                 little_bytes,

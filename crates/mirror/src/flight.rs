@@ -21,9 +21,9 @@ pub(crate) enum Meaning {
     Nothing,
     /// The guest's writes have arrived, up to this much of `Brake::written`.
     Writes {
-        weight: u64,
+        cost_bytes: u64,
     },
-    Claim,
+    CopyBatch,
     Checkpoint,
     Comparison,
     /// If the point is durable, the standby has all that was acknowledged before `as_of`.

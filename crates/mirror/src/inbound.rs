@@ -31,7 +31,7 @@ pub enum Step {
     /// The copy is ready for "go", once its custody is.
     Prepare(Epoch),
     /// All that "go" names is durable, and the copy is ready to serve. Ask for the next epoch.
-    Go(Box<Go>),
+    Cutover(Box<Go>),
 }
 
 #[derive(Debug)]
@@ -77,12 +77,12 @@ impl Inbound {
     /// No other stream may be writing to `volume`.
     pub fn open(volume: &Arc<Volume>, bytes_received: u64) -> io::Result<(Self, Welcome)> {
         let replica = volume.replica();
-        replica.settle()?;
+        replica.reset_to_last_point()?;
         let welcome = Welcome {
             checkpoint: replica.checkpoint(),
             point: replica.point(),
             durable: volume.durable_position(),
-            opening: volume.opening(),
+            open_id: volume.open_id(),
             has_data: replica.has_seed() || !volume.image().is_hole(&(0..volume.size_bytes()))?,
             bytes_received,
         };
@@ -101,7 +101,7 @@ impl Inbound {
     pub fn is_barrier(&self, message: &Message) -> bool {
         match message {
             Message::Point { .. } => self.volume.replica().point().is_none(),
-            message => matches!(message, Message::Go(_)),
+            message => matches!(message, Message::Cutover(_)),
         }
     }
 
@@ -204,7 +204,7 @@ impl Inbound {
             Message::Blocks(_) => unreachable!("applied above"),
             Message::CatchUp => replica.begin_catch_up()?,
             Message::Point { point, durably } => {
-                replica.commit(point, durably || !self.has_committed)?;
+                replica.seal_point(point, durably || !self.has_committed)?;
                 if !std::mem::replace(&mut self.has_committed, true) {
                     self.volume.rely_on_cache()?;
                 }
@@ -217,11 +217,13 @@ impl Inbound {
             Message::Checkpoint(_) => return Err(refuse("cut a checkpoint of another stream")),
             Message::Ping => {}
             Message::Prepare(epoch) => return Ok(Step::Prepare(epoch)),
-            Message::Go(go) if go.frames == frames_before && go.checkpoint.lineage == lineage => {
+            Message::Cutover(go)
+                if go.frames == frames_before && go.checkpoint.lineage == lineage =>
+            {
                 self.get_ready(&go)?;
-                return Ok(Step::Go(go));
+                return Ok(Step::Cutover(go));
             }
-            Message::Go(_) => return Err(refuse("said \"go\" for another stream")),
+            Message::Cutover(_) => return Err(refuse("said \"go\" for another stream")),
         }
         Ok(Step::Done {
             differing: Runs::new(),
@@ -231,9 +233,9 @@ impl Inbound {
     fn get_ready(&self, go: &Go) -> io::Result<()> {
         crash::point("destination-before-sync");
         let blocks = self.volume.size_bytes().div_ceil(BLOCK_BYTES);
-        let is_possible = |(ledger, owed): &(Ledger, Runs)| {
-            ledger.horizon <= blocks
-                && owed
+        let is_possible = |(ledger, unreplicated): &(Ledger, Runs)| {
+            ledger.durable_cursor <= blocks
+                && unreplicated
                     .iter()
                     .all(|run| run.start < run.end && run.end <= blocks)
         };
@@ -249,14 +251,14 @@ impl Inbound {
         {
             return Err(refuse("said \"go\" to a standby without its last point"));
         }
-        replica.settle()?;
+        replica.reset_to_last_point()?;
         replica.save(go.checkpoint)?;
         crash::point("destination-after-sync");
 
-        for (ledger, owed) in &go.standbys {
+        for (ledger, unreplicated) in &go.standbys {
             self.volume.track(|tracker| {
                 tracker.sync_image()?;
-                tracker.reset_view(*ledger, owed.clone())
+                tracker.reset_peer_tracker(*ledger, unreplicated.clone())
             })?;
         }
         // What an earlier "go" left is out of date.

@@ -27,7 +27,9 @@ pub use discovery::Flow;
 pub use inbound::{Inbound, Step};
 pub use link::{Class, Link};
 pub use message::{Content, Frame, Go, Message, Reply, Span, Welcome};
-pub use mirror::{Cutover, Debts, Gauges, Heir, Mirror, Purpose, Status, Wishes, bequest};
+pub use mirror::{
+    Cutover, Debts, Gauges, Heir, Mirror, Purpose, Status, Wishes, export_standby_state,
+};
 pub use outbound::{Error, Item, Outbound, Pace, Rest};
 pub use reader::Reader;
 pub use receive::{Custodian, receive};

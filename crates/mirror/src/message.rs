@@ -18,8 +18,8 @@ pub struct Welcome {
     pub checkpoint: Option<Checkpoint>,
     pub point: Option<Point>,
     pub durable: Position,
-    /// [`tidewater_volume::Volume::opening`].
-    pub opening: u64,
+    /// [`tidewater_volume::Volume::open_id`].
+    pub open_id: u64,
     /// Whether it has any data, which may be worth comparing.
     pub has_data: bool,
     /// The sender's count of bytes sent, as far as they arrived.
@@ -52,7 +52,7 @@ pub enum Message {
     /// "Go" is coming. The receiver does now whatever it can, so that the guest needn't wait for it.
     Prepare(Epoch),
     /// Always the last.
-    Go(Box<Go>),
+    Cutover(Box<Go>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,14 +82,14 @@ pub struct Go {
     pub frames: u64,
     /// Names the stream's lineage, the epoch and the final sequence.
     pub checkpoint: Checkpoint,
-    pub tally: Tally,
+    pub move_stats: Tally,
     /// What the disk's standbys are owed, for the new owner to carry on from.
     pub standbys: Vec<(Ledger, Runs)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
-    Welcome(Welcome),
+    Hello(Welcome),
     /// One for each frame, in order, with the blocks that it found to differ.
     Applied {
         differing: Runs,
@@ -100,14 +100,14 @@ pub enum Reply {
         durable: Position,
     },
     /// The record as it was after the receiver's swap.
-    Verdict(Box<Record>),
+    CasResult(Box<Record>),
     /// The sender's epoch is too old.
     Fenced,
     Failed(String),
     /// The receiver is waiting for its disk. The connection is sound, and a new one would not help.
     Busy,
     /// Whether the receiving host's own guests need bulk copy to slow down. Sent when that changes.
-    Strained(bool),
+    DevicePressure(bool),
 }
 
 /// A message and its payload.

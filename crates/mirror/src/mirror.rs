@@ -44,7 +44,7 @@ pub struct Status {
     /// The first pass is over, and writes are being mirrored.
     pub is_mirroring: bool,
     /// The peer lacks nothing but the guest's latest writes.
-    pub is_level: bool,
+    pub is_caught_up: bool,
     /// Guests should stop waiting for this peer, if it is a sync standby. It is disconnected or
     /// silent, or it answers but has left a guest's request unconfirmed for too long.
     pub is_lost: bool,
@@ -63,7 +63,7 @@ pub struct Gauges {
     /// What the peer has said it holds durably.
     pub durable: Position,
     /// Which opening of the peer's copy said that.
-    pub opening: u64,
+    pub open_id: u64,
     pub has_point: Option<bool>,
     /// The standby durably has all that was acknowledged before this.
     pub as_of: Option<Instant>,
@@ -87,7 +87,7 @@ pub struct Cutover {
     /// The move, and the epoch at which the gate was drained.
     pub attempt: Attempt,
     /// What the move has cost so far.
-    pub tally: Tally,
+    pub move_stats: Tally,
     /// What the disk's standbys still lack, for the new owner to carry on from.
     pub standbys: Debts,
 }
@@ -96,8 +96,8 @@ pub struct Cutover {
 pub(crate) enum Command {
     Prepare(Epoch, oneshot::Sender<()>),
     /// Holds the guest back until little trails it, and then for as long as the receiver is kept.
-    Squeeze(watch::Sender<bool>),
-    Go(Cutover, oneshot::Sender<Record>),
+    FinalThrottle(watch::Sender<bool>),
+    Cutover(Cutover, oneshot::Sender<Record>),
     Verify(oneshot::Sender<Comparison>),
     /// The read for a step of a verification has ended, on another thread.
     Hashed(io::Result<HashedStep>),
@@ -108,9 +108,9 @@ pub struct Mirror {
     pub(crate) volume: Arc<Volume>,
     pub(crate) peer: CopyId,
     pub(crate) purpose: Purpose,
-    pub(crate) wishes: watch::Sender<Wishes>,
+    pub(crate) mirror_config: watch::Sender<Wishes>,
     pub(crate) status: watch::Sender<Status>,
-    pub(crate) gauges: Mutex<Gauges>,
+    pub(crate) stats: Mutex<Gauges>,
     /// The peer has given a stream up, and saved nothing since.
     pub(crate) has_failed: AtomicBool,
     /// The running stream's latest.
@@ -126,7 +126,7 @@ pub(crate) fn unix_millis() -> u64 {
 
 /// What "go" tells `destination` that the other peers are owed, and what a `successor` may assume.
 /// The gate must be drained, and the stage committed. `None` if nothing is tracked.
-pub fn bequest(
+pub fn export_standby_state(
     volume: &Volume,
     destination: CopyId,
     successor: Option<CopyId>,
@@ -136,27 +136,27 @@ pub fn bequest(
     let blocks = volume.size_bytes().div_ceil(BLOCK_BYTES);
     let mut standbys = Vec::new();
     for view in tracker
-        .views()
+        .peer_trackers()
         .iter()
         .filter(|view| view.peer() != destination)
     {
         let backlog = view.backlog();
-        let owed: Runs = backlog
-            .owed_in(0..blocks)
+        let unreplicated: Runs = backlog
+            .unreplicated_in(0..blocks)
             .take(INHERITED_RUNS_MAX + 1)
             .collect();
-        if owed.len() <= INHERITED_RUNS_MAX {
-            standbys.push((backlog.ledger(), owed));
+        if unreplicated.len() <= INHERITED_RUNS_MAX {
+            standbys.push((backlog.resume_state(), unreplicated));
         }
     }
-    let heir = successor.map(|copy| {
+    let standby_seed = successor.map(|copy| {
         let (lineage, position) = (
             fastrand::u64(..),
             tracker.position(tracker.applied_sequence()),
         );
         let ledger = Ledger {
-            settled: 1,
-            horizon: blocks,
+            durable_checkpoint: 1,
+            durable_cursor: blocks,
             ..Ledger::new(copy, lineage, false)
         };
         standbys.push((ledger, Runs::new()));
@@ -173,21 +173,23 @@ pub fn bequest(
             point,
         }
     });
-    Some((standbys, heir))
+    Some((standbys, standby_seed))
 }
 
 impl Mirror {
     pub fn new(volume: &Arc<Volume>, peer: CopyId, purpose: Purpose) -> Self {
-        let view = volume.tracker().and_then(|tracker| tracker.view(peer));
-        let ledger = view.map(|view| view.backlog().ledger());
-        let gauges = Gauges {
+        let view = volume
+            .tracker()
+            .and_then(|tracker| tracker.peer_tracker(peer));
+        let ledger = view.map(|view| view.backlog().resume_state());
+        let stats = Gauges {
             passes: ledger.map_or(0, |ledger| ledger.passes),
             bytes_sent: ledger.map_or(0, |ledger| ledger.bytes_sent),
             bytes_remaining: volume.image().allocated_bytes(),
             is_yielding: false,
             heard_at: Instant::now(),
             durable: Position::default(),
-            opening: 0,
+            open_id: 0,
             has_point: None,
             as_of: None,
         };
@@ -195,12 +197,12 @@ impl Mirror {
             volume: Arc::clone(volume),
             peer,
             purpose,
-            wishes: watch::Sender::default(),
+            mirror_config: watch::Sender::default(),
             status: watch::Sender::new(Status {
                 is_lost: true,
                 ..Status::default()
             }),
-            gauges: gauges.into(),
+            stats: stats.into(),
             has_failed: false.into(),
             rest: None.into(),
             commands: None.into(),
@@ -213,23 +215,23 @@ impl Mirror {
 
     /// Before the first stream: this much is known to have been sent, whatever the ledger says.
     pub fn count_from(&self, bytes_sent: u64) {
-        let mut gauges = self.gauges.lock();
-        gauges.bytes_sent = gauges.bytes_sent.max(bytes_sent);
+        let mut stats = self.stats.lock();
+        stats.bytes_sent = stats.bytes_sent.max(bytes_sent);
     }
 
-    pub fn wish(&self, wishes: Wishes) {
-        self.wishes.send_replace(wishes);
+    pub fn configure(&self, mirror_config: Wishes) {
+        self.mirror_config.send_replace(mirror_config);
     }
 
     pub fn status(&self) -> watch::Receiver<Status> {
         self.status.subscribe()
     }
 
-    pub fn gauges(&self) -> Gauges {
-        let (gauges, rest) = (self.gauges.lock().clone(), self.rest.lock().clone());
+    pub fn stats(&self) -> Gauges {
+        let (stats, rest) = (self.stats.lock().clone(), self.rest.lock().clone());
         Gauges {
-            as_of: gauges.as_of.max(rest.and_then(|rest| rest.as_of())),
-            ..gauges
+            as_of: stats.as_of.max(rest.and_then(|rest| rest.as_of())),
+            ..stats
         }
     }
 
@@ -240,12 +242,12 @@ impl Mirror {
 
     /// Slows the guest until what trails it would take a moment to send. It is then held until the
     /// result is dropped.
-    pub async fn squeeze(&self) -> Option<impl Sized + Send + use<>> {
+    pub async fn final_throttle(&self) -> Option<impl Sized + Send + use<>> {
         let (sender, mut is_little) = watch::channel(false);
         self.commands
             .lock()
             .as_ref()?
-            .try_send(Command::Squeeze(sender))
+            .try_send(Command::FinalThrottle(sender))
             .ok()?;
         is_little.wait_for(|is_little| *is_little).await.ok()?;
         Some(is_little)
@@ -255,25 +257,26 @@ impl Mirror {
     /// `successor`, the new owner will keep that copy as its standby.
     ///
     /// Returns at once, with what the successor may assume, and the destination's verdict to come.
-    pub fn go(
+    pub fn send_cutover(
         &self,
         attempt: Attempt,
-        tally: Tally,
+        move_stats: Tally,
         successor: Option<CopyId>,
     ) -> Option<(Option<Heir>, oneshot::Receiver<Record>)> {
-        let (standbys, heir) = bequest(&self.volume, self.peer, successor, unix_millis())?;
+        let (standbys, standby_seed) =
+            export_standby_state(&self.volume, self.peer, successor, unix_millis())?;
         let (verdict, coming) = oneshot::channel();
         let cutover = Cutover {
             attempt,
-            tally,
+            move_stats,
             standbys,
         };
         self.commands
             .lock()
             .as_ref()?
-            .try_send(Command::Go(cutover, verdict))
+            .try_send(Command::Cutover(cutover, verdict))
             .ok()?;
-        Some((heir, coming))
+        Some((standby_seed, coming))
     }
 
     /// Compares the peer with this copy. What differs is sent again.

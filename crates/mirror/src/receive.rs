@@ -30,11 +30,11 @@ pub trait Custodian {
     fn prepare(&self, from: Epoch) -> impl Future<Output = io::Result<()>>;
 
     /// Asks for the epoch after `from`, and returns the record as it then was.
-    fn commit(
+    fn commit_handoff(
         &self,
         from: Epoch,
         id: MoveId,
-        tally: Tally,
+        move_stats: Tally,
     ) -> impl Future<Output = io::Result<Record>>;
 
     /// A frame arrived, and the sender's count of bytes sent has reached `bytes_received`.
@@ -43,7 +43,7 @@ pub trait Custodian {
     fn bytes_received(&self) -> u64;
 
     /// Whether this host's guests need bulk copy to slow down.
-    fn is_strained(&self) -> bool;
+    fn is_under_pressure(&self) -> bool;
 }
 
 /// Receives a stream into `volume` until it fails, ends in a handoff, or `stop` ends. Once this
@@ -126,12 +126,12 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         retire: &watch::Sender<()>,
     ) -> io::Result<()> {
         let (mut inbound, welcome) = Inbound::open(self.volume, custodian.bytes_received())?;
-        self.reply(Reply::Welcome(welcome)).await?;
-        let (mut next, mut is_catching_up, mut is_strained) = (None, false, false);
+        self.reply(Reply::Hello(welcome)).await?;
+        let (mut next, mut is_catching_up, mut is_under_pressure) = (None, false, false);
         loop {
-            if is_strained != custodian.is_strained() {
-                is_strained = !is_strained;
-                self.reply(Reply::Strained(is_strained)).await?;
+            if is_under_pressure != custodian.is_under_pressure() {
+                is_under_pressure = !is_under_pressure;
+                self.reply(Reply::DevicePressure(is_under_pressure)).await?;
             }
             if next.is_none() {
                 next = arrivals.recv().await;
@@ -150,7 +150,9 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             if inbound.is_barrier(&message) {
                 let waiting = unsaved.send_replace(None);
                 let _idle = self.chores.lock().await;
-                if let Some(checkpoint) = waiting.filter(|_| !matches!(message, Message::Go(_))) {
+                if let Some(checkpoint) =
+                    waiting.filter(|_| !matches!(message, Message::Cutover(_)))
+                {
                     self.reply(Inbound::save(self.volume, checkpoint)?).await?;
                 }
             }
@@ -159,9 +161,10 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 Message::Point { .. } => !std::mem::take(&mut is_catching_up),
                 Message::Ping | Message::Checkpoint(_) | Message::Prepare(_) => true,
                 // The sync at "go" may be slow, and the sender must not take that for silence.
-                Message::Start { .. } | Message::Blocks(_) | Message::CatchUp | Message::Go(_) => {
-                    false
-                }
+                Message::Start { .. }
+                | Message::Blocks(_)
+                | Message::CatchUp
+                | Message::Cutover(_) => false,
             };
             is_catching_up |= matches!(message, Message::CatchUp);
             let apply =
@@ -182,15 +185,15 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                     }
                     custodian.prepare(epoch).await?;
                 }
-                Step::Go(go) => {
-                    let mut tally = go.tally;
+                Step::Cutover(go) => {
+                    let mut move_stats = go.move_stats;
                     let micros = u64::try_from(arrived.elapsed().as_micros()).unwrap_or(0);
-                    tally.pause_micros = tally.pause_micros.saturating_add(micros);
+                    move_stats.pause_micros = move_stats.pause_micros.saturating_add(micros);
                     let record = custodian
-                        .commit(go.checkpoint.position.epoch, go.id, tally)
+                        .commit_handoff(go.checkpoint.position.epoch, go.id, move_stats)
                         .await?;
                     crash::point("destination-before-verdict");
-                    return self.reply(Reply::Verdict(Box::new(record))).await;
+                    return self.reply(Reply::CasResult(Box::new(record))).await;
                 }
             }
             self.reply(Reply::Applied {

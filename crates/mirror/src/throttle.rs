@@ -23,7 +23,7 @@ const BEST_MIN: f64 = 400e6;
 
 #[derive(Debug, Default)]
 pub struct Throttle {
-    is_strained: AtomicBool,
+    is_under_pressure: AtomicBool,
     pacing: Mutex<Pacing>,
     pub(crate) link: Link,
 }
@@ -39,40 +39,41 @@ struct Pacing {
 
 impl Throttle {
     /// Whether guests are getting less done than they used to, for waiting on the device.
-    pub fn is_strained(&self) -> bool {
-        self.is_strained.load(Ordering::Relaxed)
+    pub fn is_under_pressure(&self) -> bool {
+        self.is_under_pressure.load(Ordering::Relaxed)
     }
 
-    pub fn set_strained(&self, is_strained: bool) {
-        self.is_strained.store(is_strained, Ordering::Relaxed);
+    pub fn set_under_pressure(&self, is_under_pressure: bool) {
+        self.is_under_pressure
+            .store(is_under_pressure, Ordering::Relaxed);
     }
 
     pub(crate) fn charge(&self, class: Class, bytes: u64, now: Instant) {
         self.link.charge(class, bytes, 1.0, now);
         let mut pacing = self.pacing.lock();
-        pacing.observe(bytes, self.is_strained(), now);
+        pacing.observe(bytes, self.is_under_pressure(), now);
         self.link.set_rate(pacing.rate.map(whole));
     }
 }
 
 impl Pacing {
-    fn observe(&mut self, bytes: u64, is_strained: bool, now: Instant) {
+    fn observe(&mut self, bytes: u64, is_under_pressure: bool, now: Instant) {
         let elapsed = now.saturating_duration_since(*self.started.get_or_insert(now));
         if elapsed >= MEMORY {
             *self = Self::default();
         } else if elapsed >= PERIOD {
             self.end_period(
                 self.copied_bytes as f64 / elapsed.as_secs_f64(),
-                is_strained,
+                is_under_pressure,
             );
             (self.started, self.copied_bytes) = (Some(now), 0);
         }
         self.copied_bytes += bytes;
     }
 
-    fn end_period(&mut self, copied: f64, is_strained: bool) {
+    fn end_period(&mut self, copied: f64, is_under_pressure: bool) {
         self.best = self.best.max(copied).max(BEST_MIN);
-        self.rate = if is_strained {
+        self.rate = if is_under_pressure {
             let slower = self.rate.unwrap_or(copied).min(copied) * BACK_OFF;
             Some(slower.max(self.best * GUARANTEE))
         } else {

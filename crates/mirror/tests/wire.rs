@@ -114,11 +114,11 @@ async fn a_verdict_arrives_whole_though_its_record_has_empty_fields() {
         owner,
     );
     let mut sent = Vec::new();
-    let verdict = Reply::Verdict(Box::new(record.clone()));
+    let verdict = Reply::CasResult(Box::new(record.clone()));
     FrameWriter::new(&mut sent)
         .write(&verdict, &[])
         .await
         .unwrap();
     let (heard, _) = FrameReader::new(&sent[..], 1024).read().await.unwrap();
-    assert!(matches!(heard, Reply::Verdict(heard) if *heard == record));
+    assert!(matches!(heard, Reply::CasResult(heard) if *heard == record));
 }

@@ -185,7 +185,7 @@ pub(crate) fn error_number(error: &Error, is_for_agent: bool) -> u32 {
         Error::NotOwner | Error::ReadOnly | Error::Fenced => EPERM,
         Error::Invalid { .. } => EINVAL,
         Error::NoSpace => ENOSPC,
-        Error::Io(_) | Error::Severed(_) => EIO,
+        Error::Io(_) | Error::MustDisconnect(_) => EIO,
     }
 }
 

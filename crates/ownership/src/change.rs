@@ -26,22 +26,26 @@ pub enum Change {
         copy: CopyId,
         from: Epoch,
         id: MoveId,
-        tally: Tally,
+        #[serde(rename = "tally")]
+        move_stats: Tally,
     },
     /// An in-sync standby that has fenced `from` takes the next epoch.
-    Seize {
+    #[serde(rename = "Seize")]
+    Failover {
         copy: CopyId,
         from: Epoch,
         id: MoveId,
         lost_writes: bool,
     },
     /// A rebuilt copy takes the next epoch, with the point of a standby that has fenced `from`.
-    Supplant {
+    #[serde(rename = "Supplant")]
+    PromoteRebuilt {
         copy: CopyId,
         from: Epoch,
     },
     /// The owner lists its sync standby as in sync.
-    Enrol {
+    #[serde(rename = "Enrol")]
+    MarkInSync {
         copy: CopyId,
         standby: CopyId,
         from: Position,
@@ -65,7 +69,8 @@ pub enum Change {
         id: MoveId,
         to: Holder,
     },
-    LetGo(MoveId),
+    #[serde(rename = "LetGo")]
+    ReleaseHold(MoveId),
     SetLimit {
         id: MoveId,
         bytes_per_second: Option<u64>,
@@ -76,7 +81,8 @@ pub enum Change {
         reason: String,
     },
     AddStandby {
-        holder: Holder,
+        #[serde(rename = "holder")]
+        location: Holder,
         mode: Mode,
     },
     RemoveStandby,
@@ -92,7 +98,8 @@ pub enum Change {
     /// Retires a standby or a move's destination that can take no stream any more. A new copy with
     /// the id `replacement` takes its part, on the same host.
     Reseed {
-        holder: Holder,
+        #[serde(rename = "holder")]
+        location: Holder,
         replacement: CopyId,
     },
     /// Lets its host delete a retired copy. This is refused for a copy that is kept.
@@ -102,7 +109,8 @@ pub enum Change {
     /// Retires a copy that may hold flushed writes which the owner lacks, and keeps it until an
     /// operator discards it. The record need not name the copy yet.
     Keep {
-        holder: Holder,
+        #[serde(rename = "holder")]
+        location: Holder,
         /// The epoch of the copy's newest writes.
         owned: Epoch,
         reason: KeepReason,
@@ -126,20 +134,21 @@ pub enum Change {
     Adopt {
         owner: Holder,
         epoch: Epoch,
-        unbroken_since: Epoch,
+        #[serde(rename = "unbroken_since")]
+        no_loss_since: Epoch,
         size_bytes: u64,
     },
 }
 
 impl Change {
     /// The copy that asks for this. Only its host may; all other changes are a controller's.
-    pub fn asker(&self) -> Option<CopyId> {
+    pub fn requesting_copy(&self) -> Option<CopyId> {
         match self {
             Self::Claim { copy, .. }
             | Self::Commit { copy, .. }
-            | Self::Seize { copy, .. }
-            | Self::Supplant { copy, .. }
-            | Self::Enrol { copy, .. }
+            | Self::Failover { copy, .. }
+            | Self::PromoteRebuilt { copy, .. }
+            | Self::MarkInSync { copy, .. }
             | Self::TakeOver { copy, .. }
             | Self::Release { copy } => Some(*copy),
             _ => None,
@@ -147,12 +156,12 @@ impl Change {
     }
 
     /// The epoch that this would win.
-    pub fn prize(&self) -> Option<Epoch> {
+    pub fn target_epoch(&self) -> Option<Epoch> {
         match self {
             Self::Claim { from, .. }
             | Self::Commit { from, .. }
-            | Self::Seize { from, .. }
-            | Self::Supplant { from, .. } => Some(from.next()),
+            | Self::Failover { from, .. }
+            | Self::PromoteRebuilt { from, .. } => Some(from.next()),
             _ => None,
         }
     }

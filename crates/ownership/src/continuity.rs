@@ -20,18 +20,18 @@ pub struct Continuity {
 pub struct BadContinuity;
 
 impl Record {
-    pub fn continuity(&self) -> Continuity {
+    pub fn write_session(&self) -> Continuity {
         let disk = self.id.as_u64_pair().1 & u64::from(u32::MAX);
         Continuity {
-            since: self.unbroken_since,
+            since: self.no_loss_since,
             disk,
         }
     }
 
-    /// Whether this record shows that `continuity` is over. An older record cannot.
-    pub fn has_broken(&self, continuity: Continuity) -> bool {
-        let now = self.continuity();
-        self.deleted || now.disk != continuity.disk || now.since > continuity.since
+    /// Whether this record shows that `write_session` is over. An older record cannot.
+    pub fn has_session_ended(&self, write_session: Continuity) -> bool {
+        let now = self.write_session();
+        self.deleted || now.disk != write_session.disk || now.since > write_session.since
     }
 }
 

@@ -19,7 +19,8 @@ pub struct Memory {
     pub asked: Epoch,
     /// It acknowledges nothing to an owner of a lower epoch.
     pub fence: Epoch,
-    pub standing: Standing,
+    #[serde(rename = "standing")]
+    pub validity: Standing,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -35,13 +36,13 @@ pub enum Standing {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
     /// A record arrived. It may be old news.
-    Saw(Record),
+    RecordReceived(Record),
     /// A witness saw this copy at a later position than it has now. Look for that at start-up, and
     /// again before showing a closed copy a record that calls it owner: a swap from before the
     /// rollback may have landed since.
     RolledBack,
     /// The controller's verdict on a swap, and the record as it then stood.
-    Answered {
+    CasResult {
         change: Change,
         won: bool,
         record: Record,
@@ -51,19 +52,19 @@ pub enum Event {
     Connected(Epoch),
 
     /// Source: the destination has nearly everything, and a controller is in reach.
-    Switch,
+    StartHandoff,
     /// Source: the gate is closed, and every write is on its way.
     Drained,
     /// Source: the handoff is taking too long, or the stream broke.
-    GaveUp,
+    HandoffAbandoned,
 
     /// Destination: "go" is coming.
     Prepare(Epoch),
     /// Destination: all that "go" named is applied and durable.
-    Go {
+    Cutover {
         from: Epoch,
         id: MoveId,
-        tally: Tally,
+        move_stats: Tally,
     },
 
     /// Owner: guests wait for this standby, and it has all that was acknowledged. `at` bears the
@@ -89,9 +90,9 @@ pub enum Event {
 pub enum Action {
     /// Make this durable. If its fence rose, first stop any stream of a lower epoch, and make all
     /// that it brought durable.
-    Remember(Memory),
-    /// Ask until a controller answers, and report that with [`Event::Answered`].
-    Swap(Change),
+    Persist(Memory),
+    /// Ask until a controller answers, and report that with [`Event::CasResult`].
+    CompareAndSwap(Change),
     /// Serve at this epoch, waiting for no standby.
     Open(Epoch),
     /// Close the gate, and report with [`Event::Drained`].
@@ -107,14 +108,14 @@ pub(crate) enum Gate {
     Closed,
     Open,
     Draining,
-    SaidGo,
+    CutoverSent,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Custody {
     copy: CopyId,
     size_bytes: u64,
-    memory: Memory,
+    epochs: Memory,
     gate: Gate,
     /// The swap whose answer counts. Earlier ones may still land, but can win nothing from it.
     asking: Option<Change>,
@@ -129,35 +130,35 @@ impl Custody {
         Self {
             copy,
             size_bytes,
-            memory,
+            epochs: memory,
             gate: Gate::Closed,
             asking: None,
             lost_writes,
         }
     }
 
-    pub fn memory(&self) -> Memory {
-        self.memory
+    pub fn epochs(&self) -> Memory {
+        self.epochs
     }
 
     /// The epoch at which the gate is open.
     pub fn serving(&self) -> Option<Epoch> {
-        (self.gate == Gate::Open).then_some(self.memory.won)
+        (self.gate == Gate::Open).then_some(self.epochs.won)
     }
 
     /// Whether this copy may let an owner at `epoch` write to it.
     pub fn accepts_stream(&self, epoch: Epoch) -> bool {
-        self.is_idle_replica() && epoch >= self.memory.fence
+        self.is_idle_replica() && epoch >= self.epochs.fence
     }
 
     /// Returns whether this copy has never owned the disk, and is not asking for it now.
     pub fn is_idle_replica(&self) -> bool {
-        self.memory.won == Epoch::UNBORN && self.is_live() && self.asking.is_none()
+        self.epochs.won == Epoch::UNINITIALIZED && self.is_live() && self.asking.is_none()
     }
 
     /// Returns whether this copy is neither stale nor quarantined.
     pub fn is_live(&self) -> bool {
-        self.memory.standing == Standing::Live
+        self.epochs.validity == Standing::Live
     }
 
     pub(crate) fn copy(&self) -> CopyId {
@@ -170,20 +171,20 @@ impl Custody {
 
     #[must_use]
     pub fn step(&mut self, event: Event) -> Vec<Action> {
-        if self.memory.standing != Standing::Live {
+        if self.epochs.validity != Standing::Live {
             return match event {
-                Event::Saw(record) => self.retire_if_replaced(&record),
+                Event::RecordReceived(record) => self.retire_if_replaced(&record),
                 _ => Vec::new(),
             };
         }
         let idle = self.asking.is_none();
         let copy = self.copy;
         match (self.gate, event) {
-            (_, Event::Saw(record)) => self.saw(&record),
+            (_, Event::RecordReceived(record)) => self.saw(&record),
             (_, Event::RolledBack) => self.stand_down(Standing::Quarantined),
             (
                 _,
-                Event::Answered {
+                Event::CasResult {
                     change,
                     won,
                     record,
@@ -192,49 +193,54 @@ impl Custody {
 
             // A former owner may not know it yet, and would put its old bytes over newer ones.
             (Gate::Closed, Event::Connected(epoch))
-                if self.accepts_stream(epoch) && epoch > self.memory.fence =>
+                if self.accepts_stream(epoch) && epoch > self.epochs.fence =>
             {
-                self.memory.fence = epoch;
-                vec![Action::Remember(self.memory)]
+                self.epochs.fence = epoch;
+                vec![Action::Persist(self.epochs)]
             }
 
-            (Gate::Open, Event::Switch) if idle => {
+            (Gate::Open, Event::StartHandoff) if idle => {
                 // Remembered now, so that taking the disk back costs the guest no sync.
-                let mut actions = self.will_ask(self.memory.won.next());
+                let mut actions = self.will_ask(self.epochs.won.next());
                 self.gate = Gate::Draining;
                 actions.push(Action::Drain);
                 actions
             }
             (Gate::Draining, Event::Drained) => {
-                self.gate = Gate::SaidGo;
+                self.gate = Gate::CutoverSent;
                 Vec::new()
             }
-            (Gate::Draining, Event::GaveUp) => {
+            (Gate::Draining, Event::HandoffAbandoned) => {
                 self.gate = Gate::Open;
                 vec![Action::Resume]
             }
             // Silence proves nothing: the destination may own the disk by now. Only a swap decides.
-            (Gate::SaidGo, Event::GaveUp) if idle => {
+            (Gate::CutoverSent, Event::HandoffAbandoned) if idle => {
                 self.gate = Gate::Closed;
-                self.claim(self.memory.won)
+                self.claim(self.epochs.won)
             }
 
             (Gate::Closed, Event::Prepare(from)) if self.accepts_stream(from) => {
                 self.will_ask(from.next())
             }
-            (Gate::Closed, Event::Go { from, id, tally }) if self.accepts_stream(from) => {
-                self.ask(Change::Commit {
-                    copy,
+            (
+                Gate::Closed,
+                Event::Cutover {
                     from,
                     id,
-                    tally,
-                })
-            }
+                    move_stats,
+                },
+            ) if self.accepts_stream(from) => self.ask(Change::Commit {
+                copy,
+                from,
+                id,
+                move_stats,
+            }),
 
             (Gate::Open, Event::StandbyCaughtUp { standby, at })
-                if idle && at.epoch == self.memory.won =>
+                if idle && at.epoch == self.epochs.won =>
             {
-                self.ask(Change::Enrol {
+                self.ask(Change::MarkInSync {
                     copy,
                     standby,
                     from: at,
@@ -242,14 +248,14 @@ impl Custody {
             }
             // A new epoch unlists the standby, and outruns any enrolment or seizure under way.
             (Gate::Open, Event::StandbyLost) if !self.is_asking_for_epoch() => {
-                self.claim(self.memory.won)
+                self.claim(self.epochs.won)
             }
             (Gate::Closed, Event::OwnerSilent { from })
-                if idle && self.memory.won == Epoch::UNBORN && self.memory.fence <= from =>
+                if idle && self.epochs.won == Epoch::UNINITIALIZED && self.epochs.fence <= from =>
             {
-                self.memory.fence = from.next();
-                self.memory.asked = self.memory.asked.max(from.next());
-                vec![Action::Remember(self.memory)]
+                self.epochs.fence = from.next();
+                self.epochs.asked = self.epochs.asked.max(from.next());
+                vec![Action::Persist(self.epochs)]
             }
             (
                 Gate::Closed,
@@ -258,9 +264,9 @@ impl Custody {
                     id,
                     lost_writes,
                 },
-            ) if idle && self.memory.won == Epoch::UNBORN && self.memory.fence > from => {
+            ) if idle && self.epochs.won == Epoch::UNINITIALIZED && self.epochs.fence > from => {
                 self.lost_writes |= lost_writes;
-                self.ask(Change::Seize {
+                self.ask(Change::Failover {
                     copy,
                     from,
                     id,
@@ -269,18 +275,18 @@ impl Custody {
             }
 
             (Gate::Closed, Event::Rebuilt(from)) if self.accepts_stream(from) => {
-                self.ask(Change::Supplant { copy, from })
+                self.ask(Change::PromoteRebuilt { copy, from })
             }
 
             // Late or repeated. No wildcard: a new event must be handled to compile.
             (
                 _,
                 Event::Connected(_)
-                | Event::Switch
+                | Event::StartHandoff
                 | Event::Drained
-                | Event::GaveUp
+                | Event::HandoffAbandoned
                 | Event::Prepare(_)
-                | Event::Go { .. }
+                | Event::Cutover { .. }
                 | Event::StandbyCaughtUp { .. }
                 | Event::StandbyLost
                 | Event::OwnerSilent { .. }
@@ -294,15 +300,15 @@ impl Custody {
         if record.role(self.copy) != Some(Role::Owner) {
             return self.retire_if_replaced(record);
         }
-        if record.epoch > self.memory.asked {
+        if record.epoch > self.epochs.asked {
             return self.stand_down(Standing::Quarantined);
         }
         // An epoch below `won` is old news, or a restored backup that has yet to catch up.
-        let must_claim = self.gate == Gate::Closed || record.epoch > self.memory.won;
-        if must_claim && record.epoch >= self.memory.won && !self.is_asking_for_epoch() {
-            if self.memory.won == Epoch::UNBORN {
+        let must_claim = self.gate == Gate::Closed || record.epoch > self.epochs.won;
+        if must_claim && record.epoch >= self.epochs.won && !self.is_asking_for_epoch() {
+            if self.epochs.won == Epoch::UNINITIALIZED {
                 // A rollback may have undone the fence that keeps the former owner out.
-                self.memory.fence = self.memory.fence.max(record.epoch);
+                self.epochs.fence = self.epochs.fence.max(record.epoch);
             }
             return self.claim(record.epoch);
         }
@@ -313,12 +319,12 @@ impl Custody {
         if self.asking.take_if(|asked| asked == change).is_none() {
             return Vec::new();
         }
-        match change.prize() {
+        match change.target_epoch() {
             Some(epoch) if won => {
-                self.memory.won = epoch;
+                self.epochs.won = epoch;
                 self.gate = Gate::Open;
                 self.lost_writes = false;
-                vec![Action::Remember(self.memory), Action::Open(epoch)]
+                vec![Action::Persist(self.epochs), Action::Open(epoch)]
             }
             // An earlier try may have landed. If so the record names this copy, which claims anew.
             _ => self.saw(record),
@@ -329,12 +335,12 @@ impl Custody {
         let replaced = match record.role(self.copy) {
             Some(Role::Retired | Role::Discarded) => true,
             Some(Role::Owner | Role::Incoming | Role::Standby) => false,
-            None => self.memory.won > Epoch::UNBORN && record.epoch > self.memory.won,
+            None => self.epochs.won > Epoch::UNINITIALIZED && record.epoch > self.epochs.won,
         };
         // A record with a lower epoch may be old news. But one that keeps this copy has decided
         // against it in full knowledge of its epoch.
-        let is_decided = record.epoch >= self.memory.won || record.keep_reason(self.copy).is_some();
-        if replaced && is_decided && self.memory.standing != Standing::Stale {
+        let is_decided = record.epoch >= self.epochs.won || record.keep_reason(self.copy).is_some();
+        if replaced && is_decided && self.epochs.validity != Standing::Stale {
             self.stand_down(Standing::Stale)
         } else {
             Vec::new()
@@ -342,10 +348,10 @@ impl Custody {
     }
 
     fn stand_down(&mut self, standing: Standing) -> Vec<Action> {
-        self.memory.standing = standing;
+        self.epochs.validity = standing;
         self.gate = Gate::Closed;
         self.asking = None;
-        vec![Action::Refuse, Action::Remember(self.memory)]
+        vec![Action::Refuse, Action::Persist(self.epochs)]
     }
 
     fn claim(&mut self, from: Epoch) -> Vec<Action> {
@@ -365,26 +371,26 @@ impl Custody {
 
     fn ask(&mut self, change: Change) -> Vec<Action> {
         let mut actions = change
-            .prize()
+            .target_epoch()
             .map(|epoch| self.will_ask(epoch))
             .unwrap_or_default();
         self.asking = Some(change.clone());
-        actions.push(Action::Swap(change));
+        actions.push(Action::CompareAndSwap(change));
         actions
     }
 
     fn will_ask(&mut self, epoch: Epoch) -> Vec<Action> {
-        if self.memory.asked >= epoch {
+        if self.epochs.asked >= epoch {
             return Vec::new();
         }
-        self.memory.asked = epoch;
-        vec![Action::Remember(self.memory)]
+        self.epochs.asked = epoch;
+        vec![Action::Persist(self.epochs)]
     }
 
     /// Whether the copy waits for the verdict of a swap that would win it an epoch.
     pub fn is_asking_for_epoch(&self) -> bool {
         self.asking
             .as_ref()
-            .is_some_and(|change| change.prize().is_some())
+            .is_some_and(|change| change.target_epoch().is_some())
     }
 }

@@ -14,7 +14,7 @@ pub struct Epoch(pub u64);
 
 impl Epoch {
     /// A disk whose first copy has not been made yet.
-    pub const UNBORN: Self = Self(0);
+    pub const UNINITIALIZED: Self = Self(0);
 
     #[must_use]
     pub fn next(self) -> Self {

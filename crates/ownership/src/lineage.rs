@@ -54,7 +54,7 @@ impl Record {
             .iter()
             .rev()
             .filter(|retired| retired.kept.is_none());
-        let former = retired.filter_map(|retired| Some((retired.holder.copy, retired.owned?)));
+        let former = retired.filter_map(|retired| Some((retired.location.copy, retired.owned?)));
         let owners = std::iter::once((self.owner.copy, self.epoch)).chain(former);
         Predecessors(owners.take(PREDECESSORS_MAX).collect())
     }
@@ -85,14 +85,14 @@ impl Record {
                 from: self.epoch,
             });
         }
-        self.rivals.clear();
+        self.possible_owners.clear();
     }
 
     /// Whether the record discards `copy` without knowing that it has won the epoch `won`. The
     /// registry has then been rolled back, and the copy may hold writes that no other has.
     pub fn discards_unknown_winner(&self, copy: CopyId, won: Epoch, generation: u64) -> bool {
         let is_unaware = self.retired.iter().any(|retired| {
-            retired.holder.copy == copy
+            retired.location.copy == copy
                 && retired.discard
                 && retired.kept.is_none()
                 && retired.owned < Some(won)
@@ -109,8 +109,8 @@ impl Record {
             || self
                 .retired
                 .iter()
-                .any(|old| old.holder.copy == copy && old.owned >= Some(won));
-        if won == Epoch::UNBORN || is_known_winner {
+                .any(|old| old.location.copy == copy && old.owned >= Some(won));
+        if won == Epoch::UNINITIALIZED || is_known_winner {
             return false;
         }
         // A deleted disk can have no successor, so any later epoch is a branch too.

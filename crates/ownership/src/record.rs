@@ -26,7 +26,8 @@ pub struct Record {
     pub origin: Origin,
     pub epoch: Epoch,
     /// The epoch since which no acknowledged write can have been lost.
-    pub unbroken_since: Epoch,
+    #[serde(rename = "unbroken_since")]
+    pub no_loss_since: Epoch,
     pub owner: Holder,
     /// The one move under way.
     pub moving: Option<Move>,
@@ -45,7 +46,8 @@ pub struct Record {
     /// After a restore: the replicas that may have taken the disk from the recorded owner without
     /// the registry's knowledge. While any is listed, no epoch is given out.
     #[serde(default)]
-    pub rivals: Vec<Holder>,
+    #[serde(rename = "rivals")]
+    pub possible_owners: Vec<Holder>,
     /// Where the latest restored registry carried on from, once it has.
     #[serde(default)]
     pub resumed: Option<Resumed>,
@@ -96,7 +98,8 @@ pub struct Move {
     /// Set by `--hold`, and cleared for good when the move is let go.
     pub held: bool,
     /// A promotion: an in-sync standby may take the disk from an owner that is silent.
-    pub may_seize: bool,
+    #[serde(rename = "may_seize")]
+    pub may_fail_over: bool,
     pub limit_bytes_per_second: Option<u64>,
     pub give_up_seconds: u64,
     pub evacuation: Option<String>,
@@ -135,7 +138,8 @@ impl Tally {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Standby {
-    pub holder: Holder,
+    #[serde(rename = "holder")]
+    pub location: Holder,
     pub mode: Mode,
     /// While this is set, the standby holds every acknowledged write, and has this position at
     /// least. Every change of epoch clears it.
@@ -154,7 +158,8 @@ pub enum Mode {
 /// A copy that will never serve again.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Retired {
-    pub holder: Holder,
+    #[serde(rename = "holder")]
+    pub location: Holder,
     /// The last epoch that it owned. An abandoned replica has none, and its bytes match no
     /// point of the disk.
     pub owned: Option<Epoch>,
@@ -194,7 +199,8 @@ pub enum KeepReason {
 pub struct Reign {
     pub owner: CopyId,
     pub epoch: Epoch,
-    pub unbroken_since: Epoch,
+    #[serde(rename = "unbroken_since")]
+    pub no_loss_since: Epoch,
 }
 
 /// The part that a record gives a copy.
@@ -218,16 +224,16 @@ impl Record {
             version: 0,
             size_bytes,
             origin,
-            epoch: Epoch::UNBORN,
-            unbroken_since: Epoch::UNBORN,
+            epoch: Epoch::UNINITIALIZED,
+            no_loss_since: Epoch::UNINITIALIZED,
             owner,
             moving: None,
             standby: None,
             rebuilding: None,
             retired: Vec::new(),
             rebuilt_in: None,
-            owner_since: Some(Epoch::UNBORN),
-            rivals: Vec::new(),
+            owner_since: Some(Epoch::UNINITIALIZED),
+            possible_owners: Vec::new(),
             resumed: None,
             attached: Vec::new(),
             attachments: Attachments::default(),
@@ -238,14 +244,16 @@ impl Record {
     /// Every copy, once. A queued move's destination holds none yet.
     pub fn copies(&self) -> impl Iterator<Item = (&Holder, Role)> {
         let owner = (!self.deleted).then_some((&self.owner, Role::Owner));
-        let standbys = self.standby_holders().map(|holder| (holder, Role::Standby));
+        let standbys = self
+            .standby_locations()
+            .map(|location| (location, Role::Standby));
         let incoming = self
             .moving
             .iter()
             .filter(|job| job.admitted && !self.is_promotion(job));
         let retired = self.retired.iter().map(|retired| {
             (
-                &retired.holder,
+                &retired.location,
                 if retired.discard {
                     Role::Discarded
                 } else {
@@ -254,7 +262,7 @@ impl Record {
             )
         });
         let incoming = incoming.map(|job| &job.to).chain(&self.rebuilding);
-        let incoming = incoming.map(|holder| (holder, Role::Incoming));
+        let incoming = incoming.map(|location| (location, Role::Incoming));
         owner
             .into_iter()
             .chain(standbys)
@@ -265,7 +273,7 @@ impl Record {
     /// The hosts whose orders carry this record. One may come twice.
     pub fn hosts(&self) -> impl Iterator<Item = &HostName> {
         self.copies()
-            .map(|(holder, _)| &holder.host)
+            .map(|(location, _)| &location.host)
             .chain(&self.attached)
     }
 
@@ -279,7 +287,7 @@ impl Record {
 
     pub fn role(&self, copy: CopyId) -> Option<Role> {
         self.copies()
-            .find(|(holder, _)| holder.copy == copy)
+            .find(|(location, _)| location.copy == copy)
             .map(|(_, role)| role)
     }
 
@@ -292,22 +300,22 @@ impl Record {
     /// Why `copy` is kept until an operator discards it, if it is.
     pub fn keep_reason(&self, copy: CopyId) -> Option<KeepReason> {
         self.kept_copies()
-            .find(|(retired, _)| retired.holder.copy == copy)
+            .find(|(retired, _)| retired.location.copy == copy)
             .map(|(_, reason)| reason)
     }
 
-    pub fn reign(&self) -> Reign {
+    pub fn owner_epoch(&self) -> Reign {
         Reign {
             owner: self.owner.copy,
             epoch: self.epoch,
-            unbroken_since: self.unbroken_since,
+            no_loss_since: self.no_loss_since,
         }
     }
 
-    pub fn standby_holders(&self) -> impl Iterator<Item = &Holder> {
+    pub fn standby_locations(&self) -> impl Iterator<Item = &Holder> {
         self.standby
             .iter()
-            .flat_map(|it| std::iter::once(&it.holder).chain(&it.replacement))
+            .flat_map(|it| std::iter::once(&it.location).chain(&it.replacement))
     }
 
     /// The copies that the owner mirrors to.
@@ -316,7 +324,7 @@ impl Record {
             .moving
             .iter()
             .filter(|job| job.admitted && !self.is_promotion(job));
-        self.standby_holders().chain(job.map(|job| &job.to))
+        self.standby_locations().chain(job.map(|job| &job.to))
     }
 
     /// The standby, if it is listed as holding every acknowledged write.
@@ -324,20 +332,20 @@ impl Record {
         self.standby
             .as_ref()
             .filter(|it| it.in_sync_from.is_some())
-            .map(|it| &it.holder)
+            .map(|it| &it.location)
     }
 
     pub fn is_rebuilding(&self, copy: CopyId) -> bool {
         self.rebuilding
             .as_ref()
-            .is_some_and(|holder| holder.copy == copy)
+            .is_some_and(|location| location.copy == copy)
     }
 
     /// Whether `job` goes to the standby, so that the two copies will swap roles.
     pub fn is_promotion(&self, job: &Move) -> bool {
         self.standby
             .as_ref()
-            .is_some_and(|standby| standby.holder == job.to)
+            .is_some_and(|standby| standby.location == job.to)
     }
 
     /// The image's path, if `copy` adopted a file of the operator's.

@@ -8,7 +8,7 @@ pub enum Refusal {
     #[error("the disk has been deleted")]
     Deleted,
     #[error("the disk is still being created; try again shortly")]
-    Unborn,
+    Uninitialized,
     #[error("the disk is at epoch {now}, not {expected}")]
     Epoch { expected: Epoch, now: Epoch },
     #[error("copy {0} does not have that part in the disk")]

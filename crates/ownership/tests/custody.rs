@@ -22,13 +22,13 @@ fn record(epoch: u64) -> Record {
 #[track_caller]
 fn swap(mut actions: Vec<Action>) -> Change {
     match actions.pop() {
-        Some(Action::Swap(change)) => change,
+        Some(Action::CompareAndSwap(change)) => change,
         other => panic!("expected a swap, not {other:?}"),
     }
 }
 
 fn answer(change: Change, won: bool, epoch: u64) -> Event {
-    Event::Answered {
+    Event::CasResult {
         change,
         won,
         record: record(epoch),
@@ -56,7 +56,7 @@ fn restarted(lost_writes: bool) -> Custody {
 
 fn serving_at_epoch_2() -> Custody {
     let mut custody = restarted(false);
-    let claim = swap(custody.step(Event::Saw(record(1))));
+    let claim = swap(custody.step(Event::RecordReceived(record(1))));
     let _ = custody.step(answer(claim, true, 2));
     custody
 }
@@ -73,7 +73,7 @@ fn lost_writes_are_admitted_until_a_claim_is_known_to_have_won() {
         )
     };
     let mut custody = restarted(true);
-    let first = swap(custody.step(Event::Saw(record(1))));
+    let first = swap(custody.step(Event::RecordReceived(record(1))));
     let second = swap(custody.step(answer(first.clone(), false, 2)));
     assert!(admits(&first) && admits(&second));
 
@@ -98,12 +98,12 @@ fn news_of_a_standby_that_was_dropped_changes_nothing() {
 #[test]
 fn a_source_that_gave_up_claims_again_once_a_restored_record_has_caught_up() {
     let mut custody = serving_at_epoch_2();
-    let _ = custody.step(Event::Switch);
+    let _ = custody.step(Event::StartHandoff);
     let _ = custody.step(Event::Drained);
-    let claim = swap(custody.step(Event::GaveUp));
+    let claim = swap(custody.step(Event::HandoffAbandoned));
     assert_eq!(custody.step(answer(claim.clone(), false, 1)), []);
 
-    assert_eq!(swap(custody.step(Event::Saw(record(2)))), claim);
+    assert_eq!(swap(custody.step(Event::RecordReceived(record(2)))), claim);
 }
 
 #[test]
@@ -113,8 +113,9 @@ fn a_rolled_back_standby_that_finds_itself_owner_fences_the_former_owner_for_goo
         fence: Epoch(1),
         ..Memory::default()
     };
-    let actions = Custody::new(OWNER, 512, before_seizing, false).step(Event::Saw(record(2)));
-    let Action::Remember(memory) = actions[0] else {
+    let actions =
+        Custody::new(OWNER, 512, before_seizing, false).step(Event::RecordReceived(record(2)));
+    let Action::Persist(memory) = actions[0] else {
         panic!("{actions:?}")
     };
     assert!(!Custody::new(OWNER, 512, memory, false).accepts_stream(Epoch(1)));
@@ -123,8 +124,11 @@ fn a_rolled_back_standby_that_finds_itself_owner_fences_the_former_owner_for_goo
 #[test]
 fn an_epoch_that_a_copy_never_asked_for_proves_a_rollback() {
     let mut custody = restarted(false);
-    assert_eq!(custody.step(Event::Saw(record(2)))[0], Action::Refuse);
-    assert_eq!(custody.memory().standing, Standing::Quarantined);
+    assert_eq!(
+        custody.step(Event::RecordReceived(record(2)))[0],
+        Action::Refuse
+    );
+    assert_eq!(custody.epochs().validity, Standing::Quarantined);
 }
 
 #[test]
@@ -141,14 +145,14 @@ fn a_standby_admits_the_writes_that_it_finds_lost_while_it_fences_the_owner() {
     let actions = custody.step(Event::OwnerSilent { from });
     assert!(matches!(
         actions[..],
-        [Action::Remember(Memory {
+        [Action::Persist(Memory {
             fence: Epoch(2),
             ..
         })]
     ));
     assert!(matches!(
         swap(custody.step(fenced)),
-        Change::Seize {
+        Change::Failover {
             lost_writes: true,
             ..
         }

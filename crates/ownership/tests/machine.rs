@@ -8,7 +8,7 @@ mod common;
 use std::time::Duration;
 
 use common::{
-    ASH, BIRCH, CEDAR, FIRST, SECOND, SIZE_BYTES, add_standby, holder, promote, start_move,
+    ASH, BIRCH, CEDAR, FIRST, SECOND, SIZE_BYTES, add_standby, location, promote, start_move,
     unborn_disk,
 };
 use tidewater_ownership::{
@@ -57,7 +57,7 @@ impl Rig {
     /// Returns ash, which serves at epoch 1 and has seen `order`.
     fn owner(order: &Change) -> Self {
         let mut rig = Self::new(ASH);
-        rig.step(Input::Ownership(Event::Saw(rig.record.clone())));
+        rig.step(Input::Ownership(Event::RecordReceived(rig.record.clone())));
         rig.win_swap();
         rig.order(order);
         rig
@@ -101,7 +101,7 @@ impl Rig {
                 Effect::WaitForStandby(_) => self.are_guests_waiting = true,
                 Effect::Announce(record) => self.announced = Some(*record),
                 Effect::HandoffEnded { result, .. } => self.ended = Some(result),
-                Effect::Ownership(Action::Swap(change)) => self.swap = Some(change),
+                Effect::Ownership(Action::CompareAndSwap(change)) => self.swap = Some(change),
                 Effect::Ownership(Action::Open(_)) => self.are_guests_waiting = false,
                 Effect::Ownership(_) => {}
             }
@@ -117,14 +117,14 @@ impl Rig {
 
     fn order(&mut self, change: &Change) {
         self.record = self.after(change);
-        self.step(Input::Ownership(Event::Saw(self.record.clone())));
+        self.step(Input::Ownership(Event::RecordReceived(self.record.clone())));
     }
 
     fn win_swap(&mut self) {
         let change = self.swap.take().expect("the copy has asked for a swap");
         self.record = self.after(&change);
         let record = self.record.clone();
-        self.step(Input::Ownership(Event::Answered {
+        self.step(Input::Ownership(Event::CasResult {
             change,
             won: true,
             record,
@@ -193,7 +193,7 @@ fn commit_by_birch() -> Change {
         copy: BIRCH,
         from: Epoch(1),
         id: FIRST,
-        tally: Tally::default(),
+        move_stats: Tally::default(),
     }
 }
 
@@ -247,7 +247,7 @@ fn a_redirected_move_does_not_inherit_the_timeouts_of_a_slow_destination() {
     }
     rig.order(&Change::Redirect {
         id: FIRST,
-        to: holder(CEDAR),
+        to: location(CEDAR),
     });
     rig.order(&Change::Admit(FIRST));
     assert_eq!(rig.reach_cutover(), TIMING.commit.first);
@@ -297,7 +297,7 @@ fn an_answer_that_names_a_stranger_as_the_owner_is_a_refusal() {
     let mut rig = Rig::owner(&start_move(FIRST, BIRCH));
     rig.reach_cutover();
     rig.answer_cutover(Record {
-        owner: holder(CEDAR),
+        owner: location(CEDAR),
         ..rig.after(&commit_by_birch())
     });
     assert_eq!(rig.announced, None);
@@ -377,7 +377,7 @@ fn a_standby_asks_for_the_disk_only_after_a_good_inspection_and_admits_lost_writ
     }));
     rig.win_swap();
     assert_eq!(rig.serving(), Some(Epoch(2)));
-    assert_eq!(rig.record.unbroken_since, Epoch(2));
+    assert_eq!(rig.record.no_loss_since, Epoch(2));
 }
 
 #[test]

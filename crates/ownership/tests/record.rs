@@ -3,7 +3,7 @@
 mod common;
 
 use common::{
-    ASH, ASH_AGAIN, BIRCH, CEDAR, FIRST, SECOND, SIZE_BYTES, add_standby, holder, job, promote,
+    ASH, ASH_AGAIN, BIRCH, CEDAR, FIRST, SECOND, SIZE_BYTES, add_standby, job, location, promote,
     start_move, unborn_disk,
 };
 use tidewater_ownership::{
@@ -25,12 +25,12 @@ fn commit(copy: CopyId, from: u64) -> Change {
         copy,
         from: Epoch(from),
         id: FIRST,
-        tally: Tally::default(),
+        move_stats: Tally::default(),
     }
 }
 
 fn seize(copy: CopyId, from: u64) -> Change {
-    Change::Seize {
+    Change::Failover {
         copy,
         from: Epoch(from),
         id: FIRST,
@@ -39,7 +39,7 @@ fn seize(copy: CopyId, from: u64) -> Change {
 }
 
 fn enrol(standby: CopyId, epoch: u64) -> Change {
-    Change::Enrol {
+    Change::MarkInSync {
         copy: ASH,
         standby,
         from: Position {
@@ -68,7 +68,7 @@ fn refusal(record: &Record, change: &Change) -> Refusal {
 }
 
 fn occupied(copy: CopyId) -> Refusal {
-    Refusal::Occupied(holder(copy).host)
+    Refusal::Occupied(location(copy).host)
 }
 
 #[test]
@@ -80,7 +80,7 @@ fn only_the_first_claim_sets_the_size() {
         size_bytes,
     };
     let born = unborn_disk()
-        .apply(&sized(Epoch::UNBORN, 512), 0)
+        .apply(&sized(Epoch::UNINITIALIZED, 512), 0)
         .unwrap()
         .record;
     let restarted = born.apply(&sized(Epoch(1), 4096), 0).unwrap().record;
@@ -93,14 +93,14 @@ fn only_the_first_claim_sets_the_size() {
 #[test]
 fn an_unborn_disk_is_not_copied() {
     for change in [start_move(FIRST, BIRCH), add_standby(BIRCH, Mode::Async)] {
-        assert_eq!(refusal(&unborn_disk(), &change), Refusal::Unborn);
+        assert_eq!(refusal(&unborn_disk(), &change), Refusal::Uninitialized);
     }
 }
 
 #[test]
 fn lost_writes_are_remembered_through_later_epochs() {
     assert_eq!(
-        after(&[claim(ASH, 1, true), claim(ASH, 2, false)]).unbroken_since,
+        after(&[claim(ASH, 1, true), claim(ASH, 2, false)]).no_loss_since,
         Epoch(2)
     );
 }
@@ -151,14 +151,14 @@ fn a_move_hands_over_only_when_admitted_and_let_go() {
         held: true,
         ..job(FIRST, BIRCH)
     });
-    let (admit, let_go) = (Change::Admit(FIRST), Change::LetGo(FIRST));
-    for half in [&admit, &let_go] {
+    let (admit, release_hold) = (Change::Admit(FIRST), Change::ReleaseHold(FIRST));
+    for half in [&admit, &release_hold] {
         let record = after(&[start.clone(), half.clone()]);
         assert_eq!(refusal(&record, &commit(BIRCH, 1)), Refusal::Held(FIRST));
     }
     assert_eq!(
-        after(&[start, admit, let_go, commit(BIRCH, 1)]).owner,
-        holder(BIRCH)
+        after(&[start, admit, release_hold, commit(BIRCH, 1)]).owner,
+        location(BIRCH)
     );
 }
 
@@ -166,7 +166,7 @@ fn a_move_hands_over_only_when_admitted_and_let_go() {
 fn a_redirected_move_refuses_its_old_destination() {
     let redirect = Change::Redirect {
         id: FIRST,
-        to: holder(CEDAR),
+        to: location(CEDAR),
     };
     let record = after(&[start_move(FIRST, BIRCH), redirect, Change::Admit(FIRST)]);
     assert_eq!(refusal(&record, &commit(BIRCH, 1)), Refusal::Copy(BIRCH));
@@ -186,7 +186,7 @@ fn a_disk_has_one_move_one_standby_and_one_live_copy_a_host() {
     );
 
     let guarded = after(&[add_standby(BIRCH, Mode::Async)]);
-    let has_one = Refusal::HasStandby(holder(BIRCH).host);
+    let has_one = Refusal::HasStandby(location(BIRCH).host);
     assert_eq!(refusal(&guarded, &add_standby(CEDAR, Mode::Sync)), has_one);
 }
 
@@ -195,9 +195,9 @@ fn an_order_that_arrives_twice_never_revives_a_retired_copy() {
     let (start, add) = (start_move(FIRST, BIRCH), add_standby(BIRCH, Mode::Async));
     let redirect = Change::Redirect {
         id: FIRST,
-        to: holder(CEDAR),
+        to: location(CEDAR),
     };
-    let rehome = Change::RehomeStandby(Some(holder(CEDAR)));
+    let rehome = Change::RehomeStandby(Some(location(CEDAR)));
     for (changes, again, copy) in [
         (vec![start.clone(), Change::Abort(FIRST)], &start, BIRCH),
         (
@@ -264,7 +264,7 @@ fn a_replacement_does_not_inherit_being_in_sync() {
     let record = after(&[
         add_standby(BIRCH, Mode::Sync),
         enrol(BIRCH, 1),
-        Change::RehomeStandby(Some(holder(CEDAR))),
+        Change::RehomeStandby(Some(location(CEDAR))),
         Change::ReplaceStandby { with: CEDAR },
     ]);
     assert_eq!(refusal(&record, &enrol(BIRCH, 1)), Refusal::Copy(BIRCH));
@@ -318,15 +318,15 @@ fn a_disk_grows_only_at_rest_and_never_shrinks() {
 #[test]
 fn a_restored_record_catches_up_and_never_goes_back() {
     let adopt = |copy, epoch| Change::Adopt {
-        owner: holder(copy),
+        owner: location(copy),
         epoch,
-        unbroken_since: epoch,
+        no_loss_since: epoch,
         size_bytes: SIZE_BYTES,
     };
     let record = after(&[start_move(FIRST, BIRCH), adopt(BIRCH, Epoch(5))]);
     assert_eq!(
         (record.epoch, &record.owner, &record.moving),
-        (Epoch(5), &holder(BIRCH), &None)
+        (Epoch(5), &location(BIRCH), &None)
     );
     assert_eq!(record.role(ASH), Some(Role::Retired));
     assert!(matches!(
@@ -337,7 +337,7 @@ fn a_restored_record_catches_up_and_never_goes_back() {
 
 #[test]
 fn an_attachment_outlives_moves_and_ends_with_the_disk() {
-    let cedar = holder(CEDAR).host;
+    let cedar = location(CEDAR).host;
     let attach = Change::Attach(cedar.clone(), AttachMode::Exclusive);
     let moved = after(&[
         attach.clone(),
@@ -365,7 +365,7 @@ fn a_record_survives_json() {
 fn a_kept_copy_outlasts_every_change_but_an_operators_discard() {
     let apply = |record: Record, change: Change| record.apply(&change, 0).unwrap().record;
     let keep = Change::Keep {
-        holder: holder(BIRCH),
+        location: location(BIRCH),
         owned: Epoch(1),
         reason: KeepReason::AheadOfOwner,
         replacement: CopyId(99),

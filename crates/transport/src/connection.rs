@@ -22,7 +22,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub struct Connection {
     stream: Stream,
     peer: Option<Identity>,
-    voucher: Option<Voucher>,
+    cert_proof: Option<Voucher>,
 }
 
 #[derive(Debug)]
@@ -38,8 +38,8 @@ impl Connection {
     }
 
     /// The proof of [`Connection::peer`], for a server to pass on.
-    pub fn voucher(&self) -> Option<&Voucher> {
-        self.voucher.as_ref()
+    pub fn cert_proof(&self) -> Option<&Voucher> {
+        self.cert_proof.as_ref()
     }
 
     /// The other end's address, over TCP.
@@ -54,7 +54,7 @@ impl Connection {
         matches!(self.socket(), Socket::Unix(_))
     }
 
-    pub(crate) fn secured(mut stream: TlsStream<Socket>, voucher: Option<Voucher>) -> Self {
+    pub(crate) fn secured(mut stream: TlsStream<Socket>, cert_proof: Option<Voucher>) -> Self {
         match &mut stream {
             TlsStream::Client(tls) => tls
                 .get_mut()
@@ -78,7 +78,7 @@ impl Connection {
         Self {
             stream: Stream::Tls(Box::new(stream)),
             peer,
-            voucher,
+            cert_proof,
         }
     }
 
@@ -116,7 +116,7 @@ impl From<TcpStream> for Connection {
         Self {
             stream: Stream::Plain(Socket::tcp(stream)),
             peer: None,
-            voucher: None,
+            cert_proof: None,
         }
     }
 }
@@ -126,7 +126,7 @@ impl From<UnixStream> for Connection {
         Self {
             stream: Stream::Plain(Socket::Unix(stream)),
             peer: None,
-            voucher: None,
+            cert_proof: None,
         }
     }
 }

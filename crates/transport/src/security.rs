@@ -145,17 +145,17 @@ impl Security {
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         let chain = chain.iter().map(|link| link.to_vec()).collect();
         let signed = check.signed.get().cloned();
-        let voucher = signed.map(|(signed, signature)| Voucher {
+        let cert_proof = signed.map(|(signed, signature)| Voucher {
             chain,
             signed,
             signature,
         });
-        Ok(Connection::secured(stream.into(), voucher))
+        Ok(Connection::secured(stream.into(), cert_proof))
     }
 
     /// Whom a voucher from another host speaks for.
-    pub fn vouched_for(&self, voucher: &Voucher) -> Result<Identity, rustls::Error> {
-        voucher.verify(
+    pub fn verify_cert_proof(&self, cert_proof: &Voucher) -> Result<Identity, rustls::Error> {
+        cert_proof.verify(
             self.0
                 .as_ref()
                 .ok_or(rustls::Error::NoCertificatesPresented)?,

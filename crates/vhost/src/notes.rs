@@ -36,7 +36,7 @@ pub(crate) enum Standing {
     New,
     Stamped(Stamp),
     /// Writes that were acknowledged to this guest may be gone.
-    Severed,
+    WritesLost,
 }
 
 pub(crate) struct Notes {
@@ -46,7 +46,7 @@ pub(crate) struct Notes {
 
 #[derive(Clone, Copy)]
 pub(crate) struct RingNotes<'a> {
-    notes: &'a Notes,
+    inflight: &'a Notes,
     first_word: usize,
 }
 
@@ -74,7 +74,7 @@ impl Notes {
         match self.load(0) {
             NEW => Standing::New,
             STAMPED => Standing::Stamped([self.load(1), self.load(2)]),
-            _ => Standing::Severed,
+            _ => Standing::WritesLost,
         }
     }
 
@@ -100,7 +100,7 @@ impl Notes {
     pub(crate) fn ring(&self, ring: usize) -> Option<RingNotes<'_>> {
         let first_word = HEADER_WORDS + ring * RING_WORDS;
         (ring < self.rings.into()).then_some(RingNotes {
-            notes: self,
+            inflight: self,
             first_word,
         })
     }
@@ -124,12 +124,12 @@ impl RingNotes<'_> {
     /// The heads that an older server took, and that the guest, whose used index is `used`, still
     /// waits for. The answer that was being given counts if the guest can see it.
     pub(crate) fn unanswered(self, used: u16) -> Vec<u16> {
-        let answer = self.notes.load(self.first_word);
+        let answer = self.inflight.load(self.first_word);
         let [low, high, ..] = answer.to_le_bytes();
         let is_visible = answer >> 16 == ANSWERING >> 16 | u64::from(used);
         let answered = is_visible.then(|| u16::from_le_bytes([low, high]) % RING_SIZE_MAX);
         let is_taken = |head: u16| {
-            self.notes
+            self.inflight
                 .load(self.first_word + 1 + usize::from(head / 64))
                 & 1 << (head % 64)
                 != 0

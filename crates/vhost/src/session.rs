@@ -101,8 +101,8 @@ impl<'a, D: Disk> Session<'a, D> {
                 biased;
                 message = peek(&watched) => {
                     let is_stopping = message? == u32::from(FrontendReq::GET_VRING_BASE);
-                    let is_settled = is_stopping && self.settle().await;
-                    self.setup().is_settled = is_settled;
+                    let is_quiesced = is_stopping && self.quiesce().await;
+                    self.setup().is_quiesced = is_quiesced;
                     self.setup().is_busy = !self.running.is_empty();
                     self.setup().size_bytes = self.disk.size_bytes();
                     match handler.handle_request() {
@@ -114,7 +114,7 @@ impl<'a, D: Disk> Session<'a, D> {
                 stamp = self.disk.current_stamp(), if needs_stamp => {
                     let mut setup = self.setup();
                     setup.check_inherited(Standing::Stamped(stamp));
-                    setup.notes.iter().for_each(|notes| notes.stamp(stamp));
+                    setup.inflight.iter().for_each(|notes| notes.stamp(stamp));
                 }
                 () = kicked, if !needs_stamp => {}
             }
@@ -223,7 +223,7 @@ impl<'a, D: Disk> Session<'a, D> {
 
     /// Readies the rings to be stopped: every request that any server has taken is answered. Says
     /// whether all that was written is durable too, so that the guest needs its stamp no longer.
-    async fn settle(&mut self) -> bool {
+    async fn quiesce(&mut self) -> bool {
         // Rings from another host that could not be checked yet are left as they came.
         if self.setup().has_inherited() {
             return false;
@@ -275,14 +275,14 @@ async fn execute(device: &impl BlockDevice, request: Request) -> Result<Outcome,
     match device.execute(request).await {
         Ok(Reply::Data(data)) => Ok(Outcome::Done(data)),
         Ok(Reply::Done | Reply::Extents(_)) => Ok(Outcome::Done(Bytes::new())),
-        Err(Error::Severed(why)) => Err(Severed(why)),
+        Err(Error::MustDisconnect(why)) => Err(Severed(why)),
         Err(fenced @ Error::Fenced) => Err(Severed(fenced.to_string())),
         Err(_) => Ok(Outcome::Failed),
     }
 }
 
 fn sever(setup: &Setup, Severed(why): &Severed) -> Outcome {
-    setup.notes.iter().for_each(|notes| notes.sever(why));
+    setup.inflight.iter().for_each(|notes| notes.sever(why));
     Outcome::Failed
 }
 

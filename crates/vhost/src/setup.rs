@@ -22,12 +22,12 @@ pub(crate) struct Setup {
     pub size_bytes: u64,
     pub features: u64,
     pub memory: Memory,
-    pub notes: Option<Notes>,
+    pub inflight: Option<Notes>,
     pub rings: Vec<Ring>,
     /// Requests are running, and will be answered on the rings and notes as they are.
     pub is_busy: bool,
     /// Every request has been answered, and every write is durable.
-    pub is_settled: bool,
+    pub is_quiesced: bool,
     /// The notes were blank when they were given: the guest has booted, or has migrated here.
     is_new_here: bool,
 }
@@ -42,7 +42,9 @@ fn failed(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
 
 impl Setup {
     pub(crate) fn standing(&self) -> Standing {
-        self.notes.as_ref().map_or(Standing::New, Notes::standing)
+        self.inflight
+            .as_ref()
+            .map_or(Standing::New, Notes::standing)
     }
 
     /// Whether a ring has come from another host in use, and has not been checked yet.
@@ -59,7 +61,7 @@ impl Setup {
             .iter_mut()
             .filter_map(|ring| ring.inherited.take())
         {
-            if let (Some(notes), false) = (&self.notes, code.vouches_for(standing)) {
+            if let (Some(notes), false) = (&self.inflight, code.vouches_for(standing)) {
                 notes.sever("it has migrated with unflushed writes that may have been lost");
             }
         }
@@ -173,7 +175,8 @@ impl VhostUserBackendReqHandlerMut for Setup {
     fn set_inflight_fd(&mut self, given: &VhostUserInflight, file: File) -> Result<()> {
         self.expect_idle()?;
         self.rings.iter_mut().for_each(|ring| _ = ring.stop());
-        self.notes = Some(Notes::open(file, given.mmap_offset, given.num_queues).map_err(failed)?);
+        self.inflight =
+            Some(Notes::open(file, given.mmap_offset, given.num_queues).map_err(failed)?);
         self.is_new_here = self.standing() == Standing::New;
         Ok(())
     }
@@ -215,7 +218,7 @@ impl VhostUserBackendReqHandlerMut for Setup {
         self.stopped_ring(index.into())?;
         let kick = kick.ok_or(Error::InvalidOperation("rings are not polled"))?;
         let kick = watch(kick.into()).map_err(failed)?;
-        let notes = self.notes.as_ref().ok_or(Error::InvalidOperation(
+        let notes = self.inflight.as_ref().ok_or(Error::InvalidOperation(
             "the hypervisor keeps no inflight memory, so a restart of the agent could lose requests",
         ))?;
         let ring = &mut self.rings[usize::from(index)];
@@ -247,7 +250,7 @@ impl VhostUserBackendReqHandlerMut for Setup {
         self.expect_idle()?;
         let place = self.place(index)?;
         let ring = &mut self.rings[place];
-        if self.is_settled {
+        if self.is_quiesced {
             ring.mark_settled(&self.memory).map_err(failed)?;
         }
         Ok(VhostUserVringState::new(index, ring.stop().into()))

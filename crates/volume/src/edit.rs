@@ -63,7 +63,7 @@ impl Edit {
     }
 
     /// What it costs to keep or to send. Never zero, so that bounds on bytes bound counts too.
-    pub fn weight(&self) -> u64 {
+    pub fn cost_bytes(&self) -> u64 {
         self.payload().len() as u64 + 32
     }
 

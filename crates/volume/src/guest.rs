@@ -40,7 +40,7 @@ impl Volume {
         let (pass, admission) = tokio::select! {
             biased;
             admitted = self.admit(requester, &request) => admitted?,
-            () = hung_up => return Err(Error::Severed("the guest has gone".into())),
+            () = hung_up => return Err(Error::MustDisconnect("the guest has gone".into())),
         };
         self.requests.fetch_add(1, Ordering::Relaxed);
         let durably = matches!(
@@ -54,7 +54,10 @@ impl Volume {
             }
             Request::Extents { offset, length } => {
                 let bytes = offset..offset + length;
-                reply = Reply::Extents(self.elsewhere(move |volume| volume.extents(bytes)).await?);
+                reply = Reply::Extents(
+                    self.run_blocking(move |volume| volume.extents(bytes))
+                        .await?,
+                );
             }
             Request::Write { offset, data, .. } => {
                 for piece in pieces(offset..offset + data.len() as u64, PIECE_BYTES_MAX) {
@@ -67,8 +70,10 @@ impl Volume {
                 }
             }
             Request::Zero { offset, length, .. } => {
-                self.elsewhere(move |volume| volume.edit(&Edit::Zero { offset, length }))
-                    .await?;
+                self.run_blocking(move |volume| {
+                    volume.write_blocking(&Edit::Zero { offset, length })
+                })
+                .await?;
             }
             // It changes nothing, so a handoff need not wait for it. The new owner syncs for itself.
             Request::Flush => drop(pass),
@@ -77,7 +82,7 @@ impl Volume {
         let mut flushed_sequence = 0;
         if durably {
             self.flushes.fetch_add(1, Ordering::Relaxed);
-            let flushed = self.elsewhere(Volume::flush_for_guest);
+            let flushed = self.run_blocking(Volume::flush_for_guest);
             let (flushed, confirmed) = tokio::join!(flushed, self.wait_for_standby(true));
             flushed_sequence = flushed?;
             confirmed?;
@@ -101,7 +106,10 @@ impl Volume {
         };
         // The brake is outside the gate, so that a handoff never waits for a guest that is held back.
         while request.is_write()
-            && let Some(place) = self.brake.admit(bytes, || self.hurry()).await
+            && let Some(place) = self
+                .backpressure
+                .admit(bytes, || self.request_apply())
+                .await
         {
             if let Some(entered) = self.gate().enter_now(requester, true) {
                 return Ok((entered?, Some(place)));
@@ -125,21 +133,21 @@ impl Volume {
     /// As [`Volume::wait_for_standby`]. Given the newest sequence, `durable` says up to which one
     /// the standby must also have synced.
     async fn wait_for_standby_to_sync(&self, durable: impl Fn(u64) -> u64) -> Result<(), Error> {
-        if self.lockstep().standby().is_none() {
+        if self.sync_acks().standby().is_none() {
             return Ok(());
         }
         let newest = self
             .tracker()
             .map_or(0, |tracker| tracker.newest_sequence());
-        self.hurry();
-        self.lockstep().wait(newest, durable(newest)).await
+        self.request_apply();
+        self.sync_acks().wait(newest, durable(newest)).await
     }
 
     /// Makes one edit, of at most a megabyte of data, with no regard for the gate. It blocks.
-    pub fn edit(&self, edit: &Edit) -> io::Result<()> {
+    pub fn write_blocking(&self, edit: &Edit) -> io::Result<()> {
         let mut has_lacked_space = false;
         loop {
-            match self.try_edit(edit) {
+            match self.try_write(edit) {
                 Ok(Staged::Yes) => return Ok(()),
                 Ok(Staged::Full) => {}
                 // What is staged may free space, or give this edit its blocks, so it is tried twice.
@@ -148,27 +156,28 @@ impl Volume {
                 }
                 Err(error) => return Err(error),
             }
-            self.commit()?;
+            self.apply_staged()?;
         }
     }
 
     /// Puts every edit made so far into the image. It blocks.
-    pub fn commit(&self) -> io::Result<()> {
-        self.tracker().map_or(Ok(()), |tracker| tracker.commit())
+    pub fn apply_staged(&self) -> io::Result<()> {
+        self.tracker()
+            .map_or(Ok(()), |tracker| tracker.apply_staged())
     }
 
     /// Makes every edit made so far durable. It blocks.
     pub fn flush(&self) -> io::Result<()> {
         match self.tracker() {
-            Some(tracker) => tracker.commit().and_then(|()| tracker.sync_image())?,
+            Some(tracker) => tracker.apply_staged().and_then(|()| tracker.sync_image())?,
             None => self.image().sync()?,
         }
-        self.flushed_since_witnessed.store(true, Ordering::Release);
+        self.flushed_since_bump.store(true, Ordering::Release);
         Ok(())
     }
 
-    /// Like [`Volume::edit`], but gives up instead of waiting for a commit.
-    pub fn try_edit(&self, edit: &Edit) -> io::Result<Staged> {
+    /// Like [`Volume::write_blocking`], but gives up instead of waiting for a commit.
+    pub fn try_write(&self, edit: &Edit) -> io::Result<Staged> {
         let _editing = self.editing.read();
         let staged = match self.tracker() {
             Some(tracker) => tracker.stage(edit)?,
@@ -194,10 +203,13 @@ impl Volume {
     }
 
     async fn write(self: &Arc<Self>, edit: Edit) -> io::Result<()> {
-        match self.try_edit(&edit) {
+        match self.try_write(&edit) {
             Ok(Staged::Yes) => Ok(()),
             Err(error) if !is_out_of_space(&error) => Err(error),
-            Ok(Staged::Full) | Err(_) => self.elsewhere(move |volume| volume.edit(&edit)).await,
+            Ok(Staged::Full) | Err(_) => {
+                self.run_blocking(move |volume| volume.write_blocking(&edit))
+                    .await
+            }
         }
     }
 
@@ -238,29 +250,29 @@ impl Volume {
         let offset = bytes.start;
         let mut buffer = vec![0; in_memory(bytes.end - offset)];
         let guarded = if is_steady { bytes } else { offset..offset };
-        if self.image().steadily(guarded.clone(), |file| {
+        if self.image().with_read_lock(guarded.clone(), |file| {
             file.read_cached(&mut buffer, offset)
         }) {
             return Ok(buffer);
         }
         let read = move |file: &dyn File| file.read_at(&mut buffer, offset).map(|()| buffer);
-        self.elsewhere(move |volume| volume.image().steadily(guarded, read))
+        self.run_blocking(move |volume| volume.image().with_read_lock(guarded, read))
             .await
     }
 
     /// Which parts of `bytes` are holes. It blocks.
     pub fn extents(&self, bytes: Range<u64>) -> io::Result<Vec<Extent>> {
-        self.commit()?;
+        self.apply_staged()?;
         extents(self.image().data_in(bytes.clone()), bytes)
     }
 
-    fn hurry(&self) {
+    fn request_apply(&self) {
         if let Some(tracker) = self.tracker() {
-            tracker.hurry();
+            tracker.request_apply();
         }
     }
 
-    async fn elsewhere<T: Send + 'static>(
+    async fn run_blocking<T: Send + 'static>(
         self: &Arc<Self>,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {

@@ -125,7 +125,7 @@ impl Image {
     }
 
     /// Call for each write of a guest.
-    pub(crate) fn warm(&self, blocks: Range<u64>) {
+    pub(crate) fn record_write(&self, blocks: Range<u64>) {
         self.heat
             .note(blocks, self.size_bytes().div_ceil(BLOCK_BYTES));
     }
@@ -141,7 +141,11 @@ impl Image {
     }
 
     /// Runs `read` while nothing writes to `bytes`.
-    pub(crate) fn steadily<T>(&self, bytes: Range<u64>, read: impl FnOnce(&dyn File) -> T) -> T {
+    pub(crate) fn with_read_lock<T>(
+        &self,
+        bytes: Range<u64>,
+        read: impl FnOnce(&dyn File) -> T,
+    ) -> T {
         self.exclusion
             .with(bytes, Access::Read, || read(&*self.file))
     }
@@ -225,7 +229,7 @@ impl Image {
             .inspect_err(|error| self.fail(error))?;
         self.file.write_at(&[data], offset)?;
         self.file
-            .mend(data, offset)
+            .sync_if_raced(data, offset)
             .inspect_err(|error| self.fail(error))
     }
 
@@ -363,7 +367,7 @@ mod tests {
             self.note("write", offset..offset + parts[0].len() as u64)
         }
 
-        fn mend(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        fn sync_if_raced(&self, data: &[u8], offset: u64) -> io::Result<()> {
             self.note("mend", offset..offset + data.len() as u64)
         }
 

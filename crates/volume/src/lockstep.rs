@@ -117,7 +117,9 @@ impl Lockstep {
                     return Ok(());
                 }
                 if state.abandoned {
-                    return Err(Error::Severed("this copy no longer owns the disk".into()));
+                    return Err(Error::MustDisconnect(
+                        "this copy no longer owns the disk".into(),
+                    ));
                 }
             }
             confirmed.await;

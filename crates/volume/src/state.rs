@@ -54,7 +54,7 @@ pub struct Point {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct State {
     pub size_bytes: u64,
-    pub memory: Memory,
+    pub epochs: Memory,
     pub sequence: u64,
     pub cache: Cache,
     /// The salt of the intent log, while there is one.
@@ -96,9 +96,9 @@ impl State {
     /// A standby is where its point is. The checkpoints of a catch-up run ahead of that, but it
     /// can neither serve nor be promoted with what they cover.
     pub(crate) fn position(&self) -> Position {
-        if self.memory.won > Epoch::UNBORN {
+        if self.epochs.won > Epoch::UNINITIALIZED {
             return Position {
-                epoch: self.memory.won,
+                epoch: self.epochs.won,
                 sequence: self.sequence,
             };
         }

@@ -39,18 +39,18 @@ pub struct Volume {
     replica: Replica,
     gate: Gate,
     attachments: AttachmentsFile,
-    lockstep: Lockstep,
-    pub(crate) brake: Arc<Brake>,
+    sync_acks: Lockstep,
+    pub(crate) backpressure: Arc<Brake>,
     /// The lock is never held over I/O, because the agent's deciding thread takes it.
     tracker: RwLock<Option<Arc<Tracker>>>,
     /// Each edit holds this for reading, so that tracking cannot start or stop in the middle of one.
     pub(crate) editing: RwLock<()>,
     /// Held while tracking starts or stops, and while the sequence advances without it.
     switching: Mutex<()>,
-    opening: u64,
+    open_id: u64,
     lost_writes: bool,
-    written_since_witnessed: AtomicBool,
-    pub(crate) flushed_since_witnessed: AtomicBool,
+    written_since_bump: AtomicBool,
+    pub(crate) flushed_since_bump: AtomicBool,
     writes: AtomicU64,
     /// How many of `writes` have been flushed, and then followed by a batch for the sync standby.
     writes_marked: AtomicU64,
@@ -142,16 +142,22 @@ impl Volume {
         let image = Arc::new(image);
         let replica = Replica::recover(&directory, &state, &image)?;
         if replica.point().is_none()
-            && state.get().memory.won == Epoch::UNBORN
+            && state.get().epochs.won == Epoch::UNINITIALIZED
             && let Err(error) = open_seed(&*directory, &replica)
         {
             tracing::warn!(%error, "cannot reuse the imported image, so its blocks will be sent");
         }
-        let brake = Arc::new(Brake::default());
+        let backpressure = Arc::new(Brake::default());
         let (attachments, stored_attachments) = AttachmentsFile::open(&*directory)?;
-        let tracker = Tracker::recover(&directory, &state, &image, &brake, history.evidence())?;
+        let tracker = Tracker::recover(
+            &directory,
+            &state,
+            &image,
+            &backpressure,
+            history.evidence(),
+        )?;
         Ok(Some(Self {
-            opening: directory.salt()?,
+            open_id: directory.salt()?,
             notes: NotesFile::open(&directory)?,
             lost_writes: state.get().cache == Cache::Lost,
             tracker: RwLock::new(tracker),
@@ -162,13 +168,13 @@ impl Volume {
             history,
             image,
             replica,
-            brake,
+            backpressure,
             gate: Gate::new(stored_attachments),
             attachments,
-            lockstep: Lockstep::default(),
+            sync_acks: Lockstep::default(),
             switching: Mutex::new(()),
-            written_since_witnessed: false.into(),
-            flushed_since_witnessed: false.into(),
+            written_since_bump: false.into(),
+            flushed_since_bump: false.into(),
             writes: 0.into(),
             writes_marked: 0.into(),
             written_bytes: 0.into(),
@@ -206,20 +212,20 @@ impl Volume {
         &self.gate
     }
 
-    pub fn lockstep(&self) -> &Lockstep {
-        &self.lockstep
+    pub fn sync_acks(&self) -> &Lockstep {
+        &self.sync_acks
     }
 
-    pub fn brake(&self) -> &Brake {
-        &self.brake
+    pub fn backpressure(&self) -> &Brake {
+        &self.backpressure
     }
 
     pub fn tracker(&self) -> Option<Arc<Tracker>> {
         self.tracker.read().clone()
     }
 
-    pub fn memory(&self) -> Memory {
-        self.state.get().memory
+    pub fn epochs(&self) -> Memory {
+        self.state.get().epochs
     }
 
     /// Whether acknowledged, unflushed writes may have been lost, before this copy was opened or
@@ -241,7 +247,7 @@ impl Volume {
             written_bytes,
             flushes,
             requests,
-            waited: self.waits.total() + self.brake.held(),
+            waited: self.waits.total() + self.backpressure.held(),
         }
     }
 
@@ -260,7 +266,7 @@ impl Volume {
     }
 
     /// The furthest that this copy knows the disk to have got, whether or not it has all of that.
-    pub fn furthest_heard(&self) -> Position {
+    pub fn highest_known_position(&self) -> Position {
         let checkpoint = self
             .replica
             .checkpoint()
@@ -271,8 +277,8 @@ impl Volume {
     }
 
     /// Random, for each time that the copy is opened. Within one, it never loses ground.
-    pub fn opening(&self) -> u64 {
-        self.opening
+    pub fn open_id(&self) -> u64 {
+        self.open_id
     }
 
     /// What has happened to this copy's files since it last won an epoch or took a stream.
@@ -294,22 +300,22 @@ impl Volume {
     /// Decides whether an owner with this `history` may write to this replica, and if so stores the
     /// history. Call between streams.
     pub fn admit_owner(&self, history: RestartHistory) -> io::Result<Result<(), ReplicaAhead>> {
-        if let Err(ahead) = history.check_replica(self.furthest_heard()) {
+        if let Err(ahead) = history.check_replica(self.highest_known_position()) {
             return Ok(Err(ahead));
         }
         self.history.confirm(history).map(Ok)
     }
 
     /// Stores `memory`. Winning an epoch also ends the last one's doubts about the cache.
-    pub fn remember(&self, memory: Memory) -> io::Result<()> {
-        if memory.won > self.memory().won {
+    pub fn persist_epochs(&self, memory: Memory) -> io::Result<()> {
+        if memory.won > self.epochs().won {
             self.history.note_win(memory.won)?;
         }
         self.state.update(|state| {
-            if memory.won > state.memory.won {
+            if memory.won > state.epochs.won {
                 state.cache = self.cache();
             }
-            state.memory = memory;
+            state.epochs = memory;
         })
     }
 
@@ -329,10 +335,10 @@ impl Volume {
         &self.notes
     }
 
-    /// Whether [`Volume::witness`] has anything to do.
-    pub fn needs_witness(&self) -> bool {
-        self.written_since_witnessed.load(Ordering::Relaxed)
-            || (self.flushed_since_witnessed.load(Ordering::Relaxed) && self.gate.is_open())
+    /// Whether [`Volume::bump_durable_sequence`] has anything to do.
+    pub fn needs_sequence_bump(&self) -> bool {
+        self.written_since_bump.load(Ordering::Relaxed)
+            || (self.flushed_since_bump.load(Ordering::Relaxed) && self.gate.is_open())
     }
 
     /// Stores a higher sequence number if the guest has written or flushed since the last call.
@@ -341,17 +347,17 @@ impl Volume {
     /// number. A snapshot of this directory from before the write or the flush has a lower one, so
     /// it is recognized if it is ever put back. A flush counts too, because a snapshot of the block
     /// device may hold a write's sequence number and yet lack its data until the flush.
-    pub fn witness(&self) -> io::Result<()> {
+    pub fn bump_durable_sequence(&self) -> io::Result<()> {
         let _switching = self.switching.lock();
-        let has_written = self.written_since_witnessed.swap(false, Ordering::Relaxed);
-        let has_flushed = self.flushed_since_witnessed.swap(false, Ordering::AcqRel);
+        let has_written = self.written_since_bump.swap(false, Ordering::Relaxed);
+        let has_flushed = self.flushed_since_bump.swap(false, Ordering::AcqRel);
         if !has_written && !has_flushed {
             return Ok(());
         }
         self.store_higher_sequence(has_flushed).inspect_err(|_| {
-            self.written_since_witnessed
+            self.written_since_bump
                 .fetch_or(has_written, Ordering::Relaxed);
-            self.flushed_since_witnessed
+            self.flushed_since_bump
                 .fetch_or(has_flushed, Ordering::Relaxed);
         })
     }
@@ -361,7 +367,7 @@ impl Volume {
             return self.state.update(|state| state.sequence += 1);
         };
         let newest = tracker.newest_sequence();
-        tracker.commit()?;
+        tracker.apply_staged()?;
         // Recovery from a snapshot can find one batch more than the newest: a write that reached the
         // stage's file, but was refused or not yet answered. A flush must get past that batch too.
         let batches = if has_flushed {
@@ -370,7 +376,7 @@ impl Volume {
             0..0
         };
         if !self.add_batches(&tracker, batches)? {
-            self.flushed_since_witnessed.store(true, Ordering::Relaxed);
+            self.flushed_since_bump.store(true, Ordering::Relaxed);
         }
         let sequence = tracker.applied_sequence();
         self.state
@@ -389,10 +395,10 @@ impl Volume {
             return Ok(0);
         };
         let flushed = tracker.newest_sequence();
-        if self.lockstep.standby().is_some() && self.writes_marked.load(Ordering::Acquire) < writes
+        if self.sync_acks.standby().is_some() && self.writes_marked.load(Ordering::Acquire) < writes
         {
             let recoverable = tracker.highest_recoverable_sequence();
-            tracker.commit()?;
+            tracker.apply_staged()?;
             if self.add_batches(&tracker, tracker.applied_sequence()..recoverable + 1)? {
                 self.writes_marked.fetch_max(writes, Ordering::AcqRel);
             }
@@ -412,7 +418,7 @@ impl Volume {
             let editing = self.editing.read();
             tracker.require_batch_after(committed);
             drop((editing, pass));
-            tracker.commit()?;
+            tracker.apply_staged()?;
         }
         Ok(true)
     }
@@ -424,8 +430,12 @@ impl Volume {
         let tracker = match self.tracker() {
             Some(tracker) => tracker,
             None => {
-                let tracker =
-                    Tracker::create(&self.directory, &self.state, &self.image, &self.brake)?;
+                let tracker = Tracker::create(
+                    &self.directory,
+                    &self.state,
+                    &self.image,
+                    &self.backpressure,
+                )?;
                 let _no_edits = self.editing.write();
                 self.tracker.write().insert(tracker).clone()
             }
@@ -439,8 +449,8 @@ impl Volume {
         let Some(tracker) = self.tracker() else {
             return Ok(());
         };
-        if tracker.retain_views(kept)? == 0 {
-            tracker.commit()?;
+        if tracker.retain_peer_trackers(kept)? == 0 {
+            tracker.apply_staged()?;
             let no_edits = self.editing.write();
             tracker.stop()?;
             *self.tracker.write() = None;
@@ -460,7 +470,11 @@ impl Volume {
         self.image.lengthen(size_bytes)?;
         self.replica.grow(size_bytes, || {
             self.state.update(|state| state.size_bytes = size_bytes)?;
-            for view in self.tracker().iter().flat_map(|tracker| tracker.views()) {
+            for view in self
+                .tracker()
+                .iter()
+                .flat_map(|tracker| tracker.peer_trackers())
+            {
                 view.backlog().grow(size_bytes.div_ceil(BLOCK_BYTES));
             }
             self.image.grow(size_bytes);
@@ -471,15 +485,18 @@ impl Volume {
     /// Answers every request with an error from now on, those that wait included.
     pub fn refuse(&self) {
         self.gate.refuse();
-        self.lockstep.abandon();
-        self.brake.release();
+        self.sync_acks.abandon();
+        self.backpressure.release();
     }
 
     /// Call with the gate drained for good. The next start will know whether anything was lost.
     pub fn close(&self) -> io::Result<()> {
         self.attachments.close();
         self.replica.sever_readers();
-        let flushed = self.replica.settle().and_then(|()| self.flush());
+        let flushed = self
+            .replica
+            .reset_to_last_point()
+            .and_then(|()| self.flush());
         if let Some(tracker) = self.tracker() {
             // Without this record, the next start merely sends or compares more.
             let _ = tracker.record_sync();
@@ -504,9 +521,9 @@ impl Volume {
     }
 
     pub(crate) fn count_write(&self, edit: &Edit) {
-        self.written_since_witnessed.store(true, Ordering::Relaxed);
+        self.written_since_bump.store(true, Ordering::Relaxed);
         if !edit.payload().is_empty() {
-            self.image.warm(edit.blocks());
+            self.image.record_write(edit.blocks());
         }
         self.writes.fetch_add(1, Ordering::Relaxed);
         self.written_bytes

@@ -19,25 +19,29 @@ pub(crate) struct Wait<'a>(&'a Waits);
 
 impl Waits {
     pub(crate) fn begin(&self) -> Wait<'_> {
-        let tally = &mut *self.0.lock();
-        tally.waiting += 1;
-        tally.since.get_or_insert_with(Instant::now);
+        let totals = &mut *self.0.lock();
+        totals.waiting += 1;
+        totals.since.get_or_insert_with(Instant::now);
         Wait(self)
     }
 
     /// It includes a wait that has yet to end.
     pub(crate) fn total(&self) -> Duration {
-        let tally = self.0.lock();
-        tally.ended + tally.since.map(|since| since.elapsed()).unwrap_or_default()
+        let totals = self.0.lock();
+        totals.ended
+            + totals
+                .since
+                .map(|since| since.elapsed())
+                .unwrap_or_default()
     }
 }
 
 impl Drop for Wait<'_> {
     fn drop(&mut self) {
-        let tally = &mut *self.0.0.lock();
-        tally.waiting -= 1;
-        if let Some(since) = tally.since.take_if(|_| tally.waiting == 0) {
-            tally.ended += since.elapsed();
+        let totals = &mut *self.0.0.lock();
+        totals.waiting -= 1;
+        if let Some(since) = totals.since.take_if(|_| totals.waiting == 0) {
+            totals.ended += since.elapsed();
         }
     }
 }

@@ -48,7 +48,7 @@ async fn a_newcomers_large_write_that_waits_for_the_registry_does_not_hold_up_th
         .enforce_attachments(&record.attachments())
         .await;
     volume.gate().open();
-    volume.brake().limit(SIZE_BYTES);
+    volume.backpressure().set_limit(SIZE_BYTES);
 
     let write = |attachment, bytes| {
         let request = Request::Write {

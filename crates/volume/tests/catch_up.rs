@@ -27,7 +27,7 @@ fn a_standby_stays_at_its_point_until_a_catch_up_is_committed() {
     let volume = Volume::create(directory.clone(), &identity, 1 << 20).unwrap();
     let replica = volume.replica();
     replica
-        .commit(
+        .seal_point(
             Point {
                 position: at(4),
                 taken_at: 0,
@@ -51,7 +51,7 @@ fn a_standby_stays_at_its_point_until_a_catch_up_is_committed() {
         })
         .unwrap();
     assert_eq!(
-        (volume.durable_position(), volume.furthest_heard()),
+        (volume.durable_position(), volume.highest_known_position()),
         (at(4), at(9))
     );
     drop(volume);
@@ -60,7 +60,7 @@ fn a_standby_stays_at_its_point_until_a_catch_up_is_committed() {
     assert_eq!(volume.durable_position(), at(4));
     volume
         .replica()
-        .commit(
+        .seal_point(
             Point {
                 position: at(10),
                 taken_at: 0,

@@ -20,12 +20,12 @@ fn write(volume: &Volume, blocks: Range<u64>) {
     ]
     .into();
     volume
-        .edit(&Edit::Data {
+        .write_blocking(&Edit::Data {
             offset: blocks.start * BLOCK_BYTES,
             data,
         })
         .unwrap();
-    volume.commit().unwrap();
+    volume.apply_staged().unwrap();
 }
 
 #[test]
@@ -45,23 +45,27 @@ fn deferred_blocks_outlast_a_checkpoint_and_a_crash() {
         write(&volume, block..block + 1);
     }
     let view = volume
-        .track(|it| it.reset_view(Ledger::new(PEER, 1, false), Runs::new()))
+        .track(|it| it.reset_peer_tracker(Ledger::new(PEER, 1, false), Runs::new()))
         .unwrap();
 
     let claim = view
-        .claim(&mut view.backlog(), BLOCKS * BLOCK_BYTES)
+        .take_copy_batch(&mut view.backlog(), BLOCKS * BLOCK_BYTES)
         .unwrap();
     assert_eq!(claim.deferred_bytes, (HOT.end - HOT.start) * BLOCK_BYTES);
-    view.backlog().close_claim();
-    view.backlog().cut(1);
+    view.backlog().close_copy_batch();
+    view.backlog().begin_checkpoint(1);
     // Without this, a crash starts the first pass over.
     volume.tracker().unwrap().sync_image().unwrap();
-    volume.tracker().unwrap().settle(&view, 1).unwrap();
+    volume
+        .tracker()
+        .unwrap()
+        .complete_checkpoint(&view, 1)
+        .unwrap();
     drop((view, volume));
 
     let volume = Volume::open(directory).unwrap().unwrap();
-    let view = volume.tracker().unwrap().view(PEER).unwrap();
+    let view = volume.tracker().unwrap().peer_tracker(PEER).unwrap();
     let backlog = view.backlog();
-    assert!(backlog.unswept().is_empty());
+    assert!(backlog.unscanned().is_empty());
     assert_eq!(backlog.next_dirty(0..BLOCKS), Some(HOT));
 }

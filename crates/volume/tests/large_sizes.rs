@@ -33,26 +33,29 @@ fn a_checkpoint_that_leaves_millions_of_blocks_owed_is_stored_and_recovered() {
     let tracker = volume.track(|tracker| Ok(Arc::clone(tracker))).unwrap();
     tracker.sync_image().unwrap();
     let view = tracker
-        .reset_view(Ledger::new(PEER, 1, false), Runs::new())
+        .reset_peer_tracker(Ledger::new(PEER, 1, false), Runs::new())
         .unwrap();
 
     // The first pass takes the whole empty disk as one hole, and the guest then writes behind it.
     let mut backlog = view.backlog();
-    view.claim(&mut backlog, 1 << 20).unwrap();
-    backlog.cut(1);
+    view.take_copy_batch(&mut backlog, 1 << 20).unwrap();
+    backlog.begin_checkpoint(1);
     for run in 1..=SCATTERED_RUNS {
         backlog.mark(BLOCKS - 2 * run..BLOCKS - 2 * run + 1);
     }
     drop(backlog);
-    tracker.settle(&view, 1).unwrap();
+    tracker.complete_checkpoint(&view, 1).unwrap();
 
     let reopened = Volume::open(Arc::new(LocalDirectory(folder.path().into())))
         .unwrap()
         .unwrap();
-    let view = reopened.tracker().unwrap().view(PEER).unwrap();
+    let view = reopened.tracker().unwrap().peer_tracker(PEER).unwrap();
     let backlog = view.backlog();
     assert_eq!(
-        (backlog.ledger().settled, backlog.ledger().horizon),
+        (
+            backlog.resume_state().durable_checkpoint,
+            backlog.resume_state().durable_cursor
+        ),
         (1, BLOCKS)
     );
     assert_eq!(backlog.dirty_bytes(), SCATTERED_RUNS * BLOCK_BYTES);
@@ -65,11 +68,11 @@ async fn a_mirror_that_queues_part_of_a_large_write_does_not_keep_all_of_it_in_m
     volume.gate().open();
     // The first pass has covered one megabyte, so only that much of the write is queued.
     let ledger = Ledger {
-        horizon: (1 << 20) / BLOCK_BYTES,
+        durable_cursor: (1 << 20) / BLOCK_BYTES,
         ..Ledger::new(PEER, 1, false)
     };
     let view = volume
-        .track(|tracker| tracker.reset_view(ledger, Runs::new()))
+        .track(|tracker| tracker.reset_peer_tracker(ledger, Runs::new()))
         .unwrap();
     view.backlog().start_mirroring();
 
@@ -84,7 +87,7 @@ async fn a_mirror_that_queues_part_of_a_large_write_does_not_keep_all_of_it_in_m
         .await
         .unwrap();
 
-    assert!((1 << 20..2 << 20).contains(&view.backlog().fed_bytes()));
+    assert!((1 << 20..2 << 20).contains(&view.backlog().queued_write_bytes()));
     assert!(
         data.is_unique(),
         "the queue counts one megabyte, and holds on to 32"

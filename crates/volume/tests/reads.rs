@@ -32,12 +32,12 @@ async fn race(is_tracked: bool) {
             .take(if is_tracked { 200 } else { 5000 })
         {
             writer
-                .edit(&Edit::Data {
+                .write_blocking(&Edit::Data {
                     offset: 0,
                     data: vec![fill; BYTES as usize].into(),
                 })
                 .unwrap();
-            writer.commit().unwrap();
+            writer.apply_staged().unwrap();
         }
     });
     while !writing.is_finished() {

@@ -4,7 +4,7 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use tidewater_device::{Reply, Request};
 use tidewater_nbd::{Client, ClientError};
-use tidewater_rig::PATIENCE;
+use tidewater_rig::TIMEOUT;
 use tidewater_transport::Security;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
@@ -59,13 +59,13 @@ pub(crate) async fn connect(uri: &str) -> Result<Client> {
         Some((_, directory)) => Security::load(directory)?,
         None => Security::insecure(),
     };
-    Ok(timeout(PATIENCE, Client::connect(uri, &security)).await??)
+    Ok(timeout(TIMEOUT, Client::connect(uri, &security)).await??)
 }
 
 /// # Panics
 /// If the request hangs, which no story may mistake for a refusal.
 pub(crate) async fn execute(client: &Client, request: Request) -> Result<Reply, ClientError> {
-    timeout(PATIENCE, client.execute(request))
+    timeout(TIMEOUT, client.execute(request))
         .await
         .expect("a request was never answered")
 }

@@ -13,7 +13,7 @@ use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidewater_device::{Error, Request, SECTOR_BYTES};
 use tidewater_nbd::{Client, ClientError};
-use tidewater_rig::{PATIENCE, wait_until};
+use tidewater_rig::{TIMEOUT, wait_until};
 
 use crate::connection::{Connection, connect, execute, runtime};
 use crate::ledger::{Ledger, Outcome};
@@ -191,7 +191,7 @@ impl Writing {
     pub fn wait_for_more(&mut self) -> Result<()> {
         let target = self.progress.acknowledged.load(Relaxed) + 40;
         let is_reached = || self.progress.acknowledged.load(Relaxed) >= target;
-        wait_until("the guest to write", PATIENCE, || {
+        wait_until("the guest to write", TIMEOUT, || {
             Ok(is_reached() || self.has_ended())
         })?;
         if !is_reached() {
@@ -208,7 +208,7 @@ impl Writing {
 
     /// Waits for the guest's first error, which must say that the copy is not the owner.
     pub fn until_refused(mut self) -> Result<()> {
-        wait_until("the guest to be refused", PATIENCE, || Ok(self.has_ended()))?;
+        wait_until("the guest to be refused", TIMEOUT, || Ok(self.has_ended()))?;
         let Err(error) = self.join() else {
             bail!("the guest stopped by itself")
         };

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde_json::Value;
-use tidewater_rig::{PATIENCE, Place, Process, Sandbox, wait_until};
+use tidewater_rig::{Place, Process, Sandbox, TIMEOUT, wait_until};
 
 use crate::{
     content::Content,
@@ -235,14 +235,14 @@ impl Guest {
     /// Stops it, and returns as soon as its last request is answered: it then starts on its logs.
     pub(crate) fn drain(&mut self) -> Result<()> {
         self.stop()?;
-        wait_until("fio to drain", PATIENCE, || {
+        wait_until("fio to drain", TIMEOUT, || {
             Ok(self.directory.join(DONE_LOG).exists())
         })
     }
 
     pub(crate) fn finish(mut self) -> Result<Record> {
         self.stop()?;
-        wait_until("fio to leave", PATIENCE, || {
+        wait_until("fio to leave", TIMEOUT, || {
             Ok(self.process.exit_status()?.is_some())
         })?;
         let totals = Totals::parse(&self.read("totals.json")?)?;

@@ -4,7 +4,7 @@ use std::{os::unix::fs::FileExt, path::Path, process::Command, time::Instant};
 
 use anyhow::{Context, Result};
 use serde_json::Value;
-use tidewater_rig::{Network, PATIENCE, Run, Sandbox, wait_for};
+use tidewater_rig::{Network, Run, Sandbox, TIMEOUT, wait_for};
 
 use crate::{
     content::Content,
@@ -17,7 +17,7 @@ pub(crate) fn goodput(dir: &Path, link_mbit: u64) -> Result<f64> {
     let (sandbox, network) = (Sandbox::new(dir)?, Network::bridged()?);
     let (sender, receiver) = (network.add(link_mbit)?, network.add(link_mbit)?);
     let _server = sandbox.spawn("iperf3", receiver.command("iperf3").arg("--server"))?;
-    wait_for("iperf3 to measure the link", PATIENCE, || {
+    wait_for("iperf3 to measure the link", TIMEOUT, || {
         let mut client = sender.command("iperf3");
         client.args([
             "--json",

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use serde_json::{Value, json};
-use tidewater_rig::{PATIENCE, Place, Process, Sandbox, wait_for};
+use tidewater_rig::{Place, Process, Sandbox, TIMEOUT, wait_for};
 
 use crate::fio::Attachment;
 
@@ -52,9 +52,9 @@ impl Daemon {
             .arg(format!("--chardev=socket,id=monitor,{socket}"))
             .arg("--monitor=chardev=monitor");
         let mut process = sandbox.spawn(&format!("qemu-{host}-{number}"), &mut command)?;
-        let stream = wait_for("QEMU's monitor", PATIENCE, || {
+        let stream = wait_for("QEMU's monitor", TIMEOUT, || {
             match process.exit_status()? {
-                None => place.connect(monitor, PATIENCE).map(Some),
+                None => place.connect(monitor, TIMEOUT).map(Some),
                 Some(_) => Ok(None),
             }
         })?;

@@ -1,7 +1,7 @@
 //! What the fleet's processes use over a stretch of time.
 
 use anyhow::Result;
-use tidewater_rig::{Cluster, Node, PATIENCE, Role, Usage, http};
+use tidewater_rig::{Cluster, Node, Role, TIMEOUT, Usage, http};
 use tokio::time::Instant;
 
 use crate::figures::{Figures, percentile};
@@ -93,7 +93,7 @@ fn worst(costs: &[Cost], of: fn(&Cost) -> f64) -> f64 {
 
 /// The series that a controller or a member of etcd shows.
 pub(crate) fn metrics(node: &Node) -> Result<Vec<String>> {
-    let page = http(node.listen_address(), "GET /metrics", "", PATIENCE)?;
+    let page = http(node.listen_address(), "GET /metrics", "", TIMEOUT)?;
     Ok(page
         .lines()
         .filter(|line| !line.starts_with('#'))

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::figures::{Figures, percentile};
 use crate::guest::{Crowd, Experience};
-use crate::population::{PATIENCE, Population, Tenant, for_each, until};
+use crate::population::{Population, TIMEOUT, Tenant, for_each, until};
 use crate::watcher::{Outset, Seen, Watcher};
 
 const WARM_UP: Duration = Duration::from_secs(3);
@@ -90,7 +90,7 @@ impl Trial {
         let writes = client.status().await?.revision - revision;
 
         crowd.is_stopping.store(true, Relaxed);
-        let guests = timeout(PATIENCE, guests.join_all())
+        let guests = timeout(TIMEOUT, guests.join_all())
             .await
             .context("a guest hangs")?;
         let (mut written_to, mut stalls) = (BTreeSet::new(), Vec::new());

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::guest::{BLOCK_BYTES, Guest};
 
 /// For anything that is going to happen at all, even in a large fleet on a busy machine.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(900);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(900);
 const REQUESTS_AT_ONCE: usize = 192;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -64,8 +64,8 @@ pub(crate) async fn until<T>(what: &str, probe: impl AsyncFn() -> Result<T>) -> 
     let started = Instant::now();
     loop {
         match probe().await {
-            Err(_) if started.elapsed() < PATIENCE => sleep(Duration::from_millis(250)).await,
-            result => return result.with_context(|| format!("waited {PATIENCE:?} for {what}")),
+            Err(_) if started.elapsed() < TIMEOUT => sleep(Duration::from_millis(250)).await,
+            result => return result.with_context(|| format!("waited {TIMEOUT:?} for {what}")),
         }
     }
 }

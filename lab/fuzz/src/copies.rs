@@ -58,7 +58,7 @@ impl Copy {
         let volume = Volume::create(Arc::new(disk.clone()), &new_identity(CopyId(1)), SIZE_BYTES)?;
         [1, 60, 127]
             .into_iter()
-            .try_for_each(|sector| volume.edit(&data(sector)))?;
+            .try_for_each(|sector| volume.write_blocking(&data(sector)))?;
         Ok(Self {
             disk,
             volume: Arc::new(volume),
@@ -69,23 +69,25 @@ impl Copy {
     pub(crate) fn owner() -> io::Result<Self> {
         let copy = Self::new()?;
         let volume = &copy.volume;
-        volume.remember(Memory {
+        volume.persist_epochs(Memory {
             won: Epoch(1),
             asked: Epoch(1),
             ..Memory::default()
         })?;
         let ledger = Ledger {
-            settled: 1,
-            horizon: 8,
+            durable_checkpoint: 1,
+            durable_cursor: 8,
             ..Ledger::new(PEER, 1, false)
         };
         volume.track(|tracker| {
             tracker
                 .sync_image()
-                .and_then(|()| tracker.reset_view(ledger, Runs::new()))
+                .and_then(|()| tracker.reset_peer_tracker(ledger, Runs::new()))
         })?;
-        volume.edit(&data(3)).and_then(|()| volume.commit())?;
-        volume.edit(&data(9))?;
+        volume
+            .write_blocking(&data(3))
+            .and_then(|()| volume.apply_staged())?;
+        volume.write_blocking(&data(9))?;
         volume.notes().update(|notes| notes.record_version = 1)?;
         Ok(copy)
     }
@@ -107,20 +109,26 @@ impl Copy {
     pub(crate) fn put_to_use(&self) -> Result<(), Error> {
         let volume = &self.volume;
         let (_, welcome) = Inbound::open(volume, 0)?;
-        if let Some(frozen) = volume.replica().freeze(1 << 20)? {
+        if let Some(frozen) = volume.replica().open_snapshot(1 << 20)? {
             let _ = frozen.read(0..volume.size_bytes().min(4096));
         }
-        volume.replica().resign()?;
+        volume.replica().become_owner()?;
         let _ = (volume.notes().get(), volume.durable_position());
         if volume.size_bytes() >= SIZE_BYTES {
-            volume.edit(&data(5)).and_then(|()| volume.witness())?;
+            volume
+                .write_blocking(&data(5))
+                .and_then(|()| volume.bump_durable_sequence())?;
         }
-        for view in volume.tracker().iter().flat_map(|tracker| tracker.views()) {
+        for view in volume
+            .tracker()
+            .iter()
+            .flat_map(|tracker| tracker.peer_trackers())
+        {
             let Ledger {
                 lineage,
-                settled: number,
+                durable_checkpoint: number,
                 ..
-            } = view.backlog().ledger();
+            } = view.backlog().resume_state();
             let checkpoint = Some(Checkpoint {
                 lineage,
                 number,
@@ -133,7 +141,7 @@ impl Copy {
             let now = Instant::now();
             let mut outbound = Outbound::open(volume, view.peer(), true, &welcome, now)?;
             for seconds in 0..6 {
-                outbound.turn(now + Duration::from_secs(seconds), 0, &PACE)?;
+                outbound.plan_frames(now + Duration::from_secs(seconds), 0, &PACE)?;
                 for _ in 0..send(&mut outbound, now)? {
                     outbound.applied(&Runs::new(), now)?;
                 }
@@ -151,7 +159,7 @@ pub(crate) fn send(outbound: &mut Outbound, now: Instant) -> io::Result<usize> {
             outbound.reader().read(&claim)?;
         }
         outbound.sending(now);
-        outbound.view().backlog().count_sent(100);
+        outbound.peer_tracker().backlog().count_sent(100);
         frames += 1;
     }
     Ok(frames)

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use serde::de::DeserializeOwned;
-use tidewater_agent::greeting::{Answer, Greeting, Wish, hear};
+use tidewater_agent::greeting::{Answer, Greeting, Wish, read_hello};
 use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter, VERSION};
 use tidewater_mirror::{Message, Reply};
 use tidewater_transport::{Role, Security, authority};
@@ -53,17 +53,17 @@ pub fn greeting(input: &[u8]) {
             bare,
             [b"TIDE", &VERSION.to_le_bytes()[..], &framed].concat(),
         ] {
-            let heard = hear(&mut tokio::io::join(&stream[..], tokio::io::sink())).await;
+            let heard = read_hello(&mut tokio::io::join(&stream[..], tokio::io::sink())).await;
             if let Ok(Greeting {
-                wish:
+                request:
                     Wish::Forward {
-                        voucher: Some(voucher),
+                        cert_proof: Some(cert_proof),
                         ..
                     },
                 ..
             }) = heard
             {
-                HOST.vouched_for(&voucher)
+                HOST.verify_cert_proof(&cert_proof)
                     .expect_err("nobody has a key of this authority");
             }
         }

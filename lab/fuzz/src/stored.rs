@@ -70,7 +70,7 @@ fn begin(beginning: Beginning) -> io::Result<Copy> {
     }
     let copy = Copy::new()?;
     let replica = copy.volume.replica();
-    replica.commit(point(1), true)?;
+    replica.seal_point(point(1), true)?;
     if matches!(beginning, Beginning::StandbyCatchingUp) {
         replica.begin_catch_up()?;
         replica
@@ -79,7 +79,7 @@ fn begin(beginning: Beginning) -> io::Result<Copy> {
     } else {
         replica
             .apply(data(3))
-            .and_then(|()| replica.commit(point(2), false))?;
+            .and_then(|()| replica.seal_point(point(2), false))?;
     }
     replica.apply(data(9))?;
     Ok(copy)

@@ -54,13 +54,13 @@ impl Custodian for Unreachable {
         Ok(())
     }
 
-    async fn commit(&self, _from: Epoch, _id: MoveId, _tally: Tally) -> io::Result<Record> {
+    async fn commit_handoff(&self, _from: Epoch, _id: MoveId, _tally: Tally) -> io::Result<Record> {
         Err(io::ErrorKind::TimedOut.into())
     }
 
     fn heard(&self, _bytes_received: u64) {}
 
-    fn is_strained(&self) -> bool {
+    fn is_under_pressure(&self) -> bool {
         false
     }
 
@@ -162,34 +162,38 @@ fn hear_replies(
             ReceiverStep::Applied(differing) => outbound.applied(&differing, now)?,
             ReceiverStep::Saved(number) => {
                 outbound.saved(number);
-                outbound.tracker().settle(outbound.view(), number)?;
+                outbound
+                    .tracker()
+                    .complete_checkpoint(outbound.peer_tracker(), number)?;
             }
             ReceiverStep::Turn { millis } => {
                 now += Duration::from_millis(millis.into());
-                volume.commit()?;
-                outbound.turn(now, 0, &PACE)?;
+                volume.apply_staged()?;
+                outbound.plan_frames(now, 0, &PACE)?;
             }
-            ReceiverStep::Write { sector } => volume.edit(&data(sector))?,
-            ReceiverStep::Trim { sector } => volume.edit(&Edit::zero(data(sector).bytes()))?,
+            ReceiverStep::Write { sector } => volume.write_blocking(&data(sector))?,
+            ReceiverStep::Trim { sector } => {
+                volume.write_blocking(&Edit::zero(data(sector).bytes()))?
+            }
             ReceiverStep::Verify => drop(outbound.verify(now, 0, &PACE)?),
             ReceiverStep::Prepare => outbound.prepare(Epoch(1)),
             ReceiverStep::Go => {
-                volume.commit()?;
+                volume.apply_staged()?;
                 let cutover = Cutover {
                     attempt: Attempt {
                         id: MoveId(1),
-                        to: outbound.view().peer(),
-                        from: volume.memory().won,
+                        to: outbound.peer_tracker().peer(),
+                        from: volume.epochs().won,
                     },
-                    tally: Tally::default(),
+                    move_stats: Tally::default(),
                     standbys: Vec::new(),
                 };
-                outbound.go(now, 0, &PACE, cutover)?;
+                outbound.send_cutover(now, 0, &PACE, cutover)?;
             }
         }
         send(&mut outbound, now)?;
         let _ = (
-            outbound.ceiling(now, &PACE),
+            outbound.backpressure_limit(now, &PACE),
             outbound.trailing_bytes(),
             outbound.bytes_remaining(),
         );

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_rig::{PATIENCE, Place, Process, Run, Sandbox, wait_for};
+use tidewater_rig::{Place, Process, Run, Sandbox, TIMEOUT, wait_for};
 
 use crate::files::Files;
 
@@ -109,7 +109,7 @@ impl<'a> Machine<'a> {
 
     pub fn await_boot(&mut self) -> Result<()> {
         self.boots += 1;
-        wait_for("the guest to boot", PATIENCE, || {
+        wait_for("the guest to boot", TIMEOUT, || {
             ensure!(
                 self.transcript()?.matches("booted\n").count() == self.boots,
                 "it has not"
@@ -123,18 +123,13 @@ impl<'a> Machine<'a> {
     pub fn attempt(&self, command: &str) -> Result<(bool, String)> {
         let before = self.transcript()?.len();
         let _call = self.send(command)?;
-        wait_for(
-            &format!("the guest to finish `{command}`"),
-            PATIENCE,
-            || {
-                let (transcript, end) =
-                    (self.transcript()?, format!("done {} ", self.orders.get()));
-                let (output, status) = transcript[before..]
-                    .split_once(&end)
-                    .context("it has not")?;
-                Ok((status.starts_with("0\n"), output.to_owned()))
-            },
-        )
+        wait_for(&format!("the guest to finish `{command}`"), TIMEOUT, || {
+            let (transcript, end) = (self.transcript()?, format!("done {} ", self.orders.get()));
+            let (output, status) = transcript[before..]
+                .split_once(&end)
+                .context("it has not")?;
+            Ok((status.starts_with("0\n"), output.to_owned()))
+        })
     }
 
     pub fn run(&self, command: &str) -> Result<String> {
@@ -159,7 +154,7 @@ impl<'a> Machine<'a> {
     /// Waits until every writer has synced a few more files.
     pub fn wait_for_more(&self) -> Result<()> {
         let before = self.synced()?;
-        wait_for("the guest to write", PATIENCE, || match self.synced() {
+        wait_for("the guest to write", TIMEOUT, || match self.synced() {
             Ok(now) if !now.is_well_past(&before) => Err(anyhow::anyhow!("it has not")),
             ended => Ok(ended.map(drop)),
         })?

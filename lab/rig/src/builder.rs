@@ -13,7 +13,7 @@ use crate::{
     node::{Launch, Node, Role},
     sandbox::Sandbox,
     security::{Authority, security_args},
-    wait::{PATIENCE, wait_for},
+    wait::{TIMEOUT, wait_for},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -260,7 +260,7 @@ impl Builder {
                 node.listen_address().to_string()
             }),
             security: security_args(authority.as_ref(), "operator", "rig", None)?,
-            timeout: 2 * PATIENCE,
+            timeout: 2 * TIMEOUT,
         };
         Ok(Cluster {
             nodes,
@@ -326,7 +326,7 @@ fn boot(cluster: &Cluster) -> Result<()> {
                     .client()
                     .connect(node.listen_address(), Duration::from_secs(1))
             };
-            wait_for(&format!("{} to listen", node.name()), PATIENCE, || {
+            wait_for(&format!("{} to listen", node.name()), TIMEOUT, || {
                 if node.is_running() {
                     knock().map(drop)
                 } else {

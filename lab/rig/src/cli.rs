@@ -15,7 +15,7 @@ use crate::{
     place::Place,
     security::{Authority, security_args},
     types::{Alert, Disk, Evacuation, Host, Move, MoveState, StandbyState},
-    wait::{PATIENCE, wait_for},
+    wait::{TIMEOUT, wait_for},
 };
 
 /// A command that did not exit 0 with the JSON that the interface promises.
@@ -60,7 +60,7 @@ impl Cli {
             place,
             controllers: controllers.into(),
             security,
-            timeout: PATIENCE,
+            timeout: TIMEOUT,
         })
     }
 
@@ -218,7 +218,7 @@ impl Cli {
 
     /// Fails at once if the move ends in another state.
     pub fn wait_for_move(&self, id: &str, state: MoveState) -> anyhow::Result<Move> {
-        let job = wait_for(&format!("move {id} to be {state:?}"), PATIENCE, || {
+        let job = wait_for(&format!("move {id} to be {state:?}"), TIMEOUT, || {
             let job = self.move_show(id)?;
             ensure!(job.state == state || job.state.is_final(), "{job:?}");
             Ok(job)
@@ -233,7 +233,7 @@ impl Cli {
     pub fn wait_for_standby(&self, disk: &str, state: StandbyState) -> anyhow::Result<Disk> {
         wait_for(
             &format!("the standby of {disk} to be {state:?}"),
-            PATIENCE,
+            TIMEOUT,
             || {
                 let disk = self.disk(disk)?;
                 let standby = disk.standby.as_ref().context("it has none")?;

@@ -11,7 +11,7 @@ use crate::{
     place::Place,
     sandbox::Sandbox,
     security::Authority,
-    wait::{PATIENCE, wait_for},
+    wait::{TIMEOUT, wait_for},
 };
 
 /// Dropping it ends every process and removes every file. If that happens in a panic, or after
@@ -117,7 +117,7 @@ impl Cluster {
         let running = |role| self.with_role(role).filter(|node| node.is_running());
         for controller in running(Role::Controller) {
             let cli = self.cli.through(controller.listen_address());
-            wait_for("the hosts to be up", PATIENCE, || {
+            wait_for("the hosts to be up", TIMEOUT, || {
                 if controller.is_running() {
                     let hosts = cli.hosts()?.into_iter();
                     let up: HashSet<_> = hosts.filter(|h| h.up).map(|host| host.name).collect();

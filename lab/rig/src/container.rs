@@ -19,7 +19,7 @@ use crate::{
     place::Place,
     process::{Process, Run},
     sandbox::Sandbox,
-    wait::{PATIENCE, wait_for},
+    wait::{TIMEOUT, wait_for},
 };
 
 /// Runs as the first process of new mount and process namespaces, and becomes systemd-nspawn.
@@ -132,7 +132,7 @@ impl Containers {
             .sandbox
             .spawn(&format!("{name}-boot"), boot.args(&cgroup.paths))?;
 
-        let init = wait_for(&format!("systemd to run in {name}"), PATIENCE, || {
+        let init = wait_for(&format!("systemd to run in {name}"), TIMEOUT, || {
             if nspawn.exit_status()?.is_some() {
                 Ok(None)
             } else {
@@ -146,7 +146,7 @@ impl Containers {
             _nspawn: nspawn,
             _cgroup: cgroup,
         };
-        wait_for(&format!("{name} to start up"), PATIENCE, || {
+        wait_for(&format!("{name} to start up"), TIMEOUT, || {
             container.shell("systemctl is-active multi-user.target")
         })?;
         // The shell exits at once, and the container's systemd adopts the reader.

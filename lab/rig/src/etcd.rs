@@ -15,7 +15,7 @@ use crate::{
     network::Network,
     process::Process,
     sandbox::Sandbox,
-    wait::{PATIENCE, wait_for, wait_until},
+    wait::{TIMEOUT, wait_for, wait_until},
 };
 
 /// Each member of an [`Etcd`] has three ports from here on: for clients, peers and metrics.
@@ -116,7 +116,7 @@ impl Etcd {
     /// Waits until a running member leads, and names it.
     pub fn leader(&self) -> usize {
         let leads = |member: &usize| self.reports(*member, "/metrics", "server_is_leader 1");
-        wait_for("etcd to elect a leader", PATIENCE, || {
+        wait_for("etcd to elect a leader", TIMEOUT, || {
             self.running().find(leads).context("none")
         })
         .expect("find etcd's leader")
@@ -126,7 +126,7 @@ impl Etcd {
     pub fn wait_until_healthy(&self) {
         for member in self.running() {
             let is_healthy = || Ok(self.reports(member, "/health", r#""health":"true""#));
-            wait_until("etcd to serve", PATIENCE, is_healthy).expect("find etcd healthy");
+            wait_until("etcd to serve", TIMEOUT, is_healthy).expect("find etcd healthy");
         }
     }
 
@@ -157,7 +157,7 @@ impl Etcd {
             self.address(self.leader()),
             "POST /v3/kv/compaction",
             &body,
-            PATIENCE,
+            TIMEOUT,
         )
         .expect("compact etcd's history");
     }

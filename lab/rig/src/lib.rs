@@ -58,4 +58,4 @@ pub use security::Authority;
 pub use threads::{StoppedThread, Thread};
 pub use types::*;
 pub use usage::Usage;
-pub use wait::{PATIENCE, wait_for, wait_until};
+pub use wait::{TIMEOUT, wait_for, wait_until};

@@ -7,7 +7,7 @@ use anyhow::Result;
 use crate::{
     cluster::Cluster,
     node::{Node, Role},
-    wait::{PATIENCE, wait_for},
+    wait::{TIMEOUT, wait_for},
 };
 
 impl Cluster {
@@ -17,7 +17,7 @@ impl Cluster {
             fs::remove_file(file)?;
         }
         let arguments = ["registry", "backup", &file.to_string_lossy()];
-        wait_for("a backup", PATIENCE, || Ok(self.cli.run(&arguments)?))
+        wait_for("a backup", TIMEOUT, || Ok(self.cli.run(&arguments)?))
     }
 
     /// Kills the controllers, empties their store, and starts them again as an operator would:
@@ -35,12 +35,12 @@ impl Cluster {
                 "--store",
                 &store,
             ];
-            wait_for("the restore", PATIENCE, || Ok(self.cli.run(&arguments)?))?;
+            wait_for("the restore", TIMEOUT, || Ok(self.cli.run(&arguments)?))?;
         }
         self.with_role(Role::Controller).try_for_each(Node::start)?;
         if backup.is_none() {
             let arguments = ["registry", "new-generation"];
-            wait_for("a new generation", PATIENCE, || {
+            wait_for("a new generation", TIMEOUT, || {
                 Ok(self.cli.run(&arguments)?)
             })?;
         }

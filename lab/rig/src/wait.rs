@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Result, bail};
 
 /// Long enough for anything that is going to happen, even on a busy machine.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Polls until `probe` yields a value. Its errors count as "not yet"; a timeout quotes the last.
 pub fn wait_for<T>(

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
-use tidewater_rig::{Containers, PATIENCE, Run, have_root, wait_until};
+use tidewater_rig::{Containers, Run, TIMEOUT, have_root, wait_until};
 
 /// Set for the copy of the test that boots the container and is killed. It holds the container's name.
 const VICTIM: &str = "TIDEWATER_CONTAINER_VICTIM";
@@ -38,14 +38,14 @@ fn nothing_is_left_of_a_container_whose_test_is_killed() -> Result<()> {
             .args(["/sys/fs/cgroup", "-name", &format!("*{name}*")])
             .run()
     };
-    wait_until("its cgroup to be listed", PATIENCE, || {
+    wait_until("its cgroup to be listed", TIMEOUT, || {
         Ok(!cgroups()?.is_empty())
     })?;
 
     victim.kill()?;
     victim.wait()?;
     // A cgroup can be removed only when it is empty, so this shows that the processes are gone too.
-    wait_until("its cgroup and files to go", PATIENCE, || {
+    wait_until("its cgroup and files to go", TIMEOUT, || {
         Ok(cgroups()?.is_empty() && !work.exists())
     })?;
     ensure!(

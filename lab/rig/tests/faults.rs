@@ -9,7 +9,7 @@ use std::{
 };
 
 use tidewater_rig::{
-    Builder, Cluster, DeviceFault, FileSystem, Operation, PATIENCE, PowerLoss, Role, Run, Store,
+    Builder, Cluster, DeviceFault, FileSystem, Operation, PowerLoss, Role, Run, Store, TIMEOUT,
     have_root, image, wait_for, wait_until,
 };
 
@@ -44,7 +44,7 @@ fn a_power_cut_loses_what_was_not_synced_and_nothing_else() {
             .unwrap();
         cluster
             .client()
-            .connect(ash.nbd_address(), PATIENCE)
+            .connect(ash.nbd_address(), TIMEOUT)
             .unwrap();
     }
 }
@@ -99,11 +99,11 @@ fn a_block_drops_one_direction_until_it_is_healed() {
     };
 
     cluster.block(&["ash"], &["birch"]).unwrap();
-    wait_for("the open direction", PATIENCE, || delivers(&birch, &ash)).unwrap();
+    wait_for("the open direction", TIMEOUT, || delivers(&birch, &ash)).unwrap();
     assert!(delivers(&ash, &birch).is_err());
 
     cluster.heal().unwrap();
-    wait_for("the healed direction", PATIENCE, || delivers(&ash, &birch)).unwrap();
+    wait_for("the healed direction", TIMEOUT, || delivers(&ash, &birch)).unwrap();
     assert!(cluster.node("ash").place().traffic().unwrap().sent_bytes > 0);
 }
 
@@ -154,7 +154,7 @@ fn etcd_keeps_its_quorum_without_one_member_and_nothing_outlives_the_cluster() {
             .args([&endpoint, "put", "key", "value"])
             .run()
     };
-    wait_for("a quorum", PATIENCE, put).unwrap();
+    wait_for("a quorum", TIMEOUT, put).unwrap();
     assert!(asked.usage().unwrap().pss_bytes > 0);
 
     let (process_id, directory) = (paused.process_id().unwrap(), paused.data_dir());
@@ -196,7 +196,7 @@ fn reads_and_syncs_of_a_file_fail_until_its_device_is_repaired() {
 
         ash.break_device(DeviceFault::FailingIn(Operation::Read, vec![path.into()]))
             .unwrap();
-        wait_until("a read to fail", PATIENCE, || {
+        wait_until("a read to fail", TIMEOUT, || {
             ash.drop_caches()?;
             Ok(fs::read(path).is_err())
         })
@@ -264,12 +264,7 @@ fn a_stopped_thread_runs_again_when_let_go_and_does_not_hold_up_a_kill() {
         .unwrap();
     let etcd = cluster.node("etcd-0");
     etcd.start().unwrap();
-    wait_until(
-        "a second thread",
-        PATIENCE,
-        || Ok(etcd.threads()?.len() > 1),
-    )
-    .unwrap();
+    wait_until("a second thread", TIMEOUT, || Ok(etcd.threads()?.len() > 1)).unwrap();
     let threads = etcd.threads().unwrap();
     let is_stopped = |index: usize| -> anyhow::Result<bool> {
         let status = fs::read_to_string(format!("/proc/{}/status", threads[index].id))?;
@@ -277,10 +272,10 @@ fn a_stopped_thread_runs_again_when_let_go_and_does_not_hold_up_a_kill() {
     };
 
     let main_thread = threads[0].stop().unwrap();
-    wait_until("the stop", PATIENCE, || is_stopped(0)).unwrap();
+    wait_until("the stop", TIMEOUT, || is_stopped(0)).unwrap();
     assert!(etcd.is_running() && !is_stopped(1).unwrap());
     drop(main_thread);
-    wait_until("the thread to run", PATIENCE, || Ok(!is_stopped(0)?)).unwrap();
+    wait_until("the thread to run", TIMEOUT, || Ok(!is_stopped(0)?)).unwrap();
 
     let _second_thread = threads[1].stop().unwrap();
     etcd.kill();
@@ -307,7 +302,7 @@ fn a_node_sees_the_wall_clock_that_it_is_given() {
     ash.start().unwrap();
     for offset in [0, 86_400, -86_400] {
         ash.set_clock_offset(offset).unwrap();
-        wait_until("the clock to jump", PATIENCE, || {
+        wait_until("the clock to jump", TIMEOUT, || {
             let shown: i64 = ash.log()?.lines().last().unwrap_or_default().parse()?;
             let now = std::time::UNIX_EPOCH.elapsed()?.as_secs().cast_signed();
             Ok((shown - now - offset).abs() < 60)

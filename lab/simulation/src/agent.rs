@@ -22,7 +22,7 @@ pub(crate) struct Agent {
     pub inbox: VecDeque<Message>,
     pub operation: Option<Operation>,
     /// What this copy's image will be as a standby, if the latest cutover promotes the standby.
-    pub heir: Option<Heir>,
+    pub standby_seed: Option<Heir>,
     /// Whether the machine has had the gate closed for a handoff, so that the guest waits.
     pub is_guest_paused: bool,
 }
@@ -51,7 +51,7 @@ impl Agent {
         let custody = Custody::new(
             copy,
             volume.size_bytes(),
-            volume.memory(),
+            volume.epochs(),
             volume.lost_writes(),
         );
         Self {
@@ -59,7 +59,7 @@ impl Agent {
             machine: CopyMachine::new(custody, &Timing::DEFAULT),
             inbox: VecDeque::new(),
             operation: None,
-            heir: None,
+            standby_seed: None,
             is_guest_paused: false,
         }
     }
@@ -68,15 +68,15 @@ impl Agent {
     /// The registry answers at once.
     pub(crate) fn start_owner(volume: &Volume, registry: &mut Registry) -> io::Result<Self> {
         let mut agent = Self::new(volume);
-        let mut next_event = Some(Event::Saw(registry.record().clone()));
+        let mut next_event = Some(Event::RecordReceived(registry.record().clone()));
         while let Some(event) = next_event.take() {
             for effect in agent.machine.step(Input::Ownership(event)) {
                 match effect {
-                    Effect::Ownership(Action::Remember(memory)) => persist(volume, memory)?,
-                    Effect::Ownership(Action::Swap(change)) => {
+                    Effect::Ownership(Action::Persist(memory)) => persist(volume, memory)?,
+                    Effect::Ownership(Action::CompareAndSwap(change)) => {
                         let won = registry.compare_and_swap(&change);
                         let record = registry.record().clone();
-                        next_event = Some(Event::Answered {
+                        next_event = Some(Event::CasResult {
                             change,
                             won,
                             record,
@@ -95,17 +95,17 @@ impl Agent {
     }
 }
 
-/// Carries out [`Action::Remember`].
+/// Carries out [`Action::Persist`].
 pub(crate) fn persist(volume: &Volume, memory: Memory) -> io::Result<()> {
-    if memory.fence > volume.memory().fence {
-        volume.replica().settle()?;
+    if memory.fence > volume.epochs().fence {
+        volume.replica().reset_to_last_point()?;
     }
-    volume.remember(memory)
+    volume.persist_epochs(memory)
 }
 
 /// Carries out [`Action::Open`].
 pub(crate) fn open(volume: &Volume) -> io::Result<()> {
-    volume.replica().resign()?;
+    volume.replica().become_owner()?;
     volume.gate().open();
     Ok(())
 }

@@ -150,7 +150,7 @@ impl Host {
 
     /// Opens a reader of the standby's point, and holds what it sees against the disk's history.
     pub(crate) fn freeze(&mut self, guest: &Guest, pinned_bytes_max: u64) {
-        let Ok(Some(reader)) = self.volume.replica().freeze(pinned_bytes_max) else {
+        let Ok(Some(reader)) = self.volume.replica().open_snapshot(pinned_bytes_max) else {
             return;
         };
         let Some(found) = self.read(&reader) else {

@@ -151,11 +151,11 @@ fn explore_with(more: &[Action]) {
 fn random_world(more: &[Action]) -> (Rc<RefCell<World>>, Vec<Action>) {
     let limits = Limits {
         batch_bytes: any(&[8 << 10, 64 << 10, 8 << 20]),
-        feed_bytes: any(&[16 << 10, 128 << 10, 64 << 20]),
+        mirror_queue_bytes: any(&[16 << 10, 128 << 10, 64 << 20]),
         log_step_bytes: 16 << 10,
         log_slack_bytes: any(&[0, 1 << 10, 8 << 20]),
         slice_blocks: any(&[1, 8, 1 << 17]),
-        unfolded_bytes: any(&[8 << 10, 32 << 20]),
+        unapplied_bytes: any(&[8 << 10, 32 << 20]),
         segment_bytes: any(&[1 << 10, 32 << 10, 32 << 20]),
     };
     let sectors = fastrand::u64(1..any(&[40, 200, 400]));
@@ -222,7 +222,7 @@ fn commit_amid_streams(shared: &Rc<RefCell<World>>) {
             }
         }
     };
-    let _ = interleaved(others, || volume.commit());
+    let _ = interleaved(others, || volume.apply_staged());
 }
 
 /// The guest's writes land while a claim is half read.
@@ -239,7 +239,7 @@ fn read_amid_commits(shared: &Rc<RefCell<World>>, peer: Peer) {
         let world = &mut *world.borrow_mut();
         if fastrand::bool() {
             world.edit(&world.guest.random_edit());
-            let _ = world.owner.volume.commit();
+            let _ = world.owner.volume.apply_staged();
         }
     };
     let frame = interleaved(guest, || reader.read(&claim));
@@ -385,7 +385,7 @@ impl World {
     fn damage(&mut self, host: Option<Peer>) {
         // The stage stands for memory: damage to it loses unflushed writes, as a power cut does.
         self.mend(host);
-        if self.volume(host).commit().is_err() || self.host(host).has_failed() {
+        if self.volume(host).apply_staged().is_err() || self.host(host).has_failed() {
             return;
         }
         let disk = self.disk(host).clone();
@@ -439,7 +439,7 @@ impl World {
         let edits = [self.guest.random_edit(), self.guest.random_edit()];
         for edit in &edits {
             self.edit(edit);
-            self.owner.volume.commit().expect("the disk is sound");
+            self.owner.volume.apply_staged().expect("the disk is sound");
             (0..fastrand::u8(..20)).for_each(|_| self.step(any(&PEERS)));
         }
         PEERS

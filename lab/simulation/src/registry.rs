@@ -22,7 +22,7 @@ pub(crate) struct Registry {
 
 /// Returns the record's name for a new copy. Its host is named after it, since nothing in the
 /// simulation looks a host up.
-pub(crate) fn holder(copy: CopyId) -> Holder {
+pub(crate) fn location(copy: CopyId) -> Holder {
     Holder {
         host: format!("host-{}", copy.0)
             .parse()
@@ -40,7 +40,7 @@ impl Registry {
             name,
             size_bytes,
             Origin::Zeroes,
-            holder(owner),
+            location(owner),
         );
         Self {
             record,
@@ -78,15 +78,15 @@ impl Registry {
     pub(crate) fn start_move(&mut self, copy: CopyId, successor: CopyId) {
         let standby = self
             .record
-            .standby_holders()
+            .standby_locations()
             .find(|standby| standby.copy == copy);
         self.order(&Change::StartMove(Move {
             id: MoveId(self.record.version),
-            to: standby.cloned().unwrap_or_else(|| holder(copy)),
+            to: standby.cloned().unwrap_or_else(|| location(copy)),
             successor,
             admitted: true,
             held: false,
-            may_seize: false,
+            may_fail_over: false,
             limit_bytes_per_second: None,
             give_up_seconds: u64::MAX,
             evacuation: None,
@@ -107,7 +107,7 @@ impl Registry {
     /// Removes every retired copy from the record.
     pub(crate) fn release_retired_copies(&mut self) {
         while let Some(retired) = self.record.retired.first() {
-            let copy = retired.holder.copy;
+            let copy = retired.location.copy;
             self.order(&Change::Discard { copy });
             self.order(&Change::Release { copy });
         }
@@ -119,6 +119,6 @@ impl Registry {
             || self
                 .requests
                 .iter()
-                .any(|request| request.change.asker() == Some(copy))
+                .any(|request| request.change.requesting_copy() == Some(copy))
     }
 }

@@ -29,7 +29,7 @@ pub(crate) enum ReceiverCall {
     Commit {
         from: Epoch,
         id: MoveId,
-        tally: Tally,
+        move_stats: Tally,
     },
 }
 
@@ -136,7 +136,7 @@ impl Stream {
     }
 
     /// Returns whether "go" has been planned, after which the sender plans nothing more.
-    pub(crate) fn has_said_go(&self) -> bool {
+    pub(crate) fn has_sent_cutover(&self) -> bool {
         self.awaiting_answer.is_some()
     }
 
@@ -149,7 +149,7 @@ impl Stream {
         match self.commands.pop_front() {
             None => {}
             Some(Command::Prepare { operation, .. } | Command::CutOver { operation, .. })
-                if self.has_said_go() =>
+                if self.has_sent_cutover() =>
             {
                 return Ok(Some(operation));
             }
@@ -158,7 +158,7 @@ impl Stream {
                 self.preparing = Some(operation);
             }
             Some(Command::CutOver { operation, cutover }) => {
-                if !self.outbound.go(now, 0, pace, cutover)? {
+                if !self.outbound.send_cutover(now, 0, pace, cutover)? {
                     return Ok(Some(operation));
                 }
                 self.awaiting_answer = Some(operation);
@@ -201,7 +201,7 @@ impl Stream {
         let Some(Frame { message, payload }) = self.frames.pop_front() else {
             return Ok(None);
         };
-        if matches!(message, Message::Go(_)) {
+        if matches!(message, Message::Cutover(_)) {
             self.unsaved = None;
         } else if self.inbound.is_barrier(&message) {
             self.save()?;
@@ -217,12 +217,12 @@ impl Stream {
                 }
             }
             Step::Prepare(from) => call = Some(ReceiverCall::Prepare(from)),
-            Step::Go(go) => {
+            Step::Cutover(go) => {
                 let from = go.checkpoint.position.epoch;
                 return Ok(Some(ReceiverCall::Commit {
                     from,
                     id: go.id,
-                    tally: go.tally,
+                    move_stats: go.move_stats,
                 }));
             }
         }
@@ -265,7 +265,7 @@ impl Stream {
         Ok(self
             .outbound
             .tracker()
-            .settle(self.outbound.view(), number)?)
+            .complete_checkpoint(self.outbound.peer_tracker(), number)?)
     }
 
     fn gather(&mut self) {

@@ -26,13 +26,13 @@ fn write(volume: &Volume, bytes: Range<u64>) {
     for piece in pieces(bytes, MIB) {
         let data = vec![1; usize::try_from(piece.end - piece.start).unwrap()];
         volume
-            .edit(&Edit::Data {
+            .write_blocking(&Edit::Data {
                 offset: piece.start,
                 data: data.into(),
             })
             .unwrap();
     }
-    volume.commit().unwrap();
+    volume.apply_staged().unwrap();
 }
 
 impl Move {
@@ -76,7 +76,7 @@ impl Move {
 
     /// Plans a turn, whose frames wait for the link for `delay`. The peer then answers at once.
     fn exchange_after(&mut self, delay: Duration) {
-        self.outbound.turn(self.now, 0, &self.pace).unwrap();
+        self.outbound.plan_frames(self.now, 0, &self.pace).unwrap();
         self.now += delay;
         while let Some(item) = self.outbound.next_item() {
             self.outbound.sending(self.now);
@@ -92,7 +92,9 @@ impl Move {
     }
 
     fn holds_guest_back(&self) -> bool {
-        self.outbound.ceiling(self.now, &self.pace).is_some()
+        self.outbound
+            .backpressure_limit(self.now, &self.pace)
+            .is_some()
     }
 }
 
@@ -118,7 +120,7 @@ fn a_thin_disk_whose_data_is_all_left_for_the_second_pass_gets_that_pass_at_full
         assert!(!job.holds_guest_back());
     }
     (0..10).for_each(|_| job.exchange());
-    assert!(job.holds_guest_back() && job.outbound.is_level());
+    assert!(job.holds_guest_back() && job.outbound.is_caught_up());
 }
 
 #[test]
@@ -127,7 +129,7 @@ fn copying_keeps_its_share_though_the_link_is_never_free_when_a_write_is_planned
     write(&job.source, 8 * MIB..9 * MIB);
     job.exchange();
     job.outbound
-        .view()
+        .peer_tracker()
         .backlog()
         .mark(8 * MIB / BLOCK_BYTES..9 * MIB / BLOCK_BYTES);
     job.pace.may_copy = false;

@@ -56,7 +56,10 @@ fn once_the_reserve_is_in_use_only_writes_that_need_new_blocks_are_refused() {
     tell(|world| {
         world.disk(None).fill();
         world.converge(Standby);
-        let refusal = world.volume(None).edit(&write_to_a_hole()).unwrap_err();
+        let refusal = world
+            .volume(None)
+            .write_blocking(&write_to_a_hole())
+            .unwrap_err();
         assert!(is_out_of_space(&refusal), "{refusal}");
         for _ in 0..200 {
             world.write(0..UNUSED);
@@ -88,7 +91,7 @@ fn overwrites_and_restarts_do_not_use_the_reserve_up_however_long_they_go_on() {
         for _ in 0..30 {
             for _ in 0..200 {
                 world.write(0..1);
-                world.volume(None).commit().unwrap();
+                world.volume(None).apply_staged().unwrap();
             }
             world.crash(None, Fault::Kill);
             assert!(

@@ -15,19 +15,19 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 /// Asks `volume` for everything that the agent's deciding thread does.
 fn inspect(volume: &Volume) {
     let _ = (
-        volume.memory(),
+        volume.epochs(),
         volume.activity(),
         volume.durable_position(),
     );
     let _ = (volume.file_evidence(), volume.notes().get());
     let _ = (
-        volume.furthest_heard(),
+        volume.highest_known_position(),
         volume.is_sync_overdue(),
         volume.replica().point(),
     );
     let _ = (
         volume.gate().is_open(),
-        volume.lockstep().standby(),
+        volume.sync_acks().standby(),
         volume.image().failure(),
     );
     if let Some(tracker) = volume.tracker() {
@@ -36,7 +36,7 @@ fn inspect(volume: &Volume) {
             tracker.newest_sequence(),
             tracker.applied_until(),
         );
-        for view in tracker.views() {
+        for view in tracker.peer_trackers() {
             view.map(8);
         }
     }

@@ -46,7 +46,7 @@ impl Pair {
         let mut points = 0;
         for _ in 0..ticks {
             self.now += Duration::from_millis(100);
-            self.outbound.turn(self.now, 0, &pace).unwrap();
+            self.outbound.plan_frames(self.now, 0, &pace).unwrap();
             while let Some(item) = self.outbound.next_item() {
                 self.outbound.sending(self.now);
                 self.outbound.applied(&Runs::new(), self.now).unwrap();
@@ -63,7 +63,7 @@ impl Pair {
 
     fn write(&self) {
         self.owner
-            .edit(&Edit::Data {
+            .write_blocking(&Edit::Data {
                 offset: 0,
                 data: vec![1; 4096].into(),
             })
@@ -75,21 +75,21 @@ impl Pair {
 fn an_idle_standby_gets_a_heartbeat_a_second_unless_guests_would_wait_for_it() {
     let mut pair = Pair::at_rest();
     assert_eq!(pair.points_in(100), 10);
-    pair.owner.lockstep().engage(STANDBY);
+    pair.owner.sync_acks().engage(STANDBY);
     assert_eq!(pair.points_in(100), 50);
-    assert!(pair.outbound.rest().is_none());
+    assert!(pair.outbound.idle_state().is_none());
 }
 
 #[test]
 fn a_write_ends_the_rest_and_is_never_counted_as_held() {
     let mut pair = Pair::at_rest();
-    let (rest, before) = (pair.outbound.rest().unwrap(), Instant::now());
+    let (rest, before) = (pair.outbound.idle_state().unwrap(), Instant::now());
     assert!(rest.as_of() >= Some(before));
 
     pair.write();
     let acknowledged = Instant::now();
     assert!(rest.as_of() <= Some(acknowledged));
-    pair.owner.commit().unwrap();
+    pair.owner.apply_staged().unwrap();
     assert_eq!(rest.as_of(), None);
     assert_eq!(pair.points_in(2), 1);
 }

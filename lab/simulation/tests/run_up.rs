@@ -36,16 +36,16 @@ fn a_busy_disk_gets_to_its_handoff_though_each_sync_takes_seconds() {
     for tick in 0..600 {
         now += Duration::from_millis(100);
         source
-            .edit(&Edit::Data {
+            .write_blocking(&Edit::Data {
                 offset: 0,
                 data: vec![1; 4096].into(),
             })
             .unwrap();
-        source.commit().unwrap();
+        source.apply_staged().unwrap();
         if tick == 50 {
             outbound.prepare(Epoch(1));
         }
-        outbound.turn(now, 0, &pace).unwrap();
+        outbound.plan_frames(now, 0, &pace).unwrap();
         while let Some(item) = outbound.next_item() {
             if let Item::Ready(frame) = item
                 && let Message::Checkpoint(checkpoint) = frame.message

@@ -69,8 +69,8 @@ fn the_copier_finishes_under_nonstop_writes() {
             world.flush();
             world.exchange(Destination);
         }
-        let view = &world.volume(None).tracker().unwrap().views()[0];
-        assert!(!view.backlog().has_bulk());
+        let view = &world.volume(None).tracker().unwrap().peer_trackers()[0];
+        assert!(!view.backlog().has_blocks_to_copy());
     });
 }
 
@@ -180,7 +180,7 @@ fn expect_unrecorded_loss_to_be_admitted(afterwards: impl Fn(&mut World) + Sync)
 fn a_loss_that_could_not_be_stored_is_not_overwritten_by_a_later_position() {
     expect_unrecorded_loss_to_be_admitted(|world| {
         assert!(world.volume(None).close().is_err());
-        assert!(world.volume(None).witness().is_err());
+        assert!(world.volume(None).bump_durable_sequence().is_err());
     });
 }
 
@@ -339,15 +339,15 @@ fn a_vast_disk_with_an_odd_tail_arrives_whole_at_its_power_of_two_edges() {
         for edge in &edges {
             let data = vec![pass; 2048].into();
             source
-                .edit(&Edit::Data {
+                .write_blocking(&Edit::Data {
                     offset: edge.start,
                     data,
                 })
                 .unwrap();
         }
-        source.commit().unwrap();
+        source.apply_staged().unwrap();
         now += Duration::from_secs(1);
-        outbound.turn(now, 0, &pace).unwrap();
+        outbound.plan_frames(now, 0, &pace).unwrap();
         while let Some(item) = outbound.next_item() {
             let frame = match item {
                 Item::Ready(frame) => frame,
@@ -399,12 +399,14 @@ fn a_standby_whose_journal_fails_to_sync_admits_it_if_an_acknowledged_point_is_g
                 data: vec![7; 4096].into(),
             })
             .expect("it is sound");
-        replica.commit(point, false).expect("the disk is sound");
+        replica.seal_point(point, false).expect("the disk is sound");
         assert!(!standby.lost_writes());
 
         world.disk(Some(Standby)).arm(Fault::Error, 0);
-        assert!(replica.commit(point, true).is_err());
-        replica.settle().expect("the disk is sound again");
+        assert!(replica.seal_point(point, true).is_err());
+        replica
+            .reset_to_last_point()
+            .expect("the disk is sound again");
         if replica.point() != Some(point) {
             assert!(standby.lost_writes(), "a promotion would hide the loss");
             losses.fetch_add(1, Ordering::Relaxed);

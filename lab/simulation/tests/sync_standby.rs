@@ -37,7 +37,7 @@ impl Pair {
         let standby = copy(STANDBY);
         for offset in (0..DISK_BYTES).step_by(1 << 20) {
             owner
-                .edit(&Edit::Data {
+                .write_blocking(&Edit::Data {
                     offset,
                     data: vec![1; 1 << 20].into(),
                 })
@@ -60,23 +60,23 @@ impl Pair {
             pace,
             now,
         };
-        while !pair.outbound.is_level() {
+        while !pair.outbound.is_caught_up() {
             pair.exchange();
         }
         pair.standby
-            .edit(&Edit::Data {
+            .write_blocking(&Edit::Data {
                 offset: 0,
                 data: vec![2; 512].into(),
             })
             .unwrap();
-        pair.owner.lockstep().engage(STANDBY);
+        pair.owner.sync_acks().engage(STANDBY);
         pair
     }
 
     /// Lets a tenth of a second pass, in which the standby applies and answers all that is due.
     fn exchange(&mut self) {
         self.now += Duration::from_millis(100);
-        self.outbound.turn(self.now, 0, &self.pace).unwrap();
+        self.outbound.plan_frames(self.now, 0, &self.pace).unwrap();
         while let Some(item) = self.outbound.next_item() {
             let frame = match item {
                 Item::Ready(frame) => frame,
@@ -155,10 +155,10 @@ fn a_wait_for_a_standby_that_cannot_catch_up_becomes_overdue_but_is_not_answered
         "only a won epoch may release the guest"
     );
 
-    pair.owner.lockstep().release();
+    pair.owner.sync_acks().release();
     pair.pace.may_copy = true;
     (0..4).for_each(|_| pair.exchange());
-    assert!(pair.outbound.is_level() && !pair.outbound.is_sync_wait_overdue());
+    assert!(pair.outbound.is_caught_up() && !pair.outbound.is_sync_wait_overdue());
 }
 
 #[test]
@@ -171,12 +171,12 @@ fn a_verification_leaves_out_only_the_blocks_that_were_written_during_their_step
             VerifyAction::Read(reader) => {
                 pair.outbound.hashed(reader.run().unwrap());
                 pair.owner
-                    .edit(&Edit::Data {
+                    .write_blocking(&Edit::Data {
                         offset,
                         data: vec![3; 512].into(),
                     })
                     .unwrap();
-                pair.owner.commit().unwrap();
+                pair.owner.apply_staged().unwrap();
                 offset += MIB;
             }
             VerifyAction::Finish(comparison) => break comparison,
@@ -193,8 +193,8 @@ fn a_verification_leaves_out_only_the_blocks_that_were_written_during_their_step
 #[test]
 fn a_block_that_was_copied_in_the_middle_of_a_batch_is_not_reported_as_different() {
     let mut pair = Pair::with_damaged_standby();
-    pair.outbound.view().backlog().mark(0..1);
-    pair.outbound.turn(pair.now, 0, &pair.pace).unwrap();
+    pair.outbound.peer_tracker().backlog().mark(0..1);
+    pair.outbound.plan_frames(pair.now, 0, &pair.pace).unwrap();
     let VerifyAction::Read(reader) = pair.verify() else {
         panic!("no step was opened")
     };
@@ -202,7 +202,7 @@ fn a_block_that_was_copied_in_the_middle_of_a_batch_is_not_reported_as_different
     let owner = Arc::clone(&pair.owner);
     for offset in [0, MIB] {
         owner
-            .edit(&Edit::Data {
+            .write_blocking(&Edit::Data {
                 offset,
                 data: vec![3; 512].into(),
             })
@@ -219,7 +219,7 @@ fn a_block_that_was_copied_in_the_middle_of_a_batch_is_not_reported_as_different
             pair.advance_verification();
         }
     };
-    interleaved(stream, || owner.commit()).unwrap();
+    interleaved(stream, || owner.apply_staged()).unwrap();
 
     let pair = &mut *pair.borrow_mut();
     let comparison = loop {

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Long enough to sit out any one fault, so that connections do survive them.
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Starts everything that connects to one disk. Each ends once the disk is retired.
 /// A new kind of guest is added here, and its check in `check::check`.
@@ -113,7 +113,7 @@ impl<'a> Guest<'a> {
     fn go_rogue(mut self, host: &str) {
         while self.subject.is_in_use() {
             sleep_ms(self.random.u64(50..400));
-            let opened = Session::open(self.stage, self.subject, (host, Export::Copy), PATIENCE);
+            let opened = Session::open(self.stage, self.subject, (host, Export::Copy), TIMEOUT);
             let Ok(mut session) = opened else { continue };
             let lifetime = if self.random.bool() { 3 } else { 150 };
             for _ in 0..lifetime {
@@ -132,7 +132,7 @@ impl<'a> Guest<'a> {
         while self.subject.is_in_use() {
             sleep_ms(self.random.u64(10..100));
             let to = (self.stage.any_host(&mut self.random), Export::Follow);
-            let Ok(mut session) = Session::open(self.stage, self.subject, to, PATIENCE) else {
+            let Ok(mut session) = Session::open(self.stage, self.subject, to, TIMEOUT) else {
                 continue;
             };
             // Long rests keep the record small, and leave what was written there to be read.
@@ -234,7 +234,7 @@ impl<'a> Guest<'a> {
         });
         let host = host.filter(|host| !self.is_being_detached(host))?;
         let to = (host.as_str(), Export::Attached(command));
-        let session = Session::open(self.stage, self.subject, to, PATIENCE).ok()?;
+        let session = Session::open(self.stage, self.subject, to, TIMEOUT).ok()?;
         Some((host, session))
     }
 
@@ -263,7 +263,7 @@ impl<'a> Guest<'a> {
         if self.is_being_detached(to.0) {
             return;
         }
-        let Ok(mut session) = Session::open(self.stage, self.subject, to, PATIENCE) else {
+        let Ok(mut session) = Session::open(self.stage, self.subject, to, TIMEOUT) else {
             return;
         };
         // What a fault lost must be seen before it is overwritten.

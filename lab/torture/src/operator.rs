@@ -22,7 +22,7 @@ use crate::{
     stage::{Aim, Phase, Stage, Subject, sleep_ms},
 };
 
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The sizes of disks. The largest is the size that Tidewater is meant for.
 const SIZES: [u64; 4] = [SMALLEST_DISK_BYTES, 64 << 20, 1 << 30, 2 << 40];
@@ -252,7 +252,7 @@ impl Operator<'_> {
     /// Leaves a move alone for a few seconds. Tending it would probably abort it before a fault
     /// that was aimed at its handoff had outlasted any timeout.
     fn watch_move(&self, id: &str) -> Result<()> {
-        wait_until("the move to end", PATIENCE, || {
+        wait_until("the move to end", TIMEOUT, || {
             Ok(self.show_move(id)?.state.is_final())
         })?;
         self.audit()
@@ -298,7 +298,7 @@ impl Operator<'_> {
         let made = self.order(order, |cli| cli.disk_recover(&view.name, &name, &flags))?;
         let new = subject(self.stage, name, self.subject.layout)?;
         let to = (made.owner.as_str(), Export::Recovered);
-        if let Ok(mut session) = Session::open(self.stage, &new, to, PATIENCE) {
+        if let Ok(mut session) = Session::open(self.stage, &new, to, TIMEOUT) {
             let _ = session.read_all();
             let record = session.take_record();
             self.stage
@@ -310,7 +310,7 @@ impl Operator<'_> {
     /// Reads the whole disk from its owner.
     fn audit(&self) -> Result<()> {
         let owner = self.stage.view(&self.subject.name)?.owner;
-        Session::open(self.stage, self.subject, (&owner, Export::Follow), PATIENCE)?.read_all()
+        Session::open(self.stage, self.subject, (&owner, Export::Follow), TIMEOUT)?.read_all()
     }
 
     /// Whether the disk is still worth working on.
@@ -359,13 +359,13 @@ impl Operator<'_> {
         }
         for host in self.stage.hosts.keys() {
             let mut guest =
-                rivals::open_for_writing(self.stage, self.subject, view, host, PATIENCE)?;
+                rivals::open_for_writing(self.stage, self.subject, view, host, TIMEOUT)?;
             guest.submit(vec![
                 session::write(self.subject, 0..1, false),
                 Action::Flush,
             ])?;
             // Only one host can write to a disk that is attached, but all can read it.
-            Session::open(self.stage, self.subject, (host, Export::Follow), PATIENCE)?
+            Session::open(self.stage, self.subject, (host, Export::Follow), TIMEOUT)?
                 .submit(vec![session::read(0..1)])?;
         }
         self.audit()

@@ -45,7 +45,7 @@ pub(crate) struct Context {
     /// The newest state of the registry that this host has seen.
     pub seen: Mutex<RegistryMark>,
     /// A turn to open or claim a copy. Without turns, a start takes a thread for every disk.
-    pub start_turns: Semaphore,
+    pub start_permits: Semaphore,
     pub links: Links,
     pub forwarding: Forwarding,
     /// The space that is set aside under `--data`.
@@ -53,7 +53,7 @@ pub(crate) struct Context {
     /// What holds the images.
     pub device: Arc<Throttle>,
     /// Swaps that are not urgent go one at a time, or a fleet that starts would swamp the registry.
-    swap_turn: tokio::sync::Mutex<()>,
+    cas_permit: tokio::sync::Mutex<()>,
     addresses: Mutex<HashMap<HostName, String>>,
 }
 
@@ -79,8 +79,8 @@ impl Context {
             reported_at: None.into(),
             reports_to: 0.into(),
             seen: seen.into(),
-            start_turns: Semaphore::new(STARTS_AT_ONCE),
-            swap_turn: tokio::sync::Mutex::new(()),
+            start_permits: Semaphore::new(STARTS_AT_ONCE),
+            cas_permit: tokio::sync::Mutex::new(()),
             addresses: Mutex::default(),
         }
     }

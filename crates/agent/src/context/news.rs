@@ -13,10 +13,10 @@ pub(crate) struct Briefing {
     pub generation: u64,
     pub record: Arc<Record>,
     /// Where this host's copies have been seen. Only orders tell that.
-    pub witnessed: Option<BTreeMap<CopyId, Position>>,
+    pub high_water_marks: Option<BTreeMap<CopyId, Position>>,
     /// Whether the owner's copy is in [`tidewater_api::agent::Orders::monitored`].
     pub is_owner_monitored: bool,
-    /// Whether the owner's copy is in [`tidewater_api::agent::Orders::vouched_for`].
+    /// Whether the owner's copy is in [`tidewater_api::agent::Orders::verify_cert_proof`].
     pub is_registry_vouched_for: bool,
 }
 
@@ -25,7 +25,7 @@ pub(crate) struct Briefing {
 pub(crate) struct News {
     newest: watch::Sender<Option<Briefing>>,
     /// That of the highest epoch. It outlasts a restored registry's older records, to correct them.
-    reign: Arc<Mutex<Option<Reign>>>,
+    owner_epoch: Arc<Mutex<Option<Reign>>>,
 }
 
 impl Briefing {
@@ -35,42 +35,45 @@ impl Briefing {
             self.generation,
             self.record.epoch,
             self.record.version,
-            self.witnessed.is_some(),
+            self.high_water_marks.is_some(),
         )
     }
 }
 
 impl News {
-    pub(crate) fn learn(&self, briefing: Briefing) {
-        let heard = briefing.record.reign();
-        let mut reign = self.reign.lock();
-        *reign = reign
+    pub(crate) fn learn(&self, cached_record: Briefing) {
+        let heard = cached_record.record.owner_epoch();
+        let mut owner_epoch = self.owner_epoch.lock();
+        *owner_epoch = owner_epoch
             .filter(|known| known.epoch > heard.epoch)
             .or(Some(heard));
-        drop(reign);
+        drop(owner_epoch);
         self.newest.send_if_modified(|known| {
             let is_news = known
                 .as_ref()
-                .is_none_or(|known| briefing.age() >= known.age());
+                .is_none_or(|known| cached_record.age() >= known.age());
             if is_news {
-                *known = Some(briefing);
+                *known = Some(cached_record);
             }
             is_news
         });
     }
 
     /// A record that did not come from a controller.
-    pub(crate) fn overhear(&self, record: Record) {
-        if let Some(known) = self.briefing().filter(|known| known.record.id == record.id) {
+    pub(crate) fn update_from_peer(&self, record: Record) {
+        if let Some(known) = self
+            .cached_record()
+            .filter(|known| known.record.id == record.id)
+        {
             self.learn(Briefing {
                 record: Arc::new(record),
-                witnessed: None,
+                high_water_marks: None,
                 ..known
             });
         }
     }
 
-    pub(crate) fn briefing(&self) -> Option<Briefing> {
+    pub(crate) fn cached_record(&self) -> Option<Briefing> {
         self.newest.borrow().clone()
     }
 
@@ -78,14 +81,14 @@ impl News {
         self.newest
             .borrow()
             .as_ref()
-            .map(|briefing| Arc::clone(&briefing.record))
+            .map(|cached_record| Arc::clone(&cached_record.record))
     }
 
     pub(crate) fn subscribe(&self) -> watch::Receiver<Option<Briefing>> {
         self.newest.subscribe()
     }
 
-    pub(crate) fn reign(&self) -> Option<Reign> {
-        *self.reign.lock()
+    pub(crate) fn owner_epoch(&self) -> Option<Reign> {
+        *self.owner_epoch.lock()
     }
 }

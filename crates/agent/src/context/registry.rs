@@ -43,7 +43,7 @@ impl Context {
         &self,
         disk: DiskId,
         change: Change,
-        rivals: Vec<HostName>,
+        possible_owners: Vec<HostName>,
         noted: RecordMark,
         is_urgent: bool,
     ) -> Option<(bool, Briefing)> {
@@ -51,7 +51,7 @@ impl Context {
             disk,
             change,
             seen: RegistryMark::default(),
-            rivals,
+            possible_owners,
             noted,
         };
         let mut backoff = Backoff::up_to(SWAP_PAUSE_MAX);
@@ -60,10 +60,10 @@ impl Context {
             let turn = if is_urgent {
                 None
             } else {
-                Some(self.swap_turn.lock().await)
+                Some(self.cas_permit.lock().await)
             };
             request.seen = *self.seen.lock();
-            let answer = self.client.swap(self.name(), &request).await;
+            let answer = self.client.compare_and_swap(self.name(), &request).await;
             drop(turn);
             match answer {
                 // A restored registry may have been told that this was not won, and give it to another.
@@ -92,7 +92,7 @@ impl Context {
         Briefing {
             generation: mark.generation,
             record: Arc::new(record),
-            witnessed: None,
+            high_water_marks: None,
             is_owner_monitored: false,
             is_registry_vouched_for: false,
         }

@@ -26,9 +26,9 @@ pub(super) async fn keep_enforced(copy: &Copy) {
 
 /// Shows the gate every record at once, even while the copy is busy with a change of ownership.
 async fn learn_from_records(copy: &Copy) {
-    let mut news = copy.news.subscribe();
+    let mut news = copy.record_cache.subscribe();
     loop {
-        if let Some(record) = copy.news.record() {
+        if let Some(record) = copy.record_cache.record() {
             copy.volume.gate().learn_attachments(&record.attachments());
         }
         if news.changed().await.is_err() {
@@ -71,7 +71,7 @@ async fn take_over_when_asked(copy: &Copy) {
             copy: copy.id(),
             attachment,
         };
-        let Some((won, briefing)) = copy
+        let Some((won, cached_record)) = copy
             .context
             .swap(disk, change, Vec::new(), Default::default(), true)
             .await
@@ -80,8 +80,8 @@ async fn take_over_when_asked(copy: &Copy) {
         };
         copy.volume
             .gate()
-            .learn_attachments(&briefing.record.attachments());
-        copy.news.learn(briefing);
+            .learn_attachments(&cached_record.record.attachments());
+        copy.record_cache.learn(cached_record);
         if won {
             tracing::info!(%attachment, "a migrated guest has written, so its old host is fenced");
             backoff = Backoff::up_to(RETRY_PAUSE_MAX);

@@ -16,19 +16,21 @@ use crate::context::Backoff;
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 
 impl CopyTask {
-    /// Carries out one action. `unbroken_since` is from the record that led to it, if one did.
-    pub(super) async fn perform(&mut self, action: Action, unbroken_since: Option<Epoch>) {
+    /// Carries out one action. `no_loss_since` is from the record that led to it, if one did.
+    pub(super) async fn perform(&mut self, action: Action, no_loss_since: Option<Epoch>) {
         match action {
-            Action::Remember(memory) => self.persist(memory).await,
-            Action::Swap(change) => self.start_swap(change),
+            Action::Persist(memory) => self.persist(memory).await,
+            Action::CompareAndSwap(change) => self.start_cas(change),
             Action::Open(epoch) => {
-                let since = unbroken_since.expect("only the registry's answer opens a gate");
+                let since = no_loss_since.expect("only the registry's answer opens a gate");
                 self.open(epoch, since).await;
             }
             Action::Drain => {
                 crash::point("source-before-drain");
                 self.copy.volume.gate().close();
-                self.update_departure(|departure| departure.switching_since = Some(Instant::now()));
+                self.update_outgoing_move(|outgoing_move| {
+                    outgoing_move.switching_since = Some(Instant::now())
+                });
             }
             Action::Resume => self.copy.volume.gate().open(),
             Action::Refuse => self.refuse().await,
@@ -38,33 +40,35 @@ impl CopyTask {
     /// Stores `memory`. If that raises the fence, it first ends any stream of a lower epoch and
     /// makes all that the stream brought durable.
     async fn persist(&mut self, memory: Memory) {
-        let is_fencing = memory.fence > self.copy.volume.memory().fence;
+        let is_fencing = memory.fence > self.copy.volume.epochs().fence;
         let must_settle = is_fencing
             && self
-                .intake
+                .inbound
                 .as_ref()
                 .is_none_or(|intake| intake.epoch < memory.fence);
         if must_settle {
-            self.stop_intake().await;
+            self.stop_inbound().await;
         }
-        if memory.standing == Standing::Stale {
+        if memory.validity == Standing::Stale {
             crash::point("source-before-retire");
         }
         self.retry_until_done("store its state", move |volume| {
             if must_settle {
-                volume.replica().settle()?;
+                volume.replica().reset_to_last_point()?;
             }
-            volume.remember(memory)
+            volume.persist_epochs(memory)
         })
         .await;
     }
 
-    async fn open(&mut self, epoch: Epoch, unbroken_since: Epoch) {
+    async fn open(&mut self, epoch: Epoch, no_loss_since: Epoch) {
         crash::point("owner-before-open");
         let copy = Arc::clone(&self.copy);
         if !copy.has_opened() && copy.volume.replica().point().is_some() {
-            self.retry_until_done("stop being a standby", |volume| volume.replica().resign())
-                .await;
+            self.retry_until_done("stop being a standby", |volume| {
+                volume.replica().become_owner()
+            })
+            .await;
         }
         if let Some(tracker) = copy.volume.tracker() {
             self.retry_until_done("start tracking", move |_| tracker.run_in_background())
@@ -74,27 +78,27 @@ impl CopyTask {
             return;
         }
         tracing::info!(%epoch, "serving");
-        copy.status.send_modify(|status| status.heir = None);
-        self.set_tenure(Tenure::Owner { unbroken_since });
+        copy.status.send_modify(|status| status.standby_seed = None);
+        self.set_local_role(Tenure::Owner { no_loss_since });
         self.must_reconcile = true;
-        copy.volume.lockstep().release();
+        copy.volume.sync_acks().release();
         copy.volume.gate().open();
         copy.context.report_due.notify_one();
     }
 
     async fn refuse(&mut self) {
         // The note comes first, because a copy can be recovered from as soon as it refuses guests.
-        let is_overtaken = self.machine.ownership().memory().standing == Standing::Stale
+        let is_overtaken = self.machine.ownership().epochs().validity == Standing::Stale
             && self.copy.may_have_been_overtaken();
         if is_overtaken && let Err(error) = self.copy.note_overtaken().await {
             tracing::warn!(%error, "cannot note that the copy was overtaken; will try again");
         }
         self.copy.volume.refuse();
         self.outgoing.stop_all_but(&[]);
-        if let Some(intake) = &self.intake {
+        if let Some(intake) = &self.inbound {
             intake.stop.cancel();
         }
-        if self.machine.ownership().memory().standing == Standing::Quarantined {
+        if self.machine.ownership().epochs().validity == Standing::Quarantined {
             tracing::error!("this copy is older than it has been seen to be, and will not serve");
         } else {
             tracing::info!("this copy is stale, because another one has taken its place");
@@ -109,25 +113,25 @@ impl CopyTask {
     }
 
     /// Asks the registry for `change` until a controller answers.
-    fn start_swap(&mut self, change: Change) {
-        if change.prize().is_some() {
-            self.set_tenure(Tenure::Claimant);
+    fn start_cas(&mut self, change: Change) {
+        if change.target_epoch().is_some() {
+            self.set_local_role(Tenure::Claimant);
         }
         match change {
             Change::Commit { .. } => crash::point("destination-before-swap"),
-            Change::Seize { .. } => crash::point("standby-before-seize"),
-            Change::Supplant { .. } => crash::point("rebuilt-before-swap"),
+            Change::Failover { .. } => crash::point("standby-before-seize"),
+            Change::PromoteRebuilt { .. } => crash::point("rebuilt-before-swap"),
             _ => {}
         }
         let copy = Arc::clone(&self.copy);
         let cutover_reply = self.cutover_reply.take();
-        self.swap.start(async move {
-            let record = copy.news.record();
+        self.cas.start(async move {
+            let record = copy.record_cache.record();
             let listed = record.iter().flat_map(|record| record.replicas());
             let notes = copy.volume.notes().get();
-            let rivals = listed
+            let possible_owners = listed
                 .chain(&notes.replicas)
-                .map(|holder| holder.host.clone())
+                .map(|location| location.host.clone())
                 .collect();
             let noted = RecordMark {
                 generation: notes.generation,
@@ -135,16 +139,16 @@ impl CopyTask {
             };
             let disk = copy.volume.identity().disk;
             let is_urgent = copy.has_opened() || !matches!(change, Change::Claim { .. });
-            let (won, briefing) = copy
+            let (won, cached_record) = copy
                 .context
-                .swap(disk, change.clone(), rivals, noted, is_urgent)
+                .swap(disk, change.clone(), possible_owners, noted, is_urgent)
                 .await?;
             // The source hears the result at once. It need not wait until this copy has stored it.
             if let Some(reply) = cutover_reply {
                 crash::point("destination-after-swap");
-                reply.send(Record::clone(&briefing.record)).ok();
+                reply.send(Record::clone(&cached_record.record)).ok();
             }
-            Some((change, won, briefing))
+            Some((change, won, cached_record))
         });
     }
 
@@ -157,11 +161,11 @@ impl CopyTask {
         let copy = &self.copy;
         // Copies that are starting take turns, so that a host does not need a thread for each. A
         // handoff never waits for a turn: its source has opened, and its destination has a stream.
-        let is_starting = !copy.has_opened() && self.intake.is_none();
+        let is_starting = !copy.has_opened() && self.inbound.is_none();
         let mut backoff = Backoff::up_to(RETRY_PAUSE_MAX);
         loop {
             let turn = if is_starting {
-                Some(copy.context.start_turns.acquire().await)
+                Some(copy.context.start_permits.acquire().await)
             } else {
                 None
             };

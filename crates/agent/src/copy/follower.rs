@@ -14,24 +14,24 @@ use crate::context::Briefing;
 const GROWTH_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl CopyTask {
-    /// Does all that `briefing` calls for. Doing that again for the same record is harmless.
-    pub(super) async fn reconcile(&mut self, briefing: Briefing) {
-        if self.must_grow(&briefing.record) {
-            self.grow(briefing.record.size_bytes).await;
+    /// Does all that `cached_record` calls for. Doing that again for the same record is harmless.
+    pub(super) async fn reconcile(&mut self, cached_record: Briefing) {
+        if self.must_grow(&cached_record.record) {
+            self.grow(cached_record.record.size_bytes).await;
         }
-        let is_named_owner = briefing.record.role(self.copy.id()) == Some(Role::Owner);
+        let is_named_owner = cached_record.record.role(self.copy.id()) == Some(Role::Owner);
         if is_named_owner && self.machine.ownership().is_live() && !self.copy.may_own() {
             // The state machine would claim an epoch as soon as it saw this record.
             let copy = Arc::clone(&self.copy);
             self.startup
-                .start(async move { (startup::check(&copy, &briefing).await, briefing) });
+                .start(async move { (startup::check(&copy, &cached_record).await, cached_record) });
         } else {
-            self.follow(&briefing).await;
+            self.follow(&cached_record).await;
         }
     }
 
     /// Goes on with the record for which [`CopyTask::reconcile`] started a check for a rollback.
-    pub(super) async fn finish_startup(&mut self, finding: Finding, briefing: &Briefing) {
+    pub(super) async fn finish_startup(&mut self, finding: Finding, cached_record: &Briefing) {
         // A cutover has made the copy ask for the disk meanwhile, so the finding is out of date.
         if self.copy.may_own() {
             self.must_reconcile = true;
@@ -42,22 +42,24 @@ impl CopyTask {
             Finding::RolledBack => self.raise(Event::RolledBack).await,
             Finding::NeedsNewerOrders => return,
         }
-        self.follow(briefing).await;
+        self.follow(cached_record).await;
     }
 
-    async fn follow(&mut self, briefing: &Briefing) {
-        let record = &briefing.record;
+    async fn follow(&mut self, cached_record: &Briefing) {
+        let record = &cached_record.record;
         self.record = Some(Arc::clone(record));
-        self.raise(Event::Saw(Record::clone(record))).await;
-        self.copy.align_notes(briefing).await;
+        self.raise(Event::RecordReceived(Record::clone(record)))
+            .await;
+        self.copy.align_notes(cached_record).await;
 
         // A record from before this copy won the disk would have it drop the standbys it inherited.
-        let is_owner =
-            record.owner.copy == self.copy.id() && record.epoch > Epoch::UNBORN && !record.deleted;
+        let is_owner = record.owner.copy == self.copy.id()
+            && record.epoch > Epoch::UNINITIALIZED
+            && !record.deleted;
         let is_live = self.machine.ownership().is_live();
         if is_owner && is_live && self.copy.has_opened() && !self.must_grow(record) {
-            self.outgoing.align(record);
-            self.align_departure(record).await;
+            self.outgoing.reconcile(record);
+            self.reconcile_outgoing_move(record).await;
         }
     }
 
@@ -77,7 +79,7 @@ impl CopyTask {
         if self.outgoing.is_stopping() {
             return;
         }
-        self.stop_intake().await;
+        self.stop_inbound().await;
         let volume = Arc::clone(&self.copy.volume);
         match unblock(move || volume.grow(size_bytes)).await {
             Ok(()) => {

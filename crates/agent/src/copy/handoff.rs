@@ -40,12 +40,12 @@ impl CopyTask {
     }
 
     /// Starts to report on the record's move, if that is new, and forgets a move that has ended.
-    pub(super) async fn align_departure(&mut self, record: &Record) {
+    pub(super) async fn reconcile_outgoing_move(&mut self, record: &Record) {
         let baseline = self.align_baseline(record).await;
         let job = record.moving.as_ref().filter(|job| job.admitted);
-        let departure = job.and_then(|job| {
+        let outgoing_move = job.and_then(|job| {
             let mirror = self.copy.mirror(job.to.copy)?;
-            let known = self.copy.status.borrow().departure.clone();
+            let known = self.copy.status.borrow().outgoing_move.clone();
             if let Some(known) = known.filter(|known| known.id == job.id && known.to == job.to) {
                 return Some(Departure { mirror, ..known });
             }
@@ -59,12 +59,12 @@ impl CopyTask {
                 last_abort: None,
             })
         });
-        if departure.is_some() {
+        if outgoing_move.is_some() {
             self.copy.context.report_due.notify_one();
         }
         self.copy
             .status
-            .send_modify(|status| status.departure = departure);
+            .send_modify(|status| status.outgoing_move = outgoing_move);
     }
 
     /// Returns the baseline of the record's move, and notes it if a restart could not work it out.
@@ -74,7 +74,7 @@ impl CopyTask {
             .copy
             .status
             .borrow()
-            .departure
+            .outgoing_move
             .clone()
             .filter(|known| known.id == job.id);
         let noted = self
@@ -89,14 +89,14 @@ impl CopyTask {
             return Some(current);
         }
         let earlier_bytes = match known {
-            Some(redirected) => redirected.tally(Duration::ZERO).bytes_sent,
+            Some(redirected) => redirected.move_stats(Duration::ZERO).bytes_sent,
             None => noted.map_or(0, |noted| noted.earlier_bytes),
         };
         let standby = self
             .copy
             .mirror(job.to.copy)
             .filter(|_| record.is_promotion(job));
-        let mirror_bytes = standby.map_or(0, |mirror| mirror.gauges().bytes_sent);
+        let mirror_bytes = standby.map_or(0, |mirror| mirror.stats().bytes_sent);
         let baseline = MoveBaseline {
             id: job.id,
             peer: job.to.copy,
@@ -117,41 +117,41 @@ impl CopyTask {
 
     /// Logs and publishes how an attempt at the handoff of move `id` has ended.
     pub(super) fn report_handoff(&mut self, id: MoveId, result: Result<(), HandoffAbort>) {
-        self.update_departure(|departure| {
-            if departure.id != id {
+        self.update_outgoing_move(|outgoing_move| {
+            if outgoing_move.id != id {
                 return;
             }
-            let pause = departure.switching_since.take().map(|since| since.elapsed());
+            let pause = outgoing_move.switching_since.take().map(|since| since.elapsed());
             match &result {
                 Ok(()) => {
                     tracing::info!(%id, ?pause, handed_over = true, "the handoff has ended");
-                    let tally = departure.tally(pause.unwrap_or_default());
-                    departure.handed_over = Some((Instant::now(), tally));
+                    let move_stats = outgoing_move.move_stats(pause.unwrap_or_default());
+                    outgoing_move.handed_over = Some((Instant::now(), move_stats));
                 }
                 Err(reason) => {
                     tracing::warn!(%id, ?pause, handed_over = false, %reason, "the handoff has ended");
                 }
             }
-            departure.last_abort = result.err();
+            outgoing_move.last_abort = result.err();
         });
         // Whoever waits for the move is held back until the controller has its final figures.
         self.copy.context.report_due.notify_one();
     }
 
-    pub(super) fn update_departure(&mut self, change: impl FnOnce(&mut Departure)) {
+    pub(super) fn update_outgoing_move(&mut self, change: impl FnOnce(&mut Departure)) {
         self.copy
             .status
-            .send_if_modified(|status| status.departure.as_mut().map(change).is_some());
+            .send_if_modified(|status| status.outgoing_move.as_mut().map(change).is_some());
     }
 }
 
 impl Departure {
     /// Returns what the move has cost so far, if its handoff paused the guest for `pause`.
-    pub(super) fn tally(&self, pause: Duration) -> Tally {
-        let gauges = self.mirror.gauges();
+    pub(super) fn move_stats(&self, pause: Duration) -> Tally {
+        let stats = self.mirror.stats();
         Tally {
-            passes: gauges.passes,
-            bytes_sent: self.baseline.bytes_sent(gauges.bytes_sent),
+            passes: stats.passes,
+            bytes_sent: self.baseline.bytes_sent(stats.bytes_sent),
             pause_micros: u64::try_from(pause.as_micros()).unwrap_or(u64::MAX),
         }
     }
@@ -161,8 +161,11 @@ async fn run(copy: &Copy, operation: HandoffOperation) -> Result<HandoffResult, 
     match operation {
         HandoffOperation::Prepare(attempt) => prepare(copy, attempt).await?,
         HandoffOperation::Throttle(attempt) => {
-            let mirror = departure(copy, attempt)?.mirror;
-            let guard = mirror.squeeze().await.ok_or(HandoffAbort::StreamEnded)?;
+            let mirror = outgoing_move(copy, attempt)?.mirror;
+            let guard = mirror
+                .final_throttle()
+                .await
+                .ok_or(HandoffAbort::StreamEnded)?;
             return Ok((HandoffEvent::Finished, Some(Box::new(guard))));
         }
         HandoffOperation::Drain { timeout: limit } => {
@@ -186,18 +189,20 @@ async fn run(copy: &Copy, operation: HandoffOperation) -> Result<HandoffResult, 
 }
 
 /// Returns the move that `attempt` is for, unless another has taken its place.
-fn departure(copy: &Copy, attempt: Attempt) -> Result<Departure, HandoffAbort> {
-    let departure = copy.status.borrow().departure.clone();
-    departure
-        .filter(|departure| departure.id == attempt.id && departure.to.copy == attempt.to)
+fn outgoing_move(copy: &Copy, attempt: Attempt) -> Result<Departure, HandoffAbort> {
+    let outgoing_move = copy.status.borrow().outgoing_move.clone();
+    outgoing_move
+        .filter(|outgoing_move| {
+            outgoing_move.id == attempt.id && outgoing_move.to.copy == attempt.to
+        })
         .ok_or(HandoffAbort::Superseded)
 }
 
 async fn prepare(copy: &Copy, attempt: Attempt) -> Result<(), HandoffAbort> {
     let located = copy.context.locate(&copy.volume.identity().name).await;
-    copy.news
+    copy.record_cache
         .learn(located.map_err(|error| HandoffAbort::NoController(error.to_string()))?);
-    let mirror = departure(copy, attempt)?.mirror;
+    let mirror = outgoing_move(copy, attempt)?.mirror;
     mirror
         .prepare(attempt.from)
         .await
@@ -207,28 +212,34 @@ async fn prepare(copy: &Copy, attempt: Attempt) -> Result<(), HandoffAbort> {
 async fn drain(copy: &Copy) -> Result<(), HandoffAbort> {
     copy.volume.gate().drained().await;
     let volume = Arc::clone(&copy.volume);
-    let committed = unblock(move || volume.commit()).await;
+    let committed = unblock(move || volume.apply_staged()).await;
     committed.map_err(|error| HandoffAbort::Storage(error.to_string()))?;
     crash::point("source-before-go");
     Ok(())
 }
 
 async fn cut_over(copy: &Copy, attempt: Attempt) -> Result<HandoffEvent, HandoffAbort> {
-    let departure = departure(copy, attempt)?;
-    let record = copy.news.record().ok_or(HandoffAbort::Superseded)?;
+    let outgoing_move = outgoing_move(copy, attempt)?;
+    let record = copy.record_cache.record().ok_or(HandoffAbort::Superseded)?;
     let job = attempt.move_in(&record).ok_or(HandoffAbort::Superseded)?;
     let successor = record.is_promotion(job).then_some(job.successor);
-    let tally = departure.tally(
-        departure
+    let move_stats = outgoing_move.move_stats(
+        outgoing_move
             .switching_since
             .map_or(Duration::ZERO, |at| at.elapsed()),
     );
     // Listing what the standbys lack takes locks that another thread may hold during I/O.
-    let ordered = unblock(move || departure.mirror.go(attempt, tally, successor)).await;
-    let (heir, answer) = ordered.ok_or(HandoffAbort::StreamEnded)?;
-    copy.status.send_modify(|status| status.heir = heir);
+    let ordered = unblock(move || {
+        outgoing_move
+            .mirror
+            .send_cutover(attempt, move_stats, successor)
+    })
+    .await;
+    let (standby_seed, answer) = ordered.ok_or(HandoffAbort::StreamEnded)?;
+    copy.status
+        .send_modify(|status| status.standby_seed = standby_seed);
     let claimed = answer.await.map_err(|_| HandoffAbort::StreamEnded)?;
-    let known = copy.news.record().ok_or(HandoffAbort::Superseded)?;
+    let known = copy.record_cache.record().ok_or(HandoffAbort::Superseded)?;
     Ok(HandoffEvent::Answered {
         claimed: Box::new(claimed),
         known: Box::new(Arc::unwrap_or_clone(known)),

@@ -15,7 +15,7 @@ use tracing::Instrument;
 
 use super::state::{Copy, Received};
 use super::task::{Command, CopyTask};
-use crate::greeting::{Answer, answer};
+use crate::greeting::{Answer, send_response};
 
 /// The one peer's connection that is writing to this replica, or reading its point.
 #[derive(Debug)]
@@ -70,7 +70,7 @@ impl Copy {
     ) -> io::Result<()> {
         match self.ask(command).await {
             Some(Ok(())) => Ok(()),
-            Some(Err(mut refused)) => answer(&mut refused.connection, &refused.answer).await,
+            Some(Err(mut refused)) => send_response(&mut refused.connection, &refused.answer).await,
             None => Err(io::Error::other("the copy has been closed")),
         }
     }
@@ -113,7 +113,7 @@ impl CopyTask {
             let answer = Box::new(self.explain_refusal(registry_epoch, epoch));
             return Err(Refused { connection, answer });
         }
-        self.stop_intake().await;
+        self.stop_inbound().await;
         if let Some(answer) = self.check_history(history).await {
             return Err(Refused {
                 connection,
@@ -126,7 +126,7 @@ impl CopyTask {
         let stopped = stop.clone();
         let revoked = self.copy.context.security.revoked(connection.peer());
         let serving = on_own_thread("receive", *connection, async move |mut connection| {
-            answer(&mut connection, &Answer::Mirror).await?;
+            send_response(&mut connection, &Answer::Mirror).await?;
             let stop = async {
                 tokio::select! {
                     () = stopped.cancelled() => {}
@@ -139,13 +139,13 @@ impl CopyTask {
                 .send_modify(|received| received.last_frame_at = None);
             result
         });
-        self.intake = Some(Intake::start(proven, stop, serving));
+        self.inbound = Some(Intake::start(proven, stop, serving));
         Ok(())
     }
 
     /// Ends the stream that is writing here, and waits until it has.
-    pub(super) async fn stop_intake(&mut self) {
-        if let Some(intake) = self.intake.take() {
+    pub(super) async fn stop_inbound(&mut self) {
+        if let Some(intake) = self.inbound.take() {
             intake.stop().await;
         }
     }
@@ -153,12 +153,12 @@ impl CopyTask {
     /// Returns what to tell an owner at `epoch` whose stream the state machine does not accept.
     fn explain_refusal(&self, registry_epoch: Epoch, epoch: Epoch) -> Answer {
         let ownership = self.machine.ownership();
-        let memory = ownership.memory();
+        let memory = ownership.epochs();
         let is_fenced = epoch < memory.fence.max(memory.won) && ownership.is_live();
-        let held = self.copy.volume.furthest_heard();
+        let held = self.copy.volume.highest_known_position();
         if !is_fenced {
             Answer::Refused("the copy can't take a stream now".into())
-        } else if memory.won == Epoch::UNBORN && held.epoch > epoch.max(registry_epoch) {
+        } else if memory.won == Epoch::UNINITIALIZED && held.epoch > epoch.max(registry_epoch) {
             // The registry has gone back in time as well as the owner. Told only of the fence, the
             // owner would claim epochs until it was past it, and its history would show no gap.
             Answer::Ahead(ReplicaAhead {
@@ -200,18 +200,27 @@ impl Custodian for Receiver {
     async fn prepare(&self, from: Epoch) -> io::Result<()> {
         crash::point("destination-before-prepare");
         let located = self.0.context.locate(&self.0.volume.identity().name).await;
-        let briefing = located
+        let cached_record = located
             .map_err(|error| io::Error::other(format!("no controller in reach: {error}")))?;
-        let is_current = briefing.record.epoch == from;
-        self.0.news.learn(briefing);
+        let is_current = cached_record.record.epoch == from;
+        self.0.record_cache.learn(cached_record);
         if is_current {
             self.0.raise(Event::Prepare(from)).await;
         }
         Ok(())
     }
 
-    async fn commit(&self, from: Epoch, id: MoveId, tally: Tally) -> io::Result<Record> {
-        let event = Box::new(Event::Go { from, id, tally });
+    async fn commit_handoff(
+        &self,
+        from: Epoch,
+        id: MoveId,
+        move_stats: Tally,
+    ) -> io::Result<Record> {
+        let event = Box::new(Event::Cutover {
+            from,
+            id,
+            move_stats,
+        });
         let record = self.0.ask(|reply| Command::Commit(event, reply)).await;
         record.ok_or_else(|| io::Error::other("the copy can't take the disk now"))
     }
@@ -223,8 +232,8 @@ impl Custodian for Receiver {
         });
     }
 
-    fn is_strained(&self) -> bool {
-        self.0.context.device.is_strained()
+    fn is_under_pressure(&self) -> bool {
+        self.0.context.device.is_under_pressure()
     }
 
     fn bytes_received(&self) -> u64 {

@@ -18,7 +18,7 @@ impl Copy {
     pub(super) async fn note_replica(&self, replica: &Holder) -> io::Result<()> {
         let Some(Briefing {
             generation, record, ..
-        }) = self.news.briefing()
+        }) = self.record_cache.cached_record()
         else {
             return Err(io::Error::other("the disk's record is unknown"));
         };
@@ -33,18 +33,18 @@ impl Copy {
         .await
     }
 
-    /// Forgets the replicas that `briefing` rules out, and remembers if it keeps this copy. A replica
+    /// Forgets the replicas that `cached_record` rules out, and remembers if it keeps this copy. A replica
     /// notes its predecessors. After a failure the old notes stay, and the next briefing tries again.
-    pub(super) async fn align_notes(&self, briefing: &Briefing) {
-        let record = Arc::clone(&briefing.record);
+    pub(super) async fn align_notes(&self, cached_record: &Briefing) {
+        let record = Arc::clone(&cached_record.record);
         let kept = record.keep_reason(self.id());
         // Only orders prove that a restored registry has read these notes. Only they have witnesses.
-        let is_conclusive = briefing.witnessed.is_some()
+        let is_conclusive = cached_record.high_water_marks.is_some()
             && self.has_opened()
             && record.owner.copy == self.id()
-            && record.epoch == self.volume.memory().won;
+            && record.epoch == self.volume.epochs().won;
         let is_replica = matches!(record.role(self.id()), Some(Role::Standby | Role::Incoming))
-            && self.volume.memory().won == Epoch::UNBORN;
+            && self.volume.epochs().won == Epoch::UNINITIALIZED;
         let updated = self.update_notes(move |notes| {
             if is_replica {
                 notes.predecessors = record.predecessors_of_next_owner();
@@ -54,7 +54,7 @@ impl Copy {
                 notes.replicas.retain(|noted| {
                     record
                         .replicas()
-                        .chain(&record.rivals)
+                        .chain(&record.possible_owners)
                         .any(|listed| listed == noted)
                 });
             }
@@ -65,15 +65,15 @@ impl Copy {
     }
 
     /// The replicas that could have taken the disk from this copy without its knowledge.
-    pub(super) fn rivals(&self) -> Vec<Holder> {
-        if self.volume.memory().standing != Standing::Live {
+    pub(super) fn possible_owners(&self) -> Vec<Holder> {
+        if self.volume.epochs().validity != Standing::Live {
             return Vec::new();
         }
         let mut replicas = self.volume.notes().get().replicas;
         // An open gate means that no handoff is undecided. That leaves a seizure, which only the
         // sync standby that guests wait for can make.
         if self.volume.gate().is_open() {
-            let sync_standby = self.volume.lockstep().standby();
+            let sync_standby = self.volume.sync_acks().standby();
             replicas.retain(|replica| Some(replica.copy) == sync_standby);
         }
         replicas
@@ -82,18 +82,18 @@ impl Copy {
     /// Whether this copy, which is about to become stale, may have admitted writes after its
     /// standby took the disk. It acknowledged none of them, but they are in its image.
     pub(super) fn may_have_been_overtaken(&self) -> bool {
-        let memory = self.volume.memory();
-        if memory.won == Epoch::UNBORN || memory.standing != Standing::Live {
+        let memory = self.volume.epochs();
+        if memory.won == Epoch::UNINITIALIZED || memory.validity != Standing::Live {
             return false;
         }
-        let Some(briefing) = self.news.briefing() else {
+        let Some(cached_record) = self.record_cache.cached_record() else {
             return false;
         };
-        if briefing.record.keep_reason(self.id()).is_some() {
+        if cached_record.record.keep_reason(self.id()).is_some() {
             return false;
         }
         if self.volume.gate().is_open() {
-            return self.volume.lockstep().standby().is_some();
+            return self.volume.sync_acks().standby().is_some();
         }
         // A handoff closes the gate before any other copy can win.
         if self.has_opened() {
@@ -102,7 +102,7 @@ impl Copy {
         // A restarted copy does not know how it lost the disk. The registry that saw it happen
         // does, and discards an overtaken copy, so only another generation leaves any doubt.
         let notes = self.volume.notes().get();
-        !notes.replicas.is_empty() && notes.generation != briefing.generation
+        !notes.replicas.is_empty() && notes.generation != cached_record.generation
     }
 
     /// Notes durably that this copy's image may match no point of the disk.

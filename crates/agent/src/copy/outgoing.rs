@@ -60,7 +60,7 @@ impl Streams {
 
     /// Starts and stops streams to match `record`. What cannot be done yet is left for the call
     /// that follows [`Streams::changed`].
-    pub(super) fn align(&mut self, record: &Record) {
+    pub(super) fn reconcile(&mut self, record: &Record) {
         let wanted: Vec<_> = record.replicas().map(|replica| replica.copy).collect();
         self.stop_all_but(&wanted);
         for replica in record.replicas() {
@@ -69,7 +69,7 @@ impl Streams {
                 self.start(replica, record);
             }
             if let Some(mirror) = self.copy.mirror(replica.copy) {
-                mirror.wish(self.wishes(replica, record));
+                mirror.configure(self.mirror_config(replica, record));
             }
         }
         if self.needs_cleanup && !self.is_stopping() && !self.cleanup.is_running() {
@@ -114,7 +114,9 @@ impl Streams {
     pub(super) fn states(&self) -> Vec<(CopyId, StreamState)> {
         let state = |status: Status| match status {
             Status { is_lost: true, .. } => StreamState::Lost,
-            Status { is_level: true, .. } => StreamState::CaughtUp,
+            Status {
+                is_caught_up: true, ..
+            } => StreamState::CaughtUp,
             _ => StreamState::Behind,
         };
         let running = self.running.iter();
@@ -123,7 +125,7 @@ impl Streams {
             .collect()
     }
 
-    /// Waits for any change. Returns true if it calls for another [`Streams::align`], and false if
+    /// Waits for any change. Returns true if it calls for another [`Streams::reconcile`], and false if
     /// only the [`Streams::states`] may differ.
     pub(super) async fn changed(&mut self) -> bool {
         let has_streams = !self.running.is_empty();
@@ -141,7 +143,7 @@ impl Streams {
                 true
             }
             () = async { drop(select_all(statuses).await) }, if has_streams => {
-                if self.copy.status.borrow().departure.is_some() {
+                if self.copy.status.borrow().outgoing_move.is_some() {
                     self.copy.context.report_due.notify_one();
                 }
                 false
@@ -149,7 +151,7 @@ impl Streams {
         }
     }
 
-    fn wishes(&self, replica: &Holder, record: &Record) -> Wishes {
+    fn mirror_config(&self, replica: &Holder, record: &Record) -> Wishes {
         let job = record
             .moving
             .as_ref()
@@ -256,7 +258,7 @@ impl Sender {
 
     /// Logs and reports the error at once, unless the last try failed in the same way.
     fn publish_error(&self, error: String) {
-        let heard_at = self.mirror.gauges().heard_at;
+        let heard_at = self.mirror.stats().heard_at;
         let mut is_repeat = false;
         self.copy.status.send_modify(|status| {
             if let Some(outgoing) = status.outgoing.get_mut(&self.to.copy) {
@@ -272,7 +274,7 @@ impl Sender {
 
     async fn send(&self) -> Result<(), Error> {
         let Self { copy, to, .. } = self;
-        let epoch = copy.volume.memory().won;
+        let epoch = copy.volume.epochs().won;
         let wish = Wish::Mirror {
             from: copy.id(),
             epoch,

@@ -23,11 +23,11 @@ use super::state::Copy;
 use super::task::{Command, CopyTask};
 use crate::context::Backoff;
 use crate::frozen::FrozenPoint;
-use crate::greeting::{Answer, Wish, answer, dial};
+use crate::greeting::{Answer, Wish, dial, send_response};
 
 const PIECE_BYTES: u64 = 1 << 20;
 const PIECES_IN_FLIGHT: usize = 16;
-const REPLY_PATIENCE: Duration = Duration::from_secs(15);
+const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// On a standby: fences `epoch`, and serves the point that has every write acknowledged in it.
 pub(crate) async fn lend_point(
@@ -68,12 +68,12 @@ impl CopyTask {
         let stopped = stop.clone();
         let revoked = self.copy.context.security.revoked(connection.peer());
         let serving = on_own_thread("lend", *connection, async move |mut connection| {
-            answer(&mut connection, &offer).await?;
+            send_response(&mut connection, &offer).await?;
             let device = FrozenPoint(frozen);
             let served = tidewater_nbd::transmit(connection, &device, revoked);
             stopped.run_until_cancelled(served).await.unwrap_or(Ok(()))
         });
-        self.intake = Some(Intake::start(epoch.next(), stop, serving));
+        self.inbound = Some(Intake::start(epoch.next(), stop, serving));
         Ok(())
     }
 
@@ -85,9 +85,9 @@ impl CopyTask {
         if !is_fenced || self.copy.stopped.is_cancelled() || !is_current(&self.copy) {
             return Err(unproven());
         }
-        self.stop_intake().await;
+        self.stop_inbound().await;
         let volume = Arc::clone(&self.copy.volume);
-        unblock(move || volume.replica().freeze(0))
+        unblock(move || volume.replica().open_snapshot(0))
             .await?
             .ok_or_else(unproven)
     }
@@ -96,12 +96,12 @@ impl CopyTask {
 /// On the owner's host: fills a copy that the record wants rebuilt, and asks for the disk.
 pub(super) async fn rebuild_if_asked(copy: &Copy) {
     const WORK: &str = "rebuild it from the standby";
-    let mut news = copy.news.subscribe();
+    let mut news = copy.record_cache.subscribe();
     let mut backoff = Backoff::up_to(Duration::from_secs(1));
     loop {
         news.mark_unchanged();
         let record = copy
-            .news
+            .record_cache
             .record()
             .filter(|it| it.is_rebuilding(copy.id()) && !copy.may_own());
         let Some((standby, epoch)) = record.and_then(|it| Some((it.in_sync()?.clone(), it.epoch)))
@@ -150,7 +150,7 @@ async fn fetch(copy: &Copy, standby: &Holder, epoch: Epoch) -> io::Result<()> {
     let (client, volume) = (Client::over(connection), &copy.volume);
     // Drops what an earlier try brought.
     on(volume, move |it| {
-        it.replica().settle()?;
+        it.replica().reset_to_last_point()?;
         it.admit_owner(history)?.map_err(io::Error::other)?;
         it.replica().apply(Edit::Zero {
             offset: 0,
@@ -193,7 +193,7 @@ async fn fetch(copy: &Copy, standby: &Holder, epoch: Epoch) -> io::Result<()> {
         }
     }
     crash::point("rebuilt-before-point");
-    on(volume, move |it| it.replica().commit(point, true)).await
+    on(volume, move |it| it.replica().seal_point(point, true)).await
 }
 
 async fn read(client: &Client, bytes: Range<u64>) -> io::Result<Vec<Edit>> {
@@ -209,7 +209,7 @@ async fn read(client: &Client, bytes: Range<u64>) -> io::Result<Vec<Edit>> {
 }
 
 async fn ask(client: &Client, request: Request) -> io::Result<Reply> {
-    timeout(REPLY_PATIENCE, client.execute(request))
+    timeout(REPLY_TIMEOUT, client.execute(request))
         .await?
         .map_err(io::Error::other)
 }

@@ -82,13 +82,13 @@ impl CopyTask {
 /// `None` if this copy has lost the disk or the standby meanwhile.
 async fn confirm(copy: &Copy, standby: CopyId) -> Option<Position> {
     copy.volume.wait_for_standby(true).await.ok()?;
-    Some(copy.mirror(standby)?.gauges().durable)
+    Some(copy.mirror(standby)?.stats().durable)
 }
 
 async fn check_controller(copy: &Copy) -> EnrollmentEvent {
     match copy.context.locate(&copy.volume.identity().name).await {
-        Ok(briefing) => {
-            copy.news.learn(briefing);
+        Ok(cached_record) => {
+            copy.record_cache.learn(cached_record);
             EnrollmentEvent::Finished
         }
         Err(error) => {
@@ -130,9 +130,9 @@ async fn inspect(copy: &Copy) -> FailoverEvent {
 pub(super) fn is_current(copy: &Copy) -> bool {
     let Some(Briefing {
         record,
-        witnessed: Some(witnessed),
+        high_water_marks: Some(witnessed),
         ..
-    }) = copy.news.briefing()
+    }) = copy.record_cache.cached_record()
     else {
         return false;
     };

@@ -35,37 +35,37 @@ pub(super) enum Finding {
     NeedsNewerOrders,
 }
 
-/// Checks the copy that `briefing` names as the owner. This can take any time, but it ends as soon
+/// Checks the copy that `cached_record` names as the owner. This can take any time, but it ends as soon
 /// as the record gives a copy another part, as when the standby is promoted or removed.
-pub(super) async fn check(copy: &Copy, briefing: &Briefing) -> Finding {
+pub(super) async fn check(copy: &Copy, cached_record: &Briefing) -> Finding {
     // Only orders name the witnesses, and they follow every change of the record.
-    let Some(witnessed) = &briefing.witnessed else {
+    let Some(witnessed) = &cached_record.high_water_marks else {
         return Finding::NeedsNewerOrders;
     };
     let witnessed = witnessed.get(&copy.id()).copied().unwrap_or_default();
     if is_behind(copy, witnessed) {
         return Finding::RolledBack;
     }
-    let memory = copy.volume.memory();
+    let memory = copy.volume.epochs();
     let evidence = StartEvidence {
         files: copy.volume.file_evidence(),
-        was_monitored: briefing.is_owner_monitored,
-        is_registry_vouched_for: briefing.is_registry_vouched_for,
+        was_monitored: cached_record.is_owner_monitored,
+        is_registry_vouched_for: cached_record.is_registry_vouched_for,
         // A source stores that it may ask for the next epoch before it drains its gate.
-        may_have_handed_over: memory.asked > memory.won && briefing.record.epoch == memory.won,
+        may_have_handed_over: memory.asked > memory.won && cached_record.record.epoch == memory.won,
     };
     if evidence.files == FileEvidence::Replaced {
         tracing::warn!("this copy's files have been replaced since it last served");
     }
-    let mut news = copy.news.subscribe();
+    let mut news = copy.record_cache.subscribe();
     let record_changed = news.wait_for(|newest| {
         newest.as_ref().is_none_or(|newest| {
-            newest.generation != briefing.generation
-                || !has_same_parts(&newest.record, &briefing.record)
+            newest.generation != cached_record.generation
+                || !has_same_parts(&newest.record, &cached_record.record)
         })
     });
     tokio::select! {
-        finding = ask_replicas(copy, &briefing.record, evidence) => finding,
+        finding = ask_replicas(copy, &cached_record.record, evidence) => finding,
         _ = record_changed => Finding::NeedsNewerOrders,
     }
 }
@@ -113,7 +113,7 @@ async fn ask_replicas(copy: &Copy, record: &Record, evidence: StartEvidence) -> 
         let Some((replica, position)) = answer else {
             return Finding::Current(grounds);
         };
-        silent.retain(|holder| *holder != replica);
+        silent.retain(|location| *location != replica);
         match position {
             Some(position) if is_behind(copy, position) => return Finding::RolledBack,
             None if evidence.files != FileEvidence::Untouched => grounds = StartGrounds::Presumed,

@@ -25,7 +25,7 @@ use crate::greeting::{Greeting, Wish};
 #[derive(Debug)]
 pub(crate) struct Copy {
     pub context: Arc<Context>,
-    pub news: News,
+    pub record_cache: News,
     pub volume: Arc<Volume>,
     pub(super) commands: mpsc::Sender<Command>,
     pub(super) status: watch::Sender<CopyStatus>,
@@ -40,16 +40,16 @@ pub(crate) struct Copy {
 /// What a copy's task publishes for guests, peers and reports.
 #[derive(Clone, Debug, Default)]
 pub(super) struct CopyStatus {
-    pub tenure: Tenure,
+    pub local_role: Tenure,
     /// Whether the copy waits for the result of a compare-and-swap for an epoch.
     pub is_claiming: bool,
     /// The work that keeps failing, and the latest error of each.
     pub errors: BTreeMap<&'static str, String>,
     /// The replicas that this owner mirrors to.
     pub outgoing: BTreeMap<CopyId, Outgoing>,
-    pub departure: Option<Departure>,
+    pub outgoing_move: Option<Departure>,
     /// What this image is to the new owner, if the last cutover succeeded.
-    pub heir: Option<Heir>,
+    pub standby_seed: Option<Heir>,
     /// Set once this replica has refused an owner that lacks writes which the replica holds.
     pub ahead_of_owner: Option<ReplicaAhead>,
     /// What a starting owner is waiting for.
@@ -78,7 +78,7 @@ pub(crate) enum Tenure {
     /// The copy has opened its gate. From here on, the gate says whether it still serves.
     Owner {
         /// The epoch since which no acknowledged write can have been lost.
-        unbroken_since: Epoch,
+        no_loss_since: Epoch,
     },
 }
 
@@ -111,28 +111,28 @@ impl Copy {
         self.volume.identity().copy
     }
 
-    pub(crate) fn tenure(&self) -> Tenure {
-        self.status.borrow().tenure
+    pub(crate) fn local_role(&self) -> Tenure {
+        self.status.borrow().local_role
     }
 
     pub(crate) fn has_opened(&self) -> bool {
-        matches!(self.tenure(), Tenure::Owner { .. })
+        matches!(self.local_role(), Tenure::Owner { .. })
     }
 
     /// Returns whether the copy has yet to learn, since it was opened, what part it has.
     pub(crate) fn is_undecided(&self) -> bool {
-        self.tenure() == Tenure::Unknown && !self.volume.gate().is_refusing()
+        self.local_role() == Tenure::Unknown && !self.volume.gate().is_refusing()
     }
 
     /// Returns whether the copy owns the disk, or may be about to.
     pub(crate) fn may_own(&self) -> bool {
-        matches!(self.tenure(), Tenure::Claimant | Tenure::Owner { .. })
+        matches!(self.local_role(), Tenure::Claimant | Tenure::Owner { .. })
     }
 
     /// Waits until the copy's tenure is one that `is_wanted`.
-    pub(crate) async fn await_tenure(&self, is_wanted: impl Fn(Tenure) -> bool) {
+    pub(crate) async fn await_local_role(&self, is_wanted: impl Fn(Tenure) -> bool) {
         let mut status = self.status.subscribe();
-        let found = status.wait_for(|status| is_wanted(status.tenure)).await;
+        let found = status.wait_for(|status| is_wanted(status.local_role)).await;
         found.map(drop).expect("this handle keeps the sender alive");
     }
 
@@ -142,17 +142,17 @@ impl Copy {
         let is_owner = tokio::select! {
             biased;
             is_owner = self.volume.gate().decided() => is_owner,
-            () = self.await_tenure(|tenure| tenure == Tenure::Replica) => false,
+            () = self.await_local_role(|local_role| local_role == Tenure::Replica) => false,
         };
-        match self.tenure() {
-            Tenure::Owner { unbroken_since } if is_owner => Some(unbroken_since),
+        match self.local_role() {
+            Tenure::Owner { no_loss_since } if is_owner => Some(no_loss_since),
             _ => None,
         }
     }
 
     /// Returns what a standby that takes over this image may assume, if the last cutover succeeded.
-    pub(crate) fn heir(&self) -> Option<Heir> {
-        self.status.borrow().heir
+    pub(crate) fn standby_seed(&self) -> Option<Heir> {
+        self.status.borrow().standby_seed
     }
 
     pub(super) fn mirror(&self, peer: CopyId) -> Option<Arc<Mirror>> {
@@ -200,7 +200,7 @@ impl Copy {
         Greeting {
             disk: self.volume.identity().disk,
             copy: to.copy,
-            wish,
+            request: wish,
         }
     }
 

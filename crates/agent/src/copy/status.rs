@@ -30,13 +30,15 @@ pub(crate) struct Meters {
 impl Copy {
     pub(crate) fn report(&self, report: &mut Report, meters: &mut Meters, now: Instant) {
         let (volume, identity) = (&self.volume, self.volume.identity());
-        let memory = volume.memory();
+        let memory = volume.epochs();
         let status = self.status.borrow().clone();
-        let state = match memory.standing {
+        let state = match memory.validity {
             Standing::Stale => CopyState::Stale,
             Standing::Quarantined => CopyState::Quarantined,
             Standing::Live if volume.gate().is_open() => CopyState::Serving,
-            Standing::Live if self.may_own() || memory.won > Epoch::UNBORN => CopyState::Closed,
+            Standing::Live if self.may_own() || memory.won > Epoch::UNINITIALIZED => {
+                CopyState::Closed
+            }
             Standing::Live => CopyState::Replica,
         };
         let activity = volume.activity();
@@ -45,7 +47,7 @@ impl Copy {
         let point = volume
             .replica()
             .point()
-            .filter(|_| memory.won == Epoch::UNBORN);
+            .filter(|_| memory.won == Epoch::UNINITIALIZED);
         report.copies.push(CopyReport {
             disk: identity.disk,
             name: identity.name.clone(),
@@ -53,27 +55,30 @@ impl Copy {
             size_bytes: volume.size_bytes(),
             imported_path: Some(identity.image.clone()).filter(|path| path.is_absolute()),
             state,
-            memory,
+            epochs: memory,
             durable: volume.durable_position(),
-            opening: volume.opening(),
+            open_id: volume.open_id(),
             allocated_bytes: volume.image().allocated_bytes(),
             write_bytes_per_second,
             writes_per_second: meters.writes.rate(activity.writes, now),
             flushes_per_second: meters.flushes.rate(activity.flushes, now),
             bytes_received: point.map_or(self.received.borrow().bytes, |_| 0),
             point_taken_at: point.map(|point| point.taken_at),
-            unbroken_since: match status.tenure {
-                Tenure::Owner { unbroken_since } => Some(unbroken_since),
+            no_loss_since: match status.local_role {
+                Tenure::Owner { no_loss_since } => Some(no_loss_since),
                 _ => None,
             },
             attachments: volume.gate().enforced_attachments(),
             cannot_open: false,
-            rivals: self.rivals(),
+            possible_owners: self.possible_owners(),
             predecessors: volume.notes().get().predecessors,
             was_replaced: volume.file_evidence() == FileEvidence::Replaced,
             is_claiming: status.is_claiming,
             kept: volume.notes().get().kept,
-            last_heard: self.news.reign().filter(|it| it.epoch != memory.won),
+            last_heard: self
+                .record_cache
+                .owner_epoch()
+                .filter(|it| it.epoch != memory.won),
             ahead_of_owner: status.ahead_of_owner,
             waiting: self.current_wait(),
             error: volume
@@ -82,23 +87,24 @@ impl Copy {
                 .map(str::to_owned)
                 .or(fault)
                 .or(status.errors.into_values().next())
-                .or_else(|| self.miscast(memory.standing)),
+                .or_else(|| self.miscast(memory.validity)),
         });
 
-        let held_micros = u64::try_from(volume.brake().held().as_micros()).unwrap_or(u64::MAX);
+        let held_micros =
+            u64::try_from(volume.backpressure().held().as_micros()).unwrap_or(u64::MAX);
         let throttled = (meters.held.rate(held_micros, now) as f64 / 1e6).min(1.0);
         if let Some(mut moving) = status
-            .departure
+            .outgoing_move
             .and_then(|it| self.report_move(&it, meters, now))
         {
             (moving.dirty_bytes_per_second, moving.throttled) = (write_bytes_per_second, throttled);
             report.moves.push(moving);
         }
         let record = self
-            .news
+            .record_cache
             .record()
-            .filter(|_| memory.standing == Standing::Live);
-        let standbys = record.iter().flat_map(|record| record.standby_holders());
+            .filter(|_| memory.validity == Standing::Live);
+        let standbys = record.iter().flat_map(|record| record.standby_locations());
         report
             .standbys
             .extend(standbys.filter_map(|it| self.report_standby(it.copy, meters, now)));
@@ -109,27 +115,30 @@ impl Copy {
     pub(crate) fn is_copying(&self) -> bool {
         let is_filling = self.received.borrow().last_frame_at.is_some()
             && self.volume.replica().point().is_none();
-        let has_bulk = |status: Status| status.is_connected && !status.is_level;
+        let has_blocks_to_copy = |status: Status| status.is_connected && !status.is_caught_up;
         is_filling
             || self
                 .status
                 .borrow()
                 .outgoing
                 .values()
-                .any(|it| has_bulk(*it.mirror.status().borrow()))
+                .any(|it| has_blocks_to_copy(*it.mirror.status().borrow()))
     }
 
     /// Only a restored record gives a stale copy a part. The leader can't tell that from a handoff
     /// that it has yet to see, but here the news comes before the staleness.
     fn miscast(&self, standing: Standing) -> Option<String> {
-        let record = self.news.record().filter(|_| standing == Standing::Stale)?;
+        let record = self
+            .record_cache
+            .record()
+            .filter(|_| standing == Standing::Stale)?;
         let is_live = !matches!(record.role(self.id())?, Role::Retired | Role::Discarded);
         is_live.then(|| "it is stale, and will never serve again".to_owned())
     }
 
     fn report_move(
         &self,
-        departure: &Departure,
+        outgoing_move: &Departure,
         meters: &mut Meters,
         now: Instant,
     ) -> Option<MoveReport> {
@@ -140,49 +149,49 @@ impl Copy {
             handed_over,
             last_abort,
             ..
-        } = departure;
-        let (gauges, status) = (mirror.gauges(), *mirror.status().borrow());
+        } = outgoing_move;
+        let (stats, status) = (mirror.stats(), *mirror.status().borrow());
         let is_held = self
-            .news
+            .record_cache
             .record()?
             .moving
             .as_ref()
             .is_some_and(|job| job.held);
-        let mut tally = departure.tally(Duration::ZERO);
+        let mut move_stats = outgoing_move.move_stats(Duration::ZERO);
         let phase = match handed_over {
             Some((at, _)) if now.saturating_duration_since(*at) > TALLY_KEPT => return None,
             Some((_, last)) => {
-                tally = *last;
+                move_stats = *last;
                 Phase::HandedOver
             }
-            None if departure.switching_since.is_some() => Phase::Switching,
+            None if outgoing_move.switching_since.is_some() => Phase::Switching,
             None if self.volume.gate().is_refusing() => return None,
-            None if status.is_level && is_held => Phase::Ready,
+            None if status.is_caught_up && is_held => Phase::Ready,
             None if status.is_mirroring => Phase::Mirroring,
             None => Phase::Copying,
         };
         let view = self
             .volume
             .tracker()
-            .and_then(|tracker| tracker.view(to.copy));
+            .and_then(|tracker| tracker.peer_tracker(to.copy));
         Some(MoveReport {
             disk: self.volume.identity().disk,
             id: *id,
             to: to.copy,
             phase,
-            tally,
-            bytes_remaining: gauges.bytes_remaining,
+            move_stats,
+            bytes_remaining: stats.bytes_remaining,
             copy_bytes_per_second: meters
                 .sent
                 .entry(to.copy)
                 .or_default()
-                .rate(gauges.bytes_sent, now),
+                .rate(stats.bytes_sent, now),
             dirty_bytes_per_second: 0,
             throttled: 0.0,
-            is_yielding: gauges.is_yielding,
-            peer_silent_seconds: now.saturating_duration_since(gauges.heard_at).as_secs_f64(),
+            is_yielding: stats.is_yielding,
+            peer_silent_seconds: now.saturating_duration_since(stats.heard_at).as_secs_f64(),
             dirty_map: view.map(|view| view.map(MAP_SLICES)).unwrap_or_default(),
-            error: self.stream_error(to.copy, &gauges, status).or_else(|| {
+            error: self.stream_error(to.copy, &stats, status).or_else(|| {
                 let reason = last_abort.as_ref()?;
                 Some(format!("the last handoff was given up, because {reason}"))
             }),
@@ -196,32 +205,32 @@ impl Copy {
         now: Instant,
     ) -> Option<StandbyReport> {
         let mirror = self.mirror(copy)?;
-        let (gauges, status) = (mirror.gauges(), *mirror.status().borrow());
+        let (stats, status) = (mirror.stats(), *mirror.status().borrow());
         Some(StandbyReport {
             disk: self.volume.identity().disk,
             copy,
-            epoch: self.volume.memory().won,
-            seeded: gauges.has_point,
-            caught_up: status.is_level && !status.is_lost,
-            lag_seconds: gauges
+            epoch: self.volume.epochs().won,
+            seeded: stats.has_point,
+            caught_up: status.is_caught_up && !status.is_lost,
+            lag_seconds: stats
                 .as_of
                 .map(|as_of| now.saturating_duration_since(as_of).as_secs_f64()),
-            durable: gauges.durable,
-            opening: gauges.opening,
+            durable: stats.durable,
+            open_id: stats.open_id,
             bytes_per_second: meters
                 .sent
                 .entry(copy)
                 .or_default()
-                .rate(gauges.bytes_sent, now),
-            bytes_remaining: gauges.bytes_remaining,
-            error: self.stream_error(copy, &gauges, status),
+                .rate(stats.bytes_sent, now),
+            bytes_remaining: stats.bytes_remaining,
+            error: self.stream_error(copy, &stats, status),
         })
     }
 
     /// Why the last stream ended, until a later one has got somewhere.
-    fn stream_error(&self, peer: CopyId, gauges: &Gauges, status: Status) -> Option<String> {
+    fn stream_error(&self, peer: CopyId, stats: &Gauges, status: Status) -> Option<String> {
         let (failed_at, error) = self.status.borrow().outgoing.get(&peer)?.error.clone()?;
-        let has_recovered = status.is_connected && gauges.heard_at > failed_at;
+        let has_recovered = status.is_connected && stats.heard_at > failed_at;
         (!has_recovered).then_some(error)
     }
 }
@@ -229,15 +238,15 @@ impl Copy {
 /// Compares each replica with the owner.
 pub(crate) async fn verify(copy: Arc<Copy>) -> Result<Verified, String> {
     let record = copy
-        .news
+        .record_cache
         .record()
         .filter(|_| copy.has_opened())
         .ok_or("the owner is not serving yet")?;
     let mut compared = Vec::new();
-    for holder in record.replicas() {
-        let host = holder.host.clone();
+    for location in record.replicas() {
+        let host = location.host.clone();
         let lost = || format!("the copy on {host} is out of reach; try again when it is back");
-        let mirror = copy.mirror(holder.copy).ok_or_else(lost)?;
+        let mirror = copy.mirror(location.copy).ok_or_else(lost)?;
         let mut status = mirror.status();
         let connected = async { drop(status.wait_for(|status| status.is_connected).await) };
         tokio::time::timeout(Duration::from_secs(3), connected)

@@ -33,7 +33,7 @@ const QUEUED_COMMANDS_MAX: usize = 8;
 pub(super) enum Command {
     /// Pass the event to the state machine, and reply once its actions have been carried out.
     Raise(Box<Event>, oneshot::Sender<()>),
-    /// Pass an [`Event::Go`] to the state machine. If the copy then asks for the disk, reply with
+    /// Pass an [`Event::Cutover`] to the state machine. If the copy then asks for the disk, reply with
     /// the record as it was after that compare-and-swap.
     Commit(Box<Event>, oneshot::Sender<Record>),
     /// Take a stream from an owner, in place of any other.
@@ -64,19 +64,19 @@ pub(super) struct CopyTask {
     pub copy: Arc<Copy>,
     pub machine: CopyMachine,
     commands: mpsc::Receiver<Command>,
-    news: watch::Receiver<Option<Briefing>>,
+    record_cache: watch::Receiver<Option<Briefing>>,
     /// The last record that the machine was shown by [`CopyTask::reconcile`].
     pub record: Option<Arc<Record>>,
     /// Whether something other than a new record calls for [`CopyTask::reconcile`].
     pub must_reconcile: bool,
 
     pub outgoing: Streams,
-    pub intake: Option<Intake>,
+    pub inbound: Option<Intake>,
 
     /// The check for a rollback, and the record that it is for.
     pub startup: Operation<(Finding, Briefing)>,
     /// The latest compare-and-swap. Its result is `None` if the disk's record is gone.
-    pub swap: Operation<Option<(Change, bool, Briefing)>>,
+    pub cas: Operation<Option<(Change, bool, Briefing)>>,
     /// Where to send the result of the compare-and-swap that a cutover is about to start.
     pub cutover_reply: Option<oneshot::Sender<Record>>,
     pub handoff: Operation<HandoffResult>,
@@ -90,19 +90,19 @@ pub(super) struct CopyTask {
 
 /// Starts the task of a copy that has just been opened. Its gate stays closed until it wins an epoch.
 pub(crate) fn start(context: &Arc<Context>, news: &News, volume: Volume) -> Arc<Copy> {
-    if volume.memory().standing != Standing::Live {
+    if volume.epochs().validity != Standing::Live {
         volume.refuse();
     }
     let ownership = Custody::new(
         volume.identity().copy,
         volume.size_bytes(),
-        volume.memory(),
+        volume.epochs(),
         volume.lost_writes(),
     );
     let (sender, commands) = mpsc::channel(QUEUED_COMMANDS_MAX);
     let copy = Arc::new(Copy {
         context: Arc::clone(context),
-        news: news.clone(),
+        record_cache: news.clone(),
         volume: Arc::new(volume),
         commands: sender,
         status: watch::Sender::default(),
@@ -114,13 +114,13 @@ pub(crate) fn start(context: &Arc<Context>, news: &News, volume: Volume) -> Arc<
         copy: Arc::clone(&copy),
         machine: CopyMachine::new(ownership, &Timing::DEFAULT),
         commands,
-        news: news.subscribe(),
+        record_cache: news.subscribe(),
         record: None,
         must_reconcile: true,
         outgoing: Streams::new(&copy),
-        intake: None,
+        inbound: None,
         startup: Operation::default(),
-        swap: Operation::default(),
+        cas: Operation::default(),
         cutover_reply: None,
         handoff: Operation::default(),
         throttle: None,
@@ -174,32 +174,34 @@ impl CopyTask {
     }
 
     fn into_streams(self) -> (Option<Intake>, Streams) {
-        (self.intake, self.outgoing)
+        (self.inbound, self.outgoing)
     }
 
     /// Acts on how things stand, and then waits for one more thing to happen and handles it.
     async fn turn(&mut self) {
         // A check for a rollback ends by itself when the record changes.
         let may_reconcile = !self.startup.is_running();
-        if may_reconcile && (self.must_reconcile || self.news.has_changed().unwrap_or(false)) {
+        if may_reconcile
+            && (self.must_reconcile || self.record_cache.has_changed().unwrap_or(false))
+        {
             self.must_reconcile = false;
-            let briefing = self.news.borrow_and_update().clone();
-            if let Some(briefing) = briefing {
-                self.reconcile(briefing).await;
+            let cached_record = self.record_cache.borrow_and_update().clone();
+            if let Some(cached_record) = cached_record {
+                self.reconcile(cached_record).await;
             }
             return self.observe().await;
         }
         tokio::select! {
             biased;
             () = self.copy.stopped.cancelled() => return,
-            answer = self.swap.finished() => {
-                if let Some((change, won, briefing)) = answer {
-                    let record = Record::clone(&briefing.record);
-                    self.copy.news.learn(briefing);
-                    self.raise(Event::Answered { change, won, record }).await;
+            answer = self.cas.finished() => {
+                if let Some((change, won, cached_record)) = answer {
+                    let record = Record::clone(&cached_record.record);
+                    self.copy.record_cache.learn(cached_record);
+                    self.raise(Event::CasResult { change, won, record }).await;
                 }
             }
-            _ = self.news.changed(), if may_reconcile => {
+            _ = self.record_cache.changed(), if may_reconcile => {
                 self.must_reconcile = true;
                 return;
             }
@@ -209,10 +211,10 @@ impl CopyTask {
             }
             event = self.enrollment.finished() => self.step(Input::Enrollment(event)).await,
             event = self.failover.finished() => self.step(Input::Failover(event)).await,
-            (finding, briefing) = self.startup.finished() => {
-                self.finish_startup(finding, &briefing).await;
+            (finding, cached_record) = self.startup.finished() => {
+                self.finish_startup(finding, &cached_record).await;
             }
-            Some(command) = self.commands.recv() => self.obey(command).await,
+            Some(command) = self.commands.recv() => self.handle_command(command).await,
             has_ended = self.outgoing.changed() => self.must_reconcile |= has_ended,
             () = self.growth_retry.finished() => self.must_reconcile = true,
         }
@@ -220,7 +222,7 @@ impl CopyTask {
     }
 
     /// A reply that cannot be sent is dropped, because whoever asked has given up on it.
-    async fn obey(&mut self, command: Command) {
+    async fn handle_command(&mut self, command: Command) {
         match command {
             Command::Raise(event, done) => {
                 self.raise(*event).await;
@@ -258,7 +260,7 @@ impl CopyTask {
     /// Passes an event to the ownership machine, and carries out all that follows from it.
     pub(super) async fn raise(&mut self, event: Event) {
         let record = match &event {
-            Event::Saw(record) | Event::Answered { record, .. } => Some(record),
+            Event::RecordReceived(record) | Event::CasResult { record, .. } => Some(record),
             _ => None,
         };
         // The gate must know the fences in the record that opens it, before it opens.
@@ -268,13 +270,13 @@ impl CopyTask {
                 .gate()
                 .learn_attachments(&record.attachments());
         }
-        let unbroken_since = record.map(|record| record.unbroken_since);
+        let no_loss_since = record.map(|record| record.no_loss_since);
         let names_another_owner =
             record.is_some_and(|record| record.role(self.copy.id()) != Some(Role::Owner));
         let effects = self.machine.step(Input::Ownership(event));
-        self.apply(effects, unbroken_since).await;
+        self.apply(effects, no_loss_since).await;
         if names_another_owner && self.machine.ownership().is_idle_replica() {
-            self.set_tenure(Tenure::Replica);
+            self.set_local_role(Tenure::Replica);
         }
     }
 
@@ -294,8 +296,8 @@ impl CopyTask {
         self.apply(effects, None).await;
     }
 
-    /// Carries out `effects` in order. `unbroken_since` is from the record that led to them.
-    async fn apply(&mut self, effects: Vec<Effect>, unbroken_since: Option<Epoch>) {
+    /// Carries out `effects` in order. `no_loss_since` is from the record that led to them.
+    async fn apply(&mut self, effects: Vec<Effect>, no_loss_since: Option<Epoch>) {
         let is_claiming = self.machine.ownership().is_asking_for_epoch();
         self.copy.status.send_if_modified(|status| {
             std::mem::replace(&mut status.is_claiming, is_claiming) != is_claiming
@@ -306,24 +308,24 @@ impl CopyTask {
                 return;
             }
             match effect {
-                Effect::Ownership(action) => self.perform(action, unbroken_since).await,
+                Effect::Ownership(action) => self.perform(action, no_loss_since).await,
                 Effect::Handoff(operation) => self.run_handoff(operation),
                 Effect::Enrollment(operation) => self.run_enrollment(operation),
                 Effect::Failover(operation) => self.run_failover(operation).await,
-                Effect::WaitForStandby(standby) => self.copy.volume.lockstep().engage(standby),
-                Effect::Announce(record) => self.copy.news.overhear(*record),
+                Effect::WaitForStandby(standby) => self.copy.volume.sync_acks().engage(standby),
+                Effect::Announce(record) => self.copy.record_cache.update_from_peer(*record),
                 Effect::HandoffEnded { id, result } => self.report_handoff(id, result),
             }
         }
     }
 
     /// Publishes a new tenure. A copy that has opened its gate keeps the tenure of an owner.
-    pub(super) fn set_tenure(&mut self, tenure: Tenure) {
-        let is_final = self.copy.has_opened() && !matches!(tenure, Tenure::Owner { .. });
-        if !is_final && self.copy.tenure() != tenure {
+    pub(super) fn set_local_role(&mut self, local_role: Tenure) {
+        let is_final = self.copy.has_opened() && !matches!(local_role, Tenure::Owner { .. });
+        if !is_final && self.copy.local_role() != local_role {
             self.copy
                 .status
-                .send_modify(|status| status.tenure = tenure);
+                .send_modify(|status| status.local_role = local_role);
             self.must_reconcile = true;
         }
     }

@@ -22,7 +22,7 @@ use crate::frozen::FrozenPoint;
 use crate::host::{Attachment, Host};
 
 /// How long a guest waits for an agent that is starting, or a copy that is being made.
-const PATIENCE: Duration = Duration::from_secs(4);
+const TIMEOUT: Duration = Duration::from_secs(4);
 /// A frozen reader is disconnected once this much has been set aside for it.
 const PINNED_BYTES_MAX: u64 = 4 << 30;
 
@@ -67,7 +67,7 @@ impl tidewater_nbd::Exports for Exports {
         let ExportName {
             disk: name,
             follows,
-            continuity,
+            write_session,
             attachment,
         } = export.parse()?;
         if !may_open(peer.identity(), &name) {
@@ -77,7 +77,7 @@ impl tidewater_nbd::Exports for Exports {
         }
         let kind = if follows {
             Kind::Follow(Box::new(
-                self.follow(&name, continuity, attachment, peer).await?,
+                self.follow(&name, write_session, attachment, peer).await?,
             ))
         } else {
             let starting = || {
@@ -85,7 +85,7 @@ impl tidewater_nbd::Exports for Exports {
                     "{name} is not ready here; is a controller in reach?"
                 ))
             };
-            timeout(PATIENCE, self.open_own(&name))
+            timeout(TIMEOUT, self.open_own(&name))
                 .await
                 .map_err(|_| starting())??
         };
@@ -114,35 +114,35 @@ impl Exports {
         self.0.records().find(|(_, record)| record.name == *name)
     }
 
-    /// A client that reconnects by itself names the `continuity` that its guest relies on.
+    /// A client that reconnects by itself names the `write_session` that its guest relies on.
     async fn follow(
         &self,
         name: &DiskName,
-        continuity: Option<Continuity>,
+        write_session: Option<Continuity>,
         attachment: Option<AttachmentNumber>,
         peer: &Peer,
     ) -> Result<Follower, Refusal> {
-        let (context, briefing) = (&self.0.context, self.locate(name).await?);
+        let (context, cached_record) = (&self.0.context, self.locate(name).await?);
         let host = context.name().as_str();
-        let record = Arc::clone(&briefing.record);
+        let record = Arc::clone(&cached_record.record);
         let requester = match attachment {
             Some(number) => self
                 .check_attachment(&record, number)
                 .map(|()| Requester::Attached(number))?,
-            None if continuity.is_some() => unnumbered_attachment(&record, context.name())
+            None if write_session.is_some() => unnumbered_attachment(&record, context.name())
                 .map_or(Requester::Plain, Requester::Attached),
             None => Requester::Plain,
         };
-        let continuity = continuity.unwrap_or(record.continuity());
-        if record.has_broken(continuity) || continuity.since > record.epoch {
+        let write_session = write_session.unwrap_or(record.write_session());
+        if record.has_session_ended(write_session) || write_session.since > record.epoch {
             return Err(Refusal::NotFound(format!(
                 "writes to {name} may have been lost since this name was given out. Restart the \
                  guest with the name that `tidewater disk attach {name} --host {host}` prints"
             )));
         }
-        let follower = Follower::new(&self.0, briefing, requester).relying_on(continuity);
+        let follower = Follower::new(&self.0, cached_record, requester).relying_on(write_session);
         match peer {
-            Peer::Authenticated(_, voucher) => Ok(follower.vouching(voucher.clone())),
+            Peer::Authenticated(_, cert_proof) => Ok(follower.vouching(cert_proof.clone())),
             // The owner would refuse it, and the guest would only find out by hanging.
             _ if context.security.is_tls() && !has_part(host, &record) => {
                 Err(Refusal::Forbidden(no_part(host, name)))
@@ -179,19 +179,20 @@ impl Exports {
             disk.copy(record.owner.copy)
                 .is_some_and(|copy| copy.volume.gate().is_open())
         };
-        let briefing = known.as_ref().and_then(|(disk, _)| disk.news.briefing());
-        if let Some(briefing) = briefing
+        let cached_record = known
+            .as_ref()
+            .and_then(|(disk, _)| disk.record_cache.cached_record());
+        if let Some(cached_record) = cached_record
             .clone()
             .filter(|_| known.as_ref().is_some_and(is_serving))
         {
-            return Ok(briefing);
+            return Ok(cached_record);
         }
         match self.0.context.locate(name).await {
-            Ok(briefing) => Ok(briefing),
+            Ok(cached_record) => Ok(cached_record),
             Err(error) if error.is_not_found() => Err(Refusal::NotFound(error.to_string())),
-            Err(error) => {
-                briefing.ok_or_else(|| Refusal::Unavailable(format!("cannot find {name}: {error}")))
-            }
+            Err(error) => cached_record
+                .ok_or_else(|| Refusal::Unavailable(format!("cannot find {name}: {error}"))),
         }
     }
 
@@ -234,16 +235,16 @@ impl Exports {
         }
 
         let witnessed = disk
-            .news
-            .briefing()
-            .and_then(|briefing| briefing.witnessed?.get(&id).copied());
+            .record_cache
+            .cached_record()
+            .and_then(|cached_record| cached_record.high_water_marks?.get(&id).copied());
         if Some(copy.volume.durable_position()) < witnessed {
             return Err(Refusal::Unavailable(format!(
                 "the standby of {name} has lost ground, and is catching up"
             )));
         }
         let volume = Arc::clone(&copy.volume);
-        match unblock(move || volume.replica().freeze(PINNED_BYTES_MAX)).await {
+        match unblock(move || volume.replica().open_snapshot(PINNED_BYTES_MAX)).await {
             Ok(Some(frozen)) => Ok(Kind::Frozen(FrozenPoint(frozen))),
             Ok(None) => Err(Refusal::Unavailable(format!(
                 "the standby of {name} has no point yet"

@@ -36,13 +36,13 @@ const SILENCE_MAX: Duration = Duration::from_secs(8);
 #[derive(Debug)]
 pub(super) struct Follower {
     host: Arc<Host>,
-    news: News,
+    record_cache: News,
     size_bytes: u64,
     /// As it was when the guest connected, unless it has been here before.
-    continuity: Continuity,
+    write_session: Continuity,
     session: Session,
     attempts: AtomicU64,
-    voucher: Option<Voucher>,
+    cert_proof: Option<Voucher>,
     complaint: Once,
     route: Mutex<Option<Arc<Route>>>,
     /// Held by the request that is looking for the owner, or asking after it.
@@ -58,7 +58,7 @@ enum Route {
 
 impl Route {
     /// As the owner said when the route was made.
-    fn unbroken_since(&self) -> Epoch {
+    fn no_loss_since(&self) -> Epoch {
         let (Self::Local(_, since) | Self::Remote(_, since)) = self;
         *since
     }
@@ -84,7 +84,7 @@ async fn abandon_when(revoked: impl Future<Output = ()>, abandoned: Cancellation
 }
 
 fn severed(why: &str) -> Error {
-    Error::Severed(why.into())
+    Error::MustDisconnect(why.into())
 }
 
 /// The attachment of a guest on `host` that was started before attachments had numbers.
@@ -97,16 +97,19 @@ pub(super) fn unnumbered_attachment(record: &Record, host: &HostName) -> Option<
 }
 
 impl Follower {
-    pub(super) fn new(host: &Arc<Host>, briefing: Briefing, requester: Requester) -> Self {
-        let (size_bytes, continuity) = (briefing.record.size_bytes, briefing.record.continuity());
+    pub(super) fn new(host: &Arc<Host>, cached_record: Briefing, requester: Requester) -> Self {
+        let (size_bytes, write_session) = (
+            cached_record.record.size_bytes,
+            cached_record.record.write_session(),
+        );
         let (through, incarnation) = (host.context.name().clone(), host.context.incarnation);
         let news = News::default();
-        news.learn(briefing);
+        news.learn(cached_record);
         Self {
             host: Arc::clone(host),
-            news,
+            record_cache: news,
             size_bytes,
-            continuity,
+            write_session,
             session: Session {
                 through,
                 incarnation,
@@ -114,7 +117,7 @@ impl Follower {
                 requester,
             },
             attempts: 0.into(),
-            voucher: None,
+            cert_proof: None,
             complaint: Once::new(),
             route: None.into(),
             searching: tokio::sync::Mutex::new(()),
@@ -127,39 +130,45 @@ impl Follower {
     }
 
     /// For a guest that showed a certificate. With that, this host needs no part in the disk.
-    pub(super) fn vouching(self, voucher: Voucher) -> Self {
+    pub(super) fn vouching(self, cert_proof: Voucher) -> Self {
         Self {
-            voucher: Some(voucher),
+            cert_proof: Some(cert_proof),
             ..self
         }
     }
 
     /// For a guest that may have been acknowledged writes on an earlier connection.
-    pub(super) fn relying_on(self, continuity: Continuity) -> Self {
-        Self { continuity, ..self }
+    pub(super) fn relying_on(self, write_session: Continuity) -> Self {
+        Self {
+            write_session,
+            ..self
+        }
     }
 
     /// Waits for the owner to serve. One that is starting may have yet to admit a loss, and a guest
     /// that has written nothing should not suffer for it.
-    pub(super) async fn await_continuity(host: &Arc<Host>, briefing: Briefing) -> Continuity {
-        let mut scout = Self::new(host, briefing, Requester::Plain);
-        let known = scout.continuity;
-        scout.continuity.since = Epoch(u64::MAX);
+    pub(super) async fn await_write_session(
+        host: &Arc<Host>,
+        cached_record: Briefing,
+    ) -> Continuity {
+        let mut scout = Self::new(host, cached_record, Requester::Plain);
+        let known = scout.write_session;
+        scout.write_session.since = Epoch(u64::MAX);
         scout.search(None).await.map_or(known, |route| Continuity {
-            since: route.unbroken_since(),
+            since: route.no_loss_since(),
             ..known
         })
     }
 
     /// The newest record that this connection or this host has heard of.
     fn record(&self) -> Arc<Record> {
-        let known = || self.news.record().expect("known from the start");
-        if let Some(briefing) = self
+        let known = || self.record_cache.record().expect("known from the start");
+        if let Some(cached_record) = self
             .host
             .disk(known().id)
-            .and_then(|disk| disk.news.briefing())
+            .and_then(|disk| disk.record_cache.cached_record())
         {
-            self.news.learn(briefing);
+            self.record_cache.learn(cached_record);
         }
         known()
     }
@@ -167,7 +176,9 @@ impl Follower {
     async fn refresh(&self) -> Result<(), Error> {
         let record = self.record();
         match self.host.context.locate(&record.name).await {
-            Ok(briefing) if briefing.record.id == record.id => self.news.learn(briefing),
+            Ok(cached_record) if cached_record.record.id == record.id => {
+                self.record_cache.learn(cached_record)
+            }
             Err(error) if !error.is_not_found() => {}
             _ => return Err(severed("the disk has been deleted")),
         }
@@ -203,7 +214,7 @@ impl Follower {
             if self.is_fenced(&record) {
                 return Err(Error::Fenced);
             }
-            if record.has_broken(self.continuity) {
+            if record.has_session_ended(self.write_session) {
                 break;
             }
             let found = tokio::select! {
@@ -211,7 +222,7 @@ impl Follower {
                 replaced = self.until_replaced(record.owner.copy) => replaced.map(|()| None)?,
             };
             match found {
-                Some(route) if route.unbroken_since() > self.continuity.since => break,
+                Some(route) if route.no_loss_since() > self.write_session.since => break,
                 Some(route) => {
                     return Ok(Arc::clone(self.route.lock().insert(Arc::new(route))));
                 }
@@ -237,21 +248,21 @@ impl Follower {
         let wish = Wish::Forward {
             session: self.session.clone(),
             attempt: self.attempts.fetch_add(1, Ordering::Relaxed),
-            voucher: self.voucher.clone(),
+            cert_proof: self.cert_proof.clone(),
         };
         let greeting = Greeting {
             disk: record.id,
             copy: owner.copy,
-            wish,
+            request: wish,
         };
-        let (connection, unbroken_since) = match dial(context, owner, &greeting).await {
+        let (connection, no_loss_since) = match dial(context, owner, &greeting).await {
             Ok((
                 connection,
                 Answer::Forward {
-                    unbroken_since,
+                    no_loss_since,
                     size_bytes,
                 },
-            )) if size_bytes >= self.size_bytes => (connection, unbroken_since),
+            )) if size_bytes >= self.size_bytes => (connection, no_loss_since),
             // The guest waits. An operator can still let it through, but could not undo an error.
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                 self.complaint
@@ -273,7 +284,7 @@ impl Follower {
             _watcher: abandoned.clone().drop_guard(),
             abandoned,
         };
-        Some(Route::Remote(remote, unbroken_since))
+        Some(Route::Remote(remote, no_loss_since))
     }
 
     async fn until_replaced(&self, owner: CopyId) -> Result<(), Error> {
@@ -365,7 +376,7 @@ impl BlockDevice for Follower {
             };
             match answer {
                 Some(Err(Error::NotOwner)) => {}
-                None | Some(Err(Error::Severed(_))) => may_have_landed |= route.is_some(),
+                None | Some(Err(Error::MustDisconnect(_))) => may_have_landed |= route.is_some(),
                 Some(Err(refusal @ (Error::Fenced | Error::ReadOnly))) => break refusal,
                 Some(answer) => return answer,
             }

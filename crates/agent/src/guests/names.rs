@@ -14,7 +14,7 @@ pub(super) struct ExportName {
     pub disk: DiskName,
     pub follows: bool,
     /// The export is refused if acknowledged writes may have been lost since this began.
-    pub continuity: Option<Continuity>,
+    pub write_session: Option<Continuity>,
     /// Absent from plain exports, and from names printed before attachments had numbers.
     pub attachment: Option<AttachmentNumber>,
 }
@@ -28,7 +28,7 @@ impl FromStr for ExportName {
             return Ok(Self {
                 disk,
                 follows: false,
-                continuity: None,
+                write_session: None,
                 attachment: None,
             });
         };
@@ -37,19 +37,19 @@ impl FromStr for ExportName {
             return Ok(Self {
                 disk,
                 follows: true,
-                continuity: None,
+                write_session: None,
                 attachment: None,
             });
         };
-        let (continuity, attachment) = match rest.split_once('/') {
-            Some((continuity, number)) => (continuity, Some(parse(number)?)),
+        let (write_session, attachment) = match rest.split_once('/') {
+            Some((write_session, number)) => (write_session, Some(parse(number)?)),
             None => (rest, None),
         };
-        let continuity = Some(parse(continuity)?);
+        let write_session = Some(parse(write_session)?);
         Ok(Self {
             disk: parse(disk)?,
             follows: true,
-            continuity,
+            write_session,
             attachment,
         })
     }

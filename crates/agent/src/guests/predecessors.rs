@@ -71,12 +71,16 @@ impl Connections {
         });
         let mut connections = self.0.lock();
         connections.retain(|other| other.strong_count() > 0);
-        let is_rival = |other: &&Weak<Connection>| {
+        let is_possible_owner = |other: &&Weak<Connection>| {
             other
                 .upgrade()
                 .is_some_and(|other| other.disk == *disk && other.requester == requester)
         };
-        let older = connections.iter().filter(is_rival).cloned().collect();
+        let older = connections
+            .iter()
+            .filter(is_possible_owner)
+            .cloned()
+            .collect();
         connections.push(Arc::downgrade(&connection));
         Ordered {
             device,
@@ -159,7 +163,7 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
                 .await
                 .is_none()
             {
-                return Err(Error::Severed("the guest has gone".into()));
+                return Err(Error::MustDisconnect("the guest has gone".into()));
             }
         }
         self.device.execute(request).await

@@ -29,7 +29,7 @@ const EXTENSION: &str = "sock";
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// After a restart, a guest counts as attached for this long while it may be on its way back.
 /// QEMU's NBD client tries at least every 16 s.
-const RETURN_PATIENCE: Duration = Duration::from_secs(20);
+const RETURN_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Dropping it closes the listener. The file stays, as a sign that a guest may return.
 struct Socket {
@@ -65,7 +65,7 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
             if let Entry::Vacant(place) = sockets.entry(id) {
                 let disk = Arc::new(Followed {
                     host: Arc::clone(&host),
-                    news,
+                    record_cache: news,
                 });
                 let socket_path = path.clone();
                 match unblock(move || open(disk, &socket_path)).await {
@@ -109,7 +109,7 @@ fn open(disk: Arc<Followed>, path: &Path) -> io::Result<Socket> {
     let listening = tokio::spawn(async move {
         // One hypervisor at a time, so that no write of one lands over a write of the next.
         loop {
-            let accepted = timeout(RETURN_PATIENCE, accept(&listener)).await;
+            let accepted = timeout(RETURN_TIMEOUT, accept(&listener)).await;
             let attending = accepted.map(|socket| attend(socket, Arc::clone(&disk)));
             drop(returning.take());
             if let Ok(attending) = attending
@@ -166,22 +166,25 @@ fn attend(socket: UnixStream, disk: Arc<Followed>) -> impl Future<Output = io::R
 /// The disk behind a socket, wherever it is.
 struct Followed {
     host: Arc<Host>,
-    news: News,
+    record_cache: News,
 }
 
 impl Followed {
-    fn briefing(&self) -> Briefing {
+    fn cached_record(&self) -> Briefing {
         // The host forgets a disk that is detached, and has other news of it if it is attached again.
-        let known = self.news.briefing().expect("it was attached by a record");
+        let known = self
+            .record_cache
+            .cached_record()
+            .expect("it was attached by a record");
         let newest = self
             .host
             .disk(known.record.id)
-            .and_then(|disk| disk.news.briefing());
+            .and_then(|disk| disk.record_cache.cached_record());
         newest.unwrap_or(known)
     }
 
     fn record(&self) -> Arc<Record> {
-        self.briefing().record
+        self.cached_record().record
     }
 }
 
@@ -207,7 +210,7 @@ impl tidewater_vhost::Disk for Hypervisor {
     /// its hypervisor reconnects, even if the disk has been attached to this host again.
     async fn current_stamp(&self) -> Stamp {
         let Continuity { since, disk } =
-            Follower::await_continuity(&self.disk.host, self.disk.briefing()).await;
+            Follower::await_write_session(&self.disk.host, self.disk.cached_record()).await;
         let attachments = self.disk.record().attachments();
         let attachment = attachments.on(self.disk.host.context.name());
         let number = attachment.map_or(AttachmentNumber::NONE, |attachment| attachment.number);
@@ -216,7 +219,7 @@ impl tidewater_vhost::Disk for Hypervisor {
 
     fn open(&self, [since, number_and_disk]: Stamp) -> Self::Device {
         let disk = number_and_disk & u64::from(u32::MAX);
-        let continuity = Continuity {
+        let write_session = Continuity {
             since: Epoch(since),
             disk,
         };
@@ -226,8 +229,8 @@ impl tidewater_vhost::Disk for Hypervisor {
                 .unwrap_or(number);
         }
         let requester = Requester::Attached(number);
-        let follower =
-            Follower::new(&self.disk.host, self.disk.briefing(), requester).relying_on(continuity);
+        let follower = Follower::new(&self.disk.host, self.disk.cached_record(), requester)
+            .relying_on(write_session);
         let device = self
             .disk
             .host

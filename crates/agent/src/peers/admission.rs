@@ -11,11 +11,11 @@ use tokio::time::timeout;
 use crate::access::{has_part, is_owner, may_open, no_part};
 use crate::copy::{Copy, Tenure};
 use crate::disk::Disk;
-use crate::greeting::{Answer, Greeting, Session, Wish, answer, hear};
+use crate::greeting::{Answer, Greeting, Session, Wish, read_hello, send_response};
 use crate::host::Host;
 
 /// How long a peer waits for a copy that this host may be about to hear of, or to open.
-const COPY_PATIENCE: Duration = Duration::from_secs(3);
+const COPY_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub(super) struct Doorman {
@@ -49,10 +49,12 @@ impl Doorman {
         connection: Connection,
     ) -> io::Result<Option<(Connection, Grant)>> {
         let mut connection = self.host.context.security.accept(connection).await?;
-        let greeting = hear(&mut connection).await?;
+        let greeting = read_hello(&mut connection).await?;
         match self.judge(&greeting, connection.peer()).await {
             Ok(grant) => Ok(Some((connection, grant))),
-            Err(verdict) => answer(&mut connection, &verdict).await.map(|()| None),
+            Err(verdict) => send_response(&mut connection, &verdict)
+                .await
+                .map(|()| None),
         }
     }
 
@@ -60,7 +62,7 @@ impl Doorman {
         if let Some(peer) = peer.filter(|peer| peer.role != tidewater_transport::Role::Host) {
             return Err(Answer::Forbidden(format!("{peer} is not a host")));
         }
-        let found = timeout(COPY_PATIENCE, self.find(greeting)).await;
+        let found = timeout(COPY_TIMEOUT, self.find(greeting)).await;
         let (disk, copy) = found
             .unwrap_or(Err("this host has no such copy".into()))
             .map_err(Answer::Refused)?;
@@ -68,11 +70,11 @@ impl Doorman {
         if let Some(peer) = peer.filter(|peer| self.host.context.security.is_revoked(peer)) {
             return Err(Answer::Forbidden(format!("{peer} has been revoked")));
         }
-        let (from, epoch) = match greeting.wish {
+        let (from, epoch) = match greeting.request {
             Wish::Forward {
                 ref session,
                 attempt,
-                ref voucher,
+                ref cert_proof,
             } => {
                 // No host may end the sessions of another.
                 if let Some(peer) = peer.filter(|peer| peer.name != session.through.as_str()) {
@@ -81,7 +83,9 @@ impl Doorman {
                         session.through
                     )));
                 }
-                let guest = self.check_forwarder(&disk, peer, voucher.as_ref()).await?;
+                let guest = self
+                    .check_forwarder(&disk, peer, cert_proof.as_ref())
+                    .await?;
                 self.check_attachment(&disk, &copy, session).await?;
                 return Ok(Grant::Forward {
                     copy,
@@ -106,16 +110,16 @@ impl Doorman {
                     .ok_or(refusal);
             }
             Wish::Mirror { from, epoch, .. } => (from, epoch),
-            Wish::Probe { from } => (from, Epoch::UNBORN),
+            Wish::Probe { from } => (from, Epoch::UNINITIALIZED),
         };
         let is_known = |record: &Record| is_owner(peer, from, record) && record.epoch >= epoch;
         let record = self.record(&disk, is_known).await?;
         let is_owner = is_owner(peer, from, &record);
         let is_replica = matches!(record.role(copy.id()), Some(Role::Incoming | Role::Standby));
-        Err(match greeting.wish {
+        Err(match greeting.request {
             _ if !is_owner && record.epoch > epoch => Answer::Fenced,
             _ if !is_owner => Answer::Forbidden("only the disk's owner may".into()),
-            Wish::Probe { .. } => Answer::Probe(copy.volume.furthest_heard()),
+            Wish::Probe { .. } => Answer::Probe(copy.volume.highest_known_position()),
             _ if !is_replica => Answer::Refused("the copy is no longer wanted".into()),
             Wish::Mirror { ref history, .. } => {
                 return Ok(Grant::Stream {
@@ -135,7 +139,7 @@ impl Doorman {
             match self
                 .host
                 .disk(greeting.disk)
-                .filter(|disk| disk.news.record().is_some())
+                .filter(|disk| disk.record_cache.record().is_some())
             {
                 Some(disk) => break disk,
                 None => drop(orders.changed().await),
@@ -150,10 +154,11 @@ impl Doorman {
                 .unwrap_or_default()
         };
         let copy = copy.ok_or_else(why)?;
-        match greeting.wish {
+        match greeting.request {
             Wish::Forward { .. } => drop(copy.ownership().await),
             Wish::Mirror { .. } | Wish::Fetch { .. } if !copy.volume.gate().is_refusing() => {
-                copy.await_tenure(|tenure| tenure != Tenure::Unknown).await;
+                copy.await_local_role(|local_role| local_role != Tenure::Unknown)
+                    .await;
             }
             Wish::Mirror { .. } | Wish::Probe { .. } | Wish::Fetch { .. } => {}
         }
@@ -165,12 +170,13 @@ impl Doorman {
         &self,
         disk: &Disk,
         peer: Option<&Identity>,
-        voucher: Option<&Voucher>,
+        cert_proof: Option<&Voucher>,
     ) -> Result<Option<Identity>, Answer> {
         let Some(Identity { name: host, .. }) = peer else {
             return Ok(None);
         };
-        let guest = voucher.map(|voucher| self.host.context.security.vouched_for(voucher));
+        let guest =
+            cert_proof.map(|cert_proof| self.host.context.security.verify_cert_proof(cert_proof));
         let is_allowed = |record: &Record| {
             matches!(&guest, Some(Ok(guest)) if may_open(Some(guest), &record.name))
                 || has_part(host, record)
@@ -223,16 +229,16 @@ impl Doorman {
         suffices: impl Fn(&Record) -> bool,
     ) -> Result<Arc<Record>, Answer> {
         let known = || {
-            disk.news
+            disk.record_cache
                 .record()
                 .ok_or(Answer::Refused("the disk is unknown".into()))
         };
         let record = known()?;
         if !suffices(&record)
-            && let Ok(briefing) = self.host.context.locate(&record.name).await
-            && briefing.record.id == record.id
+            && let Ok(cached_record) = self.host.context.locate(&record.name).await
+            && cached_record.record.id == record.id
         {
-            disk.news.learn(briefing);
+            disk.record_cache.learn(cached_record);
         }
         known()
     }

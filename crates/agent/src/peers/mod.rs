@@ -10,7 +10,7 @@ use tidewater_transport::{Listener, Lobby};
 use self::admission::{Doorman, Grant};
 use self::sessions::Sessions;
 use crate::copy;
-use crate::greeting::PATIENCE;
+use crate::greeting::TIMEOUT;
 use crate::host::Host;
 
 const GREETINGS_MAX: usize = 512;
@@ -18,7 +18,7 @@ const GREETINGS_MAX: usize = 512;
 pub(crate) async fn serve(listener: Listener, host: Arc<Host>) {
     let sessions = Arc::new(Sessions::new(Arc::clone(&host)));
     let doorman = Doorman { host };
-    let lobby = Lobby::new(GREETINGS_MAX, PATIENCE);
+    let lobby = Lobby::new(GREETINGS_MAX, TIMEOUT);
     loop {
         let (connection, sessions) = (listener.accept().await, Arc::clone(&sessions));
         // Whoever has no right to anything never leaves the lobby.

@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::copy::{Copy, Tenure};
 use crate::forwarding::{PacedReads, Pacer};
-use crate::greeting::{Answer, Session, answer};
+use crate::greeting::{Answer, Session, send_response};
 use crate::guests::OwnCopy;
 use crate::host::Host;
 use crate::route::overhead;
@@ -66,15 +66,16 @@ impl Sessions {
         let requester = session.requester;
         let key = (copy.id(), session);
         self.end_other_incarnations(&key).await;
-        let tenure = copy.tenure();
-        let (Tenure::Owner { unbroken_since }, false) = (tenure, copy.volume.gate().is_refusing())
+        let local_role = copy.local_role();
+        let (Tenure::Owner { no_loss_since }, false) =
+            (local_role, copy.volume.gate().is_refusing())
         else {
             let refusal = Answer::Refused("the copy does not own the disk".into());
-            return answer(&mut connection, &refusal).await;
+            return send_response(&mut connection, &refusal).await;
         };
         let Some(Attempt { stop, turn, .. }) = self.supersede(&key, number) else {
             let refusal = Answer::Refused("too late, or too many sessions".into());
-            return answer(&mut connection, &refusal).await;
+            return send_response(&mut connection, &refusal).await;
         };
         let Some(turn) = stop.run_until_cancelled(turn.lock()).await else {
             return Ok(());
@@ -98,10 +99,10 @@ impl Sessions {
             .forwarded_by(&key.1.through);
         let served = on_own_thread("forwarded", connection, async move |mut connection| {
             device.watch_duplicate(connection.as_fd())?;
-            answer(
+            send_response(
                 &mut connection,
                 &Answer::Forward {
-                    unbroken_since,
+                    no_loss_since,
                     size_bytes,
                 },
             )

@@ -19,14 +19,17 @@ use crate::controller::Controller;
 use crate::failure::Answer;
 use crate::fleet::{Doubt, Presence, UP_SECONDS};
 use crate::store::{Edit, Heard, NameEntry, Tombstone, Versioned};
-use crate::view::{Cluster, Credit, RIVALS_MAX, Verdict, keep, new_holder};
+use crate::view::{Cluster, Credit, POSSIBLE_OWNERS_MAX, Verdict, keep, new_copy_on};
 
 const ENDED: &str = "it had ended before the registry was restored from a backup";
 
-/// Catches up, and begins a new generation if any of `doubts`, all raised before the call, stands.
-pub(crate) async fn settle_doubts(controller: &Controller, doubts: &[Doubt]) -> Answer<()> {
+/// Catches up, and begins a new generation if any of `restore_evidence`, all raised before the call, stands.
+pub(crate) async fn check_restore_evidence(
+    controller: &Controller,
+    restore_evidence: &[Doubt],
+) -> Answer<()> {
     let proof = controller.read_current(|Cluster { catalog, .. }| {
-        let standing = doubts.iter().find(|doubt| doubt.stands(catalog));
+        let standing = restore_evidence.iter().find(|doubt| doubt.stands(catalog));
         Ok(standing.map(|doubt| {
             (
                 &doubt.host,
@@ -49,10 +52,10 @@ pub(super) fn adopt(cluster: &Cluster) -> Vec<Edit> {
         .collect();
     let contested = cluster.catalog.records(&cluster.catalog.index.contested);
     let mut edits: Vec<_> = contested
-        .filter_map(|record| rule_out_rivals(cluster, record))
+        .filter_map(|record| rule_out_possible_owners(cluster, record))
         .collect();
     for host in cluster.awaited_hosts() {
-        let Some(presence) = cluster.testimony(host) else {
+        let Some(presence) = cluster.post_restore_report(host) else {
             continue;
         };
         let (mut mends, mut is_pending) = (Vec::new(), disputed.contains(host));
@@ -76,9 +79,11 @@ pub(super) fn adopt(cluster: &Cluster) -> Vec<Edit> {
             let is_named = cluster.catalog.disks.get(&copy.disk).is_some_and(|record| {
                 record
                     .copies()
-                    .any(|(holder, _)| holder.copy == copy.copy && holder.host == *host)
+                    .any(|(location, _)| location.copy == copy.copy && location.host == *host)
             });
-            if is_named && let Some(mend) = kept().or_else(|| relieve(cluster, host, copy)) {
+            if is_named
+                && let Some(mend) = kept().or_else(|| replace_spent_replica(cluster, host, copy))
+            {
                 mends.push(mend);
                 continue;
             }
@@ -100,7 +105,8 @@ pub(super) fn adopt(cluster: &Cluster) -> Vec<Edit> {
             mends = replace_absent_replicas(cluster, host, presence);
         }
         if mends.is_empty() && !is_pending {
-            mends = distrust(cluster, host, Heard::In(cluster.catalog.mark().generation));
+            mends =
+                invalidate_restored(cluster, host, Heard::In(cluster.catalog.mark().generation));
         }
         edits.extend(mends);
     }
@@ -109,7 +115,7 @@ pub(super) fn adopt(cluster: &Cluster) -> Vec<Edit> {
 
 /// Takes back what the backup says about the disks that `host` owns, and may be untrue by now.
 /// If there is nothing to take back, ends the wait for the host by storing `heard`.
-pub(crate) fn distrust(cluster: &Cluster, host: &HostName, heard: Heard) -> Vec<Edit> {
+pub(crate) fn invalidate_restored(cluster: &Cluster, host: &HostName, heard: Heard) -> Vec<Edit> {
     let owned = cluster
         .catalog
         .on_host(host)
@@ -135,11 +141,11 @@ fn distrust_record(
 ) -> Option<Edit> {
     // It may have been made and moved since, to a host that nothing here names, and must not be
     // made again. So its owner becomes a copy that is missing. Any that has moved has a later epoch.
-    if record.epoch == Epoch::UNBORN && !record.deleted {
+    if record.epoch == Epoch::UNINITIALIZED && !record.deleted {
         let lose = Change::Adopt {
-            owner: new_holder(&record.owner.host),
-            epoch: Epoch::UNBORN.next(),
-            unbroken_since: record.unbroken_since,
+            owner: new_copy_on(&record.owner.host),
+            epoch: Epoch::UNINITIALIZED.next(),
+            no_loss_since: record.no_loss_since,
             size_bytes: record.size_bytes,
         };
         return change(cluster, record, lose);
@@ -161,15 +167,19 @@ fn distrust_record(
             },
         ));
     }
-    let mut unlisted = cluster.reported_rivals(record);
-    unlisted.retain(|rival| !record.rivals.contains(rival));
+    let mut unlisted = cluster.reported_possible_owners(record);
+    unlisted.retain(|rival| !record.possible_owners.contains(rival));
     let has_resumed = record
         .resumed_from(cluster.catalog.mark().generation)
         .is_some();
-    if !unlisted.is_empty() && record.rivals.len() < RIVALS_MAX && !record.deleted && !has_resumed {
+    if !unlisted.is_empty()
+        && record.possible_owners.len() < POSSIBLE_OWNERS_MAX
+        && !record.deleted
+        && !has_resumed
+    {
         let note = "a replica may have taken it over since the backup";
         return Some(amend(cluster.edit(), record, note, |record| {
-            record.rivals.extend(unlisted)
+            record.possible_owners.extend(unlisted)
         }));
     }
     // An evacuation would take an aborted move for an operator's wish to leave the disk where it is.
@@ -197,13 +207,13 @@ fn end_move(cluster: &Cluster, record: &Versioned<Record>, job: &Move) -> Option
 }
 
 /// Stops waiting for the rivals that are now known not to have won.
-fn rule_out_rivals(cluster: &Cluster, record: &Versioned<Record>) -> Option<Edit> {
-    let mut remaining = record.rivals.clone();
+fn rule_out_possible_owners(cluster: &Cluster, record: &Versioned<Record>) -> Option<Edit> {
+    let mut remaining = record.possible_owners.clone();
     remaining.retain(|rival| cluster.may_have_won(record, rival));
     let note = "a replica has turned out not to have taken it over";
-    (remaining != record.rivals).then(|| {
+    (remaining != record.possible_owners).then(|| {
         amend(cluster.edit(), record, note, |record| {
-            record.rivals = remaining
+            record.possible_owners = remaining
         })
     })
 }
@@ -219,43 +229,45 @@ pub(crate) fn overrule_wait(cluster: &Cluster, record: &Versioned<Record>) -> Ed
 /// Keeps a copy that the lost registry had kept, or that has served beside the recorded owner.
 fn keep_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Edit> {
     let record = cluster.catalog.disks.get(&copy.disk)?;
-    let won = copy.memory.won;
+    let won = copy.epochs.won;
     let generation = cluster.catalog.mark().generation;
     let is_spared = record.discards_unknown_winner(copy.copy, won, generation);
-    let is_rival = is_spared
+    let is_possible_owner = is_spared
         || record.has_diverged(copy.copy, won, generation)
         || (Cluster::serves_alone(copy) && record.owner.copy != copy.copy && won <= record.epoch)
         || cluster.is_stranded_owner(record, copy);
-    let reason = copy.kept.or(is_rival.then_some(KeepReason::Diverged))?;
+    let reason = copy
+        .kept
+        .or(is_possible_owner.then_some(KeepReason::Diverged))?;
     let is_discarded = copy.kept.is_some() && record.role(copy.copy) == Some(Role::Discarded);
     if (is_discarded && !is_spared) || record.keep_reason(copy.copy).is_some() {
         return None;
     }
-    let holder = Holder {
+    let location = Holder {
         host: host.clone(),
         copy: copy.copy,
     };
     change(
         cluster,
         record,
-        keep(&holder, won.max(copy.durable.epoch), reason),
+        keep(&location, won.max(copy.durable.epoch), reason),
     )
 }
 
 /// Keeps a listed copy whose claim to a later epoch is not believed. If the claim is true, the copy
 /// holds writes that the owner lacks. Left as it is, it would also tell of a restore again and again.
 fn keep_unfounded_winner(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Edit> {
-    let won = copy.memory.won;
+    let won = copy.epochs.won;
     let record = cluster
         .catalog
         .disks
         .get(&copy.disk)
         .filter(|record| won > record.epoch)?;
-    let holder = Holder {
+    let location = Holder {
         host: host.clone(),
         copy: copy.copy,
     };
-    change(cluster, record, keep(&holder, won, KeepReason::Diverged))
+    change(cluster, record, keep(&location, won, KeepReason::Diverged))
 }
 
 /// Brings back the record of a deleted disk, to list a copy that the deletion was not meant for.
@@ -265,7 +277,7 @@ fn keep_despite_deletion(
     copy: &CopyReport,
     tombstone: &Versioned<Tombstone>,
 ) -> Edit {
-    let holder = Holder {
+    let location = Holder {
         host: host.clone(),
         copy: copy.copy,
     };
@@ -274,15 +286,15 @@ fn keep_despite_deletion(
         copy.name.clone(),
         copy.size_bytes,
         origin_of(copy),
-        holder.clone(),
+        location.clone(),
     );
     record.deleted = true;
-    record.epoch = copy.memory.won;
+    record.epoch = copy.epochs.won;
     record.owner_since = tombstone.last_owner.map(|(_, since)| since);
     let kept = Some(KeepReason::DeletedWhileAway);
     record.retired.push(Retired {
         kept,
-        ..retirement(cluster, holder, copy, false)
+        ..retirement(cluster, location, copy, false)
     });
     let edit = cluster
         .edit()
@@ -299,17 +311,18 @@ fn keep_despite_deletion(
 /// would make them again, and an empty copy would then pass for proof that the old one never won.
 fn replace_absent_replicas(cluster: &Cluster, host: &HostName, presence: &Presence) -> Vec<Edit> {
     let replace = |record: &Versioned<Record>| {
-        let holder = record.replicas().find(|holder| holder.host == *host)?;
+        let location = record.replicas().find(|location| location.host == *host)?;
         let replacement = replacement_id(cluster, record, host);
-        let is_there = presence.copies.contains_key(&holder.copy) && !cluster.is_missing(holder);
-        if is_there || holder.copy == replacement {
+        let is_there =
+            presence.copies.contains_key(&location.copy) && !cluster.is_missing(location);
+        if is_there || location.copy == replacement {
             return None;
         }
         change(
             cluster,
             record,
             Change::Reseed {
-                holder: holder.clone(),
+                location: location.clone(),
                 replacement,
             },
         )
@@ -328,31 +341,34 @@ fn replacement_id(cluster: &Cluster, record: &Record, host: &HostName) -> CopyId
 /// Takes a replica's part from a copy that has since owned the disk or been retired, and so will
 /// never take a stream again. A new copy on the same host takes that part, unless it is the
 /// destination of an operator's move: that move had ended.
-fn relieve(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Edit> {
-    let is_spent = copy.memory.won > Epoch::UNBORN || copy.memory.standing != Standing::Live;
+fn replace_spent_replica(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Edit> {
+    let is_spent = copy.epochs.won > Epoch::UNINITIALIZED || copy.epochs.validity != Standing::Live;
     let record = cluster.catalog.disks.get(&copy.disk);
-    let record = record.filter(|record| is_spent && cluster.reign(copy).epoch <= record.epoch)?;
-    let holder = Holder {
+    let record =
+        record.filter(|record| is_spent && cluster.owner_epoch(copy).epoch <= record.epoch)?;
+    let location = Holder {
         host: host.clone(),
         copy: copy.copy,
     };
     let job = record
         .moving
         .as_ref()
-        .filter(|job| job.to == holder && job.evacuation.is_none());
+        .filter(|job| job.to == location && job.evacuation.is_none());
     if let Some(job) = job {
         return end_move(cluster, record, job);
     }
     let replacement = replacement_id(cluster, record, host);
     let reseed = Change::Reseed {
-        holder: holder.clone(),
+        location: location.clone(),
         replacement,
     };
     let mut mended = record.apply(&reseed, clock::unix_seconds()).ok()?.record;
-    mended.retired.retain(|retired| retired.holder != holder);
     mended
         .retired
-        .push(retirement(cluster, holder, copy, false));
+        .retain(|retired| retired.location != location);
+    mended
+        .retired
+        .push(retirement(cluster, location, copy, false));
     let note = format!("its replica on {host} has been something else since, and starts over");
     Some(amend(cluster.edit(), record, &note, |record| {
         *record = mended
@@ -360,17 +376,17 @@ fn relieve(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Edit
 }
 
 fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Edit> {
-    let holder = Holder {
+    let location = Holder {
         host: host.clone(),
         copy: copy.copy,
     };
     let Reign {
         epoch: won,
-        unbroken_since,
+        no_loss_since,
         ..
-    } = cluster.reign(copy);
+    } = cluster.owner_epoch(copy);
     let Some(record) = cluster.catalog.disks.get(&copy.disk) else {
-        return (won > Epoch::UNBORN).then(|| recreate(cluster, holder, copy));
+        return (won > Epoch::UNINITIALIZED).then(|| recreate(cluster, location, copy));
     };
     if record.keep_reason(copy.copy).is_some() {
         return None;
@@ -379,17 +395,17 @@ fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<E
     if won > record.epoch && !record.deleted {
         // A stale copy only stands in until the true owner reports, and guests are dropped on what
         // the record says meanwhile. Nothing can serve on its word, unless it has a move to commit.
-        let may_commit = record.owner == holder && record.moving.is_some();
-        let stands_in = copy.memory.standing == Standing::Stale && !may_commit;
-        let unbroken_since = if stands_in {
-            record.unbroken_since
+        let may_commit = record.owner == location && record.moving.is_some();
+        let stands_in = copy.epochs.validity == Standing::Stale && !may_commit;
+        let no_loss_since = if stands_in {
+            record.no_loss_since
         } else {
-            unbroken_since
+            no_loss_since
         };
         let adopt = Change::Adopt {
-            owner: holder,
+            owner: location,
             epoch: won,
-            unbroken_since,
+            no_loss_since,
             size_bytes: copy.size_bytes,
         };
         let branch = cluster.branch_of_displaced_owner(record, copy);
@@ -417,11 +433,11 @@ fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<E
             Change::AdoptAttachments(copy.attachments.clone()),
         );
     }
-    let is_queued = record.moving.as_ref().is_some_and(|job| job.to == holder);
+    let is_queued = record.moving.as_ref().is_some_and(|job| job.to == location);
     if record.role(copy.copy).is_some() || is_queued || copy.state == CopyState::Missing {
         return None;
     }
-    let retired = retirement(cluster, holder, copy, record.deleted);
+    let retired = retirement(cluster, location, copy, record.deleted);
     let note = format!("a copy on {host} that is newer than the backup is retired");
     Some(amend(cluster.edit(), record, &note, |record| {
         record.retired.push(retired);
@@ -431,24 +447,24 @@ fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<E
             .as_mut()
             .filter(|job| job.successor == copy.copy)
         {
-            job.successor = new_holder(host).copy;
+            job.successor = new_copy_on(host).copy;
         }
     }))
 }
 
 /// The point of a standby that may have been promoted stays at hand for `disk recover`: its former
 /// owner's copy is deleted at once.
-fn retirement(cluster: &Cluster, holder: Holder, copy: &CopyReport, discard: bool) -> Retired {
+fn retirement(cluster: &Cluster, location: Holder, copy: &CopyReport, discard: bool) -> Retired {
     let may_be_promoted =
         copy.point_taken_at.is_some() && cluster.verdict(copy) == Some(Verdict::Unknown);
     let last = if may_be_promoted {
-        copy.memory.asked
+        copy.epochs.asked
     } else {
-        copy.memory.won
+        copy.epochs.won
     };
-    let owned = (last > Epoch::UNBORN).then_some(last);
+    let owned = (last > Epoch::UNINITIALIZED).then_some(last);
     Retired {
-        holder,
+        location,
         owned,
         since: clock::unix_seconds(),
         discard,
@@ -473,11 +489,11 @@ fn recreate(cluster: &Cluster, owner: Holder, copy: &CopyReport) -> Edit {
     let mut record = Record::new(copy.disk, copy.name.clone(), copy.size_bytes, origin, owner);
     Reign {
         epoch: record.epoch,
-        unbroken_since: record.unbroken_since,
+        no_loss_since: record.no_loss_since,
         ..
-    } = cluster.reign(copy);
-    if copy.memory.standing == Standing::Stale {
-        record.unbroken_since = Epoch::UNBORN;
+    } = cluster.owner_epoch(copy);
+    if copy.epochs.validity == Standing::Stale {
+        record.no_loss_since = Epoch::UNINITIALIZED;
     }
     record.owner_since = Some(record.epoch);
     record.rebuilt_in = Some(cluster.catalog.mark().generation);

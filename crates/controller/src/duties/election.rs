@@ -17,7 +17,7 @@ pub(super) async fn run<Term: Future<Output = ()>>(
 ) {
     // A controller stands only once it could serve orders.
     let _ = controller
-        .mirrored
+        .cached_revision
         .subscribe()
         .wait_for(Option::is_some)
         .await;

@@ -42,7 +42,7 @@ fn receive(
         {
             return Reception::Returned(Box::new(report));
         }
-        if fleet.hear(catalog, host, report) || catalog.awaits(host) {
+        if fleet.apply_report(catalog, host, report) || catalog.awaits(host) {
             controller.replan.notify_one();
         }
     }

@@ -34,7 +34,7 @@ pub(super) async fn run(controller: &Controller) {
             // The next leader tells from the registry whether a standby that is down has a point.
             let protected = cluster.catalog.records(&cluster.catalog.index.protected);
             let newly_seeded: HashSet<_> = protected
-                .flat_map(|record| record.standby_holders())
+                .flat_map(|record| record.standby_locations())
                 .filter(|standby| cluster.has_unrecorded_point(standby))
                 .map(|standby| &standby.host)
                 .collect();
@@ -48,7 +48,7 @@ pub(super) async fn run(controller: &Controller) {
                         .is_some_and(|it| !it.is_fresh(cluster.fleet.now()))
             };
             let due = cluster.catalog.hosts.keys().enumerate().filter(is_due);
-            edits.extend(due.filter_map(|(_, host)| witness(cluster, host)));
+            edits.extend(due.filter_map(|(_, host)| store_high_water_marks(cluster, host)));
             if tick.is_multiple_of(TICKS_PER_RETENTION) {
                 edits.extend(expired_copies(cluster, &controller.config));
             }
@@ -68,15 +68,16 @@ fn forget_ended_moves(Cluster { catalog, fleet, .. }: &mut Cluster) {
 }
 
 /// Never lower than what is stored, since that is part of what was witnessed.
-fn witness(cluster: &Cluster, host: &HostName) -> Option<Edit> {
+fn store_high_water_marks(cluster: &Cluster, host: &HostName) -> Option<Edit> {
     let live = cluster.catalog.live_copies_on(host);
-    let positions = live.filter_map(|(holder, _)| Some((holder.copy, cluster.witnessed(holder)?)));
+    let positions =
+        live.filter_map(|(location, _)| Some((location.copy, cluster.high_water_mark(location)?)));
     let entry = WitnessEntry(
         positions
             .filter(|(_, at)| *at > Position::default())
             .collect(),
     );
-    let stored = cluster.catalog.witnesses.get(host);
+    let stored = cluster.catalog.stored_high_water_marks.get(host);
     let is_same = stored.map_or(entry.0.is_empty(), |stored| stored.value == entry);
     (!is_same).then(|| cluster.edit().replace(host, stored, &entry))
 }
@@ -96,7 +97,7 @@ fn expired_copies(cluster: &Cluster, config: &Config) -> Vec<Edit> {
         .catalog
         .records(&cluster.catalog.index.retaining)
         .filter_map(|record| {
-            let copy = record.retired.iter().find(is_expired)?.holder.copy;
+            let copy = record.retired.iter().find(is_expired)?.location.copy;
             cluster
                 .is_serving(record)
                 .then(|| cluster.revise(record, &[Change::Discard { copy }]).ok())?

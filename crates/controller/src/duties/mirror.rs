@@ -43,7 +43,7 @@ async fn load(controller: &Controller) -> Answer<Watch> {
     }
     let known = controller.read(|cluster| cluster.catalog.mark());
     if catalog.mark() < known {
-        controller.mirrored.send_replace(None);
+        controller.cached_revision.send_replace(None);
         controller
             .store
             .begin_generation(known.generation, "it is behind this controller")
@@ -63,7 +63,7 @@ async fn load(controller: &Controller) -> Answer<Watch> {
         cluster.catalog = catalog;
     }
     *controller.confirmed_at.lock() = Some(Instant::now());
-    controller.mirrored.send_replace(Some(revision));
+    controller.cached_revision.send_replace(Some(revision));
     controller.ring_all();
     Ok(controller.store.registry.watch("", listing.revision))
 }
@@ -81,8 +81,8 @@ fn apply(controller: &Controller, changes: Changes) {
             revoke(controller, &cluster.catalog);
         }
         if cluster.leading {
-            let stir = cluster.digest(news);
-            controller.ring(&stir.hosts);
+            let stir = cluster.apply_changes(news);
+            controller.notify(&stir.hosts);
             if stir.every_host {
                 controller.ring_all();
             }
@@ -92,7 +92,7 @@ fn apply(controller: &Controller, changes: Changes) {
         }
     }
     controller
-        .mirrored
+        .cached_revision
         .send_replace(Some(cluster.catalog.revision));
 }
 
@@ -115,7 +115,7 @@ async fn until_restored(controller: &Controller) {
             continue;
         };
         if head < revision || generation.is_none_or(|it| it.identity != status.identity) {
-            controller.mirrored.send_replace(None);
+            controller.cached_revision.send_replace(None);
             return;
         }
         *controller.confirmed_at.lock() = Some(Instant::now());

@@ -11,7 +11,7 @@ mod mirror;
 mod planning;
 mod upkeep;
 
-pub(crate) use adoption::{distrust, overrule_wait, settle_doubts};
+pub(crate) use adoption::{check_restore_evidence, invalidate_restored, overrule_wait};
 pub(crate) use alerting::refresh_alerts;
 pub(crate) use planning::plan_once;
 

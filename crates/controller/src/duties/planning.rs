@@ -13,7 +13,7 @@ use crate::failure::{Answer, Failure};
 use crate::fleet::FRESH_SECONDS;
 use crate::planner::{self, Decision, Disk, Sites, Step};
 use crate::store::Edit;
-use crate::view::{Cluster, new_holder, new_move};
+use crate::view::{Cluster, new_copy_on, new_move};
 
 const ROUND_INTERVAL_MAX: Duration = Duration::from_millis(250);
 const ROUND_INTERVAL_MIN: Duration = Duration::from_millis(25);
@@ -35,15 +35,15 @@ pub(super) async fn run(controller: &Controller) {
 
 pub(crate) async fn plan_once(controller: &Controller) -> Answer<()> {
     let _turn = controller.planning.lock().await;
-    let doubts: Vec<_> = controller
+    let restore_evidence: Vec<_> = controller
         .cluster
         .write()
         .fleet
-        .doubts
+        .restore_evidence
         .drain()
         .map(|(_, it)| it)
         .collect();
-    adoption::settle_doubts(controller, &doubts).await?;
+    adoption::check_restore_evidence(controller, &restore_evidence).await?;
     controller.cluster.write().fleet.notice_pause();
     let stillborn = controller.read(upkeep::stillborn);
     for (disk, reason) in &stillborn {
@@ -51,7 +51,7 @@ pub(crate) async fn plan_once(controller: &Controller) -> Answer<()> {
             .cluster
             .write()
             .fleet
-            .note_stillbirth(*disk, reason.clone());
+            .note_creation_failure(*disk, reason.clone());
     }
     let mut edits = controller.read(adoption::adopt);
     edits.extend(controller.read(|cluster| upkeep::edits(cluster, &stillborn)));
@@ -123,11 +123,11 @@ fn carry_out(cluster: &Cluster, as_of: Revision, edit: Edit, decision: &Decision
             }
             Step::Redirect(to) => Change::Redirect {
                 id: id?,
-                to: new_holder(to),
+                to: new_copy_on(to),
             },
             Step::Admit => Change::Admit(id?),
-            Step::LetGo => Change::LetGo(id?),
-            Step::RehomeStandby(to) => Change::RehomeStandby(Some(new_holder(to))),
+            Step::ReleaseHold => Change::ReleaseHold(id?),
+            Step::RehomeStandby(to) => Change::RehomeStandby(Some(new_copy_on(to))),
         });
     }
     // Nothing is started or admitted after a pause or a cancellation has been answered.
@@ -163,5 +163,5 @@ fn regrant(controller: &Controller, granted_at: &mut Instant) {
             .collect()
     };
     *granted_at = Instant::now();
-    controller.ring(&changed);
+    controller.notify(&changed);
 }

@@ -6,14 +6,16 @@ use tidewater_api::EvacuationState;
 use tidewater_ownership::{Change, DiskId, Holder, KeepReason, Move, Record, Role};
 
 use crate::store::{Edit, EvacuationEntry, HostEntry, Versioned};
-use crate::view::{Cluster, keep, new_holder};
+use crate::view::{Cluster, keep, new_copy_on};
 
 const PROMOTION_STALL_SECONDS: f64 = 30.0;
 
 /// The unborn disks that will never be made, and why.
 pub(super) fn stillborn(cluster: &Cluster) -> Vec<(DiskId, String)> {
-    let unborn = cluster.catalog.records(&cluster.catalog.index.unborn);
-    let doomed = unborn
+    let uninitialized = cluster
+        .catalog
+        .records(&cluster.catalog.index.uninitialized);
+    let doomed = uninitialized
         .filter(|it| cluster.catalog.freezing(it).is_none())
         .filter_map(|record| {
             let host = &record.owner.host;
@@ -35,7 +37,7 @@ pub(super) fn edits(cluster: &Cluster, stillborn: &[(DiskId, String)]) -> Vec<Ed
     let mut edits = Vec::new();
     // A refusal, as for a frozen disk, only means "not in this round".
     for record in catalog.records(stillborn.iter().map(|(disk, _)| disk)) {
-        if catalog.index.unborn.contains(&record.id) {
+        if catalog.index.uninitialized.contains(&record.id) {
             edits.extend(cluster.revise(record, &[Change::Delete]));
         }
     }
@@ -69,7 +71,7 @@ pub(super) fn edits(cluster: &Cluster, stillborn: &[(DiskId, String)]) -> Vec<Ed
         }
     }
     for record in to_rebuild(cluster) {
-        let copy = new_holder(&record.owner.host).copy;
+        let copy = new_copy_on(&record.owner.host).copy;
         edits.extend(cluster.revise(record, &[Change::Rebuild { copy }]));
     }
     for evacuation in catalog.active_evacuations() {
@@ -98,15 +100,15 @@ fn keep_replicas_ahead(cluster: &Cluster) -> Vec<Edit> {
             let Some(record) = cluster.catalog.disks.get(&report.disk) else {
                 continue;
             };
-            let holder = Holder {
+            let location = Holder {
                 host: host.clone(),
                 copy: report.copy,
             };
             let is_replica = record.copies().any(|(named, role)| {
-                *named == holder && matches!(role, Role::Standby | Role::Incoming)
+                *named == location && matches!(role, Role::Standby | Role::Incoming)
             });
             if is_replica {
-                let change = keep(&holder, ahead.held.epoch, KeepReason::AheadOfOwner);
+                let change = keep(&location, ahead.held.epoch, KeepReason::AheadOfOwner);
                 edits.extend(cluster.revise(record, &[change]));
             }
         }
@@ -130,7 +132,7 @@ fn to_rebuild(cluster: &Cluster) -> impl Iterator<Item = &Versioned<Record>> {
 }
 
 fn why_abort(cluster: &Cluster, record: &Record, job: &Move) -> Option<String> {
-    if job.may_seize {
+    if job.may_fail_over {
         return why_promotion_fails(cluster, record, job);
     }
     let id = job.evacuation.as_ref()?;

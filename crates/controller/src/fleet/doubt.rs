@@ -37,7 +37,7 @@ impl Win {
         }
         let part = record
             .copies()
-            .find(|(holder, _)| holder.copy == self.copy && holder.host == *host);
+            .find(|(location, _)| location.copy == self.copy && location.host == *host);
         match part {
             Some((_, Role::Discarded)) => {
                 record.discards_unknown_winner(self.copy, self.epoch, generation)
@@ -54,7 +54,7 @@ impl Doubt {
         let wins = wins.map(|copy| Win {
             disk: copy.disk,
             copy: copy.copy,
-            epoch: copy.memory.won,
+            epoch: copy.epochs.won,
         });
         let wins = wins.filter(|win| win.contradicts(catalog, host)).collect();
         Some(Self {

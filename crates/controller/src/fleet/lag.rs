@@ -19,7 +19,7 @@ pub(crate) const LAG_SECONDS_MAX: Seconds = 5.0;
 /// Where a standby has said that it stands, to its owner or to the leader.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Footing {
-    pub opening: u64,
+    pub open_id: u64,
     pub durable: Position,
 }
 
@@ -52,7 +52,7 @@ pub(crate) struct Lag {
 impl Footing {
     /// Within one opening a copy loses nothing, so a lower position is only older news.
     fn bears_out(self, measured: Self) -> bool {
-        self.opening == measured.opening || self.durable >= measured.durable
+        self.open_id == measured.open_id || self.durable >= measured.durable
     }
 }
 
@@ -86,7 +86,7 @@ impl Lag {
     /// The standby's host repeats `bound` in a report that was measured at `measured` or later.
     pub(super) fn observe_relayed(&mut self, measured: Seconds, bound: LagBound) {
         let of = Footing {
-            opening: bound.opening,
+            open_id: bound.open_id,
             durable: bound.durable,
         };
         self.relayed = Some(Figure {
@@ -100,7 +100,7 @@ impl Lag {
         let Figure { complete_until, of } = self.figure?;
         Some(LagBound {
             seconds: now - complete_until,
-            opening: of.opening,
+            open_id: of.open_id,
             durable: of.durable,
         })
     }
@@ -134,7 +134,7 @@ mod tests {
 
     fn at(opening: u64, sequence: u64) -> Footing {
         Footing {
-            opening,
+            open_id: opening,
             durable: Position {
                 sequence,
                 ..Position::default()

@@ -24,9 +24,9 @@ use tidewater_ownership::{
 use crate::clock;
 use crate::store::{Catalog, Ending};
 
-const STILLBIRTHS_KEPT: usize = 1024;
+const CREATION_FAILURES_KEPT: usize = 1024;
 /// How long a move's source has to report its final tally, to whoever leads by then.
-const TALLY_PATIENCE: SignedDuration = SignedDuration::from_secs(60);
+const FINAL_STATS_TIMEOUT: SignedDuration = SignedDuration::from_secs(60);
 
 #[derive(Debug)]
 pub(crate) struct Fleet {
@@ -39,17 +39,17 @@ pub(crate) struct Fleet {
     pub generation_since: Seconds,
     pub hosts: HashMap<HostName, Presence>,
     /// For the next round of planning to settle, so that no heartbeat waits for the registry.
-    pub doubts: HashMap<HostName, Doubt>,
+    pub restore_evidence: HashMap<HostName, Doubt>,
     pub progress: HashMap<MoveId, Progress>,
     pub lags: HashMap<CopyId, Lag>,
     /// The standbys that have yet to get a point, and their disks.
     pub seeding: HashMap<CopyId, DiskId>,
-    pub witnessed: HashMap<CopyId, Position>,
+    pub high_water_marks: HashMap<CopyId, Position>,
     /// A time at which each copy was at work, as an owner that serves or as a replica.
     at_work: HashMap<CopyId, Seconds>,
-    pub errands: HashMap<HostName, BTreeMap<u64, PendingErrand>>,
+    pub host_tasks: HashMap<HostName, BTreeMap<u64, PendingErrand>>,
     /// Why the latest disks that could not be made were deleted.
-    stillbirths: VecDeque<(DiskId, String)>,
+    creation_failures: VecDeque<(DiskId, String)>,
 
     /// Each host's share of its rack's uplink, in bytes per second.
     pub grants: HashMap<HostName, u64>,
@@ -70,7 +70,7 @@ pub(crate) struct Progress {
     /// Whether this leader admitted it, or has been told of it by its source.
     pub is_heard: bool,
     /// The highest figures that either end has reported. The move's ending stores them.
-    pub tally: Tally,
+    pub move_stats: Tally,
     pub handed_over: bool,
     /// When it was admitted, or this leader first saw it.
     pub since: Seconds,
@@ -85,13 +85,13 @@ pub(crate) struct Progress {
 
 #[derive(Debug)]
 pub(crate) struct PendingErrand {
-    pub errand: Errand,
+    pub host_task: Errand,
     pub outcome: Option<Result<Verified, String>>,
 }
 
 /// Only a new leader goes by the wall clock, to choose the ended moves that it listens for.
 fn is_recent(ending: &Ending) -> bool {
-    clock::age(ending.at) < TALLY_PATIENCE
+    clock::age(ending.at) < FINAL_STATS_TIMEOUT
 }
 
 pub(crate) fn has_point(standby: &CopyReport) -> bool {
@@ -129,14 +129,14 @@ impl Fleet {
             last_awake: 0.0,
             generation_since: 0.0,
             hosts: HashMap::new(),
-            doubts: HashMap::new(),
+            restore_evidence: HashMap::new(),
             progress,
             lags: HashMap::new(),
             seeding: HashMap::new(),
-            witnessed: HashMap::new(),
+            high_water_marks: HashMap::new(),
             at_work: HashMap::new(),
-            errands: HashMap::new(),
-            stillbirths: VecDeque::new(),
+            host_tasks: HashMap::new(),
+            creation_failures: VecDeque::new(),
             grants: HashMap::new(),
             waiting: HashMap::new(),
             alerts: BTreeMap::new(),
@@ -149,17 +149,17 @@ impl Fleet {
     pub(crate) fn renewed(&self, catalog: &Catalog) -> Self {
         let mut fleet = Self::new(catalog);
         for (id, progress) in &mut fleet.progress {
-            progress.tally = self
+            progress.move_stats = self
                 .progress
                 .get(id)
-                .map(|old| old.tally)
+                .map(|old| old.move_stats)
                 .unwrap_or_default();
         }
         fleet
     }
 
     pub(crate) fn forget_ended_moves(&mut self, catalog: &Catalog) {
-        let oldest_kept = self.now() - TALLY_PATIENCE.as_secs_f64();
+        let oldest_kept = self.now() - FINAL_STATS_TIMEOUT.as_secs_f64();
         self.progress.retain(|id, progress| {
             catalog.moves.contains_key(id) && progress.ended.is_none_or(|at| at > oldest_kept)
         });
@@ -208,7 +208,12 @@ impl Fleet {
 
     /// Takes in a report, of which only what the records let that host speak for has any effect.
     /// Returns whether there is now something to decide.
-    pub(crate) fn hear(&mut self, catalog: &Catalog, host: &HostName, mut report: Report) -> bool {
+    pub(crate) fn apply_report(
+        &mut self,
+        catalog: &Catalog,
+        host: &HostName,
+        mut report: Report,
+    ) -> bool {
         let now = self.now();
         let measured = report
             .echo
@@ -222,10 +227,14 @@ impl Fleet {
         if previous.is_some_and(|previous| previous.overtook(&report, measured)) {
             return false;
         }
-        self.doubts
+        self.restore_evidence
             .extend(Doubt::raised_by(catalog, host, &report).map(|it| (host.clone(), it)));
-        for (id, outcome) in report.errands.drain(..) {
-            if let Some(pending) = self.errands.get_mut(host).and_then(|all| all.get_mut(&id)) {
+        for (id, outcome) in report.host_tasks.drain(..) {
+            if let Some(pending) = self
+                .host_tasks
+                .get_mut(host)
+                .and_then(|all| all.get_mut(&id))
+            {
                 pending.outcome = Some(outcome);
             }
         }
@@ -240,7 +249,7 @@ impl Fleet {
             presence
                 .copies
                 .get(copy)
-                .is_some_and(|it| catalog.index.unborn.contains(&it.disk))
+                .is_some_and(|it| catalog.index.uninitialized.contains(&it.disk))
         });
         self.note_copies_at_work(catalog, host, &presence);
         self.hear_standbys(catalog, host, &presence);
@@ -267,14 +276,14 @@ impl Fleet {
                         if self.seeding.remove(&report.copy).is_some() {
                             lag.seeded_at = Some(now);
                         }
-                        self.witness(report.copy, report.durable);
+                        self.raise_high_water_mark(report.copy, report.durable);
                     } else {
                         self.seeding.insert(report.copy, report.disk);
                     }
                 }
-                Some(Role::Owner) => self.witness(report.copy, report.durable),
+                Some(Role::Owner) => self.raise_high_water_mark(report.copy, report.durable),
                 Some(Role::Incoming) => {
-                    self.witness(report.copy, report.durable);
+                    self.raise_high_water_mark(report.copy, report.durable);
                     self.hear_destination(record, report.bytes_received);
                 }
                 Some(Role::Retired | Role::Discarded) | None => {}
@@ -298,13 +307,13 @@ impl Fleet {
             let Some(record) = catalog.disks.get(&report.disk) else {
                 continue;
             };
-            let is_at_work = record.copies().any(|(holder, role)| {
+            let is_at_work = record.copies().any(|(location, role)| {
                 let is_working = matches!(
                     (role, report.state),
                     (Role::Owner, CopyState::Serving)
                         | (Role::Standby | Role::Incoming, CopyState::Replica)
                 );
-                holder.copy == report.copy && holder.host == *host && is_working
+                location.copy == report.copy && location.host == *host && is_working
             });
             if is_at_work {
                 self.at_work.insert(report.copy, measured);
@@ -339,7 +348,7 @@ impl Fleet {
                 bytes_sent,
                 pause_micros: 0,
             };
-            progress.tally = progress.tally.higher(seen);
+            progress.move_stats = progress.move_stats.higher(seen);
         }
     }
 
@@ -353,10 +362,10 @@ impl Fleet {
             if !speaks_for_it || report.seeded != Some(true) {
                 continue;
             }
-            self.witness(report.copy, report.durable);
+            self.raise_high_water_mark(report.copy, report.durable);
             let lag = self.lags.entry(report.copy).or_default();
             let footing = Footing {
-                opening: report.opening,
+                open_id: report.open_id,
                 durable: report.durable,
             };
             lag.observe_footing(footing, presence.received);
@@ -390,8 +399,8 @@ impl Fleet {
                 .and_then(|own| catalog.disks.get(&own.disk));
             let mut standbys = record
                 .into_iter()
-                .flat_map(|record| record.standby_holders());
-            if standbys.any(|holder| holder.copy == copy && holder.host == *host) {
+                .flat_map(|record| record.standby_locations());
+            if standbys.any(|location| location.copy == copy && location.host == *host) {
                 self.lags
                     .entry(copy)
                     .or_default()
@@ -422,10 +431,10 @@ impl Fleet {
             let Some(progress) = self.progress.get_mut(&report.id).filter(|_| is_source) else {
                 continue;
             };
-            if report.tally.bytes_sent > progress.tally.bytes_sent {
+            if report.move_stats.bytes_sent > progress.move_stats.bytes_sent {
                 progress.advanced = presence.received;
             }
-            progress.tally = progress.tally.higher(report.tally);
+            progress.move_stats = progress.move_stats.higher(report.move_stats);
             progress.is_heard = true;
             progress.handed_over |= report.phase == Phase::HandedOver;
             progress.contact = progress
@@ -434,8 +443,8 @@ impl Fleet {
         }
     }
 
-    fn witness(&mut self, copy: CopyId, position: Position) {
-        let highest = self.witnessed.entry(copy).or_default();
+    fn raise_high_water_mark(&mut self, copy: CopyId, position: Position) {
+        let highest = self.high_water_marks.entry(copy).or_default();
         *highest = position.max(*highest);
     }
 
@@ -461,38 +470,38 @@ impl Fleet {
                 };
             }
         }
-        for holder in after.into_iter().flat_map(Record::standby_holders) {
-            if before.is_none_or(|before| before.role(holder.copy).is_none()) {
+        for location in after.into_iter().flat_map(Record::standby_locations) {
+            if before.is_none_or(|before| before.role(location.copy).is_none()) {
                 self.seeding
-                    .extend(after.map(|record| (holder.copy, record.id)));
-                let promoted = old_job.filter(|job| job.successor == holder.copy);
+                    .extend(after.map(|record| (location.copy, record.id)));
+                let promoted = old_job.filter(|job| job.successor == location.copy);
                 let old = promoted.and_then(|job| self.lags.get(&job.to.copy));
                 self.lags.insert(
-                    holder.copy,
+                    location.copy,
                     old.map_or(Lag::new(now), |old| old.inherited(now)),
                 );
             }
         }
-        for (holder, _) in before.into_iter().flat_map(Record::copies) {
-            let role = after.and_then(|after| after.role(holder.copy));
+        for (location, _) in before.into_iter().flat_map(Record::copies) {
+            let role = after.and_then(|after| after.role(location.copy));
             if role != Some(Role::Standby) {
-                self.lags.remove(&holder.copy);
-                self.seeding.remove(&holder.copy);
+                self.lags.remove(&location.copy);
+                self.seeding.remove(&location.copy);
             }
             if role.is_none() {
-                self.witnessed.remove(&holder.copy);
-                self.at_work.remove(&holder.copy);
+                self.high_water_marks.remove(&location.copy);
+                self.at_work.remove(&location.copy);
             }
         }
     }
 
-    pub(crate) fn note_stillbirth(&mut self, disk: DiskId, reason: String) {
-        self.stillbirths.truncate(STILLBIRTHS_KEPT);
-        self.stillbirths.push_front((disk, reason));
+    pub(crate) fn note_creation_failure(&mut self, disk: DiskId, reason: String) {
+        self.creation_failures.truncate(CREATION_FAILURES_KEPT);
+        self.creation_failures.push_front((disk, reason));
     }
 
-    pub(crate) fn stillbirth(&self, disk: DiskId) -> Option<&str> {
-        self.stillbirths
+    pub(crate) fn creation_failure(&self, disk: DiskId) -> Option<&str> {
+        self.creation_failures
             .iter()
             .find(|(id, _)| *id == disk)
             .map(|(_, reason)| reason.as_str())
@@ -503,7 +512,7 @@ impl Progress {
     fn new(now: Seconds) -> Self {
         Self {
             is_heard: false,
-            tally: Tally::default(),
+            move_stats: Tally::default(),
             handed_over: false,
             since: now,
             contact: now,

@@ -13,7 +13,7 @@ use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::{CONFLICTS_MAX, Caller};
-use crate::duties::settle_doubts;
+use crate::duties::check_restore_evidence;
 use crate::failure::{Answer, Failure};
 use crate::fleet::Doubt;
 use crate::inbox::Reception;
@@ -46,7 +46,7 @@ async fn report(
         };
         // Before it can get orders from a registry that has lost its disks.
         let doubt = controller.read(|it| Doubt::raised_by(&it.catalog, &host, &report));
-        settle_doubts(&controller, doubt.as_slice()).await?;
+        check_restore_evidence(&controller, doubt.as_slice()).await?;
         let register = |cluster: &Cluster| Ok((register(cluster, &host, &report)?, ()));
         controller
             .decide(&caller.without_request(), register)
@@ -169,9 +169,9 @@ async fn orders(
     {
         return Err(unheard());
     }
-    let mut bell = controller.bell(&host);
+    let mut bell = controller.subscribe(&host);
     loop {
-        let is_loaded = controller.mirrored.borrow().is_some();
+        let is_loaded = controller.cached_revision.borrow().is_some();
         let orders = controller.read(|it| (is_loaded && is_ready(it)).then(|| it.orders(&host)));
         let is_over = Instant::now() >= deadline;
         match orders {

@@ -6,7 +6,7 @@ use tidewater_api::{AttachOptions, Attachment, Disk, ProblemKind};
 use tidewater_ownership::{Change, DiskName, HostName, Record};
 use utoipa_axum::routes;
 
-use super::reply::{REPORT_PATIENCE, Reply, Routes, Shared};
+use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::controller::Caller;
 use crate::failure::{Answer, Failure};
 use crate::view::Cluster;
@@ -42,7 +42,7 @@ async fn attach_disk(
         let outcome = ready_attachment(cluster, &disk, &host);
         !outcome.is_err_and(|failure| failure.0.kind == ProblemKind::Unavailable)
     };
-    controller.briefly(REPORT_PATIENCE, is_settled).await;
+    controller.briefly(REPORT_TIMEOUT, is_settled).await;
     controller.read(|cluster| ready_attachment(cluster, &disk, &host).map(Json))
 }
 
@@ -85,7 +85,7 @@ fn ready_attachment(cluster: &Cluster, disk: &DiskName, host: &HostName) -> Answ
              this command again"
         )));
     }
-    let nbd_export = format!("follow/{disk}@{}/{number}", record.continuity());
+    let nbd_export = format!("follow/{disk}@{}/{number}", record.write_session());
     Ok(Attachment {
         disk: disk.clone(),
         host: host.clone(),
@@ -123,7 +123,7 @@ async fn detach_disk(
         let presence = cluster.presence(&host).filter(|_| cluster.is_up(&host));
         presence.is_none_or(|it| it.measured_since(asked_at) && !it.guests.contains_key(&disk))
     };
-    let is_vacant = controller.briefly(REPORT_PATIENCE, is_vacant).await;
+    let is_vacant = controller.briefly(REPORT_TIMEOUT, is_vacant).await;
     // The refusal is part of the decision, so that a retry gets the verdict of an earlier try.
     let decision = controller.decide(&caller, |cluster| {
         if !is_vacant {
@@ -140,6 +140,6 @@ async fn detach_disk(
         record
             .is_none_or(|record| !cluster.is_up(&record.owner.host) || is_enforced(cluster, record))
     };
-    controller.briefly(REPORT_PATIENCE, is_settled).await;
+    controller.briefly(REPORT_TIMEOUT, is_settled).await;
     controller.read(|cluster| Ok(Json(cluster.disk(cluster.record(&disk)?))))
 }

@@ -13,11 +13,11 @@ use super::reply::{Reply, Routes, Shared};
 use crate::controller::{Caller, Controller};
 use crate::failure::{Answer, Failure};
 use crate::store::Edit;
-use crate::view::{Cluster, new_holder};
+use crate::view::{Cluster, new_copy_on};
 
 const SECTOR_BYTES: u64 = 512;
 const PATH_BYTES_MAX: usize = 4096;
-const SERVING_PATIENCE: Duration = Duration::from_millis(500);
+const SERVING_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -39,8 +39,10 @@ async fn create_disk(
         host,
         vm,
     } = request;
-    let record = conceive(name, size_bytes, Origin::Zeroes, new_holder(&host), vm)?;
-    bear(&controller, &caller, &record).await.map(Json)
+    let record = new_record(name, size_bytes, Origin::Zeroes, new_copy_on(&host), vm)?;
+    create_and_wait(&controller, &caller, &record)
+        .await
+        .map(Json)
 }
 
 /// Adopts a raw image on a host, in place.
@@ -62,14 +64,16 @@ async fn import_disk(
             "give the image's absolute path on {host}"
         )));
     }
-    let owner = new_holder(&host);
+    let owner = new_copy_on(&host);
     let origin = Origin::Import {
         copy: owner.copy,
         path,
         is_declared_raw,
     };
-    let record = conceive(name, 0, origin, owner, vm)?;
-    bear(&controller, &caller, &record).await.map(Json)
+    let record = new_record(name, 0, origin, owner, vm)?;
+    create_and_wait(&controller, &caller, &record)
+        .await
+        .map(Json)
 }
 
 pub(super) fn check_size(size_bytes: u64) -> Answer<()> {
@@ -81,7 +85,7 @@ pub(super) fn check_size(size_bytes: u64) -> Answer<()> {
     Ok(())
 }
 
-pub(super) fn conceive(
+pub(super) fn new_record(
     name: DiskName,
     size_bytes: u64,
     origin: Origin,
@@ -99,13 +103,17 @@ pub(super) fn conceive(
     })
 }
 
-async fn bear(controller: &Controller, caller: &Caller, record: &Record) -> Answer<Disk> {
+async fn create_and_wait(
+    controller: &Controller,
+    caller: &Caller,
+    record: &Record,
+) -> Answer<Disk> {
     controller.await_hosts().await;
     let id = controller.decide(caller, |cluster| {
         cluster.expect_usable(&record.owner.host)?;
         Ok((insertion(cluster, record)?, record.id))
     });
-    birth(controller, id.await?, &record.name).await
+    await_created(controller, id.await?, &record.name).await
 }
 
 pub(super) fn insertion(cluster: &Cluster, record: &Record) -> Answer<Edit> {
@@ -140,14 +148,18 @@ pub(super) fn insertion(cluster: &Cluster, record: &Record) -> Answer<Edit> {
 }
 
 /// Waits until the owner has claimed the disk, or the leader has given it up.
-pub(super) async fn birth(controller: &Controller, id: DiskId, name: &DiskName) -> Answer<Disk> {
+pub(super) async fn await_created(
+    controller: &Controller,
+    id: DiskId,
+    name: &DiskName,
+) -> Answer<Disk> {
     let outcome = controller.until(|cluster| match cluster.catalog.disks.get(&id) {
-        Some(record) if record.epoch > Epoch::UNBORN => Some(Ok(())),
+        Some(record) if record.epoch > Epoch::UNINITIALIZED => Some(Ok(())),
         Some(record) if !record.deleted => None,
         _ => {
             let why = cluster
                 .fleet
-                .stillbirth(id)
+                .creation_failure(id)
                 .unwrap_or("it was deleted. See its host's log");
             Some(Err(Failure::conflict(format!(
                 "cannot make disk {name}: {why}"
@@ -165,6 +177,6 @@ pub(super) async fn once_serving(controller: &Controller, name: &DiskName) -> An
             .named(name)
             .is_none_or(|record| it.is_serving(record))
     };
-    controller.briefly(SERVING_PATIENCE, is_serving).await;
-    controller.settled_disk(name).await
+    controller.briefly(SERVING_TIMEOUT, is_serving).await;
+    controller.disk_after_role_change(name).await
 }

@@ -9,7 +9,7 @@ use crate::failure::{Answer, Failure};
 use crate::planner::{self, Purpose};
 use crate::view::Cluster;
 
-const REPORT_PATIENCE: Duration = Duration::from_millis(1500);
+const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// A guest may have filled the disk since the last report. Waits for the next one, but only if
 /// that could decide whether there is room.
@@ -31,7 +31,7 @@ pub(super) async fn await_sizes(controller: &Controller, disk: &DiskName, to: Op
         owner.is_none_or(|owner| owner.received > asked_at)
             || to.map_or_else(|| cluster.fleet.hosts.keys().all(fits), fits)
     };
-    controller.briefly(REPORT_PATIENCE, is_known).await;
+    controller.briefly(REPORT_TIMEOUT, is_known).await;
 }
 
 pub(super) fn choose(

@@ -9,7 +9,7 @@ use utoipa_axum::routes;
 
 use super::errands::{Commission, Progress};
 use super::in_use::{await_guest_counts, expect_unused};
-use super::reply::{REPORT_PATIENCE, Reply, Routes, Shared, after, page};
+use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared, after, page};
 use crate::controller::Caller;
 use crate::duties::plan_once;
 use crate::failure::Failure;
@@ -69,7 +69,7 @@ fn matches(record: &Record, filter: &DiskFilter) -> bool {
 async fn show_disk(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<Disk> {
     controller.await_figures().await;
     controller.catch_up().await?;
-    controller.settled_disk(&disk).await.map(Json)
+    controller.disk_after_role_change(&disk).await.map(Json)
 }
 
 /// Deletes a disk and its copies. An imported image stays, and so does a kept copy, such as the
@@ -107,9 +107,9 @@ async fn delete_disk(
             .get(&deleted.id)
             .into_iter()
             .flat_map(|it| it.copies());
-        left.all(|(holder, role)| role != Role::Discarded || !cluster.is_up(&holder.host))
+        left.all(|(location, role)| role != Role::Discarded || !cluster.is_up(&location.host))
     };
-    controller.briefly(REPORT_PATIENCE, is_released).await;
+    controller.briefly(REPORT_TIMEOUT, is_released).await;
     // If the owner's host has turned out to be down, this keeps its copy before the host can return.
     let is_unreached = controller.read(|cluster| {
         let record = cluster.catalog.disks.get(&deleted.id);
@@ -130,7 +130,7 @@ async fn verify_disk(State(controller): Shared, Path(disk): Path<DiskName>) -> R
         .read_current(|it| it.record(&disk).map(|it| (it.id, it.owner.clone())))
         .await?;
     let refuse = |why: &str| Failure::conflict(format!("cannot verify {disk}: {why}"));
-    let errand = Commission::new(&controller, &owner.host, Errand::Verify(id))
+    let host_task = Commission::new(&controller, &owner.host, Errand::Verify(id))
         .ok_or_else(|| refuse("its owner is busy with too many others. Try again later"))?;
     let outcome = controller.until(|cluster| {
         let record = cluster
@@ -138,7 +138,7 @@ async fn verify_disk(State(controller): Shared, Path(disk): Path<DiskName>) -> R
             .disks
             .get(&id)
             .filter(|it| it.owner == owner && !it.deleted);
-        match (errand.progress(cluster), record) {
+        match (host_task.progress(cluster), record) {
             (Progress::Done(outcome), _) => Some(outcome.map_err(|why| refuse(&why))),
             (Progress::Running, Some(record)) => cluster
                 .is_owner_lost(record)

@@ -7,7 +7,7 @@ use crate::controller::Controller;
 use crate::fleet::PendingErrand;
 use crate::view::Cluster;
 
-const ERRANDS_PER_HOST_MAX: usize = 64;
+const TASKS_PER_HOST_MAX: usize = 64;
 
 /// An errand that stays in a host's orders for as long as someone waits for it.
 pub(super) struct Commission<'a> {
@@ -27,20 +27,20 @@ impl<'a> Commission<'a> {
     pub(super) fn new(
         controller: &'a Controller,
         host: &'a HostName,
-        errand: Errand,
+        host_task: Errand,
     ) -> Option<Self> {
         let id = fastrand::u64(..);
         let mut cluster = controller.cluster.write();
-        let errands = cluster.fleet.errands.entry(host.clone()).or_default();
-        (errands.len() < ERRANDS_PER_HOST_MAX).then(|| {
-            errands.insert(
+        let host_tasks = cluster.fleet.host_tasks.entry(host.clone()).or_default();
+        (host_tasks.len() < TASKS_PER_HOST_MAX).then(|| {
+            host_tasks.insert(
                 id,
                 PendingErrand {
-                    errand,
+                    host_task,
                     outcome: None,
                 },
             );
-            controller.ring([host]);
+            controller.notify([host]);
             Self {
                 controller,
                 host,
@@ -52,7 +52,7 @@ impl<'a> Commission<'a> {
     pub(super) fn progress(&self, cluster: &Cluster) -> Progress {
         match cluster
             .fleet
-            .errands
+            .host_tasks
             .get(self.host)
             .and_then(|all| all.get(&self.id))
         {
@@ -67,16 +67,16 @@ impl<'a> Commission<'a> {
 
 impl Drop for Commission<'_> {
     fn drop(&mut self) {
-        if let Some(errands) = self
+        if let Some(host_tasks) = self
             .controller
             .cluster
             .write()
             .fleet
-            .errands
+            .host_tasks
             .get_mut(self.host)
         {
-            errands.remove(&self.id);
+            host_tasks.remove(&self.id);
         }
-        self.controller.ring([self.host]);
+        self.controller.notify([self.host]);
     }
 }

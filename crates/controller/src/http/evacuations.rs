@@ -188,7 +188,7 @@ async fn cancel_evacuation(
             standby.replacement.is_some()
                 && cluster
                     .catalog
-                    .evacuation_of(&standby.holder.host)
+                    .evacuation_of(&standby.location.host)
                     .is_none()
         };
         let staying = standbys.filter(|record| record.standby.as_ref().is_some_and(may_stay));

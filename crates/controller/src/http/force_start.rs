@@ -8,7 +8,7 @@ use tidewater_ownership::DiskName;
 use utoipa_axum::routes;
 
 use super::errands::{Commission, Progress};
-use super::reply::{REPORT_PATIENCE, Reply, Routes, Shared};
+use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::controller::Caller;
 use crate::duties::overrule_wait;
 use crate::failure::Failure;
@@ -52,9 +52,10 @@ async fn force_start_disk(
     });
     let (owner, is_agent_waiting) = decision.await?;
     if is_agent_waiting {
-        let errand = Commission::new(&controller, &owner.host, Errand::ForceStart(owner.copy))
-            .ok_or_else(|| refuse("its owner is busy with too many others. Try again later"))?;
-        let outcome = controller.until(|cluster| match errand.progress(cluster) {
+        let host_task =
+            Commission::new(&controller, &owner.host, Errand::ForceStart(owner.copy))
+                .ok_or_else(|| refuse("its owner is busy with too many others. Try again later"))?;
+        let outcome = controller.until(|cluster| match host_task.progress(cluster) {
             Progress::Done(outcome) => Some(outcome.map_err(|why| refuse(&why))),
             Progress::Running if cluster.is_up(&owner.host) => None,
             Progress::Running | Progress::Forgotten => Some(Err(Failure::unavailable(format!(
@@ -70,7 +71,7 @@ async fn force_start_disk(
             .record(&disk)
             .is_ok_and(|record| cluster.is_serving(record))
     };
-    controller.briefly(REPORT_PATIENCE, is_serving).await;
+    controller.briefly(REPORT_TIMEOUT, is_serving).await;
     controller
         .read_current(|cluster| Ok(cluster.disk(cluster.record(&disk)?)))
         .await

@@ -30,7 +30,7 @@ const BODY_BYTES_MAX: usize = 512 << 10;
 const REPORT_BYTES_MAX: usize = 8 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Long enough for an election.
-const LEADER_PATIENCE: Duration = Duration::from_secs(4);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(4);
 const FORWARD_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) async fn admit(
@@ -80,7 +80,7 @@ pub(super) async fn admit(
         if deadline.is_none() && venue == Venue::LeaderIfAny {
             controller.catch_up().await?;
         }
-        let deadline = *deadline.get_or_insert_with(|| Instant::now() + LEADER_PATIENCE);
+        let deadline = *deadline.get_or_insert_with(|| Instant::now() + LEADER_TIMEOUT);
         let _ = timeout(FORWARD_RETRY_DELAY, leader.clone().changed()).await;
         if Instant::now() > deadline && *leader.borrow() != Leader::This {
             match venue {

@@ -16,7 +16,7 @@ use crate::fleet::EventLog;
 use crate::store::Backup;
 
 const REGISTRY_SILENCE_MAX: Duration = Duration::from_secs(5);
-const EVENT_PATIENCE: Duration = Duration::from_secs(20);
+const EVENT_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -86,7 +86,7 @@ async fn events(
         let news = cluster.fleet.events.after(after.as_deref());
         (Some(&news.cursor) != after.as_ref()).then_some(news)
     });
-    let news = tokio::time::timeout(EVENT_PATIENCE, news).await;
+    let news = tokio::time::timeout(EVENT_TIMEOUT, news).await;
     let no_news = |_| controller.read(|cluster| cluster.fleet.events.after(after.as_deref()));
     Ok(Json(news.unwrap_or_else(no_news)))
 }

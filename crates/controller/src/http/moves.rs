@@ -146,7 +146,7 @@ async fn complete_move(
         &controller,
         &caller,
         id,
-        Change::LetGo(id),
+        Change::ReleaseHold(id),
         &[MoveState::Completed],
     )
     .await

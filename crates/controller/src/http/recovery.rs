@@ -8,13 +8,13 @@ use tidewater_api::{CopyRole, Disk, RecoverDisk, RecoveredFrom};
 use tidewater_ownership::{Change, DiskName, Holder, HostName, Origin, Record, Retired};
 use utoipa_axum::routes;
 
-use super::creation::{birth, conceive, insertion};
-use super::reply::{REPORT_PATIENCE, Reply, Routes, Shared};
+use super::creation::{await_created, insertion, new_record};
+use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::clock;
 use crate::controller::Caller;
 use crate::failure::{Answer, Failure};
 use crate::store::Versioned;
-use crate::view::{Cluster, new_holder};
+use crate::view::{Cluster, new_copy_on};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -38,10 +38,10 @@ async fn recover_disk(
             .from
             .as_ref()
             .and_then(|host| cluster.kept_copy(&disk, host));
-        let report = kept.and_then(|(_, retired)| cluster.copy_report(&retired.holder));
+        let report = kept.and_then(|(_, retired)| cluster.copy_report(&retired.location));
         report.is_none_or(|copy| matches!(copy.state, CopyState::Stale | CopyState::Missing))
     };
-    controller.briefly(REPORT_PATIENCE, has_stood_down).await;
+    controller.briefly(REPORT_TIMEOUT, has_stood_down).await;
     let decision = controller.decide(&caller, |cluster| {
         if let Some(host) = &request.from {
             cluster.expect_host(host)?;
@@ -50,22 +50,22 @@ async fn recover_disk(
             .from
             .as_ref()
             .and_then(|host| cluster.kept_copy(&disk, host));
-        let (old, (source, from)) = match kept.filter(|(_, kept)| !cluster.is_missing(&kept.holder))
-        {
-            Some((old, kept)) => (old, described(&kept.holder, CopyRole::Stale, None)),
-            None => {
-                let old = cluster.record(&disk)?;
-                (old, choose_source(cluster, old, request.from.as_ref())?)
-            }
-        };
+        let (old, (source, from)) =
+            match kept.filter(|(_, kept)| !cluster.is_missing(&kept.location)) {
+                Some((old, kept)) => (old, described(&kept.location, CopyRole::Stale, None)),
+                None => {
+                    let old = cluster.record(&disk)?;
+                    (old, choose_source(cluster, old, request.from.as_ref())?)
+                }
+            };
         cluster.expect_up(&source.host)?;
         // A kept copy may have grown without the registry's knowledge.
         let copy_bytes = cluster
             .copy_report(source)
             .map_or(0, |copy| copy.size_bytes);
         let origin = Origin::Recovery { from: source.copy };
-        let (name, owner) = (request.new_name.clone(), new_holder(&source.host));
-        let new = conceive(name, old.size_bytes.max(copy_bytes), origin, owner, None)?;
+        let (name, owner) = (request.new_name.clone(), new_copy_on(&source.host));
+        let new = new_record(name, old.size_bytes.max(copy_bytes), origin, owner, None)?;
         // Rewriting the old record makes whoever is about to discard the source look again.
         Ok((
             insertion(cluster, &new)?.replace(&old.id, Some(old), &old.value),
@@ -73,7 +73,7 @@ async fn recover_disk(
         ))
     });
     let (id, from) = decision.await?;
-    let disk = birth(&controller, id, &request.new_name).await?;
+    let disk = await_created(&controller, id, &request.new_name).await?;
     Ok(Json(Disk {
         recovered_from: Some(from),
         ..disk
@@ -104,9 +104,9 @@ fn choose_discard<'a>(
     host: &HostName,
 ) -> Answer<(&'a Versioned<Record>, Change)> {
     let is_stale_here = |retired: &&Retired| {
-        retired.holder.host == *host
+        retired.location.host == *host
             && retired.is_expendable()
-            && !cluster.is_missing(&retired.holder)
+            && !cluster.is_missing(&retired.location)
     };
     if let Ok(record) = cluster.record(disk)
         && let Some(stale) = record.retired.iter().find(is_stale_here)
@@ -121,7 +121,7 @@ fn choose_discard<'a>(
         return Ok((
             record,
             Change::Discard {
-                copy: stale.holder.copy,
+                copy: stale.location.copy,
             },
         ));
     }
@@ -133,7 +133,7 @@ fn choose_discard<'a>(
     Ok((
         record,
         Change::DiscardKept {
-            copy: kept.holder.copy,
+            copy: kept.location.copy,
         },
     ))
 }
@@ -144,7 +144,7 @@ fn choose_source<'a>(
     record: &'a Record,
     from: Option<&HostName>,
 ) -> Answer<(&'a Holder, RecoveredFrom)> {
-    let standby = record.standby.as_ref().map(|it| &it.holder);
+    let standby = record.standby.as_ref().map(|it| &it.location);
     let standby = standby.filter(|it| from.is_none_or(|from| it.host == *from));
     if let Some(standby) = standby.filter(|it| cluster.is_seeded(record, it)) {
         let (_, from) = described(standby, CopyRole::Standby, cluster.point_taken_at(standby));
@@ -165,17 +165,21 @@ fn choose_source<'a>(
     // A restored registry retires a standby that it does not know, and that copy still has a point.
     let is_stale = |retired: &&Retired| {
         !retired.discard
-            && (retired.owned.is_some() || cluster.point_taken_at(&retired.holder).is_some())
+            && (retired.owned.is_some() || cluster.point_taken_at(&retired.location).is_some())
     };
     let stale = record
         .retired
         .iter()
         .filter(is_stale)
-        .filter(|it| !cluster.is_missing(&it.holder));
-    let named = stale.clone().filter(|it| Some(&it.holder.host) == from);
+        .filter(|it| !cluster.is_missing(&it.location));
+    let named = stale.clone().filter(|it| Some(&it.location.host) == from);
     if let Some(newest) = named.max_by_key(|it| it.owned) {
         let retired_at = clock::from_unix_seconds(newest.since);
-        return Ok(described(&newest.holder, CopyRole::Stale, Some(retired_at)));
+        return Ok(described(
+            &newest.location,
+            CopyRole::Stale,
+            Some(retired_at),
+        ));
     }
 
     let why = match (standby, from) {
@@ -183,7 +187,7 @@ fn choose_source<'a>(
         (None, Some(host)) => format!("{host} holds no stale copy of it"),
         (None, None) => "it has no standby".to_owned(),
     };
-    let hosts: Vec<_> = stale.map(|it| it.holder.host.as_str()).collect();
+    let hosts: Vec<_> = stale.map(|it| it.location.host.as_str()).collect();
     let advice = match hosts[..] {
         [] => "No host has a stale copy for --from".to_owned(),
         _ => format!("--from can name a stale copy, on {}", hosts.join(" or ")),

@@ -8,7 +8,7 @@ use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::{CONFLICTS_MAX, Caller};
-use crate::duties::distrust;
+use crate::duties::invalidate_restored;
 use crate::failure::{Answer, Failure};
 use crate::store::{Edit, Heard, HostEntry, WitnessEntry};
 use crate::view::Cluster;
@@ -76,7 +76,7 @@ fn clearance(cluster: &Cluster, host: &HostName) -> Answer<Vec<Edit>> {
     }
     if cluster.catalog.awaits(host) {
         let generation = cluster.catalog.mark().generation;
-        return Ok(distrust(
+        return Ok(invalidate_restored(
             cluster,
             host,
             Heard::RemovedIn {

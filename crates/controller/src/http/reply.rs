@@ -14,7 +14,7 @@ use crate::controller::Controller;
 use crate::failure::{Answer, Failure};
 
 /// How long an answer waits for a host to report that it has done what the record says.
-pub(super) const REPORT_PATIENCE: Duration = Duration::from_secs(5);
+pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 const PAGE_ITEMS_MAX: usize = 1000;
 
 pub(super) type Shared = State<Arc<Controller>>;

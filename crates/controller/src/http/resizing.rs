@@ -9,7 +9,7 @@ use utoipa_axum::routes;
 
 use super::creation::check_size;
 use super::errands::{Commission, Progress};
-use super::reply::{REPORT_PATIENCE, Reply, Routes, Shared};
+use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::controller::{Caller, Controller};
 use crate::failure::{Answer, Failure};
 use crate::view::Cluster;
@@ -44,9 +44,9 @@ async fn resize_disk(
     };
     controller.decide(&caller, grow).await?;
 
-    let has_grown = |cluster: &Cluster, holder: &Holder| {
+    let has_grown = |cluster: &Cluster, location: &Holder| {
         cluster
-            .copy_report(holder)
+            .copy_report(location)
             .is_some_and(|copy| copy.size_bytes >= size_bytes)
     };
     let owner_has_grown = controller.until(|cluster| {
@@ -71,12 +71,12 @@ async fn resize_disk(
             .filter(|_| was_current)
             .is_none_or(|record| {
                 record
-                    .standby_holders()
-                    .all(|holder| has_grown(cluster, holder))
+                    .standby_locations()
+                    .all(|location| has_grown(cluster, location))
                     && has_current_standby(cluster, record)
             })
     };
-    controller.briefly(REPORT_PATIENCE, standby_has_grown).await;
+    controller.briefly(REPORT_TIMEOUT, standby_has_grown).await;
     controller.read(|cluster| Ok(Json(cluster.disk(cluster.record(&disk)?))))
 }
 
@@ -88,10 +88,13 @@ fn has_current_standby(cluster: &Cluster, record: &Record) -> bool {
 
 /// A standby that is down is not waited for.
 async fn expect_fit(controller: &Controller, record: &Record, size_bytes: u64) -> Answer<()> {
-    for Holder { host, copy } in [&record.owner].into_iter().chain(record.standby_holders()) {
+    for Holder { host, copy } in [&record.owner]
+        .into_iter()
+        .chain(record.standby_locations())
+    {
         let refuse =
             |why: &str| Failure::conflict(format!("cannot grow {} on {host}: {why}", record.name));
-        let errand = Commission::new(
+        let host_task = Commission::new(
             controller,
             host,
             Errand::Fit {
@@ -100,7 +103,7 @@ async fn expect_fit(controller: &Controller, record: &Record, size_bytes: u64) -
             },
         )
         .ok_or_else(|| refuse("it is busy with too many others. Try again later"))?;
-        let outcome = controller.until(|cluster| match errand.progress(cluster) {
+        let outcome = controller.until(|cluster| match host_task.progress(cluster) {
             Progress::Done(outcome) => Some(outcome.map(drop).map_err(|why| refuse(&why))),
             Progress::Running if cluster.is_up(host) => None,
             Progress::Running if *copy != record.owner.copy => Some(Ok(())),

@@ -15,10 +15,10 @@ use crate::controller::Caller;
 use crate::failure::{Answer, Failure};
 use crate::planner::Purpose;
 use crate::store::{Edit, LostStandby, Versioned};
-use crate::view::{Cluster, PromotionObstacle, new_holder, new_move};
+use crate::view::{Cluster, PromotionObstacle, new_copy_on, new_move};
 
 /// How long an owner that is up gets to show that it is alive and serving.
-const OWNER_PATIENCE: Duration = Duration::from_millis(2500);
+const OWNER_TIMEOUT: Duration = Duration::from_millis(2500);
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -54,7 +54,7 @@ async fn add_standby(
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
         if let Some(standby) = &record.standby {
-            let why = Refusal::HasStandby(standby.holder.host.clone());
+            let why = Refusal::HasStandby(standby.location.host.clone());
             return Err(Failure::conflict(format!(
                 "cannot add a standby to {disk}: {why}"
             )));
@@ -64,7 +64,7 @@ async fn add_standby(
             cluster.revise(
                 record,
                 &[Change::AddStandby {
-                    holder: new_holder(&host),
+                    location: new_copy_on(&host),
                     mode,
                 }],
             )?,
@@ -113,7 +113,7 @@ async fn promote_standby(
             .and_then(|record| record.standby.as_ref());
         Ok((
             cluster.fleet.now(),
-            standby.map(|standby| standby.holder.copy),
+            standby.map(|standby| standby.location.copy),
         ))
     };
     let (asked_at, heir) = controller.read_current(as_asked).await?;
@@ -128,7 +128,7 @@ async fn promote_standby(
             is_alive(cluster, record) || cluster.is_owner_lost(record) || record.standby.is_none()
         })
     };
-    controller.briefly(OWNER_PATIENCE, is_clear).await;
+    controller.briefly(OWNER_TIMEOUT, is_clear).await;
 
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
@@ -173,12 +173,12 @@ fn promotion(
         };
         Failure::conflict(format!("cannot promote {disk}: {obstacle}{advice}"))
     })?;
-    if let Some(job) = record.moving.as_ref().filter(|job| job.may_seize) {
+    if let Some(job) = record.moving.as_ref().filter(|job| job.may_fail_over) {
         return Ok((cluster.edit(), job.id));
     }
     let in_the_way = record.moving.as_ref().map(|job| Change::Abort(job.id));
     let job = Move {
-        may_seize: true,
+        may_fail_over: true,
         rank: 0,
         ..new_move(record, &standby.host)
     };

@@ -18,7 +18,7 @@ use crate::store::{Edit, Generation, NameEntry, Versioned};
 use crate::view::{Cluster, no_such_disk};
 
 /// Less than an agent waits before it asks another controller too, which would double the work.
-const TURN_PATIENCE: Duration = Duration::from_millis(600);
+const PERMIT_TIMEOUT: Duration = Duration::from_millis(600);
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(swap)).routes(routes!(locate))
@@ -33,11 +33,11 @@ async fn swap(
     Json(request): Json<SwapRequest>,
 ) -> Reply<SwapAnswer> {
     let not_its_own = || Failure::forbidden(format!("{host} may ask only for its own copies"));
-    let asker = request.change.asker().ok_or_else(not_its_own)?;
+    let asker = request.change.requesting_copy().ok_or_else(not_its_own)?;
     let busy = |_| Failure::unavailable("it is busy with other hosts' claims");
     let _turn = match request.change {
         Change::Claim { .. } => Some(
-            timeout(TURN_PATIENCE, controller.claim_turns.acquire())
+            timeout(PERMIT_TIMEOUT, controller.claim_permits.acquire())
                 .await
                 .map_err(busy)?,
         ),
@@ -61,7 +61,7 @@ async fn swap(
         let record = record.ok_or_else(gone)?;
         if record
             .copies()
-            .any(|(holder, _)| holder.copy == asker && holder.host != host)
+            .any(|(location, _)| location.copy == asker && location.host != host)
         {
             return Err(not_its_own());
         }
@@ -102,7 +102,12 @@ fn expect_heard(
             return None;
         }
         let frozen = record.and_then(|record| catalog.freezing(record));
-        frozen.or_else(|| request.rivals.iter().find(|rival| catalog.awaits(rival)))
+        frozen.or_else(|| {
+            request
+                .possible_owners
+                .iter()
+                .find(|rival| catalog.awaits(rival))
+        })
     });
     awaited.map_or(Ok(()), |awaited| Err(unheard(awaited)))
 }
@@ -143,7 +148,7 @@ async fn locate(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<
 /// that it can tell which hosts are awaited; if it lags, that errs on the side of waiting.
 async fn present(controller: &Controller) -> Answer<(Versioned<Generation>, Revision)> {
     let store = &controller.store;
-    let known = *controller.mirrored.borrow();
+    let known = *controller.cached_revision.borrow();
     let (generation, head) =
         tokio::try_join!(store.get::<Generation>(Generation::ID), store.head())?;
     let unready = || Failure::unavailable("it has not loaded the registry yet");

@@ -44,7 +44,7 @@ pub fn plan(sites: Sites, disks: Vec<Disk>) -> Plan {
     round.queue(&mut groups);
     for group in &groups {
         round.turn_away(group);
-        round.let_go(group);
+        round.release_hold(group);
     }
     round.admit(&groups);
     round.rehome_standbys();
@@ -161,7 +161,7 @@ impl Round {
         }
     }
 
-    fn let_go(&mut self, group: &Group) {
+    fn release_hold(&mut self, group: &Group) {
         if self.order(group).hold {
             return;
         }
@@ -177,7 +177,7 @@ impl Round {
                 .is_some_and(|job| job.held && job.stage == Stage::Ready)
             {
                 if ready == group.len() {
-                    self.apply(index, Step::LetGo);
+                    self.apply(index, Step::ReleaseHold);
                 } else {
                     self.waiting.insert(disk.id, Wait::Siblings);
                 }
@@ -370,7 +370,7 @@ impl Round {
         match (&step, &mut disk.job) {
             (Step::Start { to, rank, held }, job) => *job = Some(queued(to, *rank, *held)),
             (Step::Redirect(to), Some(job)) => *job = queued(to, job.rank, job.held),
-            (Step::LetGo, Some(job)) => job.held = false,
+            (Step::ReleaseHold, Some(job)) => job.held = false,
             (Step::Admit, Some(job)) => {
                 job.stage = Stage::Copying;
                 self.links.count(&self.sites, disk);
@@ -380,7 +380,7 @@ impl Round {
                     site.incoming_bytes = site.incoming_bytes.saturating_add(disk.allocated_bytes);
                 }
             }
-            (Step::Redirect(_) | Step::LetGo | Step::Admit, None) => {
+            (Step::Redirect(_) | Step::ReleaseHold | Step::Admit, None) => {
                 unreachable!("{step:?} for a disk with no move")
             }
         }

@@ -116,7 +116,7 @@ pub enum Step {
     /// Sends it elsewhere, and back to the queue.
     Redirect(HostName),
     Admit,
-    LetGo,
+    ReleaseHold,
     RehomeStandby(HostName),
 }
 

@@ -27,7 +27,7 @@ pub(crate) struct Catalog {
     pub evacuations: BTreeMap<String, Versioned<EvacuationEntry>>,
     pub hosts: BTreeMap<HostName, Versioned<HostEntry>>,
     pub racks: BTreeMap<String, Versioned<RackEntry>>,
-    pub witnesses: BTreeMap<HostName, Versioned<WitnessEntry>>,
+    pub stored_high_water_marks: BTreeMap<HostName, Versioned<WitnessEntry>>,
     pub revocations: BTreeMap<String, Versioned<Revocation>>,
     pub requests: BTreeMap<uuid::Uuid, Versioned<RequestEntry>>,
     pub heard: BTreeMap<HostName, Versioned<Heard>>,
@@ -38,7 +38,7 @@ pub(crate) struct Catalog {
 pub(crate) struct Index {
     by_host: HashMap<HostName, BTreeSet<DiskId>>,
     by_vm: HashMap<String, BTreeSet<DiskId>>,
-    pub unborn: BTreeSet<DiskId>,
+    pub uninitialized: BTreeSet<DiskId>,
     /// Deleted disks of which some copy is left.
     pub deleted: BTreeSet<DiskId>,
     pub moving: BTreeSet<DiskId>,
@@ -127,7 +127,7 @@ impl Catalog {
             NameEntry::PREFIX => _ = set(&mut self.names, change)?,
             Tombstone::PREFIX => _ = set(&mut self.tombstones, change)?,
             LostStandby::PREFIX => _ = set(&mut self.lost_standbys, change)?,
-            WitnessEntry::PREFIX => _ = set(&mut self.witnesses, change)?,
+            WitnessEntry::PREFIX => _ = set(&mut self.stored_high_water_marks, change)?,
             RequestEntry::PREFIX => _ = set(&mut self.requests, change)?,
             _ => {}
         }
@@ -197,8 +197,8 @@ impl Catalog {
     /// The owners, standbys and incoming copies on `host`.
     pub(crate) fn live_copies_on(&self, host: &HostName) -> impl Iterator<Item = (&Holder, Role)> {
         let copies = self.on_host(host).flat_map(|record| record.copies());
-        copies.filter(move |(holder, role)| {
-            holder.host == *host && !matches!(role, Role::Retired | Role::Discarded)
+        copies.filter(move |(location, role)| {
+            location.host == *host && !matches!(role, Role::Retired | Role::Discarded)
         })
     }
 
@@ -235,7 +235,7 @@ impl Catalog {
             let queued = record.moving.iter().map(|job| &job.to.host);
             record
                 .copies()
-                .map(|(holder, _)| &holder.host)
+                .map(|(location, _)| &location.host)
                 .chain(queued)
         });
         let address = |host| Some(self.hosts.get(host)?.registration.peer_address.clone());
@@ -257,7 +257,7 @@ impl Catalog {
 
     /// The disk that is being made from `copy` right now.
     pub(crate) fn recovery_from(&self, copy: CopyId) -> Option<&Versioned<Record>> {
-        self.records(&self.index.unborn)
+        self.records(&self.index.uninitialized)
             .find(|it| it.origin == Origin::Recovery { from: copy })
     }
 
@@ -288,9 +288,9 @@ impl Catalog {
     pub(crate) fn freezing<'a>(&self, record: &'a Record) -> Option<&'a HostName> {
         let awaited = record
             .copies()
-            .map(|(holder, _)| &holder.host)
+            .map(|(location, _)| &location.host)
             .find(|host| self.awaits(host));
-        awaited.or(record.rivals.first().map(|rival| &rival.host))
+        awaited.or(record.possible_owners.first().map(|rival| &rival.host))
     }
 }
 
@@ -305,18 +305,18 @@ impl Index {
         }
         let sets = [
             (
-                &mut self.unborn,
-                record.epoch == Epoch::UNBORN && !record.deleted,
+                &mut self.uninitialized,
+                record.epoch == Epoch::UNINITIALIZED && !record.deleted,
             ),
             (&mut self.deleted, record.deleted),
             (&mut self.moving, record.moving.is_some()),
             (&mut self.protected, record.standby.is_some()),
-            (&mut self.rehoming, record.standby_holders().count() > 1),
+            (&mut self.rehoming, record.standby_locations().count() > 1),
             (
                 &mut self.retaining,
                 record.retired.iter().any(Retired::is_expendable),
             ),
-            (&mut self.contested, !record.rivals.is_empty()),
+            (&mut self.contested, !record.possible_owners.is_empty()),
             (&mut self.keeping, record.kept_copies().next().is_some()),
         ];
         for (set, belongs) in sets {

@@ -107,7 +107,7 @@ impl Edit {
                 .generation
                 .as_ref()
                 .filter(|generation| generation.restored);
-            if let Some(generation) = restored.filter(|_| change.prize().is_some()) {
+            if let Some(generation) = restored.filter(|_| change.target_epoch().is_some()) {
                 record.resume(generation.number);
             }
             let Applied {
@@ -166,11 +166,11 @@ impl Edit {
 
 fn ending(outcome: Outcome, reason: Option<&str>, heard: ReportedFigures) -> Ending {
     let has_sources_tally =
-        matches!(outcome, Outcome::Completed(tally) if tally != Tally::default());
+        matches!(outcome, Outcome::Completed(move_stats) if move_stats != Tally::default());
     let is_unheard = !heard.is_from_source && !has_sources_tally;
-    let heard = heard.tally;
-    let (state, error, tally) = match outcome {
-        Outcome::Completed(tally) => (MoveState::Completed, None, tally.higher(heard)),
+    let heard = heard.move_stats;
+    let (state, error, move_stats) = match outcome {
+        Outcome::Completed(move_stats) => (MoveState::Completed, None, move_stats.higher(heard)),
         Outcome::Aborted(cause) => (
             MoveState::Aborted,
             cause.or(reason.map(str::to_owned)),
@@ -181,8 +181,8 @@ fn ending(outcome: Outcome, reason: Option<&str>, heard: ReportedFigures) -> End
     Ending {
         state,
         error,
-        tally,
-        is_tally_final: false,
+        move_stats,
+        are_stats_final: false,
         is_unheard,
         at: Timestamp::now(),
     }
@@ -191,7 +191,7 @@ fn ending(outcome: Outcome, reason: Option<&str>, heard: ReportedFigures) -> End
 /// What the leader knows of a move's figures when the move ends.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ReportedFigures {
-    pub tally: Tally,
+    pub move_stats: Tally,
     /// False if the move began under an earlier leader, and its source has not reported since.
     pub is_from_source: bool,
 }

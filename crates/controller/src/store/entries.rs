@@ -91,9 +91,10 @@ impl Tombstone {
     /// Whether the deletion was meant for `copy`. It was not if that copy had taken the disk over
     /// without the knowledge of a restored registry.
     pub(crate) fn covers(&self, copy: &CopyReport) -> bool {
-        let won = copy.memory.won;
-        self.last_owner
-            .is_none_or(|(owner, since)| copy.copy == owner || won == Epoch::UNBORN || won < since)
+        let won = copy.epochs.won;
+        self.last_owner.is_none_or(|(owner, since)| {
+            copy.copy == owner || won == Epoch::UNINITIALIZED || won < since
+        })
     }
 }
 
@@ -135,10 +136,12 @@ impl MoveEntry {
 pub(crate) struct Ending {
     pub state: tidewater_api::MoveState,
     pub error: Option<String>,
-    pub tally: Tally,
-    /// Whether `tally` may have been shown to an operator, after which it never changes.
+    #[serde(rename = "tally")]
+    pub move_stats: Tally,
+    /// Whether `move_stats` may have been shown to an operator, after which it never changes.
     #[serde(default)]
-    pub is_tally_final: bool,
+    #[serde(rename = "is_tally_final")]
+    pub are_stats_final: bool,
     /// Whether the leader ended the move without having heard from its source what it had sent.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unheard: bool,
@@ -177,7 +180,8 @@ pub(crate) struct WitnessEntry(pub BTreeMap<CopyId, Position>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RequestEntry {
     pub at: Timestamp,
-    pub verdict: Result<serde_json::Value, Problem>,
+    #[serde(rename = "verdict")]
+    pub cas_result: Result<serde_json::Value, Problem>,
 }
 
 /// One stretch of the registry's life in which nothing went backwards.
@@ -190,7 +194,8 @@ pub(crate) struct Generation {
     pub restored: bool,
     /// Whether only a host says that it was restored. Any host can say so.
     #[serde(default)]
-    pub on_hearsay: bool,
+    #[serde(rename = "on_hearsay")]
+    pub is_unconfirmed: bool,
 }
 
 impl Generation {

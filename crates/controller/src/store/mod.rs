@@ -133,7 +133,7 @@ impl Store {
             .await
     }
 
-    async fn begin(&self, spoiled: u64, why: &str, on_hearsay: bool) -> Answer<()> {
+    async fn begin(&self, spoiled: u64, why: &str, is_unconfirmed: bool) -> Answer<()> {
         loop {
             let identity = self.registry.status().await?.identity;
             let current = self.get::<Generation>(Generation::ID).await?;
@@ -147,7 +147,7 @@ impl Store {
                 current.as_ref().map_or(0, |it| it.number),
                 clock::unix_seconds(),
             );
-            if on_hearsay && spoiled.saturating_sub(last.max(now)) > GENERATION_LEAP_MAX {
+            if is_unconfirmed && spoiled.saturating_sub(last.max(now)) > GENERATION_LEAP_MAX {
                 return Err(Failure::invalid(format!(
                     "no registry has had generation {spoiled}. Check the controllers' clocks"
                 )));
@@ -160,7 +160,7 @@ impl Store {
                         number,
                         identity,
                         restored: true,
-                        on_hearsay,
+                        is_unconfirmed,
                     },
                 )
                 .note(format!(

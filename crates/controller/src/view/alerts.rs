@@ -33,9 +33,9 @@ impl Firing {
     fn about_certificate(&mut self, host: Option<&HostName>, expires_at: Option<Timestamp>) {
         let is_near = |at: &Timestamp| at.duration_since(Timestamp::now()) < CERTIFICATE_NOTICE;
         if let Some(at) = expires_at.filter(is_near) {
-            let holder = host.map_or("the leading controller", HostName::as_str);
+            let location = host.map_or("the leading controller", HostName::as_str);
             let advice = "Renew it in place with `tidewater tls issue`";
-            let message = format!("the certificate of {holder} expires at {at}. {advice}");
+            let message = format!("the certificate of {location} expires at {at}. {advice}");
             self.about_host(AlertKind::CertificateExpiry, host, message);
         }
     }
@@ -93,7 +93,7 @@ impl Cluster {
         // One that has reported may be waiting for what a silent one knows.
         if let Some(first) = self
             .awaited_hosts()
-            .min_by_key(|host| self.testimony(host).is_some())
+            .min_by_key(|host| self.post_restore_report(host).is_some())
         {
             let message = format!(
                 "the registry was restored, and the disks of {} hosts, such as {first}, are frozen \
@@ -119,9 +119,9 @@ impl Cluster {
         let has_several_racks = self.catalog.has_several_racks();
         for record in self.catalog.records(disks) {
             if let Some(standby) = &record.standby {
-                self.check_standby(record, &standby.holder, firing);
+                self.check_standby(record, &standby.location, firing);
                 if has_several_racks {
-                    self.check_standby_rack(record, &standby.holder, firing);
+                    self.check_standby_rack(record, &standby.location, firing);
                 }
             }
         }
@@ -160,11 +160,11 @@ impl Cluster {
 
     fn check_kept_copies(&self, firing: &mut Firing) {
         for (record, retired, reason) in self.kept_copies() {
-            if !self.has_kept_copy(&retired.holder) {
+            if !self.has_kept_copy(&retired.location) {
                 continue;
             }
             let disk = &record.name;
-            let host = &retired.holder.host;
+            let host = &retired.location.host;
             let message = format!(
                 "the copy of {disk} on {host} may hold flushed writes that no other copy has, \
                  because {}. Make a new disk of it with `tidewater disk recover {disk} --as NEW \
@@ -203,7 +203,7 @@ impl Cluster {
                 "{host} has a copy of {} that won epoch {}, and the registry knows nothing of it. \
                  If the registry was restored or rolled back, run `tidewater registry \
                  new-generation`. If not, revoke and remove {host}",
-                copy.name, copy.memory.won
+                copy.name, copy.epochs.won
             );
             let key = (
                 AlertKind::CopyUnknown,

@@ -21,24 +21,24 @@ impl Cluster {
         if owner.copy == winner.copy || record.is_written_off() {
             return None;
         }
-        if let Some(presence) = self.testimony(&owner.host) {
+        if let Some(presence) = self.post_restore_report(&owner.host) {
             let copy = presence.copies.get(&owner.copy)?;
             let is_branch = Self::serves_alone(copy)
                 || (has_last_writes(copy)
-                    && !winner.predecessors.include(copy.copy, copy.memory.won));
-            return is_branch.then_some(copy.memory.won);
+                    && !winner.predecessors.include(copy.copy, copy.epochs.won));
+            return is_branch.then_some(copy.epochs.won);
         }
         let is_branch = match winner.predecessors.last_epoch_of(owner.copy) {
             Some(last) => last < record.epoch,
             // The copy may have been deleted long ago. A report that is still awaited will tell.
-            None => !self.catalog.awaits(&owner.host) && record.epoch > Epoch::UNBORN,
+            None => !self.catalog.awaits(&owner.host) && record.epoch > Epoch::UNINITIALIZED,
         };
         is_branch.then_some(record.epoch)
     }
 
     /// Whether `copy` is a former owner whose last writes the recorded owner cannot be shown to have.
     pub(crate) fn is_stranded_owner(&self, record: &Record, copy: &CopyReport) -> bool {
-        let won = copy.memory.won;
+        let won = copy.epochs.won;
         if !has_last_writes(copy)
             || copy.copy == record.owner.copy
             || won > record.epoch
@@ -58,12 +58,12 @@ impl Cluster {
             None => !record
                 .retired
                 .iter()
-                .any(|retired| retired.holder.copy == copy.copy && retired.owned >= Some(won)),
+                .any(|retired| retired.location.copy == copy.copy && retired.owned >= Some(won)),
         }
     }
 }
 
 /// Whether the copy has owned the disk, and has never heard of a successor.
 fn has_last_writes(copy: &CopyReport) -> bool {
-    copy.memory.won > Epoch::UNBORN && copy.memory.standing == Standing::Live
+    copy.epochs.won > Epoch::UNINITIALIZED && copy.epochs.validity == Standing::Live
 }

@@ -44,45 +44,45 @@ impl Cluster {
         }
     }
 
-    fn copy(&self, record: &Record, (holder, role): (&Holder, Role)) -> Option<DiskCopy> {
+    fn copy(&self, record: &Record, (location, role): (&Holder, Role)) -> Option<DiskCopy> {
         let (role, epoch) = match role {
             Role::Owner => (CopyRole::Owner, record.epoch),
             Role::Incoming => (CopyRole::Incoming, record.epoch),
             Role::Standby => (CopyRole::Standby, record.epoch),
-            Role::Retired if self.is_missing(holder) => return None,
+            Role::Retired if self.is_missing(location) => return None,
             Role::Retired => (
                 CopyRole::Stale,
                 record
                     .retired
                     .iter()
-                    .find(|it| it.holder == *holder)?
+                    .find(|it| it.location == *location)?
                     .owned?,
             ),
             Role::Discarded => return None,
         };
-        let path = record.imported_path(holder.copy).cloned().or_else(|| {
+        let path = record.imported_path(location.copy).cloned().or_else(|| {
             let data_directory = &self
                 .catalog
                 .hosts
-                .get(&holder.host)?
+                .get(&location.host)?
                 .registration
                 .data_directory;
-            Some(copy_directory(data_directory, holder.copy).join(IMAGE_FILE))
+            Some(copy_directory(data_directory, location.copy).join(IMAGE_FILE))
         });
-        let problem = self.copy_report(holder).and_then(|copy| {
+        let problem = self.copy_report(location).and_then(|copy| {
             copy.error.clone().or(match copy.state {
                 CopyState::Quarantined => Some("quarantined".to_owned()),
                 CopyState::Missing => Some("missing".to_owned()),
                 _ => None,
             })
         });
-        let kept = record.keep_reason(holder.copy).map(super::kept::explain);
+        let kept = record.keep_reason(location.copy).map(super::kept::explain);
         let problem = problem.or(kept.map(|why| format!("kept, because {why}")));
         Some(DiskCopy {
-            host: holder.host.clone(),
+            host: location.host.clone(),
             role,
             epoch,
-            uri: self.uri(&holder.host, &record.name),
+            uri: self.uri(&location.host, &record.name),
             path: path.unwrap_or_default(),
             problem,
         })

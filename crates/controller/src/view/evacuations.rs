@@ -50,7 +50,10 @@ impl Cluster {
                 if record.owner.host == *host || is_coming {
                     remains.disks.insert(record.id, record);
                 }
-                if record.standby_holders().any(|holder| holder.host == *host) {
+                if record
+                    .standby_locations()
+                    .any(|location| location.host == *host)
+                {
                     remains.standbys.insert(record.id, record);
                 }
             }

@@ -59,11 +59,11 @@ impl Cluster {
         }
         let protected = self.catalog.records(&self.catalog.index.protected);
         for record in protected.filter(|record| may_send(&record.owner.host)) {
-            for holder in record.standby_holders() {
+            for location in record.standby_locations() {
                 want(
                     &record.owner.host,
-                    &holder.host,
-                    self.standby_demand(record, holder),
+                    &location.host,
+                    self.standby_demand(record, location),
                 );
             }
         }

@@ -6,14 +6,14 @@
 use tidewater_api::agent::CopyState;
 use tidewater_ownership::{Change, DiskName, Epoch, Holder, HostName, KeepReason, Record, Retired};
 
-use super::{Cluster, new_holder};
+use super::{Cluster, new_copy_on};
 use crate::store::Versioned;
 
-/// The change that keeps `holder`'s copy, whose newest writes are of the epoch `owned`.
-pub(crate) fn keep(holder: &Holder, owned: Epoch, reason: KeepReason) -> Change {
-    let replacement = new_holder(&holder.host).copy;
+/// The change that keeps `location`'s copy, whose newest writes are of the epoch `owned`.
+pub(crate) fn keep(location: &Holder, owned: Epoch, reason: KeepReason) -> Change {
+    let replacement = new_copy_on(&location.host).copy;
     Change::Keep {
-        holder: holder.clone(),
+        location: location.clone(),
         owned,
         reason,
         replacement,
@@ -61,16 +61,16 @@ impl Cluster {
     /// down are kept.
     pub(crate) fn deletion(&self, record: &Record) -> Vec<Change> {
         let standbys = record
-            .standby_holders()
+            .standby_locations()
             .filter(|_| self.may_lack_owner(record));
         let newest = std::iter::once(&record.owner).chain(standbys);
-        let away = newest.filter(|holder| {
-            record.epoch > Epoch::UNBORN
-                && !(record.is_written_off() && **holder == record.owner)
-                && self.catalog.hosts.contains_key(&holder.host)
-                && !self.is_up(&holder.host)
+        let away = newest.filter(|location| {
+            record.epoch > Epoch::UNINITIALIZED
+                && !(record.is_written_off() && **location == record.owner)
+                && self.catalog.hosts.contains_key(&location.host)
+                && !self.is_up(&location.host)
         });
-        let keeps = away.map(|holder| keep(holder, record.epoch, KeepReason::DeletedWhileAway));
+        let keeps = away.map(|location| keep(location, record.epoch, KeepReason::DeletedWhileAway));
         std::iter::once(Change::Delete).chain(keeps).collect()
     }
 
@@ -79,10 +79,10 @@ impl Cluster {
     pub(crate) fn keep_unreached_copy(&self, record: &Record) -> Option<Change> {
         let host = &record.owner.host;
         let is_unreached = record.deleted
-            && record.epoch > Epoch::UNBORN
+            && record.epoch > Epoch::UNINITIALIZED
             && !record.is_written_off()
             && record.retired.iter().any(|retired| {
-                retired.holder == record.owner && retired.discard && retired.kept.is_none()
+                retired.location == record.owner && retired.discard && retired.kept.is_none()
             })
             && self.catalog.hosts.contains_key(host)
             && self.is_known_down(host);
@@ -110,19 +110,23 @@ impl Cluster {
         host: &HostName,
     ) -> Option<(&Versioned<Record>, &Retired)> {
         self.kept_copies()
-            .filter(|(record, retired, _)| record.name == *disk && retired.holder.host == *host)
+            .filter(|(record, retired, _)| record.name == *disk && retired.location.host == *host)
             .map(|(record, retired, _)| (record, retired))
             .max_by_key(|(record, retired)| {
-                (!self.is_missing(&retired.holder), record.id, retired.owned)
+                (
+                    !self.is_missing(&retired.location),
+                    record.id,
+                    retired.owned,
+                )
             })
     }
 
     /// Whether the host of a kept copy still has it, as far as this leader can tell. A host that
     /// was removed has none until it returns.
-    pub(super) fn has_kept_copy(&self, holder: &Holder) -> bool {
-        match self.presence(&holder.host) {
-            Some(_) => self.copy_report(holder).is_some() && !self.is_missing(holder),
-            None => self.catalog.hosts.contains_key(&holder.host),
+    pub(super) fn has_kept_copy(&self, location: &Holder) -> bool {
+        match self.presence(&location.host) {
+            Some(_) => self.copy_report(location).is_some() && !self.is_missing(location),
+            None => self.catalog.hosts.contains_key(&location.host),
         }
     }
 }

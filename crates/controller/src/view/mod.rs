@@ -24,8 +24,8 @@ mod verdicts;
 pub(crate) use kept::keep;
 pub(crate) use moves::LAST_REPORT_TIMEOUT;
 pub(crate) use promotion::PromotionObstacle;
-pub(crate) use revise::{GIVE_UP_SECONDS, new_holder, new_move};
-pub(crate) use rivals::RIVALS_MAX;
+pub(crate) use revise::{GIVE_UP_SECONDS, new_copy_on, new_move};
+pub(crate) use rivals::POSSIBLE_OWNERS_MAX;
 pub(crate) use testimony::Credit;
 use tidewater_api::OwnerWait;
 use tidewater_api::agent::{CopyReport, CopyState};
@@ -88,12 +88,12 @@ impl Cluster {
     }
 
     /// The copy as its host last reported it, however long ago.
-    pub(crate) fn copy_report(&self, holder: &Holder) -> Option<&CopyReport> {
-        self.presence(&holder.host)?.copies.get(&holder.copy)
+    pub(crate) fn copy_report(&self, location: &Holder) -> Option<&CopyReport> {
+        self.presence(&location.host)?.copies.get(&location.copy)
     }
 
-    pub(crate) fn is_missing(&self, holder: &Holder) -> bool {
-        self.copy_report(holder)
+    pub(crate) fn is_missing(&self, location: &Holder) -> bool {
+        self.copy_report(location)
             .is_some_and(|copy| copy.state == CopyState::Missing)
     }
 
@@ -122,23 +122,23 @@ impl Cluster {
             || matches!(state, Some(CopyState::Missing | CopyState::Quarantined))
     }
 
-    pub(crate) fn allocated_bytes(&self, holder: &Holder) -> u64 {
-        self.copy_report(holder)
+    pub(crate) fn allocated_bytes(&self, location: &Holder) -> u64 {
+        self.copy_report(location)
             .map_or(0, |copy| copy.allocated_bytes)
     }
 
     /// The highest position at which the copy has been seen, by this leader or an earlier one.
-    pub(crate) fn witnessed(&self, holder: &Holder) -> Option<Position> {
-        self.stored_witness(holder)
-            .max(self.fleet.witnessed.get(&holder.copy).copied())
+    pub(crate) fn high_water_mark(&self, location: &Holder) -> Option<Position> {
+        self.stored_high_water_mark(location)
+            .max(self.fleet.high_water_marks.get(&location.copy).copied())
     }
 
-    fn stored_witness(&self, holder: &Holder) -> Option<Position> {
+    fn stored_high_water_mark(&self, location: &Holder) -> Option<Position> {
         self.catalog
-            .witnesses
-            .get(&holder.host)?
+            .stored_high_water_marks
+            .get(&location.host)?
             .0
-            .get(&holder.copy)
+            .get(&location.copy)
             .copied()
     }
 }

@@ -86,7 +86,7 @@ impl Cluster {
             .is_some_and(|it| it.is_fresh(self.fleet.now()))
             && self
                 .copy_report(&record.owner)
-                .is_some_and(|copy| copy.memory.won == record.epoch);
+                .is_some_and(|copy| copy.epochs.won == record.epoch);
         match self
             .move_report(record, job)
             .filter(|_| is_current)
@@ -120,13 +120,15 @@ impl Cluster {
     }
 
     /// The highest figures that are known of a move, unless its figures are final.
-    fn tally(&self, entry: &MoveEntry) -> Tally {
+    fn move_stats(&self, entry: &MoveEntry) -> Tally {
         let progress = self.fleet.progress.get(&entry.job.id);
-        let heard = progress.map(|progress| progress.tally).unwrap_or_default();
+        let heard = progress
+            .map(|progress| progress.move_stats)
+            .unwrap_or_default();
         match &entry.ending {
             None => heard,
-            Some(ending) if ending.is_tally_final => ending.tally,
-            Some(ending) => ending.tally.higher(heard),
+            Some(ending) if ending.are_stats_final => ending.move_stats,
+            Some(ending) => ending.move_stats.higher(heard),
         }
     }
 
@@ -159,15 +161,15 @@ impl Cluster {
                 entry
                     .ending
                     .as_ref()
-                    .filter(|ending| !ending.is_tally_final)?,
+                    .filter(|ending| !ending.are_stats_final)?,
             ))
         })
     }
 
     fn store_tally(&self, entry: &Versioned<MoveEntry>, ending: &Ending, is_final: bool) -> Edit {
         let ending = Ending {
-            tally: self.tally(entry),
-            is_tally_final: is_final,
+            move_stats: self.move_stats(entry),
+            are_stats_final: is_final,
             ..ending.clone()
         };
         let changed = MoveEntry {
@@ -181,7 +183,7 @@ impl Cluster {
     pub(crate) fn late_tallies(&self) -> Vec<Edit> {
         let raised = self
             .unsettled_moves()
-            .filter(|(entry, end)| self.tally(entry) != end.tally);
+            .filter(|(entry, end)| self.move_stats(entry) != end.move_stats);
         raised
             .map(|(entry, ending)| self.store_tally(entry, ending, false))
             .collect()
@@ -218,7 +220,7 @@ impl Cluster {
     pub(crate) fn show_move(&self, entry: &MoveEntry) -> Move {
         let under_way = self.under_way(entry);
         let job = under_way.map_or(&entry.job, |(_, job)| job);
-        let tally = self.tally(entry);
+        let move_stats = self.move_stats(entry);
         let ending = entry.ending.as_ref();
         let mut shown = Move {
             id: job.id,
@@ -226,11 +228,11 @@ impl Cluster {
             from: entry.from.clone(),
             to: job.to.host.clone(),
             state: ending.map_or(MoveState::Failed, |ending| ending.state),
-            passes: tally.passes,
-            bytes_sent: tally.bytes_sent,
+            passes: move_stats.passes,
+            bytes_sent: move_stats.bytes_sent,
             bytes_remaining: 0,
             is_unheard: self.is_unheard(entry),
-            pause_ms: tally.pause_micros as f64 / 1000.0,
+            pause_ms: move_stats.pause_micros as f64 / 1000.0,
             error: ending.and_then(|ending| ending.error.clone()),
             held: job.held,
             limit_bytes_per_second: job.limit_bytes_per_second,
@@ -266,7 +268,7 @@ impl Cluster {
 
     pub(super) fn bytes_remaining(&self, record: &Record, job: &ownership::Move) -> u64 {
         // Until it has sent anything, a source may not have counted what there is to send.
-        let has_begun = |it: &&MoveReport| it.bytes_remaining > 0 || it.tally.bytes_sent > 0;
+        let has_begun = |it: &&MoveReport| it.bytes_remaining > 0 || it.move_stats.bytes_sent > 0;
         let report = self.move_report(record, job).filter(has_begun);
         report.map_or_else(
             || self.allocated_bytes(&record.owner),

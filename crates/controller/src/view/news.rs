@@ -18,7 +18,7 @@ pub(crate) struct Stir {
 }
 
 impl Cluster {
-    pub(crate) fn digest(&mut self, all_news: Vec<News>) -> Stir {
+    pub(crate) fn apply_changes(&mut self, all_news: Vec<News>) -> Stir {
         let mut stir = Stir::default();
         for news in all_news {
             match news {
@@ -82,7 +82,7 @@ impl Cluster {
         };
         let state = if after.deleted && !before.deleted {
             "deleted"
-        } else if before.epoch == Epoch::UNBORN && after.epoch > Epoch::UNBORN {
+        } else if before.epoch == Epoch::UNINITIALIZED && after.epoch > Epoch::UNINITIALIZED {
             "created"
         } else if before.is_rebuilding(after.owner.copy) {
             "rebuilt"

@@ -17,7 +17,7 @@ impl Cluster {
             .map(|it| it.value.clone())
             .collect();
         let peers = self.catalog.peers(&records);
-        let errands = self.fleet.errands.get(host).into_iter().flatten();
+        let host_tasks = self.fleet.host_tasks.get(host).into_iter().flatten();
         let held = self
             .presence(host)
             .into_iter()
@@ -37,16 +37,16 @@ impl Cluster {
             token: 0,
             mark: self.catalog.mark(),
             rack_grant: self.rack_grant(host, peers.keys()),
-            witnessed: self.witnessed_on(host),
+            high_water_marks: self.high_water_marks_on(host),
             monitored: owners
                 .clone()
                 .filter(|copy| self.fleet.has_monitored(*copy))
                 .collect(),
-            vouched_for: owners
+            verify_cert_proof: owners
                 .filter(|copy| self.fleet.has_heard_at_work(*copy))
                 .collect(),
-            errands: errands
-                .map(|(id, pending)| (*id, pending.errand.clone()))
+            host_tasks: host_tasks
+                .map(|(id, pending)| (*id, pending.host_task.clone()))
                 .collect(),
             revoked: self
                 .catalog
@@ -71,7 +71,7 @@ impl Cluster {
             .map(|grant| (grant.bytes_per_second, &grant.other_racks))
             .hash(&mut hasher);
         orders
-            .errands
+            .host_tasks
             .iter()
             .for_each(|(id, _)| id.hash(&mut hasher));
         orders.revoked.hash(&mut hasher);
@@ -79,16 +79,19 @@ impl Cluster {
         orders
     }
 
-    fn witnessed_on(&self, host: &HostName) -> BTreeMap<CopyId, Position> {
+    fn high_water_marks_on(&self, host: &HostName) -> BTreeMap<CopyId, Position> {
         let mut witnessed = BTreeMap::new();
         for record in self.catalog.on_host(host) {
-            for (holder, role) in record.copies().filter(|(holder, _)| holder.host == *host) {
-                let replicas = record.standby_holders().filter(|_| role == Role::Owner);
+            for (location, role) in record
+                .copies()
+                .filter(|(location, _)| location.host == *host)
+            {
+                let replicas = record.standby_locations().filter(|_| role == Role::Owner);
                 let highest = replicas
-                    .chain([holder])
-                    .filter_map(|it| self.witnessed(it))
+                    .chain([location])
+                    .filter_map(|it| self.high_water_mark(it))
                     .max();
-                witnessed.extend(highest.map(|position| (holder.copy, position)));
+                witnessed.extend(highest.map(|position| (location.copy, position)));
             }
         }
         witnessed

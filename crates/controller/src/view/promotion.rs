@@ -48,11 +48,11 @@ impl Cluster {
     ) -> Result<&'a Holder, PromotionObstacle> {
         let standby = record.standby.as_ref();
         let standby = standby.ok_or(PromotionObstacle::Refused(Refusal::NoStandby))?;
-        let holder = &standby.holder;
+        let location = &standby.location;
         let owner = || record.owner.host.clone();
-        if record.moving.as_ref().is_some_and(|job| job.may_seize) {
+        if record.moving.as_ref().is_some_and(|job| job.may_fail_over) {
             // A promotion is under way already, and a second request only waits for it.
-            return Ok(holder);
+            return Ok(location);
         }
         if let Some(host) = self.catalog.freezing(record) {
             return Err(PromotionObstacle::Frozen(host.clone()));
@@ -63,18 +63,23 @@ impl Cluster {
                 Mode::Async => PromotionObstacle::Asynchronous(owner()),
             });
         }
-        if !self.is_up(&holder.host) {
-            return Err(PromotionObstacle::StandbyDown(holder.host.clone()));
+        if !self.is_up(&location.host) {
+            return Err(PromotionObstacle::StandbyDown(location.host.clone()));
         }
         match &record.moving {
             Some(job) if is_owner_alive => Err(PromotionObstacle::Refused(Refusal::Moving(job.id))),
-            _ if is_owner_alive => Ok(holder),
-            _ if !self.is_seeded(record, holder) => Err(PromotionObstacle::DataLost(owner())),
-            _ if self.is_rolled_back(record, holder) => Err(PromotionObstacle::RolledBack(owner())),
-            _ if self.copy_report(holder).is_some_and(|own| own.was_replaced) => {
+            _ if is_owner_alive => Ok(location),
+            _ if !self.is_seeded(record, location) => Err(PromotionObstacle::DataLost(owner())),
+            _ if self.is_rolled_back(record, location) => {
+                Err(PromotionObstacle::RolledBack(owner()))
+            }
+            _ if self
+                .copy_report(location)
+                .is_some_and(|own| own.was_replaced) =>
+            {
                 Err(PromotionObstacle::Replaced(owner()))
             }
-            _ => Ok(holder),
+            _ => Ok(location),
         }
     }
 
@@ -88,6 +93,6 @@ impl Cluster {
             .is_some_and(|host| host.measured_since(owner_heard_at))
             && self
                 .copy_report(standby)
-                .is_some_and(|own| Some(own.durable) < self.witnessed(standby))
+                .is_some_and(|own| Some(own.durable) < self.high_water_mark(standby))
     }
 }

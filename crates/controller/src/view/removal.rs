@@ -42,7 +42,7 @@ impl Cluster {
         }
         if record.owner.host == *host && !record.deleted && !record.is_written_off() {
             return vec![match record.epoch {
-                Epoch::UNBORN => Change::Delete,
+                Epoch::UNINITIALIZED => Change::Delete,
                 epoch => keep(&record.owner, epoch, KeepReason::HostRemoved),
             }];
         }
@@ -57,12 +57,12 @@ impl Cluster {
             .retired
             .iter()
             .filter(|retired| retired.discard || retired.kept.is_none());
-        if let Some(retired) = retired.find(|retired| retired.holder.host == *host) {
-            let copy = retired.holder.copy;
+        if let Some(retired) = retired.find(|retired| retired.location.host == *host) {
+            let copy = retired.location.copy;
             return vec![match retired.owned {
                 _ if retired.discard => Change::Release { copy },
                 Some(owned) if may_be_newest => {
-                    keep(&retired.holder, owned, KeepReason::HostRemoved)
+                    keep(&retired.location, owned, KeepReason::HostRemoved)
                 }
                 _ => Change::Discard { copy },
             }];
@@ -73,7 +73,7 @@ impl Cluster {
         if standby
             .replacement
             .as_ref()
-            .is_some_and(|holder| holder.host == *host)
+            .is_some_and(|location| location.host == *host)
         {
             return vec![Change::RehomeStandby(None)];
         }
@@ -81,7 +81,7 @@ impl Cluster {
             .moving
             .as_ref()
             .is_some_and(|job| record.is_promotion(job));
-        if standby.holder.host != *host || is_destination {
+        if standby.location.host != *host || is_destination {
             return Vec::new();
         }
         let mut changes = vec![match &standby.replacement {
@@ -91,7 +91,11 @@ impl Cluster {
             None => Change::RemoveStandby,
         }];
         if may_be_newest {
-            changes.push(keep(&standby.holder, record.epoch, KeepReason::HostRemoved));
+            changes.push(keep(
+                &standby.location,
+                record.epoch,
+                KeepReason::HostRemoved,
+            ));
         }
         changes
     }

@@ -15,7 +15,7 @@ fn random_id() -> u64 {
     high ^ low.rotate_left(32)
 }
 
-pub(crate) fn new_holder(host: &HostName) -> Holder {
+pub(crate) fn new_copy_on(host: &HostName) -> Holder {
     Holder {
         host: host.clone(),
         copy: CopyId(random_id()),
@@ -27,15 +27,15 @@ pub(crate) fn new_move(record: &Record, to: &HostName) -> Move {
     let standby = record
         .standby
         .as_ref()
-        .map(|it| &it.holder)
+        .map(|it| &it.location)
         .filter(|it| it.host == *to);
     Move {
         id: MoveId(random_id()),
-        to: standby.cloned().unwrap_or_else(|| new_holder(to)),
+        to: standby.cloned().unwrap_or_else(|| new_copy_on(to)),
         successor: CopyId(random_id()),
         admitted: true,
         held: false,
-        may_seize: false,
+        may_fail_over: false,
         limit_bytes_per_second: None,
         give_up_seconds: GIVE_UP_SECONDS,
         evacuation: None,
@@ -58,11 +58,11 @@ impl Cluster {
         reason: Option<&str>,
     ) -> Result<(Edit, Record), Refusal> {
         let heard = |id| ReportedFigures {
-            tally: self
+            move_stats: self
                 .fleet
                 .progress
                 .get(&id)
-                .map(|progress| progress.tally)
+                .map(|progress| progress.move_stats)
                 .unwrap_or_default(),
             is_from_source: self
                 .catalog
@@ -97,32 +97,32 @@ impl Cluster {
 
         changes.extend(self.keep_awaited_replicas(record, &after));
 
-        let is_new = |(holder, role): &(&Holder, Role)| {
+        let is_new = |(location, role): &(&Holder, Role)| {
             matches!(role, Role::Incoming | Role::Standby)
-                && record.role(holder.copy).is_none()
-                && !after.is_rebuilding(holder.copy)
+                && record.role(location.copy).is_none()
+                && !after.is_rebuilding(location.copy)
         };
         for (new, _) in after.copies().filter(is_new) {
             // A cordon that lands first makes this conflict, so no evacuation overlooks the copy.
             edit = edit.expect(&new.host, Some(self.host_entry(&new.host)?));
             // The new copy takes over these bytes as its seed, unless they may be all that is left.
             let seeds = after.retired.iter().filter(|retired| {
-                retired.holder.host == new.host
+                retired.location.host == new.host
                     && retired.is_expendable()
                     && !self.may_lack_owner(record)
             });
             changes.extend(seeds.map(|seed| Change::Discard {
-                copy: seed.holder.copy,
+                copy: seed.location.copy,
             }));
         }
         let (edit, after) = self
             .change(edit, record, &changes, reason)
             .map_err(refuse)?;
-        for (holder, _) in after.copies().filter(|(_, role)| *role == Role::Discarded) {
-            if let Some(recovery) = self.catalog.recovery_from(holder.copy) {
+        for (location, _) in after.copies().filter(|(_, role)| *role == Role::Discarded) {
+            if let Some(recovery) = self.catalog.recovery_from(location.copy) {
                 return Err(Failure::conflict(format!(
                     "disk {} is being recovered from the copy of {} on {}. Wait for that to end",
-                    recovery.name, record.name, holder.host
+                    recovery.name, record.name, location.host
                 )));
             }
         }

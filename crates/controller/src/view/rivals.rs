@@ -15,17 +15,17 @@ use crate::fleet::UP_SECONDS;
 
 /// An honest owner has at most a standby, its replacement and a move's destination, and as many
 /// again that it has yet to forget. The bound keeps a dishonest one from inflating its record.
-pub(crate) const RIVALS_MAX: usize = 16;
+pub(crate) const POSSIBLE_OWNERS_MAX: usize = 16;
 
 impl Cluster {
     /// The replicas that the owner reports as its rivals, and that cannot be ruled out yet.
-    pub(crate) fn reported_rivals(&self, record: &Record) -> Vec<Holder> {
+    pub(crate) fn reported_possible_owners(&self, record: &Record) -> Vec<Holder> {
         let reported = self
             .copy_report(&record.owner)
             .into_iter()
-            .flat_map(|copy| &copy.rivals);
+            .flat_map(|copy| &copy.possible_owners);
         reported
-            .take(RIVALS_MAX)
+            .take(POSSIBLE_OWNERS_MAX)
             .filter(|rival| self.may_have_won(record, rival))
             .cloned()
             .collect()
@@ -44,7 +44,7 @@ impl Cluster {
             return false;
         }
         let presence = self
-            .testimony(&rival.host)
+            .post_restore_report(&rival.host)
             .filter(|_| !self.catalog.awaits(&rival.host));
         let Some(presence) = presence else {
             return true;
@@ -77,14 +77,17 @@ impl Cluster {
         if !is_blocked {
             return None;
         }
-        let named = record.copies().map(|(holder, _)| &holder.host);
-        let rivals = record.rivals.iter().map(|rival| &rival.host);
+        let named = record.copies().map(|(location, _)| &location.host);
+        let possible_owners = record.possible_owners.iter().map(|rival| &rival.host);
         let hosts: BTreeSet<_> = named
             .filter(|host| self.catalog.awaits(host))
-            .chain(rivals)
+            .chain(possible_owners)
             .cloned()
             .collect();
-        let reason = if hosts.iter().any(|host| self.testimony(host).is_none()) {
+        let reason = if hosts
+            .iter()
+            .any(|host| self.post_restore_report(host).is_none())
+        {
             "the registry was restored, and the disk may have been taken over there before that"
         } else {
             "the registry was restored, and the disk may have been passed on from there to a host \
@@ -99,7 +102,7 @@ impl Cluster {
     /// Whether the reported copy acknowledges writes without depending on any other. Such a copy
     /// cannot have been succeeded by another in the ordinary way.
     pub(crate) fn serves_alone(copy: &CopyReport) -> bool {
-        copy.state == CopyState::Serving && copy.rivals.is_empty()
+        copy.state == CopyState::Serving && copy.possible_owners.is_empty()
     }
 
     /// The copies on `host` that act as owners, and that no record accounts for. The registry was
@@ -114,8 +117,8 @@ impl Cluster {
             .into_iter()
             .flat_map(|presence| presence.copies.values())
             .filter(|copy| {
-                let won = copy.memory.won;
-                if won == Epoch::UNBORN || copy.memory.standing != Standing::Live {
+                let won = copy.epochs.won;
+                if won == Epoch::UNINITIALIZED || copy.epochs.validity != Standing::Live {
                     return false;
                 }
                 match self.catalog.disks.get(&copy.disk) {

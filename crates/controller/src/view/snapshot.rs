@@ -25,14 +25,14 @@ impl Cluster {
             let Some(record) = self.catalog.disks.get(disk) else {
                 continue;
             };
-            for holder in record
-                .standby_holders()
-                .filter(|holder| holder.copy == *copy)
+            for location in record
+                .standby_locations()
+                .filter(|location| location.copy == *copy)
             {
                 let lacking = self
                     .allocated_bytes(&record.owner)
-                    .saturating_sub(self.allocated_bytes(holder));
-                expect(&holder.host, lacking);
+                    .saturating_sub(self.allocated_bytes(location));
+                expect(&location.host, lacking);
             }
         }
         mark_evacuating(
@@ -85,7 +85,7 @@ impl Cluster {
         };
         let seeds = reusable()
             .filter(|retired| retired.owned.is_some())
-            .map(|it| &it.holder);
+            .map(|it| &it.location);
         let abandoned = reusable().filter(|retired| retired.owned.is_none());
         let (owner, standby) = (self.copy_report(&record.owner), record.standby.as_ref());
         let job = record.moving.as_ref().map(|job| Job {
@@ -125,13 +125,13 @@ impl Cluster {
             write_bytes_per_second: owner.map_or(0, |it| it.write_bytes_per_second),
             writes_per_second: owner.map_or(0, |it| it.writes_per_second),
             flushes_per_second: owner.map_or(0, |it| it.flushes_per_second),
-            standby: standby.map(|it| it.holder.host.clone()),
+            standby: standby.map(|it| it.location.host.clone()),
             replacement: standby.and_then(|it| Some(it.replacement.as_ref()?.host.clone())),
             seeds: seeds
-                .map(|holder| (holder.host.clone(), self.allocated_bytes(holder)))
+                .map(|location| (location.host.clone(), self.allocated_bytes(location)))
                 .collect(),
             abandoned: abandoned
-                .map(|retired| retired.holder.host.clone())
+                .map(|retired| retired.location.host.clone())
                 .collect(),
             siblings: self.siblings_host(record),
             order: None,
@@ -178,7 +178,7 @@ impl Cluster {
             let remains = self.remains(evacuation);
             for (id, record) in remains.disks {
                 if evacuation.hosts.contains(&record.owner.host)
-                    && record.epoch > Epoch::UNBORN
+                    && record.epoch > Epoch::UNINITIALIZED
                     && !self.is_spared(&evacuation.id, id)
                 {
                     disks

@@ -50,23 +50,23 @@ impl Cluster {
 
     pub(crate) fn standby(&self, record: &Record) -> Option<Standby> {
         let standby = record.standby.as_ref()?;
-        let holder = &standby.holder;
-        let report = self.standby_report(record, holder);
+        let location = &standby.location;
+        let report = self.standby_report(record, location);
         let is_listed = standby.mode == Mode::Async || standby.in_sync_from.is_some();
-        let state = if self.is_seeding(record, holder) {
+        let state = if self.is_seeding(record, location) {
             StandbyState::Seeding
-        } else if is_listed && self.is_caught_up(record, holder) {
+        } else if is_listed && self.is_caught_up(record, location) {
             StandbyState::Current
         } else {
             StandbyState::Behind
         };
         let obstacle = self.check_promotion(record, self.is_serving(record)).err();
         Some(Standby {
-            host: holder.host.clone(),
+            host: location.host.clone(),
             mode: standby.mode,
             state,
-            lag_seconds: (self.lag_seconds(record, holder) * 1000.0).ceil() / 1000.0,
-            lag_is_known: self.measured_lag(record, holder).is_some(),
+            lag_seconds: (self.lag_seconds(record, location) * 1000.0).ceil() / 1000.0,
+            lag_is_known: self.measured_lag(record, location).is_some(),
             can_promote: obstacle.is_none(),
             promotion_obstacle: obstacle.map(|obstacle| obstacle.to_string()),
             bytes_remaining: report.map_or(0, |report| report.bytes_remaining),
@@ -76,8 +76,8 @@ impl Cluster {
             moving_to: standby
                 .replacement
                 .as_ref()
-                .map(|holder| holder.host.clone()),
-            error: self.standby_error(record, holder).cloned(),
+                .map(|location| location.host.clone()),
+            error: self.standby_error(record, location).cloned(),
         })
     }
 
@@ -119,7 +119,7 @@ impl Cluster {
                 says_owner != Some(false) && caught_up_at >= Some(own.received)
             }
             // A standby's position is witnessed only once it has a point.
-            None => says_owner.unwrap_or_else(|| self.witnessed(standby).is_some()),
+            None => says_owner.unwrap_or_else(|| self.high_water_mark(standby).is_some()),
         }
     }
 
@@ -148,11 +148,11 @@ impl Cluster {
             let since = self
                 .fleet
                 .lags
-                .get(&standby.holder.copy)
+                .get(&standby.location.copy)
                 .and_then(|lag| lag.inherited_at);
             since.is_some_and(|since| self.fleet.now() - since < SUCCESSOR_SECONDS)
-                && self.is_up(&standby.holder.host)
-                && self.copy_report(&standby.holder).is_none()
+                && self.is_up(&standby.location.host)
+                && self.copy_report(&standby.location).is_none()
         })
     }
 
@@ -162,7 +162,7 @@ impl Cluster {
             .lags
             .get(&standby.copy)
             .and_then(|lag| lag.had_point);
-        known.or(self.stored_witness(standby).map(|_| true))
+        known.or(self.stored_high_water_mark(standby).map(|_| true))
     }
 
     pub(crate) fn is_caught_up(&self, record: &Record, standby: &Holder) -> bool {
@@ -181,7 +181,7 @@ impl Cluster {
     pub(crate) fn measured_lag(&self, record: &Record, standby: &Holder) -> Option<f64> {
         let own = self.copy_report(standby);
         let own = own.map(|copy| Footing {
-            opening: copy.opening,
+            open_id: copy.open_id,
             durable: copy.durable,
         });
         let seconds = self
@@ -208,21 +208,21 @@ impl Cluster {
     /// Whether a new leader has heard from the hosts that can tell it the lag of the record's
     /// standby: the owner, and the standby's host too if the owner has no figure.
     pub(crate) fn has_heard_of_lag(&self, record: &Record) -> bool {
-        let has_reported = |holder: &Holder| {
-            let presence = self.presence(&holder.host);
+        let has_reported = |location: &Holder| {
+            let presence = self.presence(&location.host);
             presence.is_some_and(|presence| presence.measured_since(self.fleet.listening_since))
         };
         has_reported(&record.owner)
             && record.standby.as_ref().is_none_or(|standby| {
-                has_reported(&standby.holder)
-                    || self.measured_lag(record, &standby.holder).is_some()
+                has_reported(&standby.location)
+                    || self.measured_lag(record, &standby.location).is_some()
             })
     }
 
     /// Whether the standby is known to have a point, and the registry does not say so yet.
     pub(crate) fn has_unrecorded_point(&self, standby: &Holder) -> bool {
-        self.stored_witness(standby).is_none()
-            && self.witnessed(standby) > Some(Position::default())
+        self.stored_high_water_mark(standby).is_none()
+            && self.high_water_mark(standby) > Some(Position::default())
     }
 
     /// When the standby's point was taken, by its owner's wall clock.

@@ -22,7 +22,7 @@ pub(crate) enum Credit {
 
 impl Cluster {
     /// An older report may predate an epoch that the lost registry gave out.
-    pub(crate) fn testimony(&self, host: &HostName) -> Option<&Presence> {
+    pub(crate) fn post_restore_report(&self, host: &HostName) -> Option<&Presence> {
         self.presence(host)
             .filter(|it| it.measured_since(self.fleet.generation_since))
     }
@@ -32,14 +32,14 @@ impl Cluster {
             return Credit::Believed;
         };
         let is_same_disk = record.id == copy.disk;
-        let is_newer = self.reign(copy).epoch > record.epoch && copy.kept.is_none();
+        let is_newer = self.owner_epoch(copy).epoch > record.epoch && copy.kept.is_none();
         let is_a_claim = is_newer || !is_same_disk;
         // No host can make another's record vanish, so this loss was real. The record names only
         // whoever reported first, and its owner can't vouch for the copies that it has left behind.
         if !is_a_claim && record.rebuilt_in == Some(self.catalog.mark().generation) {
             return Credit::Believed;
         }
-        let Some(owner) = self.testimony(&record.owner.host) else {
+        let Some(owner) = self.post_restore_report(&record.owner.host) else {
             let is_removed = self.catalog.is_removed(&record.owner.host);
             return if is_removed {
                 Credit::Believed
@@ -60,14 +60,14 @@ impl Cluster {
             .copies
             .get(&record.owner.copy)
             .into_iter()
-            .flat_map(|copy| &copy.rivals);
-        let is_rival = is_same_disk
+            .flat_map(|copy| &copy.possible_owners);
+        let is_possible_owner = is_same_disk
             && noted
-                .chain(&record.rivals)
+                .chain(&record.possible_owners)
                 .any(|rival| rival.copy == copy.copy && rival.host == *host);
         match owner.copies.get(&record.owner.copy).map(|it| it.state) {
             None | Some(CopyState::Stale | CopyState::Missing) => Credit::Believed,
-            _ if is_standby || is_rival => Credit::Believed,
+            _ if is_standby || is_possible_owner => Credit::Believed,
             _ if self.is_serving(record) => Credit::Unfounded,
             _ if is_named => Credit::Believed,
             _ if is_a_claim => Credit::Disputed,
@@ -93,7 +93,7 @@ impl Cluster {
         self.catalog
             .generation
             .as_ref()
-            .filter(|it| it.on_hearsay)?;
+            .filter(|it| it.is_unconfirmed)?;
         let record = self
             .catalog
             .disks

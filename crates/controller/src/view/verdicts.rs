@@ -25,18 +25,18 @@ pub(crate) enum Verdict {
 impl Cluster {
     /// `None` unless `copy` has made such a bid.
     pub(crate) fn verdict(&self, copy: &CopyReport) -> Option<Verdict> {
-        let (memory, record) = (copy.memory, self.catalog.disks.get(&copy.disk));
-        let recorded = record.map_or(Epoch::UNBORN, |record| record.epoch);
-        if memory.won > Epoch::UNBORN
+        let (memory, record) = (copy.epochs, self.catalog.disks.get(&copy.disk));
+        let recorded = record.map_or(Epoch::UNINITIALIZED, |record| record.epoch);
+        if memory.won > Epoch::UNINITIALIZED
             || memory.asked <= recorded
-            || memory.standing == Standing::Stale
+            || memory.validity == Standing::Stale
             || record.is_some_and(|it| it.deleted || it.role(copy.copy) == Some(Role::Owner))
         {
             return None;
         }
         let hosts = || self.catalog.hosts.keys();
         let copies = hosts()
-            .filter_map(|host| self.testimony(host))
+            .filter_map(|host| self.post_restore_report(host))
             .flat_map(|it| it.copies.values());
         let kin: Vec<_> = copies.filter(|it| it.disk == copy.disk).collect();
 
@@ -46,21 +46,21 @@ impl Cluster {
             .max_by_key(|it| it.epoch);
         let last_won = kin
             .iter()
-            .map(|it| it.memory.won)
+            .map(|it| it.epochs.won)
             .fold(recorded, Epoch::max);
         let is_source = |it: &&CopyReport| {
             matches!(it.state, CopyState::Serving | CopyState::Closed)
-                && it.memory.won > Epoch::UNBORN
-                && it.memory.won.0 >= memory.asked.0 - 1
+                && it.epochs.won > Epoch::UNINITIALIZED
+                && it.epochs.won.0 >= memory.asked.0 - 1
         };
         // A registry that started empty knows only the hosts that have come so far.
         let has_heard_all = self.seconds_listening() >= UP_SECONDS
             && self
                 .awaited_hosts()
-                .all(|host| self.testimony(host).is_some());
+                .all(|host| self.post_restore_report(host).is_some());
         Some(
             match heard.filter(|it| it.owner == copy.copy && it.epoch > last_won) {
-                Some(reign) => Verdict::Won(reign),
+                Some(owner_epoch) => Verdict::Won(owner_epoch),
                 None if kin.iter().any(is_source) => Verdict::Moot,
                 None if has_heard_all => Verdict::Unknown,
                 None => Verdict::Pending,
@@ -69,17 +69,17 @@ impl Cluster {
     }
 
     /// The last epoch that `copy` has won, whether or not it knows.
-    pub(crate) fn reign(&self, copy: &CopyReport) -> Reign {
-        if let Some(Verdict::Won(reign)) = self.verdict(copy) {
-            return reign;
+    pub(crate) fn owner_epoch(&self, copy: &CopyReport) -> Reign {
+        if let Some(Verdict::Won(owner_epoch)) = self.verdict(copy) {
+            return owner_epoch;
         }
-        let epoch = copy.memory.won;
+        let epoch = copy.epochs.won;
         // A later epoch than the true one would drop guests that have lost nothing.
-        let unbroken_since = copy.unbroken_since.unwrap_or(epoch).min(epoch);
+        let no_loss_since = copy.no_loss_since.unwrap_or(epoch).min(epoch);
         Reign {
             owner: copy.copy,
             epoch,
-            unbroken_since,
+            no_loss_since,
         }
     }
 }

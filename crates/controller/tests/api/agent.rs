@@ -83,18 +83,21 @@ impl Agent {
         &self,
         record: &Record,
         change: Change,
-        rivals: &[&str],
+        possible_owners: &[&str],
     ) -> Result<SwapAnswer, ClientError> {
-        let rivals = rivals.iter().map(|host| host.parse().unwrap()).collect();
+        let possible_owners = possible_owners
+            .iter()
+            .map(|host| host.parse().unwrap())
+            .collect();
         let seen = self.state.lock().seen;
         self.client
-            .swap(
+            .compare_and_swap(
                 &self.name,
                 &SwapRequest {
                     disk: record.id,
                     change,
                     seen,
-                    rivals,
+                    possible_owners,
                     noted: RecordMark::default(),
                 },
             )
@@ -129,16 +132,19 @@ async fn act(name: HostName, state: Arc<Mutex<State>>, client: Client) {
     loop {
         let swaps = state.lock().swaps(&name);
         for request in swaps {
-            let Ok(answer) = client.swap(&name, &request).await else {
+            let Ok(answer) = client.compare_and_swap(&name, &request).await else {
                 continue;
             };
             let mut state = state.lock();
             state.seen = state.seen.max(answer.located.mark);
-            let asker = request.change.asker().unwrap();
-            if let Some((copy, epoch)) = state.copies.get_mut(&asker).zip(request.change.prize())
+            let asker = request.change.requesting_copy().unwrap();
+            if let Some((copy, epoch)) = state
+                .copies
+                .get_mut(&asker)
+                .zip(request.change.target_epoch())
                 && answer.won
             {
-                (copy.memory.won, copy.state) = (epoch, CopyState::Serving);
+                (copy.epochs.won, copy.state) = (epoch, CopyState::Serving);
             }
         }
         tokio::time::sleep(TICK / 5).await;
@@ -193,41 +199,44 @@ impl State {
                 .any(|new| new.id == old.id && new.owner != old.owner);
             self.handed_over
                 .extend(move_report(old).filter(|_| has_left).map(|report| {
-                    let tally = Tally {
+                    let move_stats = Tally {
                         pause_micros: PAUSE_MICROS,
-                        ..report.tally
+                        ..report.move_stats
                     };
                     MoveReport {
                         phase: Phase::HandedOver,
-                        tally,
+                        move_stats,
                         ..report
                     }
                 }));
         }
         for record in &orders.records {
-            for (holder, role) in record.copies().filter(|(holder, _)| holder.host == *name) {
+            for (location, role) in record
+                .copies()
+                .filter(|(location, _)| location.host == *name)
+            {
                 if role == Role::Discarded {
-                    self.copies.remove(&holder.copy);
+                    self.copies.remove(&location.copy);
                     continue;
                 }
                 if role == Role::Owner
-                    && record.epoch > Epoch::UNBORN
-                    && !self.copies.contains_key(&holder.copy)
+                    && record.epoch > Epoch::UNINITIALIZED
+                    && !self.copies.contains_key(&location.copy)
                 {
                     continue;
                 }
                 let copy = self
                     .copies
-                    .entry(holder.copy)
-                    .or_insert_with(|| new_copy(record, holder.copy, role));
+                    .entry(location.copy)
+                    .or_insert_with(|| new_copy(record, location.copy, role));
                 copy.size_bytes = record.size_bytes;
                 if matches!(role, Role::Standby | Role::Incoming)
-                    && copy.memory.won == Epoch::UNBORN
+                    && copy.epochs.won == Epoch::UNINITIALIZED
                 {
                     copy.predecessors = record.predecessors_of_next_owner();
                 }
-                if role == Role::Retired && record.epoch >= copy.memory.won {
-                    (copy.state, copy.memory.standing) = (CopyState::Stale, Standing::Stale);
+                if role == Role::Retired && record.epoch >= copy.epochs.won {
+                    (copy.state, copy.epochs.validity) = (CopyState::Stale, Standing::Stale);
                 }
             }
         }
@@ -240,9 +249,12 @@ impl State {
         for record in &self.orders.records {
             let from = record.epoch;
             let mut changes = Vec::new();
-            for (holder, role) in record.copies().filter(|(holder, _)| holder.host == *name) {
-                let copy = holder.copy;
-                let won = self.copies.get(&copy).map(|it| it.memory.won);
+            for (location, role) in record
+                .copies()
+                .filter(|(location, _)| location.host == *name)
+            {
+                let copy = location.copy;
+                let won = self.copies.get(&copy).map(|it| it.epochs.won);
                 let job = record
                     .moving
                     .as_ref()
@@ -258,29 +270,31 @@ impl State {
                 changes.push(match (role, job, unlisted) {
                     (Role::Discarded, ..) => Change::Release { copy },
                     _ if self.declines => continue,
-                    (Role::Owner, ..) if won == Some(Epoch::UNBORN) => claim(record),
+                    (Role::Owner, ..) if won == Some(Epoch::UNINITIALIZED) => claim(record),
                     (Role::Owner, _, Some(standby)) => {
                         let from = Position {
                             epoch: from,
                             sequence: 1,
                         };
-                        Change::Enrol {
+                        Change::MarkInSync {
                             copy,
-                            standby: standby.holder.copy,
+                            standby: standby.location.copy,
                             from,
                         }
                     }
-                    (Role::Standby, Some(job), _) if job.may_seize && is_listed => Change::Seize {
-                        copy,
-                        from,
-                        id: job.id,
-                        lost_writes: false,
-                    },
+                    (Role::Standby, Some(job), _) if job.may_fail_over && is_listed => {
+                        Change::Failover {
+                            copy,
+                            from,
+                            id: job.id,
+                            lost_writes: false,
+                        }
+                    }
                     (Role::Incoming | Role::Standby, Some(job), _) => Change::Commit {
                         copy,
                         from,
                         id: job.id,
-                        tally: Tally::default(),
+                        move_stats: Tally::default(),
                     },
                     _ => continue,
                 });
@@ -289,7 +303,7 @@ impl State {
                 disk: record.id,
                 change,
                 seen: self.seen,
-                rivals: Vec::new(),
+                possible_owners: Vec::new(),
                 noted: RecordMark::default(),
             };
             swaps.extend(changes.into_iter().map(request));
@@ -311,15 +325,15 @@ impl State {
                 .filter(|record| record.owner.host == *name)
         };
         let standbys = owned().flat_map(|record| {
-            record.standby_holders().map(|holder| StandbyReport {
+            record.standby_locations().map(|location| StandbyReport {
                 disk: record.id,
-                copy: holder.copy,
+                copy: location.copy,
                 epoch: record.epoch,
                 seeded: Some(true),
                 caught_up: true,
                 lag_seconds: Some(0.0),
                 durable: Position::default(),
-                opening: 0,
+                open_id: 0,
                 bytes_per_second: 0,
                 bytes_remaining: 0,
                 error: None,
@@ -358,9 +372,9 @@ impl State {
                 .chain(self.handed_over.iter().cloned())
                 .collect(),
             standbys: standbys.collect(),
-            errands: self
+            host_tasks: self
                 .orders
-                .errands
+                .host_tasks
                 .iter()
                 .map(|(id, _)| (*id, Ok(Verified::default())))
                 .collect(),
@@ -382,19 +396,19 @@ fn new_copy(record: &Record, copy: CopyId, role: Role) -> CopyReport {
         } else {
             CopyState::Replica
         },
-        memory: Memory::default(),
+        epochs: Memory::default(),
         durable: Position::default(),
-        opening: 0,
+        open_id: 0,
         allocated_bytes: ALLOCATED_BYTES,
         write_bytes_per_second: 0,
         writes_per_second: 0,
         flushes_per_second: 0,
         bytes_received: 0,
-        unbroken_since: None,
+        no_loss_since: None,
         attachments: Default::default(),
         cannot_open: false,
         last_heard: None,
-        rivals: Vec::new(),
+        possible_owners: Vec::new(),
         predecessors: Predecessors::default(),
         was_replaced: false,
         is_claiming: false,
@@ -419,7 +433,7 @@ fn move_report(record: &Record) -> Option<MoveReport> {
         } else {
             Phase::Copying
         },
-        tally: Tally {
+        move_stats: Tally {
             passes: 1,
             bytes_sent: 1000,
             pause_micros: 0,

@@ -116,16 +116,16 @@ fn enlarge(backup: &mut Value, model: &Record) {
         entry["registration"]["rack"] = format!("rack-{}", index / 40).into();
         entries.insert(format!("host/{}", host(index)), entry);
     }
-    let holder = |index| Holder {
+    let location = |index| Holder {
         host: name(&host(index)),
         copy: CopyId(fastrand::u64(..)),
     };
     for index in 0..DISKS {
         let mut record = model.clone();
         (record.id, record.name) = (DiskId::now_v7(), name(&format!("disk-{index:05}")));
-        record.owner = holder(index);
+        record.owner = location(index);
         record.standby = (index < STANDBYS).then(|| tidewater_ownership::Standby {
-            holder: holder(index + 40),
+            location: location(index + 40),
             mode: Mode::Async,
             in_sync_from: None,
             replacement: None,

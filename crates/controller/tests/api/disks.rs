@@ -204,7 +204,7 @@ async fn verification_is_an_errand_for_the_owner(cluster: Cluster) {
             bytes_compared: 8192,
             bytes_different: 4096,
         }];
-        report.errands.iter_mut().for_each(|it| {
+        report.host_tasks.iter_mut().for_each(|it| {
             it.1 = Ok(Verified {
                 compared: compared.clone(),
             })
@@ -216,7 +216,7 @@ async fn verification_is_an_errand_for_the_owner(cluster: Cluster) {
             .state
             .lock()
             .orders
-            .errands
+            .host_tasks
             .is_empty()
             .then_some(())
     })
@@ -264,7 +264,7 @@ async fn heartbeats_write_nothing_and_witnessed_positions_never_fall(cluster: Cl
         until(async || (cluster.host("ash").await.free_bytes == sequence).then_some(())).await;
     }
     let orders = until(async || ash.client.orders(&ash.name, None).await.ok()).await;
-    assert_eq!(orders.witnessed[&copy].sequence, 30);
+    assert_eq!(orders.high_water_marks[&copy].sequence, 30);
     // The host's turn to have its positions stored comes once in two minutes.
     assert!(cluster.client.status().await.unwrap().revision - before <= 2);
 }

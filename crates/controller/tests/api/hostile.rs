@@ -26,8 +26,11 @@ fn exaggerate(report: &mut Report, random: &mut fastrand::Rng) {
     }
     for job in &mut report.moves {
         counts.extend([&mut job.bytes_remaining, &mut job.copy_bytes_per_second]);
-        counts.extend([&mut job.dirty_bytes_per_second, &mut job.tally.passes]);
-        counts.extend([&mut job.tally.bytes_sent, &mut job.tally.pause_micros]);
+        counts.extend([&mut job.dirty_bytes_per_second, &mut job.move_stats.passes]);
+        counts.extend([
+            &mut job.move_stats.bytes_sent,
+            &mut job.move_stats.pause_micros,
+        ]);
         measures.extend([&mut job.throttled, &mut job.peer_silent_seconds]);
     }
     for standby in &mut report.standbys {

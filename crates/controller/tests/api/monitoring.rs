@@ -83,7 +83,7 @@ async fn a_disk_that_is_rebuilt_in_place_is_not_said_to_have_moved(cluster: Clus
         .await
         .copy;
     let record = cluster.record("db").await;
-    let supplant = Change::Supplant {
+    let supplant = Change::PromoteRebuilt {
         copy,
         from: record.epoch,
     };
@@ -170,7 +170,7 @@ async fn a_finished_moves_figures_do_not_change_once_they_have_been_shown(mut cl
         report
             .moves
             .iter_mut()
-            .for_each(|late| late.tally.bytes_sent += 1);
+            .for_each(|late| late.move_stats.bytes_sent += 1);
     });
     until(async || (cluster.host("ash").await.free_bytes == 7).then_some(())).await;
     assert_eq!(cluster.client.show_move(shown.id).await.unwrap(), shown);

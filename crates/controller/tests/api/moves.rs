@@ -102,7 +102,7 @@ async fn an_abort_and_a_handoff_never_both_win(cluster: Cluster) {
             copy,
             from: record.epoch,
             id,
-            tally: Tally::default(),
+            move_stats: Tally::default(),
         };
         let (_, aborted) = tokio::join!(
             cluster.agents[to].swap(&record, commit, &[]),
@@ -133,7 +133,7 @@ async fn ready_is_never_shown_from_an_old_report_and_bytes_sent_never_falls(mut 
     cluster.agent("ash").script(|report| report.echo = None);
     cluster.move_until(id, MoveState::Copying).await;
     cluster.agent("ash").script(|report| {
-        (report.moves[0].phase, report.moves[0].tally.bytes_sent) = (Phase::Mirroring, 10);
+        (report.moves[0].phase, report.moves[0].move_stats.bytes_sent) = (Phase::Mirroring, 10);
     });
     assert_eq!(
         cluster

@@ -175,7 +175,7 @@ async fn a_stranger_gets_the_disk_of_a_closed_owner_only_on_an_operators_word(cl
     );
     cluster.agents["ash"].script(|report| report.copies[0].state = agent::CopyState::Closed);
     let mut claimed = cluster.agents["ash"].state.lock().copies[&record.owner.copy].clone();
-    (claimed.copy, claimed.memory.won) = (CopyId(1), Epoch(9));
+    (claimed.copy, claimed.epochs.won) = (CopyId(1), Epoch(9));
     let seen = agent::RegistryMark {
         generation: status.generation,
         revision: u64::MAX,
@@ -224,7 +224,7 @@ async fn the_next_leader_knows_where_a_silent_hosts_copy_was_seen(mut cluster: C
             .orders(&name("ash"), None)
             .await
             .ok()?
-            .witnessed
+            .high_water_marks
             .remove(&copy)
     };
     until(async || witnessed().await.filter(|at| *at == seen)).await;
@@ -265,7 +265,7 @@ async fn hand_over_unheard(cluster: &mut Cluster) -> Record {
     let mut birch = cluster.agents["birch"].state.lock();
     birch.orders.records.clear();
     let copy = birch.copies.get_mut(&record.owner.copy).unwrap();
-    (copy.memory.won, copy.memory.asked) = (Epoch::UNBORN, record.epoch);
+    (copy.epochs.won, copy.epochs.asked) = (Epoch::UNINITIALIZED, record.epoch);
     copy.state = agent::CopyState::Closed;
     record
 }
@@ -274,8 +274,8 @@ async fn a_destination_that_may_have_won_is_kept_until_a_witness_reports(mut clu
     cluster.create("db", "ash").await;
     let (_, backup) = generation_and_backup(&cluster).await;
     let lost = hand_over_unheard(&mut cluster).await;
-    let reign = lost.reign();
-    cluster.agents["ash"].script(move |report| report.copies[0].last_heard = Some(reign));
+    let owner_epoch = lost.owner_epoch();
+    cluster.agents["ash"].script(move |report| report.copies[0].last_heard = Some(owner_epoch));
 
     cluster.agent("ash").stop().await;
     cluster.restore(Some(&backup)).await;
@@ -294,8 +294,8 @@ async fn a_destination_that_may_have_won_is_kept_until_a_witness_reports(mut clu
     cluster.disk_until("db", |disk| disk.serving).await;
     let record = cluster.record("db").await;
     assert_eq!(
-        (record.owner, record.unbroken_since),
-        (lost.owner, lost.unbroken_since)
+        (record.owner, record.no_loss_since),
+        (lost.owner, lost.no_loss_since)
     );
 }
 
@@ -330,7 +330,7 @@ async fn a_standby_that_has_owned_the_disk_since_starts_over(mut cluster: Cluste
     thawed(&cluster, generation).await;
     let record = cluster.record("db").await;
     assert_eq!(record.role(promoted.copy), Some(Role::Retired));
-    assert_eq!(record.standby.unwrap().holder.host, promoted.host);
+    assert_eq!(record.standby.unwrap().location.host, promoted.host);
 }
 
 async fn a_move_that_was_aborted_after_the_backup_is_aborted_again(mut cluster: Cluster) {
@@ -403,8 +403,8 @@ async fn no_guest_is_told_of_a_loss_while_its_disks_owner_has_yet_to_report(mut 
     awaits_only(&cluster, "beech").await;
     let record = cluster.record("db").await;
     assert_eq!(
-        (record.reign(), record.continuity()),
-        (between.reign(), between.continuity())
+        (record.owner_epoch(), record.write_session()),
+        (between.owner_epoch(), between.write_session())
     );
     let later = cluster.agents["ash"].client.locate(&name("later")).await;
     assert!(matches!(later, Err(ClientError::Unknown(_))), "{later:?}");
@@ -413,12 +413,12 @@ async fn no_guest_is_told_of_a_loss_while_its_disks_owner_has_yet_to_report(mut 
 async fn a_disk_that_the_backup_has_unborn_is_not_made_again(mut cluster: Cluster) {
     cluster.decline_handoffs(true);
     let back_up = async {
-        let unborn = cluster.record("db").await;
+        let uninitialized = cluster.record("db").await;
         let (_, backup) = generation_and_backup(&cluster).await;
         cluster.decline_handoffs(false);
-        (unborn, backup)
+        (uninitialized, backup)
     };
-    let (_, (unborn, backup)) = tokio::join!(cluster.create("db", "ash"), back_up);
+    let (_, (uninitialized, backup)) = tokio::join!(cluster.create("db", "ash"), back_up);
     cluster.relocate("db", "birch").await;
     let owner = cluster.record("db").await.owner;
 
@@ -431,18 +431,18 @@ async fn a_disk_that_the_backup_has_unborn_is_not_made_again(mut cluster: Cluste
     awaits_only(&cluster, "birch").await;
     let answer = until(async || {
         cluster.agents["ash"]
-            .swap(&unborn, claim(&unborn), &[])
+            .swap(&uninitialized, claim(&uninitialized), &[])
             .await
             .ok()
     })
     .await;
     let record = answer.located.record;
     assert_eq!(
-        (answer.won, record.role(unborn.owner.copy)),
+        (answer.won, record.role(uninitialized.owner.copy)),
         (false, Some(Role::Retired))
     );
     assert!(
-        record.epoch > Epoch::UNBORN,
+        record.epoch > Epoch::UNINITIALIZED,
         "an agent makes an unborn disk's copy"
     );
 
@@ -496,7 +496,7 @@ async fn a_second_winner_of_an_epoch_is_kept_though_nobody_tells_of_the_rollback
     cluster.create("db", "ash").await;
     cluster.protect("db", Some("birch"), false).await;
     let record = cluster.record("db").await;
-    let standby = record.standby.as_ref().unwrap().holder.copy;
+    let standby = record.standby.as_ref().unwrap().location.copy;
     assert!(
         cluster.agents["ash"]
             .swap(&record, claim(&record), &[])
@@ -511,7 +511,7 @@ async fn a_second_winner_of_an_epoch_is_kept_though_nobody_tells_of_the_rollback
         .copies
         .get_mut(&record.owner.copy)
         .unwrap()
-        .memory
+        .epochs
         .won = won;
 
     // The standby won the same epoch, before the store was rolled back.
@@ -520,7 +520,7 @@ async fn a_second_winner_of_an_epoch_is_kept_though_nobody_tells_of_the_rollback
         birch
             .copies
             .get_mut(&standby)
-            .map(|copy| copy.memory.won = won)
+            .map(|copy| copy.epochs.won = won)
     })
     .await;
     until(async || cluster.alert(AlertKind::CopyKept).await).await;

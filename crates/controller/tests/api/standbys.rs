@@ -122,7 +122,7 @@ async fn no_leader_credits_a_rolled_back_standby_with_the_lag_that_its_owner_sti
     cluster.agents["ash"].script(|report| report.standbys[0].durable.sequence = 9);
     cluster.agents["birch"].script(|report| {
         let copy = &mut report.copies[0];
-        (copy.opening, copy.durable.sequence) = (copy.opening + 1, 4);
+        (copy.open_id, copy.durable.sequence) = (copy.open_id + 1, 4);
         copy.point_taken_at = copy.point_taken_at.map(|millis| millis - 60_000);
     });
     for _ in 0..2 {
@@ -393,7 +393,7 @@ async fn a_standby_says_whether_it_can_be_promoted_and_promotion_agrees(mut clus
         assert!(cluster.protect(disk, Some(host), sync).await.can_promote);
     }
     cluster.stop_until_down("ash").await;
-    cluster.agents["beech"].script(|report| report.copies[0].opening += 1);
+    cluster.agents["beech"].script(|report| report.copies[0].open_id += 1);
 
     for (disk, why) in [("async", "asynchronous"), ("older", "rolled back")] {
         let standby = cluster

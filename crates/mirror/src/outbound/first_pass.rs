@@ -11,7 +11,7 @@ const MEASURE_INTERVAL: Duration = Duration::from_millis(100);
 /// The first pass of one stream.
 #[derive(Debug)]
 pub(super) struct FirstPass {
-    unswept_bytes: u64,
+    unscanned_bytes: u64,
     added_bytes: u64,
     deferred_bytes: u64,
     last: Measurement,
@@ -28,9 +28,9 @@ pub(super) struct Measurement {
 }
 
 impl FirstPass {
-    pub(super) fn new(unswept_bytes: u64, last: Measurement, now: Instant) -> Self {
+    pub(super) fn new(unscanned_bytes: u64, last: Measurement, now: Instant) -> Self {
         Self {
-            unswept_bytes,
+            unscanned_bytes,
             added_bytes: 0,
             deferred_bytes: 0,
             last,
@@ -38,8 +38,8 @@ impl FirstPass {
         }
     }
 
-    pub(super) fn unswept_bytes(&self) -> u64 {
-        self.unswept_bytes
+    pub(super) fn unscanned_bytes(&self) -> u64 {
+        self.unscanned_bytes
     }
 
     /// How much data has appeared ahead of the pass since the stream opened.
@@ -53,8 +53,8 @@ impl FirstPass {
     }
 
     pub(super) fn count_claim(&mut self, data_bytes: u64, deferred_bytes: u64) {
-        self.unswept_bytes = self
-            .unswept_bytes
+        self.unscanned_bytes = self
+            .unscanned_bytes
             .saturating_sub(data_bytes + deferred_bytes);
         self.deferred_bytes += deferred_bytes;
     }
@@ -69,7 +69,7 @@ impl FirstPass {
             .allocated_bytes
             .saturating_sub(self.last.allocated_bytes);
         let added = allocated.min(measurement.written_ahead_bytes - self.last.written_ahead_bytes);
-        self.unswept_bytes += added;
+        self.unscanned_bytes += added;
         self.added_bytes += added;
         self.last = measurement;
         self.measured_at = now;

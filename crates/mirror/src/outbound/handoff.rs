@@ -28,8 +28,10 @@ impl Outbound {
         if self.is_prepared() {
             return false;
         }
-        let written = self.volume.brake().written();
-        let queued = self.planned_weight.saturating_sub(self.arrived_weight) as f64;
+        let written = self.volume.backpressure().written();
+        let queued = self
+            .planned_cost_bytes
+            .saturating_sub(self.arrived_cost_bytes) as f64;
         let rate = pace
             .bytes_per_second
             .map_or(f64::MAX, |rate| rate.max(1) as f64);
@@ -38,8 +40,8 @@ impl Outbound {
             Preparation::Answered => {
                 self.preparation = Preparation::Syncing(RunUp::new(written, now))
             }
-            Preparation::Syncing(run_up) if self.checkpoints.are_saved() => {
-                if !run_up.goes_on(written, travel, now) {
+            Preparation::Syncing(pre_sync) if self.checkpoints.are_saved() => {
+                if !pre_sync.goes_on(written, travel, now) {
                     self.preparation = Preparation::Done;
                 }
             }
@@ -50,7 +52,7 @@ impl Outbound {
 
     /// Plans the last writes and "go", and says whether it did. It does not if a block is dirty,
     /// or if the source has given the handoff up and won a later epoch since `cutover` was made.
-    pub fn go(
+    pub fn send_cutover(
         &mut self,
         now: Instant,
         unix_millis: u64,
@@ -59,7 +61,7 @@ impl Outbound {
     ) -> io::Result<bool> {
         self.take_turn(now, unix_millis, pace, None, true)?;
         let backlog = self.view.backlog();
-        if !backlog.is_whole() || backlog.fed_bytes() > 0 {
+        if !backlog.is_consistent() || backlog.queued_write_bytes() > 0 {
             return Ok(false);
         }
         let checkpoint = self.checkpoint(&backlog, self.checkpoints.number());
@@ -71,17 +73,17 @@ impl Outbound {
         }
         let Cutover {
             attempt,
-            tally,
+            move_stats,
             standbys,
         } = cutover;
         let go = Go {
             id: attempt.id,
             frames: self.flight.planned(),
             checkpoint,
-            tally,
+            move_stats,
             standbys,
         };
-        self.plan(Message::Go(Box::new(go)).into(), Meaning::Nothing);
+        self.plan(Message::Cutover(Box::new(go)).into(), Meaning::Nothing);
         Ok(true)
     }
 }

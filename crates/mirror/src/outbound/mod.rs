@@ -88,8 +88,8 @@ pub struct Outbound {
     copy_share_bytes: u64,
     checkpoints: Checkpoints,
     /// How much of `Brake::written` has been planned, and how much has arrived.
-    planned_weight: u64,
-    arrived_weight: u64,
+    planned_cost_bytes: u64,
+    arrived_cost_bytes: u64,
     is_stalled: bool,
     preparation: Preparation,
     verification: Option<Verification>,
@@ -124,24 +124,27 @@ impl Outbound {
         welcome: &Welcome,
         now: Instant,
     ) -> Result<Self, Error> {
-        let known = volume.tracker().and_then(|tracker| tracker.view(peer));
-        let ledger = known.as_ref().map(|view| view.backlog().ledger());
+        let known = volume
+            .tracker()
+            .and_then(|tracker| tracker.peer_tracker(peer));
+        let ledger = known.as_ref().map(|view| view.backlog().resume_state());
         let shared = welcome
             .checkpoint
             .filter(|theirs| theirs.number < COUNT_MAX)
             .filter(|theirs| {
                 ledger.is_some_and(|ours| {
-                    ours.lineage == theirs.lineage && (1..=theirs.number).contains(&ours.settled)
+                    ours.lineage == theirs.lineage
+                        && (1..=theirs.number).contains(&ours.durable_checkpoint)
                 })
             });
         let (tracker, view) = volume.track(|tracker| {
-            let view = match tracker.view(peer).filter(|_| shared.is_some()) {
+            let view = match tracker.peer_tracker(peer).filter(|_| shared.is_some()) {
                 Some(view) => view,
                 None => {
                     let compare = welcome.has_data || welcome.point.is_some();
                     let fresh = Ledger::new(peer, fastrand::u64(..), compare);
                     let bytes_sent = ledger.map_or(0, |ledger| ledger.bytes_sent);
-                    tracker.reset_view(
+                    tracker.reset_peer_tracker(
                         Ledger {
                             bytes_sent,
                             ..fresh
@@ -157,15 +160,15 @@ impl Outbound {
         backlog.rewind();
         let uncounted = welcome
             .bytes_received
-            .saturating_sub(backlog.ledger().bytes_sent);
+            .saturating_sub(backlog.resume_state().bytes_sent);
         backlog.count_sent(uncounted);
         let Ledger {
             lineage,
             bytes_sent,
             ..
-        } = backlog.ledger();
-        let weight = backlog.applied_weight();
-        let last_cut = backlog.last_cut();
+        } = backlog.resume_state();
+        let cost_bytes = backlog.applied_cost_bytes();
+        let last_checkpoint_number = backlog.last_checkpoint_number();
         let written_ahead_bytes = backlog.written_ahead_bytes();
         drop(backlog);
         let allocated_bytes = volume.image().allocated_bytes();
@@ -177,9 +180,9 @@ impl Outbound {
         let mut key = Key::default();
         getrandom::fill(&mut key).map_err(|error| io::Error::other(error.to_string()))?;
         let resumed_from = shared.map_or(0, |checkpoint| checkpoint.number);
-        let number = highest_used_number(volume.memory().won, last_cut, resumed_from);
+        let number = highest_used_number(volume.epochs().won, last_checkpoint_number, resumed_from);
         let mut outbound = Self {
-            first_pass: FirstPass::new(view.unswept_data_bytes()?, measurement, now),
+            first_pass: FirstPass::new(view.unscanned_data_bytes()?, measurement, now),
             copy_share_bytes: 0,
             volume: Arc::clone(volume),
             tracker,
@@ -194,8 +197,8 @@ impl Outbound {
             convergence: Convergence::default(),
             standby: is_standby.then(Points::default),
             checkpoints: Checkpoints::after(number, now),
-            planned_weight: weight,
-            arrived_weight: weight,
+            planned_cost_bytes: cost_bytes,
+            arrived_cost_bytes: cost_bytes,
             is_stalled: false,
             preparation: Preparation::Done,
             verification: None,
@@ -213,7 +216,7 @@ impl Outbound {
         Ok(outbound)
     }
 
-    pub fn view(&self) -> &Arc<View> {
+    pub fn peer_tracker(&self) -> &Arc<View> {
         &self.view
     }
 
@@ -231,10 +234,10 @@ impl Outbound {
 
     /// Call as each item, in order, goes to the socket.
     pub fn sending(&mut self, now: Instant) {
-        if let (Meaning::Checkpoint, Preparation::Syncing(run_up)) =
+        if let (Meaning::Checkpoint, Preparation::Syncing(pre_sync)) =
             (self.flight.sending(now), &mut self.preparation)
         {
-            run_up.checkpoint_sent(now);
+            pre_sync.checkpoint_sent(now);
         }
     }
 
@@ -254,30 +257,30 @@ impl Outbound {
 
     pub fn bytes_remaining(&self) -> u64 {
         let backlog = self.view.backlog();
-        let unswept = if backlog.unswept().is_empty() {
+        let unscanned = if backlog.unscanned().is_empty() {
             0
         } else {
-            self.first_pass.unswept_bytes()
+            self.first_pass.unscanned_bytes()
         };
-        unswept + backlog.dirty_bytes()
+        unscanned + backlog.dirty_bytes()
     }
 
     /// Whether a turn would copy, if the link let it.
     pub fn wants_to_copy(&self) -> bool {
         let has_room = self.flight.has_room() && self.checkpoints.may_copy();
-        has_room && self.view.backlog().has_bulk()
+        has_room && self.view.backlog().has_blocks_to_copy()
     }
 
     /// Whether the peer lacks nothing but the guest's latest writes, and those are on their way.
-    pub fn is_level(&self) -> bool {
+    pub fn is_caught_up(&self) -> bool {
         let backlog = self.view.backlog();
         let has_point = self
             .standby
             .as_ref()
             .is_none_or(|points| points.has_committed && !points.is_catching_up);
         backlog.is_mirroring()
-            && !backlog.has_bulk()
-            && !backlog.has_open_claims()
+            && !backlog.has_blocks_to_copy()
+            && !backlog.has_open_copy_batches()
             && has_point
             && !self.is_stalled
     }
@@ -296,15 +299,15 @@ impl Outbound {
 
     /// How much of `Brake::written` the peer has applied.
     pub fn arrived(&self) -> u64 {
-        self.arrived_weight
+        self.arrived_cost_bytes
     }
 
     /// How much the guest has written that the peer has not applied.
     pub fn trailing_bytes(&self) -> u64 {
         self.volume
-            .brake()
+            .backpressure()
             .written()
-            .saturating_sub(self.arrived_weight)
+            .saturating_sub(self.arrived_cost_bytes)
     }
 
     /// What the link carries in `time`, by the limit if there is one, or else by measurement.
@@ -317,17 +320,17 @@ impl Outbound {
     }
 
     /// How far `Brake::written` may go, if this stream is to hold the guest back.
-    pub fn ceiling(&self, now: Instant, pace: &Pace) -> Option<u64> {
-        let run_up = match &self.preparation {
-            Preparation::Syncing(run_up) => run_up.ceiling(now),
+    pub fn backpressure_limit(&self, now: Instant, pace: &Pace) -> Option<u64> {
+        let pre_sync = match &self.preparation {
+            Preparation::Syncing(pre_sync) => pre_sync.backpressure_limit(now),
             _ => None,
         };
         let must_keep_up = self.standby.is_some() || self.convergence.mode() == Mode::Converging;
         let holds = must_keep_up && !self.is_stalled && self.view.backlog().is_mirroring();
         holds.then(|| {
-            run_up
+            pre_sync
                 .unwrap_or(u64::MAX)
-                .min(self.arrived_weight + self.window(pace))
+                .min(self.arrived_cost_bytes + self.window(pace))
         })
     }
 
@@ -344,7 +347,7 @@ impl Outbound {
     /// The peer has applied its next frame.
     pub fn applied(&mut self, differing: &Runs, now: Instant) -> Result<(), Error> {
         let confused = |what: &str| Err(Error::Peer(format!("the peer answered with {what}")));
-        let blocks = self.view.backlog().unswept().end;
+        let blocks = self.view.backlog().unscanned().end;
         if differing
             .iter()
             .any(|run| run.start >= run.end || run.end > blocks)
@@ -357,16 +360,16 @@ impl Outbound {
         let mut backlog = self.view.backlog();
         differing.iter().for_each(|run| backlog.mark(run.clone()));
         match (meaning, &mut self.standby, &mut self.verification) {
-            (Meaning::Writes { weight }, ..) => {
-                self.arrived_weight = weight.max(self.arrived_weight)
+            (Meaning::Writes { cost_bytes }, ..) => {
+                self.arrived_cost_bytes = cost_bytes.max(self.arrived_cost_bytes)
             }
-            (Meaning::Claim, ..) => backlog.close_claim(),
+            (Meaning::CopyBatch, ..) => backlog.close_copy_batch(),
             (Meaning::Comparison, _, Some(verification)) => verification.answered(differing),
             (Meaning::Point { progress, as_of }, Some(points), _) => {
                 points.has_committed = true;
                 points.sync_wait.confirm(progress);
                 points.as_of = points.as_of.max(as_of);
-                self.volume.lockstep().confirm(self.view.peer(), progress);
+                self.volume.sync_acks().confirm(self.view.peer(), progress);
             }
             (Meaning::Prepared, ..) => self.preparation = Preparation::Answered,
             (
@@ -388,7 +391,7 @@ impl Outbound {
     fn checkpoint(&self, backlog: &Backlog, number: u64) -> Checkpoint {
         let position = self.tracker.position(backlog.sequence());
         Checkpoint {
-            lineage: backlog.ledger().lineage,
+            lineage: backlog.resume_state().lineage,
             number,
             position,
         }

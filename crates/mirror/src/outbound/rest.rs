@@ -32,29 +32,32 @@ impl Rest {
 }
 
 fn is_still_at(backlog: &Backlog, sequence: u64) -> bool {
-    backlog.is_whole() && backlog.fed_bytes() == 0 && backlog.sequence() == sequence
+    backlog.is_consistent() && backlog.queued_write_bytes() == 0 && backlog.sequence() == sequence
 }
 
 impl Outbound {
-    pub fn rest(&self) -> Option<Rest> {
+    pub fn idle_state(&self) -> Option<Rest> {
         let points = self
             .standby
             .as_ref()
             .filter(|it| it.has_committed && !it.is_catching_up)?;
-        let is_awaited = self.volume.lockstep().wanted(self.view.peer()).is_some();
+        let is_awaited = self.volume.sync_acks().wanted(self.view.peer()).is_some();
         let is_settled = self.flight.is_empty() && matches!(self.preparation, Preparation::Done);
         let (backlog, sequence) = (self.view.backlog(), points.sent.durable);
-        (is_settled && !is_awaited && !backlog.needs_cut() && is_still_at(&backlog, sequence)).then(
-            || Rest {
-                tracker: Arc::clone(&self.tracker),
-                view: Arc::clone(&self.view),
-                sequence,
-                until: self.heartbeat_at + RESPITE,
-            },
-        )
+        (is_settled
+            && !is_awaited
+            && !backlog.needs_checkpoint()
+            && is_still_at(&backlog, sequence))
+        .then(|| Rest {
+            tracker: Arc::clone(&self.tracker),
+            view: Arc::clone(&self.view),
+            sequence,
+            until: self.heartbeat_at + RESPITE,
+        })
     }
 
     pub(super) fn next_heartbeat(&self) -> Instant {
-        self.rest().map_or(self.heartbeat_at, |rest| rest.until)
+        self.idle_state()
+            .map_or(self.heartbeat_at, |rest| rest.until)
     }
 }

@@ -19,11 +19,11 @@ const COPY_SHARE_BYTES_MAX: u64 = 8 << 20;
 
 impl Outbound {
     /// Plans whatever is due. `unix_millis` only labels points.
-    pub fn turn(&mut self, now: Instant, unix_millis: u64, pace: &Pace) -> io::Result<()> {
+    pub fn plan_frames(&mut self, now: Instant, unix_millis: u64, pace: &Pace) -> io::Result<()> {
         self.measure_first_pass(now);
         self.choose_mode(now, pace);
         if let Some(points) = &mut self.standby {
-            let wanted = self.volume.lockstep().wanted(self.view.peer());
+            let wanted = self.volume.sync_acks().wanted(self.view.peer());
             points.sync_wait.observe(wanted, points.is_catching_up, now);
         }
         if self.is_time_to_sync(now, pace) {
@@ -71,14 +71,14 @@ impl Outbound {
         if self.standby.is_some() {
             return backlog.start_mirroring();
         }
-        let (pass, rewrites) = (backlog.ledger().passes, backlog.rewrites());
+        let (pass, rewrites) = (backlog.resume_state().passes, backlog.rewrites());
         // Writes ahead of the first pass cost the link nothing.
-        let is_outrun =
-            self.planned_weight - self.arrived_weight >= window || backlog.fed_bytes() >= window;
+        let is_outrun = self.planned_cost_bytes - self.arrived_cost_bytes >= window
+            || backlog.queued_write_bytes() >= window;
         let seen = Observation {
             pass,
             bytes_remaining,
-            is_swept: backlog.unswept().is_empty(),
+            is_scanned: backlog.unscanned().is_empty(),
             added_bytes: self.first_pass.added_bytes(),
             deferred_bytes: self.first_pass.deferred_bytes(),
             little_bytes: window,
@@ -91,8 +91,8 @@ impl Outbound {
             backlog.stop_mirroring();
         } else if !backlog.is_mirroring() && !self.is_stalled {
             backlog.start_mirroring();
-            self.planned_weight = backlog.applied_weight();
-            self.arrived_weight = self.planned_weight;
+            self.planned_cost_bytes = backlog.applied_cost_bytes();
+            self.arrived_cost_bytes = self.planned_cost_bytes;
         }
     }
 
@@ -100,19 +100,20 @@ impl Outbound {
     fn has_news(&self) -> bool {
         let backlog = self.view.backlog();
         let Some(points) = &self.standby else {
-            return backlog.is_mirroring() && backlog.applied_weight() > self.planned_weight;
+            return backlog.is_mirroring()
+                && backlog.applied_cost_bytes() > self.planned_cost_bytes;
         };
         let is_awaited = self
             .volume
-            .lockstep()
+            .sync_acks()
             .wanted(self.view.peer())
             .is_some_and(|wanted| {
                 let can_satisfy =
                     backlog.sequence() >= wanted.received && !points.sent.covers(wanted);
                 can_satisfy || backlog.sequence() > points.sent.received
             });
-        let can_end_catch_up = points.is_catching_up && backlog.is_whole();
-        is_awaited || can_end_catch_up || backlog.fed_bytes() >= POINT_BYTES
+        let can_end_catch_up = points.is_catching_up && backlog.is_consistent();
+        is_awaited || can_end_catch_up || backlog.queued_write_bytes() >= POINT_BYTES
     }
 
     pub(super) fn take_turn(
@@ -126,7 +127,7 @@ impl Outbound {
         let as_of = self.tracker.applied_until();
         let view = Arc::clone(&self.view);
         let backlog = &mut *view.backlog();
-        let is_whole = backlog.is_whole();
+        let is_whole = backlog.is_consistent();
         if let Some(points) = self
             .standby
             .as_mut()
@@ -135,12 +136,12 @@ impl Outbound {
             points.is_catching_up = true;
             self.plan(Message::CatchUp.into(), Meaning::Nothing);
         }
-        let fed_bytes = self.plan_feed(backlog, pace.frame_bytes);
+        let queued_write_bytes = self.plan_feed(backlog, pace.frame_bytes);
 
         // However much the guest writes, copying gets a share of the stream.
-        let share = fed_bytes / BULK_GUARANTEE;
+        let share = queued_write_bytes / BULK_GUARANTEE;
         let mut wanted = claim_bytes.map_or(0, |bytes| bytes.max(share));
-        if self.convergence.mode() == Mode::Converging && backlog.has_bulk() {
+        if self.convergence.mode() == Mode::Converging && backlog.has_blocks_to_copy() {
             // A guest that is held back fills the link for good, so the link may never be free at
             // a moment when the flight has room. The share is therefore saved up and taken anyway.
             self.copy_share_bytes = COPY_SHARE_BYTES_MAX.min(self.copy_share_bytes + share);
@@ -148,8 +149,8 @@ impl Outbound {
                 wanted = wanted.max(self.copy_share_bytes / pace.frame_bytes * pace.frame_bytes);
             }
         }
-        while wanted > 0 && backlog.has_bulk() {
-            let claim = view.claim(backlog, pace.frame_bytes)?;
+        while wanted > 0 && backlog.has_blocks_to_copy() {
+            let claim = view.take_copy_batch(backlog, pace.frame_bytes)?;
             let bytes = claim.data_bytes();
             wanted = wanted.saturating_sub(pace.frame_bytes);
             self.copy_share_bytes = self.copy_share_bytes.saturating_sub(pace.frame_bytes);
@@ -158,7 +159,7 @@ impl Outbound {
                 verification.note_sent(claim.runs());
             }
             self.checkpoints.count_copied(bytes);
-            self.flight.plan(bytes, Meaning::Claim);
+            self.flight.plan(bytes, Meaning::CopyBatch);
             self.items.push_back(Item::Unread(claim));
         }
         if is_whole {
@@ -169,44 +170,54 @@ impl Outbound {
     }
 
     fn plan_feed(&mut self, backlog: &mut Backlog, frame_bytes: u64) -> u64 {
-        let edits = backlog.take_feed();
+        let edits = backlog.take_queued_writes();
         if let Some(verification) = &mut self.verification {
             verification.note_sent(edits.iter().map(Edit::blocks));
         }
-        let total: u64 = edits.iter().map(Edit::weight).sum();
-        let applied = backlog.applied_weight();
-        if edits.is_empty() && self.arrived_weight == self.planned_weight {
-            self.arrived_weight = applied;
-        } else if edits.is_empty() && applied > self.planned_weight {
-            self.plan(Message::Ping.into(), Meaning::Writes { weight: applied });
+        let total: u64 = edits.iter().map(Edit::cost_bytes).sum();
+        let applied = backlog.applied_cost_bytes();
+        if edits.is_empty() && self.arrived_cost_bytes == self.planned_cost_bytes {
+            self.arrived_cost_bytes = applied;
+        } else if edits.is_empty() && applied > self.planned_cost_bytes {
+            self.plan(
+                Message::Ping.into(),
+                Meaning::Writes {
+                    cost_bytes: applied,
+                },
+            );
         }
-        self.planned_weight = applied;
+        self.planned_cost_bytes = applied;
 
         // A frame is paid for after it is sent, so a long one would leave its link deep in debt.
         let mut blocks = Blocks::default();
         let mut bytes = 0;
         let mut left = total;
         for edit in edits {
-            let left_after = left - edit.weight();
+            let left_after = left - edit.cost_bytes();
             for part in edit.split(frame_bytes) {
                 if bytes >= frame_bytes {
                     let frame = std::mem::take(&mut blocks).into();
                     self.plan(
                         frame,
                         Meaning::Writes {
-                            weight: applied - left,
+                            cost_bytes: applied - left,
                         },
                     );
                     bytes = 0;
                 }
-                bytes += part.weight();
+                bytes += part.cost_bytes();
                 left -= part.payload().len() as u64;
                 blocks.push(part);
             }
             left = left_after;
         }
         if bytes > 0 {
-            self.plan(blocks.into(), Meaning::Writes { weight: applied });
+            self.plan(
+                blocks.into(),
+                Meaning::Writes {
+                    cost_bytes: applied,
+                },
+            );
         }
         total
     }
@@ -222,7 +233,7 @@ impl Outbound {
         let Some(points) = &mut self.standby else {
             return;
         };
-        let wanted = self.volume.lockstep().wanted(self.view.peer());
+        let wanted = self.volume.sync_acks().wanted(self.view.peer());
         let is_flushed = wanted.is_none_or(|wanted| wanted.durable > points.sent.durable);
         let durably = is_forced || is_flushed || now >= self.heartbeat_at;
         let sequence = backlog.sequence();
@@ -257,9 +268,9 @@ impl Outbound {
         // further cuts would keep that from ever happening.
         let is_due =
             !matches!(self.preparation, Preparation::Syncing(_)) && self.checkpoints.is_due(now);
-        if backlog.needs_cut() && (is_forced || is_due) {
+        if backlog.needs_checkpoint() && (is_forced || is_due) {
             let number = self.checkpoints.cut(now);
-            backlog.cut(number);
+            backlog.begin_checkpoint(number);
             self.plan(
                 Message::Checkpoint(self.checkpoint(backlog, number)).into(),
                 Meaning::Checkpoint,

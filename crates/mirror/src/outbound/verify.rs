@@ -21,7 +21,7 @@ impl Outbound {
         pace: &Pace,
     ) -> io::Result<VerifyAction> {
         if self.verification.is_none() {
-            self.verification = Some(Verification::new(0..self.view.backlog().unswept().start));
+            self.verification = Some(Verification::new(0..self.view.backlog().unscanned().start));
         }
         // The syncs before a handoff go first. A step would add a checkpoint to each round.
         if !self.is_prepared() || !self.flight.has_room() {
@@ -45,12 +45,12 @@ impl Outbound {
             .verification
             .as_ref()
             .is_some_and(Verification::needs_step);
-        if needs_step && self.view.backlog().fed_bytes() > 0 {
+        if needs_step && self.view.backlog().queued_write_bytes() > 0 {
             // Writes that are sent before the step opens are compared like any other block.
             self.take_turn(now, unix_millis, pace, None, false)?;
         }
-        let has_open_claims = self.view.backlog().has_open_claims();
-        let frames_before = if has_open_claims {
+        let has_open_copy_batches = self.view.backlog().has_open_copy_batches();
+        let frames_before = if has_open_copy_batches {
             self.flight.planned()
         } else {
             0
@@ -74,7 +74,7 @@ impl Outbound {
     }
 
     fn may_plan_step(&self) -> bool {
-        let is_awaited = self.volume.lockstep().standby() == Some(self.view.peer());
+        let is_awaited = self.volume.sync_acks().standby() == Some(self.view.peer());
         let unanswered_max = if is_awaited { 1 } else { UNANSWERED_STEPS_MAX };
         self.verification.as_ref().is_some_and(|verification| {
             verification.unanswered() < unanswered_max

@@ -61,29 +61,35 @@ impl<'a> Budget<'a> {
     /// Takes in what has changed, and says what the next turn may do.
     pub(super) fn pace(&self, now: Instant) -> Pace {
         let class = self.copy_class();
-        let wishes = self.mirror.wishes.borrow().clone();
-        self.limit.set_rate(wishes.limit_bytes_per_second);
+        let mirror_config = self.mirror.mirror_config.borrow().clone();
+        self.limit.set_rate(mirror_config.limit_bytes_per_second);
         if let Some(flow) = self.route.flow() {
             let seen = self.lookout.borrow_mut().see(flow, now);
-            wishes
+            mirror_config
                 .links
                 .iter()
                 .for_each(|link| link.observe(seen, self.route.overhead(), now));
         }
-        if wishes
+        if mirror_config
             .links
             .iter()
             .any(|link| !link.delay(class, now).is_zero())
         {
             self.waited_at.set(Some(now));
         }
-        let moves = wishes
+        let moves = mirror_config
             .links
             .first()
-            .filter(|_| wishes.must_converge)
+            .filter(|_| mirror_config.must_converge)
             .map(|link| &link.moves);
         self.as_move.replace(moves.map(Census::join));
-        let links = || wishes.links.iter().map(|link| &**link).chain([&self.limit]);
+        let links = || {
+            mirror_config
+                .links
+                .iter()
+                .map(|link| &**link)
+                .chain([&self.limit])
+        };
         let bytes_per_second = links()
             .filter_map(Link::rate)
             .chain(self.device_rate())
@@ -124,7 +130,7 @@ impl<'a> Budget<'a> {
     /// Asks the device at each end, unless this is a standby's catch-up, which yields to neither.
     fn devices<T>(&self, ask: impl Fn(&Throttle) -> T) -> impl Iterator<Item = T> {
         let is_bulk = matches!(self.copy_class(), Class::Bulk { .. });
-        let own = Arc::clone(&self.mirror.wishes.borrow().device);
+        let own = Arc::clone(&self.mirror.mirror_config.borrow().device);
         is_bulk
             .then(|| [ask(&own), ask(&self.peer)])
             .into_iter()
@@ -144,7 +150,7 @@ impl<'a> Budget<'a> {
             // Blocks of zeroes were left out, or the data was compressed.
             self.limit.refund(charged - bytes);
             self.mirror
-                .wishes
+                .mirror_config
                 .borrow()
                 .links
                 .iter()
@@ -162,9 +168,9 @@ impl<'a> Budget<'a> {
                 return;
             }
             if class == Class::Guest && places.is_none() {
-                let wishes = self.mirror.wishes.borrow();
+                let mirror_config = self.mirror.mirror_config.borrow();
                 places = Some(
-                    wishes
+                    mirror_config
                         .links
                         .iter()
                         .map(|link| link.waiting_guests.join())
@@ -176,12 +182,12 @@ impl<'a> Budget<'a> {
     }
 
     /// Keeps the stream in its links' order of bulk copies for as long as it has any to do.
-    pub(super) fn queue(&self, has_bulk: bool) {
+    pub(super) fn queue(&self, has_blocks_to_copy: bool) {
         let rank = match self.copy_class() {
-            Class::Bulk { rank } if has_bulk => Some(rank),
+            Class::Bulk { rank } if has_blocks_to_copy => Some(rank),
             _ => None,
         };
-        let Wishes { links, device, .. } = &*self.mirror.wishes.borrow();
+        let Wishes { links, device, .. } = &*self.mirror.mirror_config.borrow();
         let queued_on = &mut *self.queued_on.borrow_mut();
         if queued_on.as_ref().map(|(links, rank)| (links.len(), *rank))
             == rank.map(|rank| (links.len(), rank))
@@ -200,7 +206,7 @@ impl<'a> Budget<'a> {
     }
 
     fn feed_class(&self) -> Class {
-        let is_awaited = self.mirror.volume.lockstep().standby() == Some(self.mirror.peer);
+        let is_awaited = self.mirror.volume.sync_acks().standby() == Some(self.mirror.peer);
         if self.mirror.purpose == Purpose::Move || is_awaited {
             Class::Guest
         } else {
@@ -210,25 +216,28 @@ impl<'a> Budget<'a> {
 
     /// A standby that has a point is catching up, which is more urgent than seeding one.
     fn copy_class(&self) -> Class {
-        let is_catching_up = self.mirror.gauges.lock().has_point == Some(true);
+        let is_catching_up = self.mirror.stats.lock().has_point == Some(true);
         if is_catching_up {
             Class::Standby
         } else {
             Class::Bulk {
-                rank: (self.mirror.wishes.borrow().rank, self.mirror.peer.0),
+                rank: (self.mirror.mirror_config.borrow().rank, self.mirror.peer.0),
             }
         }
     }
 
     fn delay(&self, class: Class, now: Instant) -> Duration {
-        let wishes = self.mirror.wishes.borrow();
-        let shared = wishes.links.iter().map(|link| link.delay(class, now));
+        let mirror_config = self.mirror.mirror_config.borrow();
+        let shared = mirror_config
+            .links
+            .iter()
+            .map(|link| link.delay(class, now));
         shared.fold(self.limit.delay(class, now), Duration::max)
     }
 
     fn charge(&self, class: Class, bytes: u64, now: Instant) {
-        let (wishes, overhead) = (self.mirror.wishes.borrow(), self.route.overhead());
-        wishes
+        let (mirror_config, overhead) = (self.mirror.mirror_config.borrow(), self.route.overhead());
+        mirror_config
             .links
             .iter()
             .for_each(|link| link.charge(class, bytes, overhead, now));

@@ -63,10 +63,10 @@ impl Mirror {
             .await
             .map_err(io::Error::from)?;
         let mut welcome = match first?.0 {
-            Reply::Welcome(welcome) => welcome,
+            Reply::Hello(welcome) => welcome,
             other => return Err(failure(other)),
         };
-        welcome.bytes_received = welcome.bytes_received.max(self.gauges.lock().bytes_sent);
+        welcome.bytes_received = welcome.bytes_received.max(self.stats.lock().bytes_sent);
         let is_standby = self.purpose == Purpose::Standby;
         let outbound = Outbound::open(
             &self.volume,
@@ -94,18 +94,18 @@ impl Mirror {
             result = stream.read_replies(replies, &saved) => result,
             Err(error) = Planner::new(&stream, &queue).run() => Err(error),
             Err(error) = stream.write_frames(FrameWriter::new(writer), queued) => Err(error.into()),
-            Err(error) = stream.settle(to_settle) => Err(error.into()),
+            Err(error) = stream.complete_checkpoints(to_settle) => Err(error.into()),
         }
     }
 
     fn welcomed(&self, welcome: &Welcome) {
-        let mut gauges = self.gauges.lock();
-        if welcome.durable < gauges.durable {
+        let mut stats = self.stats.lock();
+        if welcome.durable < stats.durable {
             // The standby has been rolled back, and nothing measures the age of its older point.
-            gauges.as_of = None;
+            stats.as_of = None;
         }
-        (gauges.durable, gauges.opening) = (welcome.durable, welcome.opening);
-        gauges.has_point = Some(welcome.point.is_some());
+        (stats.durable, stats.open_id) = (welcome.durable, welcome.open_id);
+        stats.has_point = Some(welcome.point.is_some());
     }
 }
 
@@ -144,7 +144,11 @@ impl Stream<'_> {
             if self.verdict.borrow().is_some() && queue.is_empty() {
                 crash::point("source-after-go");
             }
-            self.outbound.borrow().view().backlog().count_sent(bytes);
+            self.outbound
+                .borrow()
+                .peer_tracker()
+                .backlog()
+                .count_sent(bytes);
             self.budget.charge_frame(bytes, charged);
         }
     }
@@ -160,7 +164,7 @@ impl Stream<'_> {
                     self.outbound
                         .borrow_mut()
                         .applied(&differing, Instant::now())?;
-                    self.witness(durable);
+                    self.record_peer_position(durable);
                 }
                 Reply::Saved {
                     checkpoint,
@@ -169,17 +173,19 @@ impl Stream<'_> {
                     self.outbound.borrow_mut().saved(checkpoint);
                     saved.send_replace(checkpoint);
                     self.mirror.has_failed.store(false, Relaxed);
-                    self.witness(durable);
+                    self.record_peer_position(durable);
                     // A stream that fails at every sync gets nowhere, however much it applies.
-                    self.mirror.gauges.lock().heard_at = Instant::now();
+                    self.mirror.stats.lock().heard_at = Instant::now();
                 }
                 Reply::Busy => self.busy_at.set(Instant::now()),
-                Reply::Strained(is_strained) => self.budget.peer.set_strained(is_strained),
-                Reply::Verdict(record) => {
+                Reply::DevicePressure(is_under_pressure) => {
+                    self.budget.peer.set_under_pressure(is_under_pressure)
+                }
+                Reply::CasResult(record) => {
                     let verdict = self
                         .verdict
                         .take()
-                        .ok_or_else(|| failure(Reply::Verdict(record.clone())))?;
+                        .ok_or_else(|| failure(Reply::CasResult(record.clone())))?;
                     let _ = verdict.send(*record);
                     return Ok(());
                 }
@@ -192,15 +198,21 @@ impl Stream<'_> {
         }
     }
 
-    async fn settle(&self, mut saved: watch::Receiver<u64>) -> io::Result<Infallible> {
+    async fn complete_checkpoints(
+        &self,
+        mut saved: watch::Receiver<u64>,
+    ) -> io::Result<Infallible> {
         loop {
             saved.changed().await.map_err(io::Error::other)?;
             let number = *saved.borrow_and_update();
             let (tracker, view) = {
                 let outbound = self.outbound.borrow();
-                (Arc::clone(outbound.tracker()), Arc::clone(outbound.view()))
+                (
+                    Arc::clone(outbound.tracker()),
+                    Arc::clone(outbound.peer_tracker()),
+                )
             };
-            unblock(move || tracker.settle(&view, number)).await?;
+            unblock(move || tracker.complete_checkpoint(&view, number)).await?;
         }
     }
 
@@ -209,12 +221,12 @@ impl Stream<'_> {
         self.started.elapsed() > ESTABLISHED_AFTER && !self.mirror.has_failed.load(Relaxed)
     }
 
-    fn witness(&self, durable: Position) {
-        let is_level = self.mirror.status.borrow().is_level;
-        let mut gauges = self.mirror.gauges.lock();
-        gauges.durable = durable;
-        if is_level || self.is_established() {
-            gauges.heard_at = Instant::now();
+    fn record_peer_position(&self, durable: Position) {
+        let is_caught_up = self.mirror.status.borrow().is_caught_up;
+        let mut stats = self.mirror.stats.lock();
+        stats.durable = durable;
+        if is_caught_up || self.is_established() {
+            stats.heard_at = Instant::now();
         }
     }
 }

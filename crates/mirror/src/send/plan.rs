@@ -10,7 +10,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use super::budget::NAP_MAX;
 use super::{Queued, SILENCE_MAX, Stream};
-use crate::checkpoints::{BUSY_SYNC, PATIENCE};
+use crate::checkpoints::{BUSY_SYNC, TIMEOUT};
 use crate::mirror::{Command, Purpose, Status, unix_millis};
 use crate::outbound::{Error, Item, Outbound, Pace};
 use crate::verify::{Comparison, VerifyAction};
@@ -27,9 +27,9 @@ pub(super) struct Planner<'a> {
     is_braking: bool,
     // The commands that are under way.
     prepared: Option<(oneshot::Sender<()>, Instant)>,
-    squeeze: Option<Squeeze>,
+    final_throttle: Option<Squeeze>,
     verified: Vec<oneshot::Sender<Comparison>>,
-    has_said_go: bool,
+    has_sent_cutover: bool,
 }
 
 /// Shortens what trails the guest before the gate closes. Stopping the guest for that would add all
@@ -42,7 +42,7 @@ struct Squeeze {
 }
 
 impl Squeeze {
-    fn ceiling(&self, arrived: u64) -> u64 {
+    fn backpressure_limit(&self, arrived: u64) -> u64 {
         if *self.is_little.borrow() {
             0
         } else {
@@ -58,9 +58,9 @@ impl<'a> Planner<'a> {
             queue,
             is_braking: false,
             prepared: None,
-            squeeze: None,
+            final_throttle: None,
             verified: Vec::new(),
-            has_said_go: false,
+            has_sent_cutover: false,
         }
     }
 
@@ -73,12 +73,12 @@ impl<'a> Planner<'a> {
         } = self.stream;
         let (sender, mut commands) = mpsc::channel(16);
         *mirror.commands.lock() = Some(sender);
-        let mut wishes = mirror.wishes.subscribe();
-        let view = Arc::clone(outbound.borrow().view());
+        let mut mirror_config = mirror.mirror_config.subscribe();
+        let view = Arc::clone(outbound.borrow().peer_tracker());
         let mut command = None;
         loop {
-            let more_wanted = mirror.volume.lockstep().more_wanted();
-            wishes.mark_unchanged();
+            let more_wanted = mirror.volume.sync_acks().more_wanted();
+            mirror_config.mark_unchanged();
             let wake_at = self.step(command.take())?;
             if wake_at <= Instant::now() {
                 tokio::task::yield_now().await;
@@ -86,8 +86,8 @@ impl<'a> Planner<'a> {
                 continue;
             }
             let squeeze_ends = async {
-                match &self.squeeze {
-                    Some(squeeze) => squeeze.is_little.closed().await,
+                match &self.final_throttle {
+                    Some(final_throttle) => final_throttle.is_little.closed().await,
                     None => std::future::pending().await,
                 }
             };
@@ -97,7 +97,7 @@ impl<'a> Planner<'a> {
                 () = replied.notified() => {}
                 () = more_wanted, if mirror.purpose == Purpose::Standby => {}
                 () = squeeze_ends => {}
-                _ = wishes.changed() => {}
+                _ = mirror_config.changed() => {}
                 () = tokio::time::sleep_until(wake_at.into()) => {}
             }
         }
@@ -131,16 +131,16 @@ impl<'a> Planner<'a> {
         match command {
             None => {}
             // "Go" is a stream's last frame. A handoff that is tried again needs a new stream.
-            Some(_) if self.has_said_go => {}
+            Some(_) if self.has_sent_cutover => {}
             Some(Command::Prepare(epoch, done)) => {
                 crash::point("stream-before-prepare");
                 outbound.prepare(epoch);
-                self.prepared = Some((done, now + PATIENCE));
+                self.prepared = Some((done, now + TIMEOUT));
             }
-            Some(Command::Squeeze(is_little)) => {
+            Some(Command::FinalThrottle(is_little)) => {
                 crash::point("stream-before-throttle");
-                let written = self.stream.mirror.volume.brake().written();
-                self.squeeze = Some(Squeeze {
+                let written = self.stream.mirror.volume.backpressure().written();
+                self.final_throttle = Some(Squeeze {
                     is_little,
                     written,
                     arrived: outbound.arrived(),
@@ -148,18 +148,19 @@ impl<'a> Planner<'a> {
             }
             Some(Command::Verify(done)) => self.verified.push(done),
             Some(Command::Hashed(step)) => outbound.hashed(step?),
-            Some(Command::Go(cutover, verdict)) => {
+            Some(Command::Cutover(cutover, verdict)) => {
                 crash::point("stream-before-go");
-                self.has_said_go = outbound.go(now, unix_millis, &pace, cutover)?;
-                awaited.replace(self.has_said_go.then_some(verdict));
+                self.has_sent_cutover = outbound.send_cutover(now, unix_millis, &pace, cutover)?;
+                awaited.replace(self.has_sent_cutover.then_some(verdict));
             }
         }
-        if !self.has_said_go {
+        if !self.has_sent_cutover {
             // A step that went just ahead of "go" would add the peer's read to the guest's pause.
-            if !self.verified.is_empty() && self.prepared.is_none() && self.squeeze.is_none() {
+            if !self.verified.is_empty() && self.prepared.is_none() && self.final_throttle.is_none()
+            {
                 self.advance_verification(outbound.verify(now, unix_millis, &pace)?);
             }
-            outbound.turn(now, unix_millis, &pace)?;
+            outbound.plan_frames(now, unix_millis, &pace)?;
         }
         self.hand_on(outbound, &pace, now)?;
 
@@ -171,13 +172,13 @@ impl<'a> Planner<'a> {
         if let Some((done, _)) = self.prepared.take_if(is_time) {
             let _ = done.send(());
         }
-        self.squeeze
-            .take_if(|squeeze| squeeze.is_little.is_closed());
-        self.brake(outbound, &pace);
-        budget.queue(outbound.view().backlog().has_bulk());
+        self.final_throttle
+            .take_if(|final_throttle| final_throttle.is_little.is_closed());
+        self.backpressure(outbound, &pace);
+        budget.queue(outbound.peer_tracker().backlog().has_blocks_to_copy());
         self.publish(outbound, now);
 
-        Ok(if self.has_said_go {
+        Ok(if self.has_sent_cutover {
             now + NAP_MAX
         } else if outbound.wants_to_copy() {
             now + budget.copy_delay(now).min(NAP_MAX)
@@ -235,22 +236,26 @@ impl<'a> Planner<'a> {
         Ok(())
     }
 
-    fn brake(&mut self, outbound: &Outbound, pace: &Pace) {
+    fn backpressure(&mut self, outbound: &Outbound, pace: &Pace) {
         let mirror = self.stream.mirror;
-        let must_converge = mirror.wishes.borrow().must_converge;
+        let must_converge = mirror.mirror_config.borrow().must_converge;
         let mut ceiling = outbound
-            .ceiling(Instant::now(), pace)
+            .backpressure_limit(Instant::now(), pace)
             .filter(|_| must_converge);
-        if let Some(squeeze) = &self.squeeze {
+        if let Some(final_throttle) = &self.final_throttle {
             let little = outbound.bytes_in(TRAILING_TIME, pace).max(64 << 10);
             let is_little = outbound.trailing_bytes() <= little;
-            squeeze
+            final_throttle
                 .is_little
                 .send_if_modified(|said| is_little && !std::mem::replace(said, true));
-            ceiling = ceiling.map(|it| it.min(squeeze.ceiling(outbound.arrived())));
+            ceiling =
+                ceiling.map(|it| it.min(final_throttle.backpressure_limit(outbound.arrived())));
         }
         if ceiling.is_some() || self.is_braking {
-            mirror.volume.brake().limit(ceiling.unwrap_or(u64::MAX));
+            mirror
+                .volume
+                .backpressure()
+                .set_limit(ceiling.unwrap_or(u64::MAX));
         }
         self.is_braking = ceiling.is_some();
     }
@@ -258,35 +263,35 @@ impl<'a> Planner<'a> {
     fn publish(&self, outbound: &Outbound, now: Instant) {
         let mirror = self.stream.mirror;
         let (ledger, is_mirroring) = {
-            let backlog = outbound.view().backlog();
+            let backlog = outbound.peer_tracker().backlog();
             (
-                backlog.ledger(),
-                backlog.is_mirroring() && backlog.unswept().is_empty(),
+                backlog.resume_state(),
+                backlog.is_mirroring() && backlog.unscanned().is_empty(),
             )
         };
         let bytes_remaining = outbound.bytes_remaining();
         let is_yielding = bytes_remaining > 0 && self.stream.budget.device_rate().is_some();
         {
-            let mut gauges = mirror.gauges.lock();
-            (gauges.passes, gauges.bytes_sent) = (ledger.passes, ledger.bytes_sent);
-            (gauges.bytes_remaining, gauges.is_yielding) = (bytes_remaining, is_yielding);
+            let mut stats = mirror.stats.lock();
+            (stats.passes, stats.bytes_sent) = (ledger.passes, ledger.bytes_sent);
+            (stats.bytes_remaining, stats.is_yielding) = (bytes_remaining, is_yielding);
             // A stream that waits its turn on the link has a peer all the same, as long as the peer
             // has answered every frame that was sent.
             if outbound.silence(now).is_zero() && self.stream.is_established() {
-                gauges.heard_at = now;
+                stats.heard_at = now;
             }
             if let Some(as_of) = outbound.standby_as_of() {
-                (gauges.as_of, gauges.has_point) = (Some(as_of), Some(true));
+                (stats.as_of, stats.has_point) = (Some(as_of), Some(true));
             }
         }
-        if let Some(rest) = outbound.rest() {
+        if let Some(rest) = outbound.idle_state() {
             *mirror.rest.lock() = Some(rest);
         }
         let is_lost = outbound.silence(now) >= LOST_AFTER || outbound.is_sync_wait_overdue();
         let status = Status {
             is_connected: true,
             is_mirroring,
-            is_level: outbound.is_level(),
+            is_caught_up: outbound.is_caught_up(),
             is_lost,
         };
         mirror
@@ -299,7 +304,7 @@ impl Drop for Planner<'_> {
     fn drop(&mut self) {
         let mirror = self.stream.mirror;
         if self.is_braking {
-            mirror.volume.brake().release();
+            mirror.volume.backpressure().release();
         }
         Buffer::free_spare();
         *mirror.rest.lock() = None;

@@ -209,7 +209,7 @@ impl<'a, Device: BlockDevice> Intake<'a, Device> {
     }
 
     /// Gives back to the pool what `load`, and a payload on its way in, no longer need.
-    pub(super) fn settle(&mut self, load: Load) {
+    pub(super) fn release_unused_buffers(&mut self, load: Load) {
         let arriving = match &self.awaiting {
             Awaiting::Payload(piece, _) => piece.buffer_bytes(),
             _ => 0,

@@ -74,9 +74,9 @@ async fn agree<E: Exports>(
 ) -> io::Result<Option<(Connection, Agreement<E::Device>)>> {
     let client_flags = handshake::greet(&mut connection).await?;
     loop {
-        let (peer, tls) = match connection.peer().zip(connection.voucher()) {
-            Some((identity, voucher)) => (
-                Peer::Authenticated(identity.clone(), voucher.clone()),
+        let (peer, tls) = match connection.peer().zip(connection.cert_proof()) {
+            Some((identity, cert_proof)) => (
+                Peer::Authenticated(identity.clone(), cert_proof.clone()),
                 Tls::Established,
             ),
             None if connection.is_unix() => (Peer::Unix, Tls::Refused),

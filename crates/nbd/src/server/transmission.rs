@@ -115,7 +115,7 @@ where
             if self.outbox.len() < unsent {
                 self.device.replies_sent();
             }
-            self.intake.settle(self.load());
+            self.intake.release_unused_buffers(self.load());
 
             let over = stopped || self.stream.is_err() || (self.client_finished && all_sent);
             if over && self.running.is_empty() {
@@ -258,7 +258,7 @@ fn encode(piece: &Piece, dialect: Dialect, reply: Reply) -> Result<Option<Frame>
 /// piece, a read's reply has already announced success, and "refused" would be untrue of a write.
 fn would_mislead(piece: &Piece, error: &Error) -> bool {
     match error {
-        Error::Severed(_) => true,
+        Error::MustDisconnect(_) => true,
         Error::NotOwner | Error::ReadOnly | Error::Fenced | Error::Invalid { .. } => {
             piece.start > 0
         }

@@ -94,7 +94,7 @@ impl Raw {
 /// All that arrives before the other side closes or resets the stream.
 pub(crate) async fn remainder(mut stream: impl AsyncRead + Unpin) -> Vec<u8> {
     let mut bytes = Vec::new();
-    let closed = tokio::time::timeout(crate::rig::PATIENCE, stream.read_to_end(&mut bytes)).await;
+    let closed = tokio::time::timeout(crate::rig::TIMEOUT, stream.read_to_end(&mut bytes)).await;
     assert!(closed.is_ok(), "the stream stayed open");
     bytes
 }

@@ -142,7 +142,7 @@ async fn a_severed_connection_closes_at_once_without_an_answer() {
     let disk = Disk::default();
     disk.faults
         .lock()
-        .insert(0, Error::Severed("writes may have been lost".into()));
+        .insert(0, Error::MustDisconnect("writes may have been lost".into()));
     let Link {
         mut stream,
         stop: _stop,

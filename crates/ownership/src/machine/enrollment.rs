@@ -65,10 +65,10 @@ impl Enrollment {
         let standby = record.standby.as_ref().filter(|standby| {
             record.owner.copy == context.ownership.copy()
                 && standby.mode == Mode::Sync
-                && situation.stream(standby.holder.copy) != StreamState::Lost
+                && situation.stream(standby.location.copy) != StreamState::Lost
         });
         if let Some((awaited, _)) = self.awaited
-            && standby.is_none_or(|standby| standby.holder.copy != awaited)
+            && standby.is_none_or(|standby| standby.location.copy != awaited)
         {
             let may_start = matches!(self.phase, Phase::Idle | Phase::Confirming(_));
             if may_start && !context.ownership.is_asking_for_epoch() {
@@ -81,7 +81,7 @@ impl Enrollment {
         let (Some(standby), Some(epoch)) = (standby, context.ownership.serving()) else {
             return;
         };
-        let copy = standby.holder.copy;
+        let copy = standby.location.copy;
         let is_listed = standby
             .in_sync_from
             .is_some_and(|position| position.epoch == epoch);
@@ -129,7 +129,7 @@ impl Enrollment {
         let Some((_, since)) = self.awaited else {
             return;
         };
-        if !context.ownership.is_live() || context.ownership.memory().won > since {
+        if !context.ownership.is_live() || context.ownership.epochs().won > since {
             self.awaited = None;
             self.enter(Phase::Idle, None, context);
         }

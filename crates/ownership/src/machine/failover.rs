@@ -139,7 +139,7 @@ impl Failover {
 fn wanted_promotion(situation: &Situation, context: &Context) -> Option<Promotion> {
     let record = situation.record;
     let job = record.moving.as_ref()?;
-    let is_wanted = job.may_seize
+    let is_wanted = job.may_fail_over
         && job.to.copy == context.ownership.copy()
         && record.in_sync().is_some()
         && context.ownership.is_idle_replica();

@@ -233,7 +233,7 @@ impl Handoff {
                     context
                         .effects
                         .push(Effect::Announce(Box::new(record.clone())));
-                    context.raise(Event::Saw(record));
+                    context.raise(Event::RecordReceived(record));
                 }
                 // If the destination has won, this copy is now stale and has nothing to give up.
                 self.give_up(attempt, HandoffAbort::CommitRefused, context);
@@ -286,7 +286,7 @@ impl Handoff {
             Some(attempt.from),
             "a new epoch ends an attempt"
         );
-        context.raise(Event::Switch);
+        context.raise(Event::StartHandoff);
         if context.ownership.gate() != Gate::Draining {
             // The copy is waiting for the answer to some other compare-and-swap.
             return self.back_off(attempt, HandoffAbort::Superseded, context);
@@ -303,7 +303,7 @@ impl Handoff {
         context.raise(Event::Drained);
         assert_eq!(
             context.ownership.gate(),
-            Gate::SaidGo,
+            Gate::CutoverSent,
             "only a drained gate is handed over"
         );
         let timeout = context
@@ -331,7 +331,7 @@ impl Handoff {
             _ => {}
         }
         if self.has_closed_gate() {
-            context.raise(Event::GaveUp);
+            context.raise(Event::HandoffAbandoned);
         }
         if context.ownership.serving().is_some() {
             self.back_off(attempt, reason, context);
@@ -379,7 +379,7 @@ fn validate_commit(attempt: Attempt, claimed: &Record, known: Record) -> Option<
         copy: attempt.to,
         from: attempt.from,
         id: attempt.id,
-        tally: Tally::default(),
+        move_stats: Tally::default(),
     };
     Some(known.apply(&commit, job.started_at).ok()?.record)
 }

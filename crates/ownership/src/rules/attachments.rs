@@ -9,7 +9,7 @@ use crate::refusal::{Refusal, require};
 
 impl Record {
     pub(super) fn attach(&mut self, host: &HostName, mode: AttachMode) -> Result<(), Refusal> {
-        self.expect_born()?;
+        self.expect_initialized()?;
         self.attachments = self.attachments();
         self.attachments.attach(host, mode)?;
         self.give_sockets();

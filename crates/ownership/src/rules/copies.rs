@@ -12,9 +12,9 @@ impl Record {
     /// tombstone would fall on live data.
     pub(super) fn expect_room_for(&self, new: &Holder) -> Result<(), Refusal> {
         let mut live = std::iter::once(&self.owner)
-            .chain(self.standby_holders())
+            .chain(self.standby_locations())
             .chain(self.moving.iter().map(|job| &job.to));
-        let is_vacant = live.all(|holder| holder.host != new.host);
+        let is_vacant = live.all(|location| location.host != new.host);
         require(
             is_vacant && self.role(new.copy).is_none(),
             Refusal::Occupied(new.host.clone()),
@@ -23,12 +23,12 @@ impl Record {
 
     pub(super) fn retire(
         &mut self,
-        holder: Holder,
+        location: Holder,
         owned: Option<Epoch>,
         since: UnixSeconds,
     ) -> &mut Retired {
         self.retired.push_mut(Retired {
-            holder,
+            location,
             owned,
             since,
             discard: false,
@@ -39,7 +39,7 @@ impl Record {
     pub(super) fn retired_mut(&mut self, copy: CopyId) -> Result<&mut Retired, Refusal> {
         self.retired
             .iter_mut()
-            .find(|it| it.holder.copy == copy)
+            .find(|it| it.location.copy == copy)
             .ok_or(Refusal::Copy(copy))
     }
 
@@ -54,7 +54,7 @@ impl Record {
     /// already, and then reports the copy as missing.
     pub(super) fn keep(
         &mut self,
-        holder: &Holder,
+        location: &Holder,
         owned: Epoch,
         reason: KeepReason,
         replacement: CopyId,
@@ -62,26 +62,26 @@ impl Record {
     ) -> Result<(), Refusal> {
         let is_elsewhere = self
             .copies()
-            .any(|(named, _)| named.copy == holder.copy && named.host != holder.host);
-        require(!is_elsewhere, Refusal::Copy(holder.copy))?;
-        self.replace_copy(holder, replacement)?;
-        self.retired.retain(|retired| retired.holder != *holder);
-        self.retire(holder.clone(), Some(owned), now).kept = Some(reason);
+            .any(|(named, _)| named.copy == location.copy && named.host != location.host);
+        require(!is_elsewhere, Refusal::Copy(location.copy))?;
+        self.replace_copy(location, replacement)?;
+        self.retired.retain(|retired| retired.location != *location);
+        self.retire(location.clone(), Some(owned), now).kept = Some(reason);
         Ok(())
     }
 
     pub(super) fn reseed(
         &mut self,
-        holder: &Holder,
+        location: &Holder,
         replacement: CopyId,
         now: UnixSeconds,
     ) -> Result<(), Refusal> {
         require(
-            self.replicas().any(|replica| replica == holder),
-            Refusal::Copy(holder.copy),
+            self.replicas().any(|replica| replica == location),
+            Refusal::Copy(location.copy),
         )?;
-        self.replace_copy(holder, replacement)?;
-        self.retire(holder.clone(), None, now);
+        self.replace_copy(location, replacement)?;
+        self.retire(location.clone(), None, now);
         Ok(())
     }
 
@@ -90,15 +90,18 @@ impl Record {
         require(self.role(new).is_none(), Refusal::Copy(new))?;
         if self.owner == *old && !self.deleted {
             // An agent would make the missing owner of an unborn disk, and serve it empty.
-            self.expect_born()?;
+            self.expect_initialized()?;
             self.owner.copy = new;
         }
         if let Some(standby) = &mut self.standby {
-            if standby.holder == *old {
-                standby.holder.copy = new;
+            if standby.location == *old {
+                standby.location.copy = new;
                 standby.in_sync_from = None;
             }
-            if let Some(replacement) = standby.replacement.as_mut().filter(|holder| *holder == old)
+            if let Some(replacement) = standby
+                .replacement
+                .as_mut()
+                .filter(|location| *location == old)
             {
                 replacement.copy = new;
             }
@@ -111,7 +114,7 @@ impl Record {
                 job.successor = new;
             }
         }
-        self.rebuilding.take_if(|holder| holder == old);
+        self.rebuilding.take_if(|location| location == old);
         Ok(())
     }
 
@@ -124,7 +127,7 @@ impl Record {
 
     pub(super) fn release(&mut self, copy: CopyId) -> Result<(), Refusal> {
         require(self.retired_mut(copy)?.discard, Refusal::Copy(copy))?;
-        self.retired.retain(|retired| retired.holder.copy != copy);
+        self.retired.retain(|retired| retired.location.copy != copy);
         Ok(())
     }
 }

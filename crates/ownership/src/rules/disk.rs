@@ -32,7 +32,7 @@ impl Record {
     }
 
     /// A disk is born when its first copy has been made, and has claimed an epoch.
-    pub(super) fn expect_born(&self) -> Result<(), Refusal> {
-        require(self.epoch > Epoch::UNBORN, Refusal::Unborn)
+    pub(super) fn expect_initialized(&self) -> Result<(), Refusal> {
+        require(self.epoch > Epoch::UNINITIALIZED, Refusal::Uninitialized)
     }
 }

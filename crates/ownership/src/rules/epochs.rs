@@ -13,7 +13,7 @@ impl Record {
         size_bytes: u64,
     ) -> Result<(), Refusal> {
         require(self.owner.copy == copy, Refusal::Copy(copy))?;
-        if self.epoch == Epoch::UNBORN {
+        if self.epoch == Epoch::UNINITIALIZED {
             self.size_bytes = size_bytes;
         }
         self.advance(from, lost_writes)
@@ -24,14 +24,14 @@ impl Record {
         copy: CopyId,
         from: Epoch,
         id: MoveId,
-        tally: Tally,
+        move_stats: Tally,
         now: UnixSeconds,
     ) -> Result<(Move, Outcome), Refusal> {
         self.advance(from, false)?;
-        self.hand_over(id, copy, from, tally, now)
+        self.hand_over(id, copy, from, move_stats, now)
     }
 
-    pub(super) fn seize(
+    pub(super) fn fail_over(
         &mut self,
         copy: CopyId,
         from: Epoch,
@@ -40,21 +40,21 @@ impl Record {
         now: UnixSeconds,
     ) -> Result<(Move, Outcome), Refusal> {
         let standby = self.standby_mut()?;
-        require(standby.holder.copy == copy, Refusal::Copy(copy))?;
+        require(standby.location.copy == copy, Refusal::Copy(copy))?;
         require(standby.in_sync_from.is_some(), Refusal::OutOfSync)?;
-        require(self.job(id)?.may_seize, Refusal::Held(id))?;
+        require(self.job(id)?.may_fail_over, Refusal::Held(id))?;
         self.advance(from, lost_writes)?;
         self.hand_over(id, copy, from, Tally::default(), now)
     }
 
-    pub(super) fn supplant(
+    pub(super) fn promote_rebuilt(
         &mut self,
         copy: CopyId,
         from: Epoch,
         now: UnixSeconds,
     ) -> Result<(), Refusal> {
         require(self.in_sync().is_some(), Refusal::OutOfSync)?;
-        let new = self.rebuilding.take_if(|holder| holder.copy == copy);
+        let new = self.rebuilding.take_if(|location| location.copy == copy);
         let old = std::mem::replace(&mut self.owner, new.ok_or(Refusal::Copy(copy))?);
         // The standby may have lost power too.
         self.advance(from, true)?;
@@ -66,7 +66,7 @@ impl Record {
         &mut self,
         owner: &Holder,
         epoch: Epoch,
-        unbroken_since: Epoch,
+        no_loss_since: Epoch,
         size_bytes: u64,
         now: UnixSeconds,
     ) -> Result<Option<(Move, Outcome)>, Refusal> {
@@ -91,17 +91,17 @@ impl Record {
                 }
             };
             if self
-                .standby_holders()
-                .any(|holder| holder.host == owner.host)
+                .standby_locations()
+                .any(|location| location.host == owner.host)
             {
                 // None is discarded: one that has yet to report may have owned the disk since.
-                for holder in self.standby_holders().cloned().collect::<Vec<_>>() {
-                    self.retire(holder, None, now);
+                for location in self.standby_locations().cloned().collect::<Vec<_>>() {
+                    self.retire(location, None, now);
                 }
                 self.standby = None;
             }
-            self.retired.retain(|retired| retired.holder != *owner);
-            self.rebuilding.take_if(|holder| holder == owner);
+            self.retired.retain(|retired| retired.location != *owner);
+            self.rebuilding.take_if(|location| location == owner);
             let old = std::mem::replace(&mut self.owner, owner.clone());
             self.retire(old, Some(self.epoch), now);
         }
@@ -109,7 +109,7 @@ impl Record {
         self.size_bytes = self.size_bytes.max(size_bytes);
         self.epoch = Epoch(epoch.0 - 1);
         self.advance(self.epoch, false)?;
-        self.unbroken_since = unbroken_since;
+        self.no_loss_since = no_loss_since;
         Ok(ended)
     }
 
@@ -128,7 +128,7 @@ impl Record {
         self.expect_epoch(from)?;
         self.epoch = from.next();
         if lost_writes {
-            self.unbroken_since = self.epoch;
+            self.no_loss_since = self.epoch;
         }
         if let Some(standby) = &mut self.standby {
             standby.in_sync_from = None;
@@ -141,7 +141,7 @@ impl Record {
         id: MoveId,
         copy: CopyId,
         from: Epoch,
-        tally: Tally,
+        move_stats: Tally,
         now: UnixSeconds,
     ) -> Result<(Move, Outcome), Refusal> {
         let job = self.job(id)?.clone();
@@ -149,7 +149,7 @@ impl Record {
         require(job.admitted && !job.held, Refusal::Held(id))?;
         let old = std::mem::replace(&mut self.owner, job.to.clone());
         if self.is_promotion(&job) {
-            self.standby_mut()?.holder = Holder {
+            self.standby_mut()?.location = Holder {
                 host: old.host.clone(),
                 copy: job.successor,
             };
@@ -159,6 +159,6 @@ impl Record {
             self.retire(old, Some(from), now);
         }
         self.moving = None;
-        Ok((job, Outcome::Completed(tally)))
+        Ok((job, Outcome::Completed(move_stats)))
     }
 }

@@ -40,7 +40,7 @@ impl Record {
             });
         }
         if record.owner != self.owner || record.deleted {
-            record.rivals.clear();
+            record.possible_owners.clear();
         }
         if record.in_sync().is_none()
             && let Some(unfinished) = record.rebuilding.take()
@@ -68,26 +68,26 @@ impl Record {
                 copy,
                 from,
                 id,
-                tally,
-            } => ended = Some(self.commit(*copy, *from, *id, *tally, now)?),
-            Change::Seize {
+                move_stats,
+            } => ended = Some(self.commit(*copy, *from, *id, *move_stats, now)?),
+            Change::Failover {
                 copy,
                 from,
                 id,
                 lost_writes,
-            } => ended = Some(self.seize(*copy, *from, *id, *lost_writes, now)?),
-            Change::Supplant { copy, from } => self.supplant(*copy, *from, now)?,
+            } => ended = Some(self.fail_over(*copy, *from, *id, *lost_writes, now)?),
+            Change::PromoteRebuilt { copy, from } => self.promote_rebuilt(*copy, *from, now)?,
             Change::Adopt {
                 owner,
                 epoch,
-                unbroken_since,
+                no_loss_since,
                 size_bytes,
-            } => ended = self.adopt(owner, *epoch, *unbroken_since, *size_bytes, now)?,
+            } => ended = self.adopt(owner, *epoch, *no_loss_since, *size_bytes, now)?,
 
             Change::StartMove(job) => self.start_move(job)?,
             Change::Admit(id) => self.job(*id)?.admitted = true,
             Change::Redirect { id, to } => self.redirect(*id, to, now)?,
-            Change::LetGo(id) => self.job(*id)?.held = false,
+            Change::ReleaseHold(id) => self.job(*id)?.held = false,
             Change::SetLimit {
                 id,
                 bytes_per_second,
@@ -97,28 +97,28 @@ impl Record {
                 ended = Some(self.end_move(*id, Outcome::Failed(reason.clone()), now)?)
             }
 
-            Change::AddStandby { holder, mode } => self.add_standby(holder, *mode)?,
-            Change::Enrol {
+            Change::AddStandby { location, mode } => self.add_standby(location, *mode)?,
+            Change::MarkInSync {
                 copy,
                 standby,
                 from,
-            } => self.enrol(*copy, *standby, *from)?,
+            } => self.mark_in_sync(*copy, *standby, *from)?,
             Change::RemoveStandby => self.remove_standby(now)?,
             Change::RehomeStandby(to) => self.rehome_standby(to.as_ref(), now)?,
             Change::ReplaceStandby { with } => self.replace_standby(*with, now)?,
             Change::Rebuild { copy } => self.rebuild(*copy)?,
 
             Change::Reseed {
-                holder,
+                location,
                 replacement,
-            } => self.reseed(holder, *replacement, now)?,
+            } => self.reseed(location, *replacement, now)?,
             Change::Discard { copy } => self.discard(*copy)?,
             Change::Keep {
-                holder,
+                location,
                 owned,
                 reason,
                 replacement,
-            } => self.keep(holder, *owned, *reason, *replacement, now)?,
+            } => self.keep(location, *owned, *reason, *replacement, now)?,
             Change::DiscardKept { copy } => self.discard_kept(*copy)?,
             Change::Release { copy } => self.release(*copy)?,
 

@@ -63,7 +63,7 @@ impl Record {
     }
 
     pub(super) fn expect_at_rest(&self) -> Result<(), Refusal> {
-        self.expect_born()?;
+        self.expect_initialized()?;
         self.moving
             .as_ref()
             .map_or(Ok(()), |job| Err(Refusal::Moving(job.id)))

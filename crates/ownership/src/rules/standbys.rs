@@ -5,15 +5,15 @@ use crate::record::{Holder, Mode, Record, Standby, UnixSeconds};
 use crate::refusal::{Refusal, require};
 
 impl Record {
-    pub(super) fn add_standby(&mut self, holder: &Holder, mode: Mode) -> Result<(), Refusal> {
-        self.expect_born()?;
+    pub(super) fn add_standby(&mut self, location: &Holder, mode: Mode) -> Result<(), Refusal> {
+        self.expect_initialized()?;
         if let Some(standby) = &self.standby {
-            return Err(Refusal::HasStandby(standby.holder.host.clone()));
+            return Err(Refusal::HasStandby(standby.location.host.clone()));
         }
-        self.expect_room_for(holder)?;
-        let holder = holder.clone();
+        self.expect_room_for(location)?;
+        let location = location.clone();
         self.standby = Some(Standby {
-            holder,
+            location,
             mode,
             in_sync_from: None,
             replacement: None,
@@ -21,7 +21,7 @@ impl Record {
         Ok(())
     }
 
-    pub(super) fn enrol(
+    pub(super) fn mark_in_sync(
         &mut self,
         owner: CopyId,
         standby: CopyId,
@@ -30,7 +30,7 @@ impl Record {
         require(self.owner.copy == owner, Refusal::Copy(owner))?;
         self.expect_epoch(from.epoch)?;
         let listed = self.standby_mut()?;
-        let is_sync = listed.holder.copy == standby && listed.mode == Mode::Sync;
+        let is_sync = listed.location.copy == standby && listed.mode == Mode::Sync;
         require(is_sync, Refusal::Copy(standby))?;
         listed.in_sync_from = listed.in_sync_from.max(Some(from));
         Ok(())
@@ -65,8 +65,10 @@ impl Record {
     ) -> Result<(), Refusal> {
         self.expect_no_promotion()?;
         let standby = self.standby_mut()?;
-        let new = standby.replacement.take_if(|holder| holder.copy == with);
-        let old = std::mem::replace(&mut standby.holder, new.ok_or(Refusal::Copy(with))?);
+        let new = standby
+            .replacement
+            .take_if(|location| location.copy == with);
+        let old = std::mem::replace(&mut standby.location, new.ok_or(Refusal::Copy(with))?);
         standby.in_sync_from = None;
         self.retire(old, None, now).discard = true;
         Ok(())
@@ -82,8 +84,8 @@ impl Record {
     }
 
     pub(super) fn discard_standbys(&mut self, now: UnixSeconds) {
-        for holder in self.standby_holders().cloned().collect::<Vec<_>>() {
-            self.retire(holder, None, now).discard = true;
+        for location in self.standby_locations().cloned().collect::<Vec<_>>() {
+            self.retire(location, None, now).discard = true;
         }
         self.standby = None;
     }

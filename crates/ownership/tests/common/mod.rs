@@ -18,7 +18,7 @@ pub(crate) fn index(copy: CopyId) -> usize {
     usize::try_from(copy.0).expect("a small id")
 }
 
-pub(crate) fn holder(copy: CopyId) -> Holder {
+pub(crate) fn location(copy: CopyId) -> Holder {
     Holder {
         host: HOSTS[index(copy)].parse().expect("a valid name"),
         copy,
@@ -27,18 +27,24 @@ pub(crate) fn holder(copy: CopyId) -> Holder {
 
 pub(crate) fn unborn_disk() -> Record {
     let name = "db".parse().expect("a valid name");
-    Record::new(DiskId::nil(), name, SIZE_BYTES, Origin::Zeroes, holder(ASH))
+    Record::new(
+        DiskId::nil(),
+        name,
+        SIZE_BYTES,
+        Origin::Zeroes,
+        location(ASH),
+    )
 }
 
 /// A move that is free to hand over.
 pub(crate) fn job(id: MoveId, to: CopyId) -> Move {
     Move {
         id,
-        to: holder(to),
+        to: location(to),
         successor: ASH_AGAIN,
         admitted: true,
         held: false,
-        may_seize: false,
+        may_fail_over: false,
         limit_bytes_per_second: None,
         give_up_seconds: 600,
         evacuation: None,
@@ -53,14 +59,14 @@ pub(crate) fn start_move(id: MoveId, to: CopyId) -> Change {
 
 pub(crate) fn promote(id: MoveId, standby: CopyId) -> Change {
     Change::StartMove(Move {
-        may_seize: true,
+        may_fail_over: true,
         ..job(id, standby)
     })
 }
 
 pub(crate) fn add_standby(copy: CopyId, mode: Mode) -> Change {
     Change::AddStandby {
-        holder: holder(copy),
+        location: location(copy),
         mode,
     }
 }

@@ -17,7 +17,7 @@ use tidewater_ownership::{
 };
 
 use crate::common::{
-    ASH, BIRCH, CEDAR, FIRST, SIZE_BYTES, add_standby, holder, promote, start_move, unborn_disk,
+    ASH, BIRCH, CEDAR, FIRST, SIZE_BYTES, add_standby, location, promote, start_move, unborn_disk,
 };
 use crate::shared::{Shared, digest};
 
@@ -171,7 +171,7 @@ impl World {
                     copy: BIRCH,
                     from,
                     id: FIRST,
-                    tally: Tally::default(),
+                    move_stats: Tally::default(),
                 },
             ),
             Succession::Promotion => {
@@ -179,7 +179,7 @@ impl World {
                     epoch: from,
                     sequence: 0,
                 };
-                let enroll = Change::Enrol {
+                let enroll = Change::MarkInSync {
                     copy: ASH,
                     standby: BIRCH,
                     from: listed_at,
@@ -190,7 +190,7 @@ impl World {
                         enroll,
                         promote(FIRST, BIRCH),
                     ],
-                    Change::Seize {
+                    Change::Failover {
                         copy: BIRCH,
                         from,
                         id: FIRST,
@@ -249,7 +249,7 @@ impl World {
         let counts_writes = search.flaw != Some(Flaw::ForgetWritesInProgress);
         match step {
             Step::AttachNextGuest => {
-                let host = holder([ASH, BIRCH, CEDAR][self.guests_attached]).host;
+                let host = location([ASH, BIRCH, CEDAR][self.guests_attached]).host;
                 let attach = Change::Attach(host, search.modes[self.guests_attached]);
                 assert!(self.swap(&attach), "the record accepts {attach:?}");
                 self.guests_attached += 1;

@@ -17,7 +17,7 @@ mod steps;
 mod world;
 
 use common::{
-    ASH_AGAIN, BIRCH, CEDAR, FIRST, SECOND, add_standby, holder, job, promote, start_move,
+    ASH_AGAIN, BIRCH, CEDAR, FIRST, SECOND, add_standby, job, location, promote, start_move,
 };
 use promises::{NOTHING_LOST, ONE_WRITER};
 use scenario::{Flaw, Rollback, Scenario};
@@ -113,7 +113,7 @@ fn a_held_move_survives_redirection_and_repeated_orders() {
     });
     let redirect = Change::Redirect {
         id: FIRST,
-        to: holder(CEDAR),
+        to: location(CEDAR),
     };
     Scenario {
         interruptions: vec![
@@ -123,7 +123,11 @@ fn a_held_move_survives_redirection_and_repeated_orders() {
             start.clone(),
         ],
         interruptions_max: 3,
-        ..story(&[start, Change::Admit(FIRST), Change::LetGo(FIRST)], 0, 2)
+        ..story(
+            &[start, Change::Admit(FIRST), Change::ReleaseHold(FIRST)],
+            0,
+            2,
+        )
     }
     .keeps_every_promise();
 }

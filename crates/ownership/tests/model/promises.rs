@@ -117,7 +117,7 @@ fn recovers(scenario: &Scenario, world: &World) -> bool {
         }
     }
     world.rolled_back == Some(owner)
-        && world[owner].directory.memory.standing == Standing::Quarantined
+        && world[owner].directory.memory.validity == Standing::Quarantined
 }
 
 struct Search {

@@ -52,10 +52,10 @@ impl Registry {
 /// The epoch that a copy's swap expects to find.
 pub(crate) fn expected_epoch(change: &Change) -> Epoch {
     match change {
-        Change::Enrol { from, .. } => from.epoch,
+        Change::MarkInSync { from, .. } => from.epoch,
         _ => Epoch(
             change
-                .prize()
+                .target_epoch()
                 .expect("custody asks only to enrol, or for an epoch")
                 .0
                 - 1,

@@ -94,7 +94,7 @@ impl World {
         news: News,
     ) -> Vec<Effect> {
         let record = |version| self.registry.version(version).clone();
-        let answer = |won, version| Event::Answered {
+        let answer = |won, version| Event::CasResult {
             change: self[copy]
                 .call
                 .clone()
@@ -122,7 +122,7 @@ impl World {
                 if scenario.prepares_at_once {
                     effects.extend(self.end_preparation(machine, &effects));
                 }
-                if machine.ownership().memory().won == Epoch::UNBORN {
+                if machine.ownership().epochs().won == Epoch::UNINITIALIZED {
                     // A failover's waits take no time here, so one that is forgotten starts again
                     // at no cost. Showing a replica the first record makes it forget.
                     let first = Situation {
@@ -133,14 +133,14 @@ impl World {
                 }
                 return effects;
             }
-            News::Saw { version } => Input::Ownership(Event::Saw(record(version))),
+            News::Saw { version } => Input::Ownership(Event::RecordReceived(record(version))),
             News::Won => Input::Ownership(answer(true, self.registry.newest())),
             News::Refused { version } => Input::Ownership(answer(false, version)),
             News::Prepare(from) => Input::Ownership(Event::Prepare(from)),
-            News::Go(from, id) => Input::Ownership(Event::Go {
+            News::Go(from, id) => Input::Ownership(Event::Cutover {
                 from,
                 id,
-                tally: Tally::default(),
+                move_stats: Tally::default(),
             }),
             News::Fenced => Input::Ownership(Event::StandbyLost),
             News::Rebuilt(from) => Input::Ownership(Event::Rebuilt(from)),
@@ -361,8 +361,8 @@ impl World {
             .versions()
             .filter(|record| record.owner.copy == source)
         {
-            for (holder, role) in record.copies() {
-                let replica = holder.copy;
+            for (location, role) in record.copies() {
+                let replica = location.copy;
                 if !matches!(role, Role::Incoming | Role::Standby) || record.is_rebuilding(replica)
                 {
                     continue;
@@ -373,7 +373,7 @@ impl World {
                 }
                 offer(Step::Mirror { source, replica });
                 // The message may have been sent for an attempt that has been given up since.
-                let job = record.moving.as_ref().filter(|job| job.to == *holder);
+                let job = record.moving.as_ref().filter(|job| job.to == *location);
                 if job.is_some_and(|job| job.admitted && !job.held) {
                     offer(Step::Tell(replica, News::Prepare(epoch)));
                 }

@@ -67,7 +67,7 @@ impl World {
             orders_given: 0,
             interruptions: 0,
             crashes: 0,
-            highest_opened: Epoch::UNBORN,
+            highest_opened: Epoch::UNINITIALIZED,
             was_stale: [false; 4],
         }
     }
@@ -203,7 +203,7 @@ impl World {
             if scenario.flaw == Some(Flaw::DropStandbyAtOnce)
                 && matches!(
                     effect,
-                    Effect::Ownership(Action::Swap(Change::Claim { .. }))
+                    Effect::Ownership(Action::CompareAndSwap(Change::Claim { .. }))
                 )
             {
                 self[copy].waits_for = None;
@@ -256,11 +256,11 @@ impl World {
     fn perform(&mut self, copy: CopyId, action: Action) {
         let agent = &mut self[copy];
         match action {
-            Action::Remember(memory) => {
+            Action::Persist(memory) => {
                 agent.directory.memory = memory;
                 agent.inbound.take_if(|stream| stream.epoch < memory.fence);
             }
-            Action::Swap(change) => {
+            Action::CompareAndSwap(change) => {
                 agent.call = Some(Call {
                     change: change.clone(),
                     has_won: false,
@@ -281,7 +281,7 @@ impl World {
             Action::Refuse => {
                 // A copy that has stood down ignores all else, so only its epochs are kept.
                 let machine = CopyMachine::new(agent.machine.ownership().clone(), &driver::TIMING);
-                let is_stale = machine.ownership().memory().standing == Standing::Stale;
+                let is_stale = machine.ownership().epochs().validity == Standing::Stale;
                 self.restart(copy, self[copy].directory);
                 self[copy].machine = machine;
                 self.was_stale[index(copy)] |= is_stale;
@@ -348,10 +348,11 @@ impl World {
         let (copy, directory) = self.snapshot.take().expect("a snapshot was taken");
         self.rolled_back = Some(copy);
         self.restart(copy, directory);
-        if directory.memory.won > Epoch::UNBORN || self.registry.record().owner.copy == copy {
+        if directory.memory.won > Epoch::UNINITIALIZED || self.registry.record().owner.copy == copy
+        {
             self.ask_witness(scenario, copy);
         }
-        self.raise(copy, Event::Saw(self.registry.record().clone()));
+        self.raise(copy, Event::RecordReceived(self.registry.record().clone()));
     }
 
     fn ask_witness(&mut self, scenario: &Scenario, copy: CopyId) {

@@ -20,7 +20,7 @@ use crate::daemon::stop_requested;
 use crate::output::Output;
 
 /// Less than the page's own patience, after which it would hang up on a controller that is silent.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Args)]
 pub(crate) struct Dashboard {
@@ -96,7 +96,7 @@ async fn pass_on(State(relay): State<Arc<Relay>>, headers: HeaderMap, uri: Uri) 
 }
 
 async fn fetch(http: &reqwest::Client, url: String) -> reqwest::Result<Response> {
-    let answer = http.get(url).timeout(PATIENCE).send().await?;
+    let answer = http.get(url).timeout(TIMEOUT).send().await?;
     Ok((
         answer.status(),
         answer.headers().clone(),

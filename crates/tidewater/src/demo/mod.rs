@@ -35,7 +35,7 @@ const DISKS: [(&str, Pattern); 3] = [
     ("archive", Pattern::Sequential),
     ("mail", Pattern::FlushHeavy),
 ];
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Args)]
 pub(crate) struct Demo {
@@ -106,7 +106,7 @@ impl Demo {
         let ordered_at = Instant::now();
         let mut evacuation = client.evacuate(&order).await?;
         let migrate = |evacuation: &Evacuation| migrate_guests(evacuation, &machines, &hosts);
-        wait::until_ended(client, &mut evacuation, PATIENCE, migrate).await?;
+        wait::until_ended(client, &mut evacuation, TIMEOUT, migrate).await?;
         let seconds = ordered_at.elapsed().as_secs_f64();
         ensure!(
             evacuation.state == EvacuationState::Completed,

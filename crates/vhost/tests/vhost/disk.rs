@@ -99,7 +99,7 @@ impl BlockDevice for Ram {
         }
         let state = &mut *self.state.lock();
         if state.stamp != self.opened_with {
-            return Err(Error::Severed("writes were lost".into()));
+            return Err(Error::MustDisconnect("writes were lost".into()));
         }
         state.executed.push(request.clone());
         let range = |offset: u64, length: u64| {

@@ -44,7 +44,7 @@ impl Watched {
     }
 
     /// Call while the image equals `point`.
-    pub(super) fn freeze(
+    pub(super) fn open_snapshot(
         &mut self,
         directory: &dyn Directory,
         point: Point,
@@ -183,7 +183,7 @@ impl Frozen {
 
     fn check(&self) -> Result<(), Error> {
         if self.severed.load(Ordering::SeqCst) || self.image.failure().is_some() {
-            return Err(Error::Severed(
+            return Err(Error::MustDisconnect(
                 "the standby can no longer keep this reader's point".into(),
             ));
         }

@@ -23,7 +23,7 @@ const POINT_BYTES_MAX: u64 = 256 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Entry {
-    Edit(Range<u64>),
+    Write(Range<u64>),
     Point(Point),
 }
 
@@ -35,7 +35,7 @@ pub(super) struct Journal {
     writer: Writer,
     /// Edits that are not in the image yet, oldest first.
     edits: Vec<Edit>,
-    weight: u64,
+    cost_bytes: u64,
     /// The newest point that is not in the image yet, and how many of `edits` it is made of.
     committed: Option<(Point, usize)>,
 }
@@ -56,7 +56,7 @@ impl Journal {
             segment: 0,
             writer,
             edits: Vec::new(),
-            weight: 0,
+            cost_bytes: 0,
             committed: None,
         })
     }
@@ -77,21 +77,23 @@ impl Journal {
             let salt = salt.wrapping_add(segment);
             Reader::new(Arc::clone(&file), salt).seal::<Entry>()?;
             let mut reader = Reader::new(file, salt);
-            let (mut edits, mut weight) = (Vec::new(), 0);
+            let (mut edits, mut cost_bytes) = (Vec::new(), 0);
             while let Some((entry, payload)) = reader.read()? {
                 match entry {
-                    Entry::Edit(bytes) => {
+                    Entry::Write(bytes) => {
                         let impossible = || corrupt("a standby's journal has an impossible edit");
                         let edit = edits
                             .push_mut(Edit::from_record(bytes, payload).ok_or_else(impossible)?);
-                        weight += edit.weight();
-                        if edit.bytes().end > image.image.size_bytes() || weight > POINT_BYTES_MAX {
+                        cost_bytes += edit.cost_bytes();
+                        if edit.bytes().end > image.image.size_bytes()
+                            || cost_bytes > POINT_BYTES_MAX
+                        {
                             return Err(impossible());
                         }
                     }
                     Entry::Point(point) => {
                         edits.drain(..).try_for_each(|edit| image.apply(&edit))?;
-                        (last, weight) = (Some(point), 0);
+                        (last, cost_bytes) = (Some(point), 0);
                     }
                 }
             }
@@ -112,8 +114,8 @@ impl Journal {
     }
 
     /// The weight of the edits that are not in the image yet.
-    pub(super) fn unfolded_bytes(&self) -> u64 {
-        self.weight
+    pub(super) fn unapplied_bytes(&self) -> u64 {
+        self.cost_bytes
     }
 
     pub(super) fn has_uncommitted(&self) -> bool {
@@ -121,27 +123,27 @@ impl Journal {
     }
 
     pub(super) fn push(&mut self, edit: Edit) -> io::Result<()> {
-        if self.weight + edit.weight() > POINT_BYTES_MAX {
+        if self.cost_bytes + edit.cost_bytes() > POINT_BYTES_MAX {
             return Err(io::Error::other(
                 "the sender made a point too large to stage",
             ));
         }
         self.writer
-            .append(&Entry::Edit(edit.bytes()), edit.payload())?;
-        self.weight += edit.weight();
+            .append(&Entry::Write(edit.bytes()), edit.payload())?;
+        self.cost_bytes += edit.cost_bytes();
         self.edits.push(edit);
         Ok(())
     }
 
     /// From here on, the point survives a crash of the agent.
-    pub(super) fn commit(&mut self, point: Point) -> io::Result<()> {
+    pub(super) fn seal_point(&mut self, point: Point) -> io::Result<()> {
         self.writer.append(&Entry::Point(point), &[])?;
         self.committed = Some((point, self.edits.len()));
         Ok(())
     }
 
     /// Makes the committed points durable, folds them into the image, and returns the last.
-    pub(super) fn fold(&mut self, image: &mut Watched) -> io::Result<Option<Point>> {
+    pub(super) fn apply_to_image(&mut self, image: &mut Watched) -> io::Result<Option<Point>> {
         let Some((point, count)) = self.committed else {
             return Ok(None);
         };
@@ -151,10 +153,10 @@ impl Journal {
             image.apply(edit)?;
             crash::point("point-while-folding");
         }
-        self.weight -= self
+        self.cost_bytes -= self
             .edits
             .drain(..count)
-            .map(|edit| edit.weight())
+            .map(|edit| edit.cost_bytes())
             .sum::<u64>();
         self.committed = None;
         Ok(Some(point))

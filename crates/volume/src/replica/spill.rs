@@ -151,13 +151,13 @@ impl Spill {
     }
 
     /// The space that folding may take in the image, at most.
-    pub(super) fn fold_bytes_max(&self, image: &Image) -> u64 {
+    pub(super) fn apply_bytes_max(&self, image: &Image) -> u64 {
         self.data
             .allocated_bytes()
             .min(image.size_bytes() - image.allocated_bytes())
     }
 
-    pub(super) fn fold(&self, image: &mut Watched) -> io::Result<()> {
+    pub(super) fn apply_to_image(&self, image: &mut Watched) -> io::Result<()> {
         for run in self.present.runs(0..self.present.len()) {
             for piece in pieces(self.bytes(run), 1 << 20) {
                 if self.data.is_hole(&piece)? {

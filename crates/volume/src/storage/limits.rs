@@ -7,7 +7,7 @@ pub struct Limits {
     /// A batch takes no more writes from this size on.
     pub batch_bytes: u64,
     /// A feed that outgrows this turns into dirty blocks, so a slow peer never fills memory.
-    pub feed_bytes: u64,
+    pub mirror_queue_bytes: u64,
     /// The intent log grows by this much at least. Growing waits for the file system's journal.
     pub log_step_bytes: u64,
     /// The intent log may outgrow twice its snapshot by this much.
@@ -16,7 +16,7 @@ pub struct Limits {
     /// once it has an eighth as many runs.
     pub slice_blocks: u64,
     /// A standby's unsynced points are made durable and folded once they weigh this much.
-    pub unfolded_bytes: u64,
+    pub unapplied_bytes: u64,
     /// A journal segment is retired from this size on, and must be by sixteen times this.
     pub segment_bytes: u64,
 }
@@ -26,10 +26,10 @@ impl Default for Limits {
         Self {
             batch_bytes: 16 << 20,
             log_step_bytes: 256 << 10,
-            feed_bytes: 64 << 20,
+            mirror_queue_bytes: 64 << 20,
             log_slack_bytes: 8 << 20,
             slice_blocks: 1 << 17,
-            unfolded_bytes: 32 << 20,
+            unapplied_bytes: 32 << 20,
             segment_bytes: 32 << 20,
         }
     }

@@ -91,7 +91,7 @@ pub trait File: Debug + Send + Sync {
 
     /// Call once `data` has been written. If the device was taking those bytes meanwhile, it may
     /// have half a sector of them, so they are made durable. An error is a sync's.
-    fn mend(&self, _data: &[u8], _offset: u64) -> io::Result<()> {
+    fn sync_if_raced(&self, _data: &[u8], _offset: u64) -> io::Result<()> {
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! What one peer is owed. No I/O.
 //!
-//! Invariant: a block that may differ on the peer is at or past the `frontier`, or `dirty`, or
+//! Invariant: a block that may differ on the peer is at or past the `scan_cursor`, or `dirty`, or
 //! `sent` and not yet settled. It is forgotten only once the peer has made it durable.
 //!
 //! The sender must put what it takes from here on the stream in the order in which it took it.
@@ -28,9 +28,9 @@ pub struct Ledger {
     pub peer: CopyId,
     pub lineage: u64,
     /// The number of the last checkpoint that the peer made durable.
-    pub settled: u64,
+    pub durable_checkpoint: u64,
     /// How far the first pass had got at that checkpoint.
-    pub horizon: u64,
+    pub durable_cursor: u64,
     /// Whether the peer may have the data already, so that the first pass should send hashes.
     pub compare: bool,
     pub passes: u64,
@@ -42,12 +42,12 @@ pub struct Ledger {
 impl Ledger {
     /// For a peer of which nothing is known.
     pub fn new(peer: CopyId, lineage: u64, compare: bool) -> Self {
-        let (settled, horizon, passes, bytes_sent) = (0, 0, 1, 0);
+        let (settled, durable_cursor, passes, bytes_sent) = (0, 0, 1, 0);
         Self {
             peer,
             lineage,
-            settled,
-            horizon,
+            durable_checkpoint: settled,
+            durable_cursor,
             compare,
             passes,
             bytes_sent,
@@ -61,23 +61,23 @@ impl Ledger {
 struct Cut {
     number: u64,
     blocks: RangeSet,
-    frontier: u64,
+    scan_cursor: u64,
 }
 
 /// What a checkpoint changes on disk: `forget` is cleared, then `keep` is set.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Settlement {
-    pub ledger: Ledger,
+    pub resume_state: Ledger,
     pub forget: Runs,
     pub keep: Runs,
 }
 
 #[derive(Debug)]
 pub struct Backlog {
-    ledger: Ledger,
+    resume_state: Ledger,
     blocks: u64,
     /// The first pass has yet to reach these blocks, so writes to them need no record.
-    frontier: u64,
+    scan_cursor: u64,
     /// Where a later pass has got to.
     cursor: u64,
     dirty: Bitmap,
@@ -85,17 +85,17 @@ pub struct Backlog {
     sent: RangeSet,
     cuts: VecDeque<Cut>,
     /// The number of the newest checkpoint that has been cut, on any stream since this was made.
-    last_cut: u64,
+    last_checkpoint_number: u64,
     /// An empty batch has moved the position on since the last cut. Only a checkpoint tells a move's
     /// destination of that.
     has_uncut_position: bool,
     /// Present while writes are mirrored instead of marked.
-    feed: Option<Feed>,
-    feed_bytes_max: u64,
+    mirror_queue: Option<Feed>,
+    mirror_queue_bytes_max: u64,
     /// See [`Limits::slice_blocks`].
     slice_blocks: u64,
     /// Claims that have been taken, and not yet read, or not yet compared by the peer.
-    open_claims: usize,
+    open_copy_batches: usize,
     /// The last batch that is wholly in the image, and [`super::Brake::written`] up to it.
     applied: (u64, u64),
     /// The last batch of which anything may be in the image.
@@ -103,7 +103,7 @@ pub struct Backlog {
     /// The last batch of which a claim may have read anything.
     read: u64,
     /// How many claims have been opened since the guest's last write.
-    quiet_claims: u32,
+    quiet_copy_batches: u32,
     rewrites: Rewrites,
     written_ahead_bytes: u64,
 }
@@ -111,50 +111,50 @@ pub struct Backlog {
 impl Backlog {
     pub(crate) fn new(ledger: Ledger, dirty: Bitmap, applied: (u64, u64), limits: Limits) -> Self {
         let blocks = dirty.len();
-        dirty.clear(ledger.horizon..blocks);
+        dirty.clear(ledger.durable_cursor..blocks);
         Self {
-            ledger,
+            resume_state: ledger,
             blocks,
-            frontier: ledger.horizon,
+            scan_cursor: ledger.durable_cursor,
             cursor: 0,
             dirty,
             sent: RangeSet::default(),
             cuts: VecDeque::new(),
-            last_cut: 0,
+            last_checkpoint_number: 0,
             has_uncut_position: false,
-            feed: None,
-            feed_bytes_max: limits.feed_bytes,
+            mirror_queue: None,
+            mirror_queue_bytes_max: limits.mirror_queue_bytes,
             slice_blocks: limits.slice_blocks,
-            open_claims: 0,
+            open_copy_batches: 0,
             applied,
             begun: applied.0,
             read: 0,
-            quiet_claims: 0,
+            quiet_copy_batches: 0,
             rewrites: Rewrites::default(),
             written_ahead_bytes: 0,
         }
     }
 
-    pub fn ledger(&self) -> Ledger {
-        self.ledger
+    pub fn resume_state(&self) -> Ledger {
+        self.resume_state
     }
 
     /// The blocks that the first pass has yet to reach.
-    pub fn unswept(&self) -> Range<u64> {
-        self.frontier..self.blocks
+    pub fn unscanned(&self) -> Range<u64> {
+        self.scan_cursor..self.blocks
     }
 
     pub fn dirty_bytes(&self) -> u64 {
         self.dirty.count() * BLOCK_BYTES
     }
 
-    pub fn fed_bytes(&self) -> u64 {
-        self.feed.as_ref().map_or(0, Feed::weight)
+    pub fn queued_write_bytes(&self) -> u64 {
+        self.mirror_queue.as_ref().map_or(0, Feed::cost_bytes)
     }
 
     /// Whether any block has yet to be read from the image and sent.
-    pub fn has_bulk(&self) -> bool {
-        self.frontier < self.blocks || !self.dirty.is_empty()
+    pub fn has_blocks_to_copy(&self) -> bool {
+        self.scan_cursor < self.blocks || !self.dirty.is_empty()
     }
 
     /// The share of the guest's latest writes behind the first pass that were rewrites.
@@ -168,15 +168,15 @@ impl Backlog {
     }
 
     pub(crate) fn is_quiet(&self) -> bool {
-        self.quiet_claims >= QUIET_CLAIMS
+        self.quiet_copy_batches >= QUIET_CLAIMS
     }
 
     pub fn is_mirroring(&self) -> bool {
-        self.feed.is_some()
+        self.mirror_queue.is_some()
     }
 
     fn is_dirty(&self, block: u64) -> bool {
-        block >= self.frontier || self.dirty.contains(block)
+        block >= self.scan_cursor || self.dirty.contains(block)
     }
 
     /// The first dirty run in `blocks`.
@@ -185,7 +185,7 @@ impl Backlog {
     }
 
     /// Whether there is anything for a new checkpoint to cover.
-    pub fn needs_cut(&self) -> bool {
+    pub fn needs_checkpoint(&self) -> bool {
         !self.sent.is_empty() || self.has_uncut_position
     }
 
@@ -200,13 +200,15 @@ impl Backlog {
     }
 
     /// How much of [`super::Brake::written`] has been applied.
-    pub fn applied_weight(&self) -> u64 {
+    pub fn applied_cost_bytes(&self) -> u64 {
         self.applied.1
     }
 
     /// Whether the stream, with the feed added to it, equals the disk at [`Backlog::sequence`].
-    pub fn is_whole(&self) -> bool {
-        !self.has_bulk() && self.open_claims == 0 && !self.has_copied_unrecorded_writes()
+    pub fn is_consistent(&self) -> bool {
+        !self.has_blocks_to_copy()
+            && self.open_copy_batches == 0
+            && !self.has_copied_unrecorded_writes()
     }
 
     /// Whether a closed claim may have read part of a batch that has yet to be recorded here.
@@ -228,22 +230,25 @@ impl Backlog {
     }
 
     pub fn start_mirroring(&mut self) {
-        self.feed.get_or_insert_default();
+        self.mirror_queue.get_or_insert_default();
     }
 
     /// Goes back to marking writes. Those that were fed and not taken become dirty.
     pub fn stop_mirroring(&mut self) {
-        for edit in self.feed.take().iter_mut().flat_map(Feed::take) {
+        for edit in self.mirror_queue.take().iter_mut().flat_map(Feed::take) {
             self.mark(edit.blocks());
         }
     }
 
-    pub fn take_feed(&mut self) -> Vec<Edit> {
-        self.feed.as_mut().map(Feed::take).unwrap_or_default()
+    pub fn take_queued_writes(&mut self) -> Vec<Edit> {
+        self.mirror_queue
+            .as_mut()
+            .map(Feed::take)
+            .unwrap_or_default()
     }
 
     pub fn mark(&mut self, blocks: Range<u64>) {
-        if let Some(swept) = overlap(&blocks, &(0..self.frontier)) {
+        if let Some(swept) = overlap(&blocks, &(0..self.scan_cursor)) {
             self.dirty.set(swept);
         }
     }
@@ -253,11 +258,11 @@ impl Backlog {
     /// misses is sent again.
     pub(crate) fn take(&mut self, blocks: Range<u64>) {
         assert!(
-            blocks.start <= self.frontier,
+            blocks.start <= self.scan_cursor,
             "the first pass would skip blocks"
         );
         self.expect_feed_taken();
-        self.frontier = self.frontier.max(blocks.end);
+        self.scan_cursor = self.scan_cursor.max(blocks.end);
         self.dirty.clear(blocks.clone());
         self.sent.insert(blocks);
     }
@@ -268,7 +273,7 @@ impl Backlog {
         let mut run = self.dirty.take_run(self.cursor..self.blocks, blocks_max);
         if run.is_none() || self.cursor == 0 {
             run = Some(run.or_else(|| self.dirty.take_run(0..self.cursor, blocks_max))?);
-            self.ledger.passes = self.ledger.passes.saturating_add(1);
+            self.resume_state.passes = self.resume_state.passes.saturating_add(1);
         }
         run.inspect(|run| {
             self.cursor = run.end;
@@ -276,49 +281,49 @@ impl Backlog {
         })
     }
 
-    /// Counts a claim as open, until a matching call of [`Backlog::close_claim`].
-    pub(crate) fn open_claim(&mut self) {
-        self.open_claims += 1;
-        self.quiet_claims = self.quiet_claims.saturating_add(1);
+    /// Counts a claim as open, until a matching call of [`Backlog::close_copy_batch`].
+    pub(crate) fn open_copy_batch(&mut self) {
+        self.open_copy_batches += 1;
+        self.quiet_copy_batches = self.quiet_copy_batches.saturating_add(1);
     }
 
-    pub fn has_open_claims(&self) -> bool {
-        self.open_claims > 0
+    pub fn has_open_copy_batches(&self) -> bool {
+        self.open_copy_batches > 0
     }
 
-    pub fn close_claim(&mut self) {
-        self.open_claims -= 1;
+    pub fn close_copy_batch(&mut self) {
+        self.open_copy_batches -= 1;
         self.read = self.begun;
     }
 
     pub fn count_sent(&mut self, bytes: u64) {
-        self.ledger.bytes_sent = self.ledger.bytes_sent.saturating_add(bytes);
+        self.resume_state.bytes_sent = self.resume_state.bytes_sent.saturating_add(bytes);
     }
 
     /// The number of the newest checkpoint that has been cut since this copy was opened, or 0.
-    pub fn last_cut(&self) -> u64 {
-        self.last_cut
+    pub fn last_checkpoint_number(&self) -> u64 {
+        self.last_checkpoint_number
     }
 
     /// Closes the interval since the last checkpoint, as checkpoint `number`.
-    pub fn cut(&mut self, number: u64) {
+    pub fn begin_checkpoint(&mut self, number: u64) {
         self.expect_feed_taken();
-        self.last_cut = number;
+        self.last_checkpoint_number = number;
         self.has_uncut_position = false;
         let blocks = std::mem::take(&mut self.sent);
         self.cuts.push_back(Cut {
             number,
             blocks,
-            frontier: self.frontier,
+            scan_cursor: self.scan_cursor,
         });
     }
 
     /// A stream has ended, or is starting. All that it did not settle must be sent again.
     pub fn rewind(&mut self) {
-        self.feed = None;
-        self.open_claims = 0;
-        self.frontier = self.ledger.horizon;
-        self.dirty.clear(self.frontier..self.blocks);
+        self.mirror_queue = None;
+        self.open_copy_batches = 0;
+        self.scan_cursor = self.resume_state.durable_cursor;
+        self.dirty.clear(self.scan_cursor..self.blocks);
         let cuts = std::mem::take(&mut self.cuts)
             .into_iter()
             .map(|cut| cut.blocks);
@@ -342,14 +347,14 @@ impl Backlog {
 
     /// Call once the batch is in the image.
     pub(crate) fn record(&mut self, edits: &[Edit], applied: (u64, u64)) {
-        (self.applied, self.quiet_claims) = (applied, 0);
+        (self.applied, self.quiet_copy_batches) = (applied, 0);
         self.has_uncut_position |= edits.is_empty();
         for edit in edits {
-            let Some(blocks) = overlap(&edit.blocks(), &(0..self.frontier)) else {
+            let Some(blocks) = overlap(&edit.blocks(), &(0..self.scan_cursor)) else {
                 self.written_ahead_bytes += edit.payload().len() as u64;
                 continue;
             };
-            if self.frontier < self.blocks {
+            if self.scan_cursor < self.blocks {
                 // A later pass must read these anyway, and by then they may have been rewritten.
                 if self
                     .dirty
@@ -360,7 +365,7 @@ impl Backlog {
                 }
                 self.rewrites.note(blocks.start, blocks.end - blocks.start);
             }
-            let Some(feed) = &mut self.feed else {
+            let Some(feed) = &mut self.mirror_queue else {
                 self.dirty.set(blocks);
                 continue;
             };
@@ -373,7 +378,7 @@ impl Backlog {
             }
             self.sent.insert(blocks);
         }
-        if self.fed_bytes() > self.feed_bytes_max {
+        if self.queued_write_bytes() > self.mirror_queue_bytes_max {
             self.stop_mirroring();
         }
     }
@@ -384,19 +389,19 @@ impl Backlog {
     /// One checkpoint can leave more runs owed than fit in a record, so they are returned in parts,
     /// in the order of their blocks. A power cut may keep only the first few parts. Each part
     /// therefore moves the horizon only over the blocks that it and those before it account for.
-    pub(crate) fn settle(&mut self, number: u64) -> Vec<Settlement> {
-        let old_horizon = self.ledger.horizon;
+    pub(crate) fn complete_checkpoint(&mut self, number: u64) -> Vec<Settlement> {
+        let old_horizon = self.resume_state.durable_cursor;
         let mut forget = RangeSet::default();
         while let Some(cut) = self.cuts.pop_front_if(|cut| cut.number <= number) {
             forget.extend(cut.blocks.iter());
-            self.ledger.settled = cut.number;
-            self.ledger.horizon = cut.frontier;
+            self.resume_state.durable_checkpoint = cut.number;
+            self.resume_state.durable_cursor = cut.scan_cursor;
         }
-        if self.ledger.settled != number {
+        if self.resume_state.durable_checkpoint != number {
             return Vec::new();
         }
         let new_part = || Settlement {
-            ledger: self.ledger,
+            resume_state: self.resume_state,
             forget: Runs::new(),
             keep: Runs::new(),
         };
@@ -404,10 +409,13 @@ impl Backlog {
         let mut part = new_part();
         for slice in forget.iter().flat_map(|run| pieces(run, self.slice_blocks)) {
             if (part.forget.len() + part.keep.len()) as u64 > self.slice_blocks / 8 {
-                part.ledger.horizon = slice.start.max(old_horizon).min(self.ledger.horizon);
+                part.resume_state.durable_cursor = slice
+                    .start
+                    .max(old_horizon)
+                    .min(self.resume_state.durable_cursor);
                 parts.push(std::mem::replace(&mut part, new_part()));
             }
-            part.keep.extend(self.owed_in(slice.clone()));
+            part.keep.extend(self.unreplicated_in(slice.clone()));
             match part.forget.last_mut() {
                 Some(last) if last.end == slice.start => last.end = slice.end,
                 _ => part.forget.push(slice),
@@ -419,7 +427,7 @@ impl Backlog {
 
     /// The runs in `blocks` that the peer may lack, apart from those past the frontier.
     /// They come in no order, and may overlap.
-    pub fn owed_in(&self, blocks: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    pub fn unreplicated_in(&self, blocks: Range<u64>) -> impl Iterator<Item = Range<u64>> {
         let unsettled = self.cuts.iter().map(|cut| &cut.blocks).chain([&self.sent]);
         let dirty = self.dirty.runs(blocks.clone());
         dirty.chain(unsettled.flat_map(move |set| set.overlapping(blocks.clone())))
@@ -427,7 +435,7 @@ impl Backlog {
 
     fn expect_feed_taken(&self) {
         assert_eq!(
-            self.fed_bytes(),
+            self.queued_write_bytes(),
             0,
             "older writes would follow newer data on the stream"
         );

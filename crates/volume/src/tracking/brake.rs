@@ -9,11 +9,11 @@ use tokio::sync::{Mutex, MutexGuard, Notify};
 /// size add up to 16 MiB, which is a quarter of what a mirror's queue may hold.
 const LARGE_WRITE_BYTES: u64 = 64 << 10;
 
-/// Counts in [`crate::Edit::weight`], from the opening of the volume.
+/// Counts in [`crate::Edit::cost_bytes`], from the opening of the volume.
 #[derive(Debug)]
 pub struct Brake {
     written: AtomicU64,
-    ceiling: AtomicU64,
+    limit: AtomicU64,
     raised: Notify,
     /// First come, first served, so that no connection starves.
     queue: Mutex<()>,
@@ -24,7 +24,7 @@ impl Default for Brake {
     fn default() -> Self {
         Self {
             written: 0.into(),
-            ceiling: u64::MAX.into(),
+            limit: u64::MAX.into(),
             raised: Notify::new(),
             queue: Mutex::new(()),
             held_micros: 0.into(),
@@ -39,14 +39,14 @@ impl Brake {
     }
 
     /// Lets writes in only while less than `ceiling` has been written.
-    pub fn limit(&self, ceiling: u64) {
-        if self.ceiling.swap(ceiling, Ordering::SeqCst) < ceiling {
+    pub fn set_limit(&self, ceiling: u64) {
+        if self.limit.swap(ceiling, Ordering::SeqCst) < ceiling {
             self.raised.notify_waiters();
         }
     }
 
     pub fn release(&self) {
-        self.limit(u64::MAX);
+        self.set_limit(u64::MAX);
     }
 
     /// For how long in all the guest has been held back.
@@ -54,25 +54,29 @@ impl Brake {
         Duration::from_micros(self.held_micros.load(Ordering::Relaxed))
     }
 
-    pub(crate) fn count(&self, weight: u64) {
-        self.written.fetch_add(weight, Ordering::SeqCst);
+    pub(crate) fn count(&self, cost_bytes: u64) {
+        self.written.fetch_add(cost_bytes, Ordering::SeqCst);
     }
 
-    /// Waits until there is room for a write of `bytes`. `hurry` is called before each wait.
+    /// Waits until there is room for a write of `bytes`. `request_apply` is called before each wait.
     ///
     /// Keep the result until the write has been staged. A large write holds the next one back until
     /// then, or several could pass the ceiling on the same room and overflow the mirror's queue.
-    pub(crate) async fn admit(&self, bytes: u64, hurry: impl Fn()) -> Option<MutexGuard<'_, ()>> {
-        if self.ceiling.load(Ordering::SeqCst) == u64::MAX {
+    pub(crate) async fn admit(
+        &self,
+        bytes: u64,
+        request_apply: impl Fn(),
+    ) -> Option<MutexGuard<'_, ()>> {
+        if self.limit.load(Ordering::SeqCst) == u64::MAX {
             return None;
         }
         let first = self.queue.lock().await;
         loop {
             let raised = self.raised.notified();
-            if self.written() < self.ceiling.load(Ordering::SeqCst) {
+            if self.written() < self.limit.load(Ordering::SeqCst) {
                 return (bytes > LARGE_WRITE_BYTES).then_some(first);
             }
-            hurry();
+            request_apply();
             let since = Instant::now();
             raised.await;
             let micros = u64::try_from(since.elapsed().as_micros()).unwrap_or(u64::MAX);
@@ -90,17 +94,17 @@ mod tests {
 
     #[test]
     fn two_large_writes_cannot_pass_on_the_same_room() {
-        let brake = Brake::default();
-        brake.limit(1);
+        let backpressure = Brake::default();
+        backpressure.set_limit(1);
         let context = &mut Context::from_waker(Waker::noop());
-        let first = pin!(brake.admit(32 << 20, || {})).poll(context);
-        let mut second = pin!(brake.admit(32 << 20, || {}));
+        let first = pin!(backpressure.admit(32 << 20, || {})).poll(context);
+        let mut second = pin!(backpressure.admit(32 << 20, || {}));
         assert!(first.is_ready() && second.as_mut().poll(context).is_pending());
 
-        brake.count(32 << 20);
+        backpressure.count(32 << 20);
         drop(first);
         assert!(second.as_mut().poll(context).is_pending());
-        brake.limit(33 << 20);
+        backpressure.set_limit(33 << 20);
         assert!(second.poll(context).is_ready());
     }
 }

@@ -11,22 +11,22 @@ pub(crate) struct Feed {
     edits: Vec<Option<Edit>>,
     /// Where the newest edit of exactly these bytes is.
     newest: HashMap<Range<u64>, usize>,
-    weight: u64,
+    cost_bytes: u64,
 }
 
 impl Feed {
     pub(crate) fn push(&mut self, edit: Edit) {
-        self.weight += edit.weight();
+        self.cost_bytes += edit.cost_bytes();
         let replaced = self.newest.insert(edit.bytes(), self.edits.len());
         if let Some(old) = replaced.and_then(|index| self.edits[index].take()) {
             // Its slot stays, and goes on counting.
-            self.weight -= old.payload().len() as u64;
+            self.cost_bytes -= old.payload().len() as u64;
         }
         self.edits.push(Some(edit));
     }
 
-    pub(crate) fn weight(&self) -> u64 {
-        self.weight
+    pub(crate) fn cost_bytes(&self) -> u64 {
+        self.cost_bytes
     }
 
     pub(crate) fn take(&mut self) -> Vec<Edit> {

@@ -34,15 +34,15 @@ pub(crate) enum Entry {
         sequence: u64,
     },
     /// Starts a peer's view over.
-    View {
-        ledger: Ledger,
-        owed: Runs,
+    PeerTracker {
+        resume_state: Ledger,
+        unreplicated: Runs,
     },
-    Owed {
+    Unreplicated {
         peer: CopyId,
         runs: Runs,
     },
-    Settled(Settlement),
+    CheckpointCompleted(Settlement),
 
     Dropped {
         peer: CopyId,
@@ -191,12 +191,12 @@ impl Intents {
             }],
         )?;
         for view in views {
-            let ledger = view.backlog().ledger();
+            let ledger = view.backlog().resume_state();
             append(
                 &mut writer,
-                &[Entry::View {
-                    ledger,
-                    owed: Runs::new(),
+                &[Entry::PeerTracker {
+                    resume_state: ledger,
+                    unreplicated: Runs::new(),
                 }],
             )?;
         }
@@ -241,19 +241,19 @@ impl Successor {
             return Ok(());
         };
         let backlog = view.backlog();
-        let end = backlog.unswept().start;
+        let end = backlog.unscanned().start;
         let mut runs = Runs::new();
         while *from < end && runs.len() as u64 <= slice_blocks / 8 {
             let slice = *from..end.min(*from + slice_blocks);
             *from = slice.end;
-            runs.extend(backlog.owed_in(slice));
+            runs.extend(backlog.unreplicated_in(slice));
         }
         let (peer, done) = (view.peer(), *from >= end);
         drop(backlog);
         if done {
             self.left.pop();
         }
-        append(&mut self.writer, &[Entry::Owed { peer, runs }])
+        append(&mut self.writer, &[Entry::Unreplicated { peer, runs }])
     }
 }
 

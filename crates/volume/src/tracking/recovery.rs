@@ -19,7 +19,7 @@ use crate::storage::{Directory, Reader, corrupt, match_device};
 #[derive(Debug)]
 pub(crate) struct Recovered {
     pub sequence: u64,
-    pub views: BTreeMap<CopyId, (Ledger, Bitmap)>,
+    pub peer_trackers: BTreeMap<CopyId, (Ledger, Bitmap)>,
 }
 
 #[derive(Debug)]
@@ -28,7 +28,7 @@ struct Replay {
     sequence: u64,
     /// The runs of batch `sequence`, unless it is known to have been applied.
     last_batch: Option<Runs>,
-    views: BTreeMap<CopyId, (Ledger, Bitmap)>,
+    peer_trackers: BTreeMap<CopyId, (Ledger, Bitmap)>,
     /// Batches that the image may have lost to a power cut, though a peer has them.
     unsynced: VecDeque<(u64, Runs)>,
     ever_synced: bool,
@@ -73,13 +73,13 @@ pub(crate) fn recover(
     for sequence in last..=last.saturating_add(2) {
         let mut batch = Batch::recover(directory, stage_salt, sequence)?;
         if batch
-            .edits
+            .writes
             .iter()
             .any(|edit| edit.bytes().end > image.size_bytes())
         {
             return Err(corrupt("a staged write lies outside the disk"));
         }
-        let runs: Runs = batch.edits.iter().map(Edit::blocks).collect();
+        let runs: Runs = batch.writes.iter().map(Edit::blocks).collect();
         if sequence == last {
             // Nothing newer has reached the image, so applying all of it again is harmless. Part
             // of it could undo the rest, and if any is missing it was applied, or never flushed.
@@ -87,7 +87,7 @@ pub(crate) fn recover(
                 continue;
             };
             // One more is a write that was refused, though enough of it reached the stage.
-            batch.edits.truncate(logged.len());
+            batch.writes.truncate(logged.len());
         } else if !runs.is_empty() {
             let entry = Entry::Batch { sequence, runs };
             log.append(&entry, &[])?;
@@ -96,7 +96,7 @@ pub(crate) fn recover(
         }
         // The batch may have been flushed, and the stage is not durable. So no edit may be put
         // over a later one, even for a moment.
-        net_effect(&batch.edits)
+        net_effect(&batch.writes)
             .iter()
             .try_for_each(|edit| image.apply_from_reserve(edit))?;
     }
@@ -111,7 +111,7 @@ impl Replay {
             blocks,
             sequence,
             last_batch: None,
-            views,
+            peer_trackers: views,
             unsynced,
             ever_synced: false,
         }
@@ -122,7 +122,9 @@ impl Replay {
             Entry::Begin { .. } => {}
 
             Entry::Batch { sequence, runs } => {
-                self.views.values().for_each(|view| owe(view, &runs));
+                self.peer_trackers
+                    .values()
+                    .for_each(|view| owe(view, &runs));
                 self.sequence = sequence;
                 self.last_batch = Some(runs.clone());
                 self.unsynced.push_back((sequence, runs));
@@ -131,53 +133,56 @@ impl Replay {
                 self.unsynced.retain(|(batch, _)| *batch > sequence);
                 self.ever_synced = true;
             }
-            Entry::View { mut ledger, owed } => {
-                ledger.horizon = ledger.horizon.min(self.blocks);
+            Entry::PeerTracker {
+                resume_state: mut ledger,
+                unreplicated,
+            } => {
+                ledger.durable_cursor = ledger.durable_cursor.min(self.blocks);
                 let view = (ledger, Bitmap::new(self.blocks));
-                owe(&view, &owed);
-                self.views.insert(ledger.peer, view);
+                owe(&view, &unreplicated);
+                self.peer_trackers.insert(ledger.peer, view);
             }
-            Entry::Owed { peer, runs } => self
-                .views
+            Entry::Unreplicated { peer, runs } => self
+                .peer_trackers
                 .get(&peer)
                 .into_iter()
                 .for_each(|view| owe(view, &runs)),
-            Entry::Settled(settlement) => {
-                let Some(view) = self.views.get_mut(&settlement.ledger.peer) else {
+            Entry::CheckpointCompleted(settlement) => {
+                let Some(view) = self.peer_trackers.get_mut(&settlement.resume_state.peer) else {
                     return;
                 };
-                view.0 = settlement.ledger;
-                view.0.horizon = view.0.horizon.min(self.blocks);
+                view.0 = settlement.resume_state;
+                view.0.durable_cursor = view.0.durable_cursor.min(self.blocks);
                 clip(&settlement.forget, self.blocks).for_each(|run| view.1.clear(run));
                 owe(view, &settlement.keep);
             }
-            Entry::Dropped { peer } => drop(self.views.remove(&peer)),
+            Entry::Dropped { peer } => drop(self.peer_trackers.remove(&peer)),
         }
     }
 
     fn finish(mut self) -> Recovered {
-        for view in self.views.values_mut() {
+        for view in self.peer_trackers.values_mut() {
             self.unsynced.iter().for_each(|(_, runs)| owe(view, runs));
 
             if !self.ever_synced {
                 // Writes from before tracking began may have been sent and then lost, unrecorded.
                 view.0 = Ledger {
-                    settled: 0,
-                    horizon: 0,
+                    durable_checkpoint: 0,
+                    durable_cursor: 0,
                     ..view.0
                 };
             }
         }
         Recovered {
             sequence: self.sequence,
-            views: self.views,
+            peer_trackers: self.peer_trackers,
         }
     }
 }
 
 /// Blocks past the horizon are owed anyway. The checkpoint that passes them lists those to keep.
-fn owe((ledger, owed): &(Ledger, Bitmap), runs: &Runs) {
-    clip(runs, ledger.horizon).for_each(|run| owed.set(run));
+fn owe((ledger, unreplicated): &(Ledger, Bitmap), runs: &Runs) {
+    clip(runs, ledger.durable_cursor).for_each(|run| unreplicated.set(run));
 }
 
 fn clip(runs: &Runs, end: u64) -> impl Iterator<Item = Range<u64>> {

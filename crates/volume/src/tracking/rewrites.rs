@@ -25,8 +25,8 @@ impl Rewrites {
             self.written.clear();
         }
         let is_rewrite = !self.written.insert(first_block);
-        let weight = (blocks / SAMPLE).clamp(1, 16) as f64 / MEMORY;
-        self.share += (f64::from(is_rewrite) - self.share) * weight;
+        let cost_bytes = (blocks / SAMPLE).clamp(1, 16) as f64 / MEMORY;
+        self.share += (f64::from(is_rewrite) - self.share) * cost_bytes;
     }
 
     /// From 0 to 1.

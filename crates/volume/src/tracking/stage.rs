@@ -20,7 +20,7 @@ pub(crate) const STAGE_FILES: [&str; 2] = ["stage.0", "stage.1"];
 /// Longer writes are staged in pieces.
 pub(crate) const PIECE_BYTES_MAX: u64 = 1 << 20;
 /// Far more than any batch holds.
-const BATCH_WEIGHT_MAX: u64 = 256 << 20;
+const BATCH_COST_BYTES_MAX: u64 = 256 << 20;
 
 /// Batches are held in memory too. Once all of a host's add up to this, each stays small.
 const HELD_BYTES_MAX: u64 = 128 << 20;
@@ -39,11 +39,11 @@ pub enum Staged {
 #[derive(Debug)]
 pub(crate) struct Batch {
     pub sequence: u64,
-    pub edits: Vec<Edit>,
+    pub writes: Vec<Edit>,
     /// When the first edit came.
     pub since: Instant,
     /// That of its edits, which is its part of `HELD_BYTES`.
-    weight: u64,
+    cost_bytes: u64,
     /// The bytes that its trims cover.
     trims: Vec<Range<u64>>,
     /// The claims on the reserve for those of its writes whose blocks may not be allocated.
@@ -54,7 +54,7 @@ pub(crate) struct Batch {
 
 impl Drop for Batch {
     fn drop(&mut self) {
-        HELD_BYTES.fetch_sub(self.weight, Ordering::Relaxed);
+        HELD_BYTES.fetch_sub(self.cost_bytes, Ordering::Relaxed);
     }
 }
 
@@ -84,9 +84,9 @@ impl Batch {
     fn new(sequence: u64) -> Self {
         Self {
             sequence,
-            edits: Vec::new(),
+            writes: Vec::new(),
             since: Instant::now(),
-            weight: 0,
+            cost_bytes: 0,
             trims: Vec::new(),
             pledges: Vec::new(),
             is_required: false,
@@ -95,7 +95,7 @@ impl Batch {
 
     /// Whether there is any reason to commit it.
     fn is_pending(&self) -> bool {
-        !self.edits.is_empty() || self.is_required
+        !self.writes.is_empty() || self.is_required
     }
 
     /// As much of batch `sequence` as its file still has.
@@ -105,27 +105,28 @@ impl Batch {
             let mut reader = Reader::new(file, salt.wrapping_add(sequence));
             while let Some((bytes, payload)) = reader.read()? {
                 let edit = Edit::from_record(bytes, payload);
-                let edit = edit.filter(|edit| batch.weight + edit.weight() <= BATCH_WEIGHT_MAX);
+                let edit = edit
+                    .filter(|edit| batch.cost_bytes + edit.cost_bytes() <= BATCH_COST_BYTES_MAX);
                 batch.push(edit.ok_or_else(|| corrupt("the stage has an impossible edit"))?);
             }
         }
         Ok(batch)
     }
 
-    pub(crate) fn weight(&self) -> u64 {
-        self.weight
+    pub(crate) fn cost_bytes(&self) -> u64 {
+        self.cost_bytes
     }
 
     fn push(&mut self, edit: Edit) {
-        if self.edits.is_empty() {
+        if self.writes.is_empty() {
             self.since = Instant::now();
         }
-        self.weight += edit.weight();
-        HELD_BYTES.fetch_add(edit.weight(), Ordering::Relaxed);
+        self.cost_bytes += edit.cost_bytes();
+        HELD_BYTES.fetch_add(edit.cost_bytes(), Ordering::Relaxed);
         if matches!(edit, Edit::Zero { .. }) {
             self.trims.push(edit.bytes());
         }
-        self.edits.push(edit);
+        self.writes.push(edit);
     }
 }
 
@@ -169,7 +170,7 @@ impl StageFiles {
         if !is_first && !self.reserve.is_whole() {
             // Any free space is owed to the reserve, or has just been freed from it for another file.
             let allocated_bytes = self.files[half(sequence)].allocated_bytes()?;
-            if self.writer.length() + edit.weight() + BLOCK_BYTES > allocated_bytes {
+            if self.writer.length() + edit.cost_bytes() + BLOCK_BYTES > allocated_bytes {
                 return Ok(None);
             }
         }
@@ -264,7 +265,7 @@ impl Stage {
 
     /// The edits that touch `bytes`, oldest first.
     pub(crate) fn edits_in(&self, bytes: &Range<u64>) -> Vec<Edit> {
-        let edits = self.batches().flat_map(|batch| &batch.edits);
+        let edits = self.batches().flat_map(|batch| &batch.writes);
         edits
             .filter(|edit| overlap(&edit.bytes(), bytes).is_some())
             .cloned()

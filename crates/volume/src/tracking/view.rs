@@ -70,7 +70,7 @@ impl Claim {
 impl View {
     pub(crate) fn new(backlog: Backlog, image: &Arc<Image>) -> Arc<Self> {
         Arc::new(Self {
-            peer: backlog.ledger().peer,
+            peer: backlog.resume_state().peer,
             image: Arc::clone(image),
             backlog: backlog.into(),
             extent: Mutex::default(),
@@ -108,33 +108,33 @@ impl View {
     }
 
     /// About how much data the first pass has yet to reach.
-    pub fn unswept_data_bytes(&self) -> io::Result<u64> {
-        let unswept = self.backlog().unswept();
-        if unswept.start == 0 {
+    pub fn unscanned_data_bytes(&self) -> io::Result<u64> {
+        let unscanned = self.backlog().unscanned();
+        if unscanned.start == 0 {
             return Ok(self.image.allocated_bytes());
         }
         self.image
-            .data_in(self.bytes(unswept))
+            .data_in(self.bytes(unscanned))
             .map(|data| data.map(|it| it.end - it.start))
             .sum()
     }
 
     /// Takes about `bytes_max` of the backlog, whose feed must have been taken under this lock.
-    pub fn claim(&self, backlog: &mut Backlog, bytes_max: u64) -> io::Result<Claim> {
-        let first_pass = !backlog.unswept().is_empty();
+    pub fn take_copy_batch(&self, backlog: &mut Backlog, bytes_max: u64) -> io::Result<Claim> {
+        let first_pass = !backlog.unscanned().is_empty();
         let mut claim = Claim {
-            compare: first_pass && backlog.ledger().compare,
+            compare: first_pass && backlog.resume_state().compare,
             is_quiet: backlog.is_quiet(),
             ..Claim::default()
         };
         let mut blocks_left = bytes_max.div_ceil(BLOCK_BYTES);
-        backlog.open_claim();
+        backlog.open_copy_batch();
         for _ in 0..RUNS_MAX {
             if blocks_left == 0 {
                 break;
             }
             let next = if first_pass {
-                self.take_unswept(backlog, blocks_left)?
+                self.take_unscanned(backlog, blocks_left)?
             } else {
                 self.take_dirty(backlog, blocks_left)?
             };
@@ -153,8 +153,8 @@ impl View {
         Ok(claim)
     }
 
-    fn take_unswept(&self, backlog: &mut Backlog, blocks_max: u64) -> io::Result<Option<Next>> {
-        let Range { start, end } = backlog.unswept();
+    fn take_unscanned(&self, backlog: &mut Backlog, blocks_max: u64) -> io::Result<Option<Next>> {
+        let Range { start, end } = backlog.unscanned();
         if start == end {
             return Ok(None);
         }
@@ -175,7 +175,7 @@ impl View {
         if let Some(end) = self
             .image
             .hot_until(start)
-            .filter(|_| !backlog.ledger().compare)
+            .filter(|_| !backlog.resume_state().compare)
         {
             let run = start..end.min(extent.end);
             backlog.take(run.clone());
@@ -193,9 +193,9 @@ impl View {
         };
         if run.end - run.start >= TRIM_BLOCKS_MIN.min(blocks_max) {
             let data = self.image.file().seek_data(run.start * BLOCK_BYTES)?;
-            let hole_end = data.map_or(backlog.unswept().end, |offset| offset / BLOCK_BYTES);
+            let hole_end = data.map_or(backlog.unscanned().end, |offset| offset / BLOCK_BYTES);
             if hole_end >= run.end {
-                let hole = run.start..hole_end.min(backlog.unswept().end);
+                let hole = run.start..hole_end.min(backlog.unscanned().end);
                 backlog.take(hole.clone());
                 return Ok(Some(Next::Hole(hole)));
             }
@@ -203,7 +203,7 @@ impl View {
         Ok(Some(Next::Data(run)))
     }
 
-    /// Reads a claim. The caller closes it, with [`Backlog::close_claim`].
+    /// Reads a claim. The caller closes it, with [`Backlog::close_copy_batch`].
     pub fn read(&self, claim: &Claim) -> io::Result<Vec<Edit>> {
         let mut edits = Vec::with_capacity(claim.holes.len() + claim.data.len());
         for hole in &claim.holes {

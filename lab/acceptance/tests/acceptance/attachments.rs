@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tidewater_acceptance::Connection;
 use tidewater_device::{Error, Request};
 use tidewater_nbd::ClientError;
-use tidewater_rig::{Cluster, PATIENCE, Run, StandbyState, wait_for};
+use tidewater_rig::{Cluster, Run, StandbyState, TIMEOUT, wait_for};
 
 use crate::registries::back_up;
 use crate::stage::{GIB, Stage, play, story, three_hosts, words};
@@ -152,7 +152,7 @@ fn a_fence_against_a_silent_host_follows_the_disk_through_a_move_and_a_restart()
         Connection::open(&uri)?.write(0, &NEW)?;
         cluster.move_to("db", "birch")?;
         cluster.node("birch").restart()?;
-        wait_for("birch to serve", PATIENCE, || {
+        wait_for("birch to serve", TIMEOUT, || {
             Connection::open(&uri)?.write(0, &NEW)
         })?;
 
@@ -250,7 +250,7 @@ fn a_restored_registry_does_not_take_a_fence_back() -> Result<()> {
                 .and_then(|again| again.write(0, &LATE))
                 .is_err()
         );
-        wait_for("the new guest to write", PATIENCE, || {
+        wait_for("the new guest to write", TIMEOUT, || {
             Connection::open(&uri)?.write(512, &NEW)
         })?;
         assert_eq!(
@@ -279,7 +279,7 @@ fn a_guest_that_was_attached_before_attachments_had_numbers_keeps_its_export() -
         restore()?;
         cluster.node("controller-0").start()?;
 
-        let numbered = wait_for("the restore to end", PATIENCE, || {
+        let numbered = wait_for("the restore to end", TIMEOUT, || {
             attach(cluster, "--host birch")
         })?;
         let (older_uri, _) = numbered.rsplit_once('/').context("no number")?;
@@ -377,7 +377,7 @@ fn an_attachment_whose_socket_cannot_be_made_is_not_reported_as_refused() -> Res
         );
 
         fs::remove_file(&obstacle)?;
-        let uri = wait_for("the socket", PATIENCE, || attach(cluster, "--host cedar"))?;
+        let uri = wait_for("the socket", TIMEOUT, || attach(cluster, "--host cedar"))?;
         Connection::open(&uri)?.write(0, &NEW)
     })
 }
@@ -396,7 +396,7 @@ fn a_migration_is_not_confirmed_while_the_owner_still_lets_plain_exports_write()
         };
         thread::scope(|scope| {
             let first = scope.spawn(|| exit_code("disk attach db --host birch"));
-            wait_for("the first attachment to be recorded", PATIENCE, || {
+            wait_for("the first attachment to be recorded", TIMEOUT, || {
                 ensure!(cluster.operate("disk show db")?["attached"] == json!(["birch"]));
                 Ok(())
             })?;

@@ -9,7 +9,7 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 use serde_json::Value;
 use tidewater_acceptance::Layout;
-use tidewater_rig::{Cluster, FileSystem, PATIENCE, built_binary, have_root, wait_until};
+use tidewater_rig::{Cluster, FileSystem, TIMEOUT, built_binary, have_root, wait_until};
 
 use crate::stage::{GIB, MIB, Stage, play, story, three_hosts, words};
 
@@ -160,7 +160,7 @@ fn a_destination_without_room_is_refused_and_never_chosen() -> Result<()> {
             let mut ballast = File::create(cluster.node("birch").import_dir().join("ballast"))?;
             while ballast.write_all(&[1; 1 << 16]).is_ok() {}
             ballast.set_len(ballast.metadata()?.len() - 8 * MIB)?;
-            wait_until("the hosts to report their space", PATIENCE, || {
+            wait_until("the hosts to report their space", TIMEOUT, || {
                 let free = cluster.operate("host list")?[1]["free_bytes"].as_u64();
                 let used = cluster.operate("disk show db")?["allocated_bytes"].as_u64();
                 Ok(free < Some(16 * MIB) && used >= Some(layout.filled_bytes()))

@@ -7,7 +7,7 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
-use tidewater_rig::{Cluster, PATIENCE, Run, image, wait_until};
+use tidewater_rig::{Cluster, Run, TIMEOUT, image, wait_until};
 
 use crate::stage::{GIB, MIB, Stage, play, story, three_hosts, words};
 
@@ -183,7 +183,7 @@ fn fio_verifies_through_twenty_moves_without_an_error(cluster: &Cluster) -> Resu
         .current_dir(cluster.sandbox().path(""));
     let mut guest = cluster.sandbox().spawn("fio", &mut command)?;
     let image = cluster.image("db", "ash")?;
-    wait_until("fio to write", PATIENCE, || {
+    wait_until("fio to write", TIMEOUT, || {
         Ok(image::allocated_bytes(&image)? > MIB)
     })?;
 

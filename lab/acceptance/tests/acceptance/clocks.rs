@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_rig::{Cluster, MoveState, PATIENCE, Run, Standby, StandbyState, wait_until};
+use tidewater_rig::{Cluster, MoveState, Run, Standby, StandbyState, TIMEOUT, wait_until};
 
 use crate::stage::{Stage, active_move, play, three_hosts};
 
@@ -37,7 +37,7 @@ fn lag_is_an_upper_bound_under_a_new_controller_while_an_owner_with_a_fast_clock
             .wait_for_standby("db", StandbyState::Current)?;
         cluster.node("ash").pause()?;
         let silent_since = Instant::now();
-        wait_until("ash to be down", PATIENCE, || {
+        wait_until("ash to be down", TIMEOUT, || {
             Ok(!cluster.cli().hosts()?[0].up)
         })?;
         cluster.node("cedar").set_clock_offset(-600)?;
@@ -139,8 +139,8 @@ fn an_alertmanager_keeps_the_alerts_of_a_controller_with_a_slow_clock() -> Resul
             Ok(alerts.contains("host_down"))
         };
         cluster.node("birch").kill();
-        wait_until("the alert to fire", PATIENCE, is_firing)?;
+        wait_until("the alert to fire", TIMEOUT, is_firing)?;
         cluster.node("birch").start()?;
-        wait_until("the alert to clear", PATIENCE, || Ok(!is_firing()?))
+        wait_until("the alert to clear", TIMEOUT, || Ok(!is_firing()?))
     })
 }

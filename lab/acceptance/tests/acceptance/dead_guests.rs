@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use tidewater_acceptance::Connection;
 use tidewater_device::Request;
 use tidewater_nbd::Client;
-use tidewater_rig::{Cluster, PATIENCE, wait_for};
+use tidewater_rig::{Cluster, TIMEOUT, wait_for};
 use tidewater_transport::Security;
 use tokio::runtime::Builder;
 
@@ -56,8 +56,8 @@ fn outlive_a_guest(cluster: &Cluster, host: &str, thread_name: &str, count: usiz
     thread::spawn(move || finish.send(successor.write(0, &NEW)));
     let early_answer = finished.recv_timeout(HEAD_START);
     drop(stopped);
-    early_answer.or_else(|_| finished.recv_timeout(PATIENCE))??;
-    wait_for("the dead guest's connection to end", PATIENCE, || {
+    early_answer.or_else(|_| finished.recv_timeout(TIMEOUT))??;
+    wait_for("the dead guest's connection to end", TIMEOUT, || {
         ensure!(
             threads()?.iter().all(|thread| thread.id != serving.id),
             "its thread is running"

@@ -6,7 +6,7 @@ use std::os::unix::fs::{FileExt, symlink};
 use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Pattern};
 use tidewater_device::Request;
-use tidewater_rig::{Cluster, MoveState, PATIENCE, image, wait_until};
+use tidewater_rig::{Cluster, MoveState, TIMEOUT, image, wait_until};
 
 use crate::stage::{GIB, MIB, Stage, play, story, three_hosts};
 
@@ -37,7 +37,7 @@ fn an_image_is_imported_in_place_and_outlives_its_disk(cluster: &Cluster) -> Res
     let moved = cluster.image("db", "birch")?;
     image::ensure_identical(&path, &moved)?;
     cluster.operate("disk delete db --force")?;
-    wait_until("the moved image to go", PATIENCE, || Ok(!moved.exists()))?;
+    wait_until("the moved image to go", TIMEOUT, || Ok(!moved.exists()))?;
     // A later order to that host has been obeyed, so the deletion has been too.
     cluster.cli().disk_create("later", GIB, "ash")?;
     assert_eq!(fs::metadata(&path)?.len(), GIB + 512);
@@ -90,7 +90,7 @@ fn the_trip_back_to_an_imported_image_sends_only_changes_though_its_destination_
         let back = cluster
             .cli()
             .move_start("db", &["--to", "ash", "--limit", "100kB"])?;
-        wait_until("the destination to crash", PATIENCE, || {
+        wait_until("the destination to crash", TIMEOUT, || {
             Ok(ash.exit_status().is_some())
         })?;
         ash.start()?;
@@ -141,7 +141,7 @@ fn a_deleted_disk_frees_its_space_and_its_name_but_none_of_its_bytes(
 
     cluster.operate("disk delete db --force")?;
     cluster.refusal("disk show db")?;
-    wait_until("the images to go", PATIENCE, || {
+    wait_until("the images to go", TIMEOUT, || {
         Ok(!images.iter().any(|path| path.exists()))
     })?;
 
@@ -169,7 +169,7 @@ fn deleting_a_disk_in_the_middle_of_its_move_leaves_nothing_in_the_way() -> Resu
         cluster.cli().disk_delete("doomed")?;
         let ended = cluster.cli().wait_for_move(&job.id, MoveState::Aborted)?;
         assert_eq!(ended.error.as_deref(), Some("the disk was deleted"));
-        wait_until("the incoming image to go", PATIENCE, || {
+        wait_until("the incoming image to go", TIMEOUT, || {
             Ok(!incoming.exists())
         })?;
         cluster.move_to("next", "birch")?;

@@ -5,7 +5,7 @@ use std::fs;
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tidewater_acceptance::{Guest, Layout, Pattern};
-use tidewater_rig::{Cluster, Evacuation, MoveState, PATIENCE, wait_for, wait_until};
+use tidewater_rig::{Cluster, Evacuation, MoveState, TIMEOUT, wait_for, wait_until};
 
 use crate::stage::{GIB, MIB, Stage, finish, story};
 
@@ -19,7 +19,7 @@ fn host(cluster: &Cluster, name: &str) -> Result<Value> {
 }
 
 fn wait_until_ready(cluster: &Cluster, evacuation: &str, count: usize) -> Result<Evacuation> {
-    wait_for("the moves to be ready", PATIENCE, || {
+    wait_for("the moves to be ready", TIMEOUT, || {
         let shown: Evacuation = cluster.cli().json(&["evacuation", "show", evacuation])?;
         let ready = shown
             .moves
@@ -57,7 +57,7 @@ fn a_host_is_emptied_under_its_guests_and_is_safe_once_they_leave(cluster: &Clus
     let evacuation = cluster.cli().evacuate(&["--host", "ash", "--wait"])?;
     assert_eq!(evacuation.moves.len(), patterns.len());
     assert_eq!(host(cluster, "ash")?["cordoned"], true);
-    wait_until("the guests to be counted", PATIENCE, || {
+    wait_until("the guests to be counted", TIMEOUT, || {
         Ok(host(cluster, "ash")?["guests"] == 4)
     })?;
     assert_eq!(host(cluster, "ash")?["safe_to_power_off"], false);
@@ -68,7 +68,7 @@ fn a_host_is_emptied_under_its_guests_and_is_safe_once_they_leave(cluster: &Clus
         writing.stop()?;
         moved.push((guest, disk));
     }
-    wait_until("ash to be safe", PATIENCE, || {
+    wait_until("ash to be safe", TIMEOUT, || {
         Ok(host(cluster, "ash")?["safe_to_power_off"] == true)
     })?;
     cluster.node("ash").wipe()?;
@@ -139,7 +139,7 @@ fn a_dry_run_does_not_count_what_a_stale_copy_holds_and_fails_if_a_disk_is_block
         let filled_bytes = cluster.small_disk("db", "ash")?.layout.filled_bytes();
         cluster.move_to("db", "birch")?;
         cluster.operate("host cordon cedar")?;
-        wait_until("birch to report the disk's size", PATIENCE, || {
+        wait_until("birch to report the disk's size", TIMEOUT, || {
             Ok(cluster.operate("disk show db")?["allocated_bytes"].as_u64() >= Some(filled_bytes))
         })?;
         let plan = cluster.cli().evacuate(&["--host", "birch", "--dry-run"])?;

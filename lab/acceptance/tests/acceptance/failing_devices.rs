@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use tidewater_acceptance::Connection;
 use tidewater_device::Request;
-use tidewater_rig::{DeviceFault, FileSystem, Operation, PATIENCE, have_root, wait_until};
+use tidewater_rig::{DeviceFault, FileSystem, Operation, TIMEOUT, have_root, wait_until};
 
 use crate::stage::{MIB, play, three_hosts};
 
@@ -28,13 +28,13 @@ fn a_guest_is_dropped_after_a_failed_sync_that_the_state_file_could_not_record()
             guest.execute(Request::Flush).is_err(),
             "the device took the write"
         );
-        wait_until("the copy to be closed", PATIENCE, || {
+        wait_until("the copy to be closed", TIMEOUT, || {
             Ok(ash.log()?.contains("closed uncleanly"))
         })?;
         ash.drop_caches()?;
         ash.repair_device()?;
 
-        wait_until("ash to serve again", PATIENCE, || {
+        wait_until("ash to serve again", TIMEOUT, || {
             Ok(ash.log()?.contains("serving epoch=2"))
         })?;
         ensure!(

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::Connection;
-use tidewater_rig::{Cluster, PATIENCE, StandbyState, wait_until};
+use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_until};
 
 use crate::stage::{GIB, Stage, story};
 
@@ -18,7 +18,7 @@ fn wait_until_paced(request: impl Fn() -> Result<()>) -> Result<()> {
         let started = Instant::now();
         request().map(|()| started.elapsed() >= PACED)
     };
-    wait_until("requests to be paced", PATIENCE, || {
+    wait_until("requests to be paced", TIMEOUT, || {
         Ok(is_paced()? && is_paced()?)
     })
 }

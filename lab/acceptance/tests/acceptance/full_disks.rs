@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Pattern};
 use tidewater_device::Request;
 use tidewater_rig::{
-    Cluster, FileSystem, MoveState, PATIENCE, StandbyState, have_root, image, wait_for, wait_until,
+    Cluster, FileSystem, MoveState, StandbyState, TIMEOUT, have_root, image, wait_for, wait_until,
 };
 
 use crate::stage::{GIB, MIB, Stage, play, three_hosts};
@@ -73,7 +73,7 @@ fn a_full_source_tells_its_guest_and_loses_nothing() -> Result<()> {
         // Now that writes are tracked, they take another way to the image.
         let job = cluster.hold("db", "birch")?;
         run_out_of_room()?;
-        wait_for("writes to work again", PATIENCE, || {
+        wait_for("writes to work again", TIMEOUT, || {
             write_fresh_blocks(cluster)
         })?;
         complete(cluster, &job.id, &guest)
@@ -87,7 +87,7 @@ fn a_full_destination_holds_up_the_move_and_not_the_guest() -> Result<()> {
         let mut writing = guest.start(&cluster.node("ash").copy_uri("db"), Pattern::FlushHeavy)?;
         let ballast = fill(cluster, "birch")?;
         write_fresh_blocks(cluster)?;
-        wait_for("the move to say why it waits", PATIENCE, || {
+        wait_for("the move to say why it waits", TIMEOUT, || {
             let job = cluster.cli().move_show(&job.id)?;
             let is_clear = job
                 .error
@@ -112,7 +112,7 @@ fn a_full_standby_keeps_its_last_point_and_an_alert_says_why() -> Result<()> {
             .wait_for_standby("db", StandbyState::Current)?;
         let ballast = fill(cluster, "birch")?;
         write_fresh_blocks(cluster)?;
-        wait_for("an alert", PATIENCE, || {
+        wait_for("an alert", TIMEOUT, || {
             let alerts = cluster.cli().alerts()?;
             let is_clear = |it: &str| it.contains("no room") || it.contains("No space");
             ensure!(
@@ -128,10 +128,10 @@ fn a_full_standby_keeps_its_last_point_and_an_alert_says_why() -> Result<()> {
         guest.verify(&cluster.node("birch").copy_uri("db"))?;
 
         fs::remove_file(ballast)?;
-        wait_until("the standby to catch up", PATIENCE, || {
+        wait_until("the standby to catch up", TIMEOUT, || {
             has_fresh_blocks(cluster, "birch")
         })?;
-        wait_until("only the alert about the rack to be left", PATIENCE, || {
+        wait_until("only the alert about the rack to be left", TIMEOUT, || {
             Ok(cluster.alert_kinds()? == ["standby_shares_rack"])
         })?;
         guest.verify(&cluster.node("birch").copy_uri("db"))

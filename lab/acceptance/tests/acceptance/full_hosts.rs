@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Pattern};
 use tidewater_device::Request;
 use tidewater_rig::{
-    Cluster, FileSystem, PATIENCE, StandbyState, have_root, image, wait_for, wait_until,
+    Cluster, FileSystem, StandbyState, TIMEOUT, have_root, image, wait_for, wait_until,
 };
 
 use crate::stage::{GIB, MIB, Stage, play, three_hosts};
@@ -35,14 +35,14 @@ fn disk_with_data(cluster: &Cluster) -> Result<Guest> {
 
 fn write(cluster: &Cluster, disk: &str, offset: u64, bytes: u64, fill: u8) -> Result<()> {
     let uri = cluster.node("ash").follow_uri(disk);
-    let connection = wait_for("the disk to serve", PATIENCE, || Connection::open(&uri))?;
+    let connection = wait_for("the disk to serve", TIMEOUT, || Connection::open(&uri))?;
     connection.write(offset, &vec![fill; usize::try_from(bytes)?])?;
     connection.execute(Request::Flush).map(drop)
 }
 
 /// Waits for an alert of this kind, and returns its message.
 fn alert(cluster: &Cluster, kind: &str) -> Result<String> {
-    wait_for(kind, PATIENCE, || {
+    wait_for(kind, TIMEOUT, || {
         let alerts = cluster.cli().alerts()?;
         let found = alerts.iter().find(|alert| alert.kind == kind);
         Ok(found
@@ -88,7 +88,7 @@ fn evacuate_a_full_host(cluster: &Cluster) -> Result<()> {
     ash.fill_file_system()?;
     ash.start()?;
     let read = || Connection::open(&ash.copy_uri("db"))?.read(USED + MIB, 4096);
-    let last_write = wait_for("the owner to serve", PATIENCE, read)?;
+    let last_write = wait_for("the owner to serve", TIMEOUT, read)?;
     ensure!(last_write == [4; 4096][..], "a kill lost a write");
     guest.verify(&ash.copy_uri("db"))?;
 
@@ -99,7 +99,7 @@ fn evacuate_a_full_host(cluster: &Cluster) -> Result<()> {
     cluster.ensure_owner("db", "birch", &guest)?;
 
     cluster.operate("disk discard-copy db --host ash")?;
-    wait_until("the old copy to be deleted", PATIENCE, || {
+    wait_until("the old copy to be deleted", TIMEOUT, || {
         Ok(!source.exists())
     })
 }
@@ -124,7 +124,7 @@ fn a_guest_finds_its_socket_after_a_restart_on_a_full_host() -> Result<()> {
         ash.kill();
         ash.fill_file_system()?;
         ash.start()?;
-        wait_for("the socket", PATIENCE, || Ok(UnixStream::connect(socket)?)).map(drop)
+        wait_for("the socket", TIMEOUT, || Ok(UnixStream::connect(socket)?)).map(drop)
     })
 }
 
@@ -140,7 +140,7 @@ fn a_host_raises_an_alert_before_it_is_full_and_another_when_it_is() -> Result<(
         ensure!(message.contains("tidewater evacuate --host ash"), message);
 
         cluster.node("ash").free_file_system()?;
-        wait_until("the alerts to clear", PATIENCE, || {
+        wait_until("the alerts to clear", TIMEOUT, || {
             Ok(cluster.cli().alerts()?.is_empty())
         })
     })
@@ -180,7 +180,7 @@ fn a_move_stops_short_of_filling_its_destination_so_that_the_guests_there_can_wr
         let job = cluster.hold("db", "birch")?;
         fill_all_but(cluster, "birch", 12 * MIB)?;
         write(cluster, "db", UNUSED, 16 * MIB, 1)?;
-        wait_until("the move to wait for space", PATIENCE, || {
+        wait_until("the move to wait for space", TIMEOUT, || {
             let error = cluster.cli().move_show(&job.id)?.error;
             Ok(error.is_some_and(|error| error.contains("No space")))
         })?;

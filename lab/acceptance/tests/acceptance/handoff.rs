@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Pattern};
-use tidewater_rig::{Cluster, MoveState, PATIENCE, wait_until};
+use tidewater_rig::{Cluster, MoveState, TIMEOUT, wait_until};
 
 use crate::stage::{Stage, story};
 
@@ -23,7 +23,7 @@ fn dies_at(cluster: &Cluster, victim: &str, point: &str, owner: Option<&str>) ->
     writing.wait_for_more()?;
 
     cluster.cli().move_complete(&id, &[])?;
-    wait_until(&format!("the crash at {point}"), PATIENCE, || {
+    wait_until(&format!("the crash at {point}"), TIMEOUT, || {
         Ok(!victim.is_running())
     })?;
     ensure!(
@@ -154,7 +154,7 @@ fn a_destination_whose_sync_is_always_slow_is_reported_and_then_waited_for() -> 
         cluster.cli().move_complete(&id, &[])?;
 
         let mut errors = Vec::new();
-        wait_until("the move to complete", PATIENCE, || {
+        wait_until("the move to complete", TIMEOUT, || {
             slow_down()?;
             let job = cluster.cli().move_show(&id)?;
             errors.extend(job.error);

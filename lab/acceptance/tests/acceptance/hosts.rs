@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Layout, Pattern};
 use tidewater_rig::{
-    Cluster, FileSystem, Node, PATIENCE, PowerLoss, StandbyState, have_root, wait_for, wait_until,
+    Cluster, FileSystem, Node, PowerLoss, StandbyState, TIMEOUT, have_root, wait_for, wait_until,
 };
 
 use crate::stage::{GIB, MIB, Stage, play, story, three_hosts};
@@ -57,8 +57,8 @@ fn neither_a_reboot_nor_growth_reseeds_a_standby() -> Result<()> {
             let sector = [stamps.next().unwrap_or_default(); 512];
             // Between two of the guest's pieces.
             let write = || Connection::open(&ash.copy_uri("db"))?.write(MIB / 2, &sector);
-            wait_for("the owner to serve", PATIENCE, write)?;
-            wait_until("the standby to have a new write", PATIENCE, || {
+            wait_for("the owner to serve", TIMEOUT, write)?;
+            wait_until("the standby to have a new write", TIMEOUT, || {
                 Ok(Connection::open(&cedar.copy_uri("db"))?.read(MIB / 2, 512)? == sector[..])
             })?;
             cluster.cli().wait_for_standby("db", StandbyState::Current)
@@ -103,7 +103,7 @@ fn a_stale_copy_that_was_lost_is_not_offered_and_alarms_nobody() -> Result<()> {
         cluster.move_to("db", "birch")?;
         cluster.node("ash").wipe()?;
         cluster.node("ash").start()?;
-        wait_until("the copy to be struck off", PATIENCE, || {
+        wait_until("the copy to be struck off", TIMEOUT, || {
             Ok(cluster.cli().disk("db")?.copy_on("ash").is_none())
         })?;
         ensure!(
@@ -126,7 +126,7 @@ fn a_command_finds_out_that_its_controller_lost_power_under_it() -> Result<()> {
         let hasty = cluster.cli().with_timeout(Duration::from_secs(14));
         std::thread::scope(|scope| {
             let creating = scope.spawn(|| hasty.disk_create("db", GIB, "ash"));
-            wait_for("the request to arrive", PATIENCE, || {
+            wait_for("the request to arrive", TIMEOUT, || {
                 Ok(cluster.cli().disk("db")?)
             })?;
             reboot(cluster.node("controller-0"), false)?;
@@ -147,7 +147,7 @@ fn a_host_is_removed_only_once_it_is_down_and_owns_nothing() -> Result<()> {
             .wait_for_standby("db", StandbyState::Current)?;
         ensure!(cluster.refusal("host remove ash")?.contains("is up"));
         cluster.node("ash").kill();
-        wait_until("ash to be missed", PATIENCE, || {
+        wait_until("ash to be missed", TIMEOUT, || {
             Ok(cluster.refusal("host remove ash")?.contains("still owns"))
         })?;
 

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::Connection;
-use tidewater_rig::{Cluster, PATIENCE, Process, Run, wait_for, wait_until};
+use tidewater_rig::{Cluster, Process, Run, TIMEOUT, wait_for, wait_until};
 
 use crate::stage::{MIB, Stage, story, words};
 
@@ -30,7 +30,7 @@ fn open_in_qemu(cluster: &Cluster, image: &Path) -> Result<Process> {
     let qemu = cluster
         .sandbox()
         .spawn("qemu", qemu.arg("--pid-file").arg(&ready).arg(image))?;
-    wait_until("QEMU to open the image", PATIENCE, || Ok(ready.exists()))?;
+    wait_until("QEMU to open the image", TIMEOUT, || Ok(ready.exists()))?;
     Ok(qemu)
 }
 
@@ -73,7 +73,7 @@ fn an_image_in_another_format_is_refused_unless_the_operator_declares_it_raw() -
         // The format is examined only at the import, since a guest may write anything later.
         cluster.node("ash").restart()?;
         let uri = cluster.node("ash").copy_uri("db");
-        let sector = wait_for("ash to serve", PATIENCE, || {
+        let sector = wait_for("ash to serve", TIMEOUT, || {
             Connection::open(&uri)?.read(0, 512)
         })?;
         ensure!(sector.starts_with(b"QFI\xfb"));
@@ -124,13 +124,13 @@ fn qemu_can_read_an_imported_image_but_not_write_it_until_the_disk_is_deleted() 
         ensure_only_readable()?;
 
         cluster.node("ash").restart()?;
-        wait_for("ash to serve", PATIENCE, || {
+        wait_for("ash to serve", TIMEOUT, || {
             Connection::open(&uri)?.write(0, &[7; 512])
         })?;
         ensure_only_readable()?;
 
         cluster.cli().disk_delete("db")?;
-        wait_for("the image to be released", PATIENCE, || {
+        wait_for("the image to be released", TIMEOUT, || {
             write_with_qemu(&path)
         })
         .map(drop)
@@ -146,7 +146,7 @@ fn an_image_that_qemu_opened_while_the_agent_was_down_is_not_served_until_it_is_
         cluster.node("ash").kill();
         let qemu = open_in_qemu(cluster, &path)?;
         cluster.node("ash").start()?;
-        wait_until("an alert that names QEMU", PATIENCE, || {
+        wait_until("an alert that names QEMU", TIMEOUT, || {
             let alerts = cluster.cli().alerts()?;
             Ok(alerts
                 .iter()
@@ -154,7 +154,7 @@ fn an_image_that_qemu_opened_while_the_agent_was_down_is_not_served_until_it_is_
         })?;
 
         drop(qemu);
-        wait_for("ash to serve", PATIENCE, || {
+        wait_for("ash to serve", TIMEOUT, || {
             Connection::open(&uri)?.write(0, &[7; 512])
         })
     })

@@ -3,13 +3,13 @@
 use anyhow::{Result, ensure};
 use tidewater_acceptance::Connection;
 use tidewater_device::Request;
-use tidewater_rig::{Cluster, PATIENCE, StandbyState, wait_for, wait_until};
+use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_for, wait_until};
 
 use crate::stage::{GIB, Stage, story};
 
 /// Fills the disk's first sector with `mark`, durably, once the copy on `host` serves.
 pub(crate) fn write_mark(cluster: &Cluster, disk: &str, host: &str, mark: u8) -> Result<()> {
-    wait_for("the copy to take a write", PATIENCE, || {
+    wait_for("the copy to take a write", TIMEOUT, || {
         let connection = Connection::open(&cluster.node(host).copy_uri(disk))?;
         connection.write(0, &[mark; 512])?;
         connection.execute(Request::Flush).map(drop)
@@ -18,14 +18,14 @@ pub(crate) fn write_mark(cluster: &Cluster, disk: &str, host: &str, mark: u8) ->
 
 /// The first byte of the disk, once the copy on `host` serves.
 pub(crate) fn read_mark(cluster: &Cluster, disk: &str, host: &str) -> Result<u8> {
-    wait_for("the copy to serve", PATIENCE, || {
+    wait_for("the copy to serve", TIMEOUT, || {
         Ok(Connection::open(&cluster.node(host).copy_uri(disk))?.read(0, 512)?[0])
     })
 }
 
 /// Waits for an alert of this kind whose message contains `saying`.
 pub(crate) fn await_alert(cluster: &Cluster, kind: &str, saying: &str) -> Result<()> {
-    wait_for(&format!("the alert {kind}"), PATIENCE, || {
+    wait_for(&format!("the alert {kind}"), TIMEOUT, || {
         let alerts = cluster.cli().alerts()?;
         let is_firing = alerts
             .iter()
@@ -36,7 +36,7 @@ pub(crate) fn await_alert(cluster: &Cluster, kind: &str, saying: &str) -> Result
 }
 
 pub(crate) fn await_no_alerts(cluster: &Cluster) -> Result<()> {
-    wait_for("every alert to end", PATIENCE, || {
+    wait_for("every alert to end", TIMEOUT, || {
         let alerts = cluster.cli().alerts()?;
         ensure!(alerts.is_empty(), "{alerts:?}");
         Ok(())
@@ -85,7 +85,7 @@ fn removing_a_host_writes_its_disks_off_and_keeps_their_copies_for_its_return() 
         cluster.cli().disk_delete("db")?;
         ensure!(image.exists(), "deleting the disk deleted the kept copy");
         cluster.operate("disk discard-copy db --host ash")?;
-        wait_until("the copy to go", PATIENCE, || Ok(!image.exists()))?;
+        wait_until("the copy to go", TIMEOUT, || Ok(!image.exists()))?;
         await_no_alerts(cluster)
     })
 }
@@ -155,7 +155,7 @@ fn a_damaged_standby_keeps_its_image_while_no_owner_can_send_it_again() -> Resul
         let damage = [0xff; 16384];
         std::fs::write(&state, damage)?;
         cluster.node("birch").start()?;
-        wait_until("the standby to start over", PATIENCE, || {
+        wait_until("the standby to start over", TIMEOUT, || {
             Ok(std::fs::read(&state).is_ok_and(|bytes| bytes != damage))
         })?;
         let mut first_byte = [0];

@@ -8,7 +8,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
-use tidewater_rig::{Cluster, Node, PATIENCE, Process, Role, Run, wait_for};
+use tidewater_rig::{Cluster, Node, Process, Role, Run, TIMEOUT, wait_for};
 
 use crate::stage::{GIB, Stage, play, three_hosts};
 
@@ -52,7 +52,7 @@ fn start_prometheus(cluster: &Cluster, listen: SocketAddr) -> Result<Process> {
 
 /// The first value of `query`, once it has one.
 fn ask(prometheus: SocketAddr, query: &str) -> Result<f64> {
-    wait_for(query, PATIENCE, || {
+    wait_for(query, TIMEOUT, || {
         let mut command = Command::new("promtool");
         command.args([
             "query",
@@ -188,7 +188,7 @@ fn the_dashboard_command_lets_a_browser_look_through_any_controller_and_change_n
         let relay = cluster
             .sandbox()
             .spawn("relay", command.arg(cluster.issue("operator", "olga")?))?;
-        let said: Value = wait_for("its address", PATIENCE, || {
+        let said: Value = wait_for("its address", TIMEOUT, || {
             Ok(serde_json::from_slice(&fs::read(relay.log())?)?)
         })?;
         let request = |method: &str, path: &str| {

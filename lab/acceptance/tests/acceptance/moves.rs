@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Layout, Pattern};
 use tidewater_device::Request;
-use tidewater_rig::{Cluster, CopyRole, MoveState, PATIENCE, image, wait_until};
+use tidewater_rig::{Cluster, CopyRole, MoveState, TIMEOUT, image, wait_until};
 
 use crate::stage::{GIB, MIB, Stage, TIB, story};
 
@@ -163,7 +163,7 @@ fn a_move_that_waits_for_its_limit_is_in_contact_and_is_not_given_up() -> Result
             let sent_before = cluster.cli().move_show(&id)?.bytes_sent;
             let data: Vec<_> = (0..bytes).map(|_| fastrand::u8(..)).collect();
             guest.write(0, &data)?;
-            wait_until("the write to be sent", PATIENCE, || {
+            wait_until("the write to be sent", TIMEOUT, || {
                 let job = cluster.cli().move_show(&id)?;
                 let waiting = job.other["waiting"].as_str().unwrap_or_default();
                 assert!(
@@ -228,7 +228,7 @@ fn placement_passes_over_hosts_that_are_down_or_cordoned() -> Result<()> {
 
         cluster.operate("host uncordon birch")?;
         cluster.node("ash").kill();
-        wait_until("ash to be down", PATIENCE, || {
+        wait_until("ash to be down", TIMEOUT, || {
             Ok(!cluster.cli().hosts()?[0].up)
         })?;
         cluster.operate("move start db --wait")?;

@@ -2,13 +2,13 @@
 
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Pattern};
-use tidewater_rig::{Cluster, PATIENCE, StandbyState, wait_for, wait_until};
+use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_for, wait_until};
 
 use crate::stage::{Stage, finish, story};
 
 fn write(cluster: &Cluster, guest: &Guest) -> Result<()> {
     let uri = cluster.node("ash").copy_uri("db");
-    wait_for("the owner to serve", PATIENCE, || {
+    wait_for("the owner to serve", TIMEOUT, || {
         Connection::open(&uri)?.read(0, 512)
     })?;
     guest.start(&uri, Pattern::FlushHeavy)?.stop()
@@ -29,7 +29,7 @@ fn write_in_sync(cluster: &Cluster, guest: &Guest) -> Result<()> {
 }
 
 fn alert(cluster: &Cluster, kind: &str) -> Result<String> {
-    wait_for(kind, PATIENCE, || {
+    wait_for(kind, TIMEOUT, || {
         let mut alerts = cluster.cli().alerts()?.into_iter();
         Ok(alerts
             .find(|alert| alert.kind == kind)
@@ -54,7 +54,7 @@ fn an_emptied_or_rolled_back_owner_catches_up_from_its_sync_standby() -> Result<
             write_in_sync(cluster, &guest)?;
         }
         cluster.cli().disk_verify("db")?;
-        wait_until("only the alert about the rack to be left", PATIENCE, || {
+        wait_until("only the alert about the rack to be left", TIMEOUT, || {
             Ok(cluster.alert_kinds()? == ["standby_shares_rack"])
         })
     })
@@ -80,7 +80,7 @@ fn rebuilding_waits_for_the_standby_and_survives_crashes() -> Result<()> {
             "owner-before-open",
         ] {
             ash.start_with(|command| _ = command.env("TIDEWATER_CRASH_AT", point))?;
-            wait_until(point, PATIENCE, || Ok(ash.exit_status().is_some()))?;
+            wait_until(point, TIMEOUT, || Ok(ash.exit_status().is_some()))?;
         }
         ash.start()?;
         cluster.ensure_owner("db", "ash", &guest)
@@ -95,7 +95,7 @@ fn a_promotion_that_races_with_rebuilding_succeeds_and_loses_nothing() -> Result
         birch.pause()?;
         cluster.node("ash").start()?;
         let promotion = cluster.begin("standby promote db")?;
-        wait_until("both to be under way", PATIENCE, || {
+        wait_until("both to be under way", TIMEOUT, || {
             Ok(cluster.cli().disk("db")?.copies.len() == 3 && !cluster.cli().moves()?.is_empty())
         })?;
         birch.resume()?;
@@ -112,7 +112,7 @@ fn with_no_better_copy_a_quarantined_one_serves_nothing_but_can_be_recovered() -
         let old = ash.snapshot()?;
         ash.start()?;
         let uri = ash.copy_uri("db");
-        wait_for("the owner to serve", PATIENCE, || {
+        wait_for("the owner to serve", TIMEOUT, || {
             Connection::open(&uri)?.write(0, &[7; 512])
         })?;
         ash.roll_back(&old)?;

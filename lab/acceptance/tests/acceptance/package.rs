@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Guest, Layout, Pattern};
 use tidewater_rig::{
-    Authority, Cli, Container, Containers, MoveState, PATIENCE, Run, built_binary, have_root,
+    Authority, Cli, Container, Containers, MoveState, Run, TIMEOUT, built_binary, have_root,
     wait_until,
 };
 
@@ -57,7 +57,7 @@ fn install_move_and_kill(containers: &Containers) -> Result<()> {
     containers.add_client()?.enter()?;
     let authority = Authority::adopt(&built_binary()?, &shared.join("ca"), shared.join("tls"))?;
     let cli = Cli::outside(built_binary()?, &controller, Some(&authority))?;
-    wait_until("both hosts to be up", PATIENCE, || {
+    wait_until("both hosts to be up", TIMEOUT, || {
         Ok(cli.hosts()?.iter().filter(|host| host.up).count() == 2)
     })?;
 
@@ -153,7 +153,7 @@ fn kill_and_await_restarts(units: &[(&Container, &str)], restarts: u32) -> Resul
         ))?;
     }
     for (host, unit) in units {
-        wait_until(&format!("restart {restarts} of {unit}"), PATIENCE, || {
+        wait_until(&format!("restart {restarts} of {unit}"), TIMEOUT, || {
             let state = host.unit_property(unit, "ActiveState")?;
             ensure!(state == "active", "it is {state}");
             Ok(host.unit_property(unit, "NRestarts")? == restarts.to_string())

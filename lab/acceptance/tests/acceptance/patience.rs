@@ -4,7 +4,7 @@ use std::fs::{self, File};
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::{Guest, Layout, Pattern};
-use tidewater_rig::{MoveState, PATIENCE, Role, wait_until};
+use tidewater_rig::{MoveState, Role, TIMEOUT, wait_until};
 
 use crate::stage::{GIB, MIB, Stage, play, story, three_hosts};
 
@@ -64,7 +64,7 @@ fn stale_and_abandoned_copies_expire_but_an_imported_image_stays() -> Result<()>
             let guest = Guest::install(Layout::scattered(GIB, 8 * MIB), &disk.attach_uri)?;
             let expires_on = |host| {
                 let copies = cluster.node(host).data_dir().join("copies");
-                wait_until("the copy to go", PATIENCE, || {
+                wait_until("the copy to go", TIMEOUT, || {
                     Ok(fs::read_dir(&copies)?.count() == 0)
                 })
             };

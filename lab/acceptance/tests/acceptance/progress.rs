@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Layout};
-use tidewater_rig::{Cluster, Move, MoveState, Node, PATIENCE, Role, StandbyState, wait_for};
+use tidewater_rig::{Cluster, Move, MoveState, Node, Role, StandbyState, TIMEOUT, wait_for};
 
 use crate::stage::{GIB, MIB, Stage, story};
 
@@ -10,7 +10,7 @@ use crate::stage::{GIB, MIB, Stage, story};
 const UNSAVED_BYTES_MAX: u64 = 96 * MIB;
 
 fn shown_above(cluster: &Cluster, id: &str, bytes_sent: u64) -> Result<Move> {
-    wait_for("the count to rise", PATIENCE, || {
+    wait_for("the count to rise", TIMEOUT, || {
         let job = cluster.cli().move_show(id)?;
         ensure!(job.bytes_sent > bytes_sent, "it is at {}", job.bytes_sent);
         Ok(job)
@@ -27,7 +27,7 @@ fn crash(cluster: &Cluster, hosts: &[&str]) -> Result<()> {
 }
 
 fn first_answer(cluster: &Cluster, id: &str) -> Result<Move> {
-    wait_for("an answer", PATIENCE, || Ok(cluster.cli().move_show(id)?))
+    wait_for("an answer", TIMEOUT, || Ok(cluster.cli().move_show(id)?))
 }
 
 /// A move that has copied the disk, and from then on has next to nothing to send.
@@ -73,7 +73,7 @@ fn a_move_that_a_new_leader_aborts_keeps_its_count_for_good() -> Result<()> {
             controller.kill();
             controller.start()?;
         }
-        let aborted = wait_for("an answer", PATIENCE, || {
+        let aborted = wait_for("an answer", TIMEOUT, || {
             Ok(cluster.cli().move_abort(&before.id)?)
         })?;
         ensure!(
@@ -98,7 +98,7 @@ fn a_move_to_the_standby_counts_on_after_a_restart_and_leaves_out_the_seeding() 
         let write = |bytes: u64| {
             let data: Vec<_> = (0..bytes).map(|_| fastrand::u8(..)).collect();
             let uri = cluster.node("ash").copy_uri("db");
-            wait_for("the owner to serve", PATIENCE, || {
+            wait_for("the owner to serve", TIMEOUT, || {
                 Connection::open(&uri)?.write(0, &data)
             })
         };

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Pattern};
-use tidewater_rig::{Cluster, Node, PATIENCE, Role, StandbyState, Store, wait_for, wait_until};
+use tidewater_rig::{Cluster, Node, Role, StandbyState, Store, TIMEOUT, wait_for, wait_until};
 
 use crate::stage::{Stage, play, story, three_hosts};
 
@@ -31,7 +31,7 @@ fn a_paused_leader_is_replaced_and_says_nothing_stale_when_it_wakes() -> Result<
 
             leader.pause()?;
             writing.wait_for_more()?;
-            wait_until("the other to lead", PATIENCE, || {
+            wait_until("the other to lead", TIMEOUT, || {
                 Ok(cluster.with_role(Role::Controller).filter(leads).count() == 2)
             })?;
             cluster.move_to("db", "birch")?;
@@ -57,7 +57,7 @@ fn what_a_move_has_sent_never_falls_while_the_leader_or_etcd_stands_still() -> R
             let job = cluster.hold("db", "birch")?;
             let has_not_fallen = |node: &Node| -> Result<()> {
                 let cli = cluster.cli().through(node.listen_address());
-                let shown = wait_for("an answer", PATIENCE, || Ok(cli.moves()?))?;
+                let shown = wait_for("an answer", TIMEOUT, || Ok(cli.moves()?))?;
                 ensure!(
                     shown[0].bytes_sent >= job.bytes_sent,
                     "{} said {shown:?}",
@@ -112,7 +112,7 @@ fn forget_a_move<Restore: FnOnce() -> Result<()>>(
     restore()?;
     cluster.node("controller-0").start()?;
     cluster.node("ash").restart()?;
-    wait_for("the registry to catch up", PATIENCE, || {
+    wait_for("the registry to catch up", TIMEOUT, || {
         let revived = Connection::open(&cluster.node("ash").copy_uri("db"));
         assert!(
             revived.and_then(|it| it.read(0, 512)).is_err(),
@@ -229,10 +229,12 @@ fn lose_a_verdict(
     }
     let source = cluster.image("db", "ash")?;
     cluster.cli().move_start("db", &["--to", "birch"])?;
-    wait_until("the destination to die", PATIENCE, || {
-        Ok(!birch.is_running())
-    })?;
-    wait_until("the source to hear", PATIENCE, || {
+    wait_until(
+        "the destination to die",
+        TIMEOUT,
+        || Ok(!birch.is_running()),
+    )?;
+    wait_until("the source to hear", TIMEOUT, || {
         let is_deleted = source.parent().is_some_and(|directory| !directory.exists());
         Ok(if is_promotion {
             is_deleted
@@ -250,7 +252,7 @@ fn lose_a_verdict(
 
 fn the_winner_serves(cluster: &Cluster, is_promotion: bool) -> Result<()> {
     let guest = lose_a_verdict(cluster, is_promotion, || Ok(()))?;
-    wait_for("the winner to be named", PATIENCE, || {
+    wait_for("the winner to be named", TIMEOUT, || {
         ensure!(cluster.cli().disk("db")?.owner == "birch" && cluster.cli().alerts()?.is_empty());
         Ok(())
     })?;
@@ -274,7 +276,7 @@ fn an_operator_recovers(
     from: &str,
 ) -> Result<()> {
     let guest = lose_a_verdict(cluster, is_promotion, || cluster.node("ash").restart())?;
-    wait_for("an alert, and no other", PATIENCE, || {
+    wait_for("an alert, and no other", TIMEOUT, || {
         let alerts = cluster.cli().alerts()?;
         ensure!(
             matches!(&alerts[..], [it] if it.kind == kind && it.message.contains("recover db"))
@@ -308,13 +310,13 @@ fn a_deleted_disk_that_a_rollback_brings_back_is_not_restored_but_deleted() -> R
         let old = ash.snapshot()?;
         ash.start()?;
         cluster.cli().disk_delete("db")?;
-        wait_until("its copy to go", PATIENCE, || Ok(!image.exists()))?;
+        wait_until("its copy to go", TIMEOUT, || Ok(!image.exists()))?;
 
         back_up(cluster)?()?;
         ash.roll_back(&old)?;
         ash.start()?;
         cluster.node("controller-0").start()?;
-        wait_until("its copy to go again", PATIENCE, || {
+        wait_until("its copy to go again", TIMEOUT, || {
             assert!(cluster.cli().disk("db").is_err(), "the disk is back");
             Ok(!image.exists())
         })

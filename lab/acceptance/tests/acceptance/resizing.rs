@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Layout, Pattern};
 use tidewater_rig::image::ensure_identical;
-use tidewater_rig::{Cluster, PATIENCE, StandbyState, wait_for};
+use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_for};
 
 use crate::stage::{GIB, MIB, Stage, TIB, story};
 
@@ -70,7 +70,7 @@ fn a_disk_grows_under_its_guest_and_its_standby_keeps_every_point() -> Result<()
         );
         mark(cluster, "birch")?;
         writing.wait_for_more()?;
-        wait_for("the standby to have the new blocks", PATIENCE, || {
+        wait_for("the standby to have the new blocks", TIMEOUT, || {
             ensure_marked(&standby)
         })?;
         assert_eq!(frozen.read(SMALL - 4096, 4096)?, end_before);
@@ -80,7 +80,7 @@ fn a_disk_grows_under_its_guest_and_its_standby_keeps_every_point() -> Result<()
         writing.stop()?;
         ensure_marked(&cluster.node("birch").copy_uri("db"))?;
         cluster.ensure_owner("db", "birch", &guest)?;
-        wait_for("the standby to be level", PATIENCE, || {
+        wait_for("the standby to be level", TIMEOUT, || {
             guest.verify(&standby)
         })?;
         Ok(cluster.cli().disk_verify("db")?)
@@ -121,7 +121,7 @@ fn a_standby_that_missed_the_resize_and_an_owner_that_crashed_after_it_agree() -
         cluster.node("cedar").start()?;
 
         let standby = cluster.node("cedar").copy_uri("db");
-        wait_for("the standby to catch up", PATIENCE, || {
+        wait_for("the standby to catch up", TIMEOUT, || {
             ensure_marked(&standby)
         })?;
         guest.verify(&standby)?;

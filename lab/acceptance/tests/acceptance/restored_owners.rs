@@ -5,7 +5,7 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::Connection;
-use tidewater_rig::{Cluster, PATIENCE, Run, StandbyState, wait_for, wait_until};
+use tidewater_rig::{Cluster, Run, StandbyState, TIMEOUT, wait_for, wait_until};
 
 use crate::kept_copies::{await_alert, await_no_alerts, read_mark, write_mark};
 use crate::registries::{back_up, snapshot_store};
@@ -49,7 +49,7 @@ fn fail_over_unseen<T>(cluster: &Cluster, copy: impl FnOnce() -> Result<T>) -> R
     }
     let saved = copy()?;
     controller.start()?;
-    wait_for("the promotion", PATIENCE, || {
+    wait_for("the promotion", TIMEOUT, || {
         cluster.operate("standby promote db")
     })?;
     write_mark(cluster, "db", "birch", AFTER_FAILOVER)?;
@@ -65,7 +65,7 @@ fn former_owner_waits(cluster: &Cluster) -> Result<()> {
 /// As [`former_owner_waits`], under a controller that is running already.
 fn former_owner_is_started_and_waits(cluster: &Cluster) -> Result<()> {
     cluster.node("ash").start()?;
-    wait_for("the former owner to say that it waits", PATIENCE, || {
+    wait_for("the former owner to say that it waits", TIMEOUT, || {
         let disk = cluster.operate("disk show db")?;
         assert_eq!(disk["epoch"], 1, "the former owner won an epoch");
         ensure!(disk["waiting"]["hosts"][0] == "birch", "{disk}");
@@ -76,7 +76,7 @@ fn former_owner_is_started_and_waits(cluster: &Cluster) -> Result<()> {
 
 fn true_owner_takes_over(cluster: &Cluster, host: &str) -> Result<()> {
     cluster.node(host).start()?;
-    wait_for("the true owner to be named", PATIENCE, || {
+    wait_for("the true owner to be named", TIMEOUT, || {
         ensure!(cluster.cli().disk("db")?.owner == host);
         Ok(())
     })?;
@@ -188,7 +188,7 @@ fn an_owner_that_a_higher_epoch_displaces_is_kept_though_its_host_is_down() -> R
     displace_owner_that_has_own_writes(|cluster| {
         cluster.operate("registry new-generation")?;
         cluster.node("birch").start()?;
-        wait_until("the higher epoch", PATIENCE, || {
+        wait_until("the higher epoch", TIMEOUT, || {
             Ok(cluster.cli().disk("db")?.owner == "birch")
         })
     })
@@ -218,7 +218,7 @@ fn true_owner_is_kept(cluster: &Cluster) -> Result<()> {
     cluster.node("birch").start()?;
     await_alert(cluster, "copy_kept", "--from birch")?;
     let recover = || cluster.operate("disk recover db --as other --from birch");
-    wait_for("the recovery", PATIENCE, recover)?;
+    wait_for("the recovery", TIMEOUT, recover)?;
     assert_eq!(read_mark(cluster, "other", "birch")?, AFTER_FAILOVER);
     assert_eq!(read_mark(cluster, "db", "ash")?, AFTER_FORCING);
     Ok(())
@@ -245,9 +245,9 @@ fn a_source_waits_for_a_destination_whose_handoff_was_forgotten_and_that_copy_is
         controller.kill();
         let revert = snapshot_store(cluster)?;
         controller.start()?;
-        ash.stall_at("source-before-retire", PATIENCE)?;
+        ash.stall_at("source-before-retire", TIMEOUT)?;
         cluster.cli().move_complete(&job.id, &[])?;
-        wait_until("the handoff", PATIENCE, || {
+        wait_until("the handoff", TIMEOUT, || {
             Ok(!ash.is_stall_pending("source-before-retire"))
         })?;
         ash.kill();
@@ -270,12 +270,12 @@ fn displace_owner_that_has_own_writes(
 
         bring_back_true_owner(cluster)?;
         ash.start()?;
-        wait_until("the true owner to serve", PATIENCE, || {
+        wait_until("the true owner to serve", TIMEOUT, || {
             let disk = cluster.operate("disk show db")?;
             Ok(disk["owner"] == "birch" && disk["serving"] == true)
         })?;
         await_alert(cluster, "copy_kept", "--from ash")?;
-        wait_for("the recovery", PATIENCE, || {
+        wait_for("the recovery", TIMEOUT, || {
             cluster.operate("disk recover db --as other --from ash")
         })?;
         assert_eq!(read_mark(cluster, "other", "ash")?, AFTER_FORCING);
@@ -298,9 +298,11 @@ fn an_owner_waits_on_when_its_standby_has_passed_the_disk_on_and_kept_nothing() 
             .wait_for_standby("db", StandbyState::Current)?;
         cluster.operate("standby promote db")?;
         cluster.operate("standby remove db")?;
-        wait_until("the copy on birch to go", PATIENCE, || {
-            Ok(!promoted.exists())
-        })?;
+        wait_until(
+            "the copy on birch to go",
+            TIMEOUT,
+            || Ok(!promoted.exists()),
+        )?;
         cluster.node("cedar").kill();
         restore()?;
 
@@ -402,7 +404,7 @@ fn an_owner_that_restarted_after_a_forgotten_promotion_is_not_recovered_from() -
 }
 
 fn former_owner_is_not_recovered_from(cluster: &Cluster) -> Result<()> {
-    wait_for("the recovery to be refused", PATIENCE, || {
+    wait_for("the recovery to be refused", TIMEOUT, || {
         let recovered = cluster.operate("disk recover db --as old --from ash");
         let Err(refusal) = recovered else {
             panic!("the overtaken copy was recovered from")

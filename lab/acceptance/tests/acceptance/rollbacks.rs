@@ -7,7 +7,7 @@ use serde_json::json;
 use tidewater_acceptance::Connection;
 use tidewater_device::Request;
 use tidewater_rig::{
-    Cluster, FileSystem, PATIENCE, PowerLoss, Run, Snapshot, StandbyState, have_root, wait_for,
+    Cluster, FileSystem, PowerLoss, Run, Snapshot, StandbyState, TIMEOUT, have_root, wait_for,
     wait_until,
 };
 
@@ -18,7 +18,7 @@ const OLD: u8 = 1;
 const NEW: u8 = 2;
 
 fn connect(cluster: &Cluster, host: &str, disk: &str) -> Result<Connection> {
-    wait_for("the copy to serve", PATIENCE, || {
+    wait_for("the copy to serve", TIMEOUT, || {
         Connection::open(&cluster.node(host).copy_uri(disk))
     })
 }
@@ -38,7 +38,7 @@ fn read(cluster: &Cluster, host: &str, disk: &str) -> Result<u8> {
 }
 
 fn alert(cluster: &Cluster, kind: &str) -> Result<String> {
-    wait_for(kind, PATIENCE, || {
+    wait_for(kind, TIMEOUT, || {
         let mut alerts = cluster.cli().alerts()?.into_iter();
         Ok(alerts
             .find(|alert| alert.kind == kind)
@@ -73,7 +73,7 @@ fn copy_owners_directory(cluster: &Cluster) -> Result<Snapshot> {
 fn write_unwitnessed_and_stop(cluster: &Cluster) -> Result<()> {
     cluster.node("controller-0").kill();
     write_and_flush(cluster, "ash", NEW)?;
-    wait_until("the standby to have it", PATIENCE, || {
+    wait_until("the standby to have it", TIMEOUT, || {
         Ok(read(cluster, "birch", "db")? == NEW)
     })?;
     cluster.node("ash").kill();
@@ -113,7 +113,7 @@ fn a_rolled_back_owner_waits_for_its_late_sync_standby_and_is_rebuilt_from_it() 
 
         // Starting again must not make the doubt go away.
         cluster.node("ash").kill();
-        wait_until("the owner to be missed", PATIENCE, || {
+        wait_until("the owner to be missed", TIMEOUT, || {
             Ok(cluster.operate("disk show db")?["waiting"].is_null())
         })?;
         cluster.node("ash").start()?;
@@ -121,7 +121,7 @@ fn a_rolled_back_owner_waits_for_its_late_sync_standby_and_is_rebuilt_from_it() 
 
         cluster.node("birch").start()?;
         assert_eq!(
-            wait_for("the rebuilt copy", PATIENCE, || read(cluster, "ash", "db"))?,
+            wait_for("the rebuilt copy", TIMEOUT, || read(cluster, "ash", "db"))?,
             NEW
         );
         Ok(())
@@ -297,7 +297,7 @@ fn a_sync_standby_that_was_put_back_from_a_copy_is_not_promoted() -> Result<()> 
         birch.roll_back(&old?)?;
         cluster.node("controller-0").start()?;
         birch.start()?;
-        wait_until("the standby to open", PATIENCE, || {
+        wait_until("the standby to open", TIMEOUT, || {
             Ok(read(cluster, "birch", "db")? == OLD)
         })?;
         ensure!(
@@ -392,7 +392,7 @@ fn a_sync_standby_protects_a_flush_from_the_moment_that_it_is_acknowledged() -> 
         ash.roll_back_device(&before_flush)?;
         ash.start()?;
         assert_eq!(
-            wait_for("the owner", PATIENCE, || read(cluster, "ash", "db"))?,
+            wait_for("the owner", TIMEOUT, || read(cluster, "ash", "db"))?,
             NEW
         );
         ensure!(
@@ -411,7 +411,7 @@ fn lose_a_flushed_write(cluster: &Cluster) -> Result<()> {
     let await_raise = |step: &dyn Fn() -> Result<()>| {
         let before = std::fs::read(&state_file)?;
         step()?;
-        wait_until("the position to rise", PATIENCE, || {
+        wait_until("the position to rise", TIMEOUT, || {
             Ok(std::fs::read(&state_file)? != before)
         })?;
         anyhow::Ok(std::fs::File::open(&state_file)?.sync_data()?)
@@ -444,7 +444,7 @@ fn a_device_reverted_to_between_a_write_and_its_flush_is_rebuilt_from_its_standb
         add_standby(cluster, "--sync")?;
         let first_copy = cluster.image("db", "ash")?;
         lose_a_flushed_write(cluster)?;
-        wait_until("a new copy", PATIENCE, || {
+        wait_until("a new copy", TIMEOUT, || {
             Ok(cluster.image("db", "ash")? != first_copy)
         })?;
         assert_eq!(read(cluster, "ash", "db")?, NEW);

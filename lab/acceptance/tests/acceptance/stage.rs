@@ -6,7 +6,7 @@ use std::process::{Child, Stdio};
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tidewater_acceptance::{Connection, Guest, Layout};
-use tidewater_rig::{Builder, Cluster, Move, MoveState, PATIENCE, built_binary, wait_for};
+use tidewater_rig::{Builder, Cluster, Move, MoveState, TIMEOUT, built_binary, wait_for};
 
 pub(crate) const MIB: u64 = 1 << 20;
 pub(crate) const GIB: u64 = 1 << 30;
@@ -130,7 +130,7 @@ impl Stage for Cluster {
         let owner = self.cli().disk(disk)?.owner;
         ensure!(owner == host, "{disk} is on {owner}, not on {host}");
         let uri = self.node(host).copy_uri(disk);
-        let sector = wait_for("the owner to serve", PATIENCE, || {
+        let sector = wait_for("the owner to serve", TIMEOUT, || {
             Connection::open(&uri)?.read(0, 512)
         })?;
         guest.verify(&uri)?;
@@ -160,7 +160,7 @@ pub(crate) fn finish(command: Child) -> Result<(Option<i32>, Value)> {
 
 /// The only move that is under way, once there is one.
 pub(crate) fn active_move(cluster: &Cluster) -> Result<Move> {
-    wait_for("a move to start", PATIENCE, || {
+    wait_for("a move to start", TIMEOUT, || {
         let mut moves = cluster.cli().moves()?.into_iter();
         moves.find(|job| !job.state.is_final()).context("none has")
     })

@@ -5,14 +5,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Pattern};
 use tidewater_device::Request;
-use tidewater_rig::{Cluster, PATIENCE, StandbyState, have_root, wait_for, wait_until};
+use tidewater_rig::{Cluster, StandbyState, TIMEOUT, have_root, wait_for, wait_until};
 
 use crate::stage::{GIB, Stage, play, story, three_hosts};
 
 /// The standby comes to hold all that an idle guest wrote.
 fn catches_up(cluster: &Cluster, host: &str, guest: &Guest) -> Result<()> {
     let uri = cluster.node(host).copy_uri("db");
-    wait_for("the standby to catch up", PATIENCE, || guest.verify(&uri))
+    wait_for("the standby to catch up", TIMEOUT, || guest.verify(&uri))
 }
 
 fn protected_disk(cluster: &Cluster, flags: &[&str]) -> Result<Guest> {
@@ -164,7 +164,7 @@ fn lag_raises_an_alert_while_the_standby_is_away_and_then_clears() -> Result<()>
         guest
             .start(&cluster.node("ash").copy_uri("db"), Pattern::Random)?
             .stop()?;
-        wait_until("the alert to fire", PATIENCE, is_firing)?;
+        wait_until("the alert to fire", TIMEOUT, is_firing)?;
         assert!(
             cluster
                 .cli()
@@ -174,7 +174,7 @@ fn lag_raises_an_alert_while_the_standby_is_away_and_then_clears() -> Result<()>
         );
 
         cluster.node("birch").resume()?;
-        wait_until("the alert to clear", PATIENCE, || Ok(!is_firing()?))?;
+        wait_until("the alert to clear", TIMEOUT, || Ok(!is_firing()?))?;
         catches_up(cluster, "birch", &guest)
     })
 }
@@ -185,7 +185,7 @@ fn an_asynchronous_standby_is_never_promoted_blind_but_can_be_recovered() -> Res
         let guest = protected_disk(cluster, &["--to", "birch"])?;
         catches_up(cluster, "birch", &guest)?;
         cluster.node("ash").kill();
-        wait_until("ash to be down", PATIENCE, || {
+        wait_until("ash to be down", TIMEOUT, || {
             Ok(!cluster.cli().hosts()?[0].up)
         })?;
 

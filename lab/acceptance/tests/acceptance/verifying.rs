@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Pattern};
-use tidewater_rig::{Cluster, PATIENCE, StandbyState, wait_until};
+use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_until};
 
 use crate::stage::{Stage, finish, story};
 
@@ -47,7 +47,7 @@ fn a_verification_whose_read_hangs_holds_up_neither_the_guest_nor_a_promotion() 
         let owner = cluster.node("ash");
         owner.stall_at("verify-before-read", FOR_GOOD)?;
         let mut verification = cluster.begin("disk verify db")?;
-        wait_until("the read to hang", PATIENCE, || {
+        wait_until("the read to hang", TIMEOUT, || {
             Ok(!owner.is_stall_pending("verify-before-read"))
         })?;
 
@@ -78,7 +78,7 @@ fn a_guest_stops_waiting_for_a_sync_standby_that_answers_but_cannot_catch_up() -
         image.write_all_at(&[1], 1 << 20)?;
         owner.stall_at("claim-before-read", FOR_GOOD)?;
         let mut verification = cluster.begin("disk verify db")?;
-        wait_until("the repair to hang", PATIENCE, || {
+        wait_until("the repair to hang", TIMEOUT, || {
             Ok(!owner.is_stall_pending("claim-before-read"))
         })?;
 
@@ -94,7 +94,7 @@ fn a_guest_stops_waiting_for_a_sync_standby_that_answers_but_cannot_catch_up() -
             "the owner went on without a new epoch"
         );
         owner.kill();
-        wait_until("ash to be down", PATIENCE, || {
+        wait_until("ash to be down", TIMEOUT, || {
             Ok(!cluster.cli().hosts()?[0].up)
         })?;
         cluster.refusal("standby promote db")?;

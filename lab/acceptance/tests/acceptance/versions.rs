@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream};
 use std::thread;
 
 use anyhow::{Result, ensure};
-use tidewater_rig::{MoveState, PATIENCE, wait_until};
+use tidewater_rig::{MoveState, TIMEOUT, wait_until};
 
 use crate::stage::{Stage, story};
 
@@ -55,7 +55,7 @@ fn a_move_to_an_agent_of_another_protocol_says_so_and_waits_for_its_upgrade() ->
                     let _ = stream.write_all(FUTURE_GREETING);
                 }
             });
-            let has_said_so = wait_until("the move to say why it waits", PATIENCE, || {
+            let has_said_so = wait_until("the move to say why it waits", TIMEOUT, || {
                 let error = cli.move_show(&job.id)?.error.unwrap_or_default();
                 Ok(error.contains("speaks protocol 999") && error.contains("upgrade the older"))
             });

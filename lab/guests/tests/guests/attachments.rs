@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
-use tidewater_rig::{Cluster, PATIENCE, Run, wait_for, wait_until};
+use tidewater_rig::{Cluster, Run, TIMEOUT, wait_for, wait_until};
 
 use crate::stage::{DISK, is_safe_to_power_off, play, three_hosts};
 
@@ -33,18 +33,18 @@ fn a_socket_outlives_its_agent_and_holds_its_host_while_it_is_in_use() -> Result
         let _gone = UnixStream::connect(&socket)?;
         ensure!(detach().is_err_and(|error| error.is_refusal()));
         cluster.node("cedar").restart()?;
-        let hypervisor = wait_for("the socket", PATIENCE, || {
+        let hypervisor = wait_for("the socket", TIMEOUT, || {
             // The guest is away for a moment, and must not be forgotten meanwhile.
             assert!(!is_safe_to_power_off(cluster, "cedar")?);
             Ok(UnixStream::connect(&socket)?)
         })?;
 
         drop(hypervisor);
-        wait_until("cedar to be free", PATIENCE, || {
+        wait_until("cedar to be free", TIMEOUT, || {
             is_safe_to_power_off(cluster, "cedar")
         })?;
         detach()?;
-        wait_until("the socket to go", PATIENCE, || {
+        wait_until("the socket to go", TIMEOUT, || {
             Ok(!Path::new(&socket).exists())
         })
     })

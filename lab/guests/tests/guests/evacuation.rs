@@ -8,7 +8,7 @@ use std::{env, fs};
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tidewater_guests::{Machine, repository};
-use tidewater_rig::{Cluster, PATIENCE, Process, Role, Run, built_binary, have_root, wait_until};
+use tidewater_rig::{Cluster, Process, Role, Run, TIMEOUT, built_binary, have_root, wait_until};
 
 use crate::power::{FLUSH, WRITE, hosts_with_plugs, lose_a_write};
 use crate::stage::{DISK, expect_no_harm, is_safe_to_power_off, play, three_hosts};
@@ -70,7 +70,7 @@ fn spawn(cluster: &Cluster, script: &str) -> Result<Process> {
 }
 
 fn succeeds(mut process: Process) -> Result<bool> {
-    wait_until("a command to end", PATIENCE, || {
+    wait_until("a command to end", TIMEOUT, || {
         Ok(process.exit_status()?.is_some())
     })?;
     Ok(process.wait()?.success())
@@ -126,7 +126,7 @@ fn a_vm_leaves_with_its_disks_and_stays_running_if_its_memory_cannot() -> Result
         // So slow that the destination is sure to die halfway.
         limit(100_000)?;
         let doomed = evacuate()?;
-        wait_until("the memory to be on its way", PATIENCE, || {
+        wait_until("the memory to be on its way", TIMEOUT, || {
             Ok(qmp(cluster, "birch", "query-migrate")?["status"] == "active")
         })?;
         guest.wait_for_more()?;
@@ -198,7 +198,7 @@ fn a_vm_can_leave_ahead_of_its_disk_even_if_its_agent_is_dead_or_dies_meanwhile(
         };
         limit(100_000)?;
         let migration = begin_migration(cluster, "cedar", "birch")?;
-        wait_until("the memory to be on its way", PATIENCE, || {
+        wait_until("the memory to be on its way", TIMEOUT, || {
             Ok(qmp(cluster, "cedar", "query-migrate")?["status"] == "active")
         })?;
         guest.wait_for_more()?;

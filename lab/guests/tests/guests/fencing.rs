@@ -4,7 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_rig::{PATIENCE, Run, wait_for};
+use tidewater_rig::{Run, TIMEOUT, wait_for};
 
 use crate::power::{FLUSH, WRITE};
 use crate::stage::{DISK, Protocol, attach, boot, expect_no_harm, play, three_hosts};
@@ -79,7 +79,7 @@ fn a_dead_vhost_guests_write_does_not_land_over_a_successor_that_uses_nbd() -> R
             drop(stopped);
             writing.join().expect("no panic")
         })?;
-        wait_for("the dead guest's session to end", PATIENCE, || {
+        wait_for("the dead guest's session to end", TIMEOUT, || {
             let threads = cluster.node("ash").threads()?;
             ensure!(
                 threads.iter().all(|thread| thread.id != serving.id),

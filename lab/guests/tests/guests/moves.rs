@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use tidewater_guests::{Machine, check_file_system};
-use tidewater_rig::{Cluster, MoveState, PATIENCE, Run, StandbyState, wait_for, wait_until};
+use tidewater_rig::{Cluster, MoveState, Run, StandbyState, TIMEOUT, wait_for, wait_until};
 
 use crate::stage::{DISK, Protocol, attach, boot, expect_no_harm, play, three_hosts};
 
@@ -58,7 +58,7 @@ fn a_standbys_point_mounts_with_every_file_that_was_synced_before_it() -> Result
         guest.run("stop_writing")?;
         let all = guest.synced()?;
         let stopped_at = Instant::now();
-        wait_until("the standby to have the last write", PATIENCE, || {
+        wait_until("the standby to have the last write", TIMEOUT, || {
             let quiet_seconds = stopped_at.elapsed().as_secs_f64();
             Ok(cli
                 .disk(DISK)?
@@ -85,7 +85,7 @@ fn inspect_point(cluster: &Cluster, guest: &Machine, inspector: &mut Machine) ->
             .arg(&image)
             .run()
     };
-    wait_for("the standby's point", PATIENCE, copy)?;
+    wait_for("the standby's point", TIMEOUT, copy)?;
     inspector.boot(
         cluster.client(),
         &format!("-drive if=virtio,format=raw,file={}", image.display()),

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use tidewater_guests::Machine;
-use tidewater_rig::{Builder, Cluster, FileSystem, PATIENCE, PowerLoss, have_root, wait_until};
+use tidewater_rig::{Builder, Cluster, FileSystem, PowerLoss, TIMEOUT, have_root, wait_until};
 
 use crate::stage::{DISK, Protocol, attach, boot, expect_no_harm, play, three_hosts};
 
@@ -31,7 +31,7 @@ pub(crate) fn lose_a_write(
     cluster.node("ash").cut_power(PowerLoss::Total)?;
     meanwhile()?;
     cluster.node("ash").start()?;
-    wait_until("ash to serve again", PATIENCE, || {
+    wait_until("ash to serve again", TIMEOUT, || {
         Ok(cluster.cli().disk(DISK)?.epoch > epoch)
     })?;
     cluster.wait_until_up()

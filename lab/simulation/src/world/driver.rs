@@ -67,7 +67,7 @@ impl World {
                 self.expect_fit_to_win(winner);
                 // A winner that has restarted since it asked hears of its win from the record.
                 if host.is_none() {
-                    self.send(Some(winner), Event::Saw(record.clone()));
+                    self.send(Some(winner), Event::RecordReceived(record.clone()));
                 }
             }
             if let Some(Some(peer)) = host {
@@ -77,7 +77,7 @@ impl World {
         if let Some(host) = host {
             self.send(
                 host,
-                Event::Answered {
+                Event::CasResult {
                     change,
                     won,
                     record,
@@ -128,11 +128,22 @@ impl World {
                 self.raise(Some(peer), Event::Prepare(from));
             }
             ReceiverCall::Prepare(_) => {}
-            ReceiverCall::Commit { from, id, tally } => {
+            ReceiverCall::Commit {
+                from,
+                id,
+                move_stats,
+            } => {
                 if from == epoch {
                     self.expect_fit_to_win(peer);
                 }
-                self.raise(Some(peer), Event::Go { from, id, tally });
+                self.raise(
+                    Some(peer),
+                    Event::Cutover {
+                        from,
+                        id,
+                        move_stats,
+                    },
+                );
                 if !self
                     .host(Some(peer))
                     .agent
@@ -148,7 +159,8 @@ impl World {
 
     /// Gives `event` to the machine of `host` at once, and carries out its effects.
     pub(super) fn raise(&mut self, host: Option<Peer>, event: Event) {
-        if let (None, Event::Saw(record) | Event::Answered { record, .. }) = (host, &event)
+        if let (None, Event::RecordReceived(record) | Event::CasResult { record, .. }) =
+            (host, &event)
             && record.version > self.known_record.version
         {
             self.known_record = record.clone();
@@ -169,7 +181,7 @@ impl World {
         let streams = PEERS.map(|peer| {
             let state = match self.stream(peer) {
                 None => StreamState::Lost,
-                Some(stream) if stream.outbound.is_level() => StreamState::CaughtUp,
+                Some(stream) if stream.outbound.is_caught_up() => StreamState::CaughtUp,
                 Some(stream) if stream.has_stale_status && self.is_stormy => StreamState::CaughtUp,
                 Some(_) => StreamState::Behind,
             };
@@ -202,8 +214,8 @@ impl World {
         let volume = Arc::clone(self.volume(host));
         let agent = &mut self.host_mut(host).agent;
         match effect {
-            Effect::Ownership(Action::Remember(memory)) => persist(&volume, memory)?,
-            Effect::Ownership(Action::Swap(change)) => {
+            Effect::Ownership(Action::Persist(memory)) => persist(&volume, memory)?,
+            Effect::Ownership(Action::CompareAndSwap(change)) => {
                 let request = Request {
                     change,
                     sender: agent.id,
@@ -212,7 +224,7 @@ impl World {
             }
             Effect::Ownership(Action::Open(_)) => {
                 assert_eq!(host, None, "only the owner opens its gate");
-                agent.heir = None;
+                agent.standby_seed = None;
                 agent.is_guest_paused = false;
                 open(&volume)?;
                 self.note_position();

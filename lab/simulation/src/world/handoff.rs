@@ -1,6 +1,6 @@
 //! Runs the operations that the source's machine asks for, and gives the orders that start a move.
 
-use tidewater_mirror::{Cutover, bequest};
+use tidewater_mirror::{Cutover, export_standby_state};
 use tidewater_ownership::{
     Attempt, CopyId, Event, HandoffAbort, HandoffEvent, HandoffOperation, Tally,
 };
@@ -75,14 +75,14 @@ impl World {
         if self.winner().is_none() && moving.is_none_or(|job| job.to.copy != copy) {
             self.registry.abort_move();
             self.registry.start_move(copy, new_copy());
-            self.send(None, Event::Saw(self.registry.record().clone()));
+            self.send(None, Event::RecordReceived(self.registry.record().clone()));
         }
     }
 
     /// Has the controller abort the move, if there is one.
     pub(crate) fn abort_move(&mut self) {
         self.registry.abort_move();
-        self.send(None, Event::Saw(self.registry.record().clone()));
+        self.send(None, Event::RecordReceived(self.registry.record().clone()));
     }
 
     /// Makes the source's operation time out or fail, whatever it has done so far.
@@ -148,7 +148,7 @@ impl World {
             HandoffOperation::Throttle(_) | HandoffOperation::BackOff(_) => {
                 Some(HandoffEvent::Finished)
             }
-            HandoffOperation::Drain { .. } => Some(match self.owner.volume.commit() {
+            HandoffOperation::Drain { .. } => Some(match self.owner.volume.apply_staged() {
                 Ok(_) => HandoffEvent::Finished,
                 Err(error) => HandoffEvent::Failed(HandoffAbort::Storage(error.to_string())),
             }),
@@ -200,12 +200,13 @@ impl World {
             .move_in(&self.known_record)
             .ok_or(HandoffAbort::Superseded)?;
         let successor = self.known_record.is_promotion(job).then_some(job.successor);
-        let (standbys, heir) = bequest(&self.owner.volume, attempt.to, successor, 0)
-            .ok_or(HandoffAbort::StreamEnded)?;
-        self.owner.agent.heir = heir;
+        let (standbys, standby_seed) =
+            export_standby_state(&self.owner.volume, attempt.to, successor, 0)
+                .ok_or(HandoffAbort::StreamEnded)?;
+        self.owner.agent.standby_seed = standby_seed;
         let cutover = Cutover {
             attempt,
-            tally: Tally::default(),
+            move_stats: Tally::default(),
             standbys,
         };
         self.queue_command(attempt, Command::CutOver { operation, cutover })

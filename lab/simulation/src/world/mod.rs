@@ -23,7 +23,7 @@ use crate::agent::Agent;
 use crate::disk::{Disk, Fault, IMAGE, index};
 use crate::guest::{Guest, Stamps, expect_equal, stamped, stamps_of};
 use crate::host::Host;
-use crate::registry::{Registry, holder};
+use crate::registry::{Registry, location};
 use crate::stream::Stream;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,9 +87,9 @@ impl World {
             registry,
         };
         let agent = Agent::start_owner(&world.owner.volume, &mut world.registry);
-        let standby = holder(world.host(Some(Peer::Standby)).copy());
+        let standby = location(world.host(Some(Peer::Standby)).copy());
         world.registry.order(&Change::AddStandby {
-            holder: standby,
+            location: standby,
             mode: Mode::Async,
         });
         world.install_owner_agent(agent.expect("the disk is sound"));
@@ -116,7 +116,9 @@ impl World {
     pub fn edit(&mut self, edit: &Edit) -> bool {
         // This is asked first, because part of a write that fails may land and fill a hole.
         let needs_no_space = self.guest.needs_no_space(edit);
-        let result = self.edit_with(edit, |volume| volume.edit(edit).map(|()| Staged::Yes));
+        let result = self.edit_with(edit, |volume| {
+            volume.write_blocking(edit).map(|()| Staged::Yes)
+        });
         if let Some(Err(error)) = &result
             && needs_no_space
         {
@@ -127,7 +129,7 @@ impl World {
 
     /// Makes an edit in the middle of a commit, unless it would have to wait for that commit.
     pub(crate) fn try_edit(&mut self, edit: &Edit) {
-        self.edit_with(edit, |volume| volume.try_edit(edit));
+        self.edit_with(edit, |volume| volume.try_write(edit));
     }
 
     /// Returns the answer that the guest got, if it got any.
@@ -170,7 +172,7 @@ impl World {
     pub fn witness(&mut self) {
         let before = self.position();
         // An error is a fault's doing, and the next call tries again.
-        let _ = self.owner.volume.witness();
+        let _ = self.owner.volume.bump_durable_sequence();
         if let Some((before, after)) = before.zip(self.position()) {
             for sequence in before.sequence + 1..=after.sequence {
                 self.guest.reached(Position { sequence, ..after });
@@ -189,7 +191,7 @@ impl World {
 
     pub fn connect(&mut self, peer: Peer) {
         if self.streams[peer as usize].is_none() && self.is_up(peer) {
-            let epoch = self.owner.volume.memory().won;
+            let epoch = self.owner.volume.epochs().won;
             self.raise(Some(peer), Event::Connected(epoch));
             let Host {
                 agent,
@@ -219,9 +221,11 @@ impl World {
         let (now, pace) = (self.now, self.pace);
         if self
             .stream(peer)
-            .is_some_and(|stream| !stream.has_said_go())
+            .is_some_and(|stream| !stream.has_sent_cutover())
         {
-            self.on_stream(peer, |stream| Ok(stream.outbound.turn(now, 0, &pace)?));
+            self.on_stream(peer, |stream| {
+                Ok(stream.outbound.plan_frames(now, 0, &pace)?)
+            });
         }
     }
 
@@ -265,20 +269,26 @@ impl World {
                 self.run_agents();
             }
             self.connect(peer);
-            self.owner.volume.commit().expect("a sound disk commits");
+            self.owner
+                .volume
+                .apply_staged()
+                .expect("a sound disk commits");
             self.exchange(peer);
             // A stream that has said "go" sends nothing more, and ends once that is answered.
-            let Some(stream) = self.stream(peer).filter(|stream| !stream.has_said_go()) else {
+            let Some(stream) = self
+                .stream(peer)
+                .filter(|stream| !stream.has_sent_cutover())
+            else {
                 continue;
             };
             let is_settled = stream
                 .outbound
-                .view()
+                .peer_tracker()
                 .backlog()
-                .owed_in(0..u64::MAX)
+                .unreplicated_in(0..u64::MAX)
                 .count()
                 == 0;
-            if is_settled && stream.outbound.is_level() && !stream.is_verifying {
+            if is_settled && stream.outbound.is_caught_up() && !stream.is_verifying {
                 self.check_standby();
                 let found = self.peers[peer as usize].image();
                 return expect_equal(&found, &self.guest.current, "a level peer equals the disk");
@@ -355,7 +365,7 @@ impl World {
         let (now, pace) = (self.now, self.pace);
         if self
             .stream(peer)
-            .is_some_and(|stream| stream.is_verifying && !stream.has_said_go())
+            .is_some_and(|stream| stream.is_verifying && !stream.has_sent_cutover())
         {
             self.on_stream(peer, |stream| {
                 match stream.outbound.verify(now, 0, &pace)? {

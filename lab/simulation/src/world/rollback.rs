@@ -69,17 +69,17 @@ impl World {
             let memory = Memory {
                 won: epoch,
                 asked: epoch,
-                ..volume.memory()
+                ..volume.epochs()
             };
             volume
-                .remember(memory)
+                .persist_epochs(memory)
                 .and_then(|()| open(volume))
                 .expect("the disk is sound");
             for _ in 0..fastrand::u8(..20) {
                 volume
-                    .edit(&self.guest.random_edit())
+                    .write_blocking(&self.guest.random_edit())
                     .expect("the disk is sound");
-                volume.witness().expect("the disk is sound");
+                volume.bump_durable_sequence().expect("the disk is sound");
             }
             self.owner.disk.crash(Fault::Kill);
             self.owner.restart(false, |_| Ok(()));
@@ -89,7 +89,7 @@ impl World {
                 .volume
                 .admit_owner(self.owner.volume.restart_history());
             let admitted = admitted.expect("the disk is sound");
-            let held = replica.volume.furthest_heard();
+            let held = replica.volume.highest_known_position();
             assert!(
                 admitted.is_err(),
                 "a replica refuses an owner that lacks its flushed writes: the replica is at {held}, \

@@ -43,7 +43,7 @@ impl World {
         );
         let record = self.registry.record().clone();
         if !self.owner.disk.is_down() {
-            self.raise(None, Event::Saw(record.clone()));
+            self.raise(None, Event::RecordReceived(record.clone()));
             assert!(
                 !self.owner.agent.machine.ownership().is_live(),
                 "an old owner stands down"
@@ -55,19 +55,19 @@ impl World {
         self.guest.flushed();
 
         let successor = match (to, &record.standby) {
-            (Peer::Standby, Some(standby)) => standby.holder.copy,
+            (Peer::Standby, Some(standby)) => standby.location.copy,
             _ => new_copy(),
         };
         let old = &mut self.peers[to as usize];
-        let heir = old
+        let standby_seed = old
             .agent
-            .heir
+            .standby_seed
             .filter(|_| old.volume.close().is_ok() && !old.disk.is_down());
         *old = Host::install(old.disk.clone(), successor, old.volume.size_bytes(), false);
-        if let Some(Heir { checkpoint, point }) = heir {
+        if let Some(Heir { checkpoint, point }) = standby_seed {
             old.volume
                 .replica()
-                .assume(checkpoint, point)
+                .become_standby(checkpoint, point)
                 .expect("the disk is sound");
         }
         self.registry.release_retired_copies();

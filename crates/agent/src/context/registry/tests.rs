@@ -73,13 +73,13 @@ async fn a_verdict_of_the_lost_registry_is_void_once_the_restored_one_has_taken_
             respond(&controller, &SwapAnswer { won, located });
         }
     });
-    let change = Change::Supplant {
+    let change = Change::PromoteRebuilt {
         copy: CopyId(2),
         from: Epoch(1),
     };
-    let (won, briefing) = context
+    let (won, cached_record) = context
         .swap(DiskId::nil(), change, Vec::new(), Default::default(), true)
         .await
         .unwrap();
-    assert_eq!((won, briefing.generation), (false, 2));
+    assert_eq!((won, cached_record.generation), (false, 2));
 }

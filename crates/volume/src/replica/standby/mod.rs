@@ -85,7 +85,7 @@ impl Replica {
             points: Mutex::default(),
             seed: Mutex::default(),
         };
-        replica.settle()?;
+        replica.reset_to_last_point()?;
         Ok(replica)
     }
 
@@ -109,7 +109,7 @@ impl Replica {
 
     /// Call between streams. Drops edits that belong to no point, and makes the image durable
     /// and equal to the newest point, if there is one. A catch-up stays staged.
-    pub fn settle(&self) -> io::Result<()> {
+    pub fn reset_to_last_point(&self) -> io::Result<()> {
         let inner = &mut *self.inner.lock();
         self.image.check()?;
         if matches!(inner.stage, Stage::Journal(_) | Stage::Unknown) {
@@ -124,7 +124,7 @@ impl Replica {
         size_bytes: u64,
         enlarge: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
-        self.settle()?;
+        self.reset_to_last_point()?;
         self.with(|inner| {
             let Stage::Spill(spill) = &inner.stage else {
                 return enlarge();
@@ -164,7 +164,7 @@ impl Replica {
 
     pub fn apply(&self, edit: Edit) -> io::Result<()> {
         self.with(|inner| {
-            self.take_room(inner, edit.weight())?;
+            self.take_room(inner, edit.cost_bytes())?;
             match &mut inner.stage {
                 Stage::Spill(spill) => spill.push(&edit, &self.image),
                 _ if self.point().is_none() => self.image.apply(&edit),
@@ -198,7 +198,7 @@ impl Replica {
                 .and_then(|()| self.image.read_once(bytes));
         }
         self.with(|inner| {
-            self.fold(inner)?;
+            self.apply_to_image(inner)?;
             let mut buffer = self.image.read(bytes.clone())?;
             if let Stage::Spill(spill) = &inner.stage {
                 spill.overlay(&mut buffer, bytes.start)?;
@@ -226,13 +226,13 @@ impl Replica {
 
     /// The stream so far equals the disk at `point`. Unless `durably`, a power cut may take the
     /// standby back to an earlier point.
-    pub fn commit(&self, point: Point, durably: bool) -> io::Result<()> {
+    pub fn seal_point(&self, point: Point, durably: bool) -> io::Result<()> {
         self.with(|inner| {
             let newest = self.point();
             let is_news = newest.is_none_or(|newest| newest.position != point.position);
             match &mut inner.stage {
                 Stage::Spill(spill) => {
-                    self.expect_room(spill.fold_bytes_max(&self.image))?;
+                    self.expect_room(spill.apply_bytes_max(&self.image))?;
                     let (salt, index_bytes) = (spill.salt(), spill.sync()?);
                     self.store_point(
                         point,
@@ -249,17 +249,17 @@ impl Replica {
                     self.store_point(point, Staging::Nothing)?;
                 }
                 Stage::Journal(journal) if is_news || journal.has_uncommitted() => {
-                    self.commit_to(journal, point)?;
+                    self.seal_point_in(journal, point)?;
                 }
-                Stage::Empty if is_news => self.commit_to(self.journal(inner)?, point)?,
+                Stage::Empty if is_news => self.seal_point_in(self.journal(inner)?, point)?,
                 _ => {}
             }
             self.points.lock().newest = Some(point);
-            let bytes_max = self.directory.limits().unfolded_bytes;
+            let bytes_max = self.directory.limits().unapplied_bytes;
             let is_heavy =
-                matches!(&inner.stage, Stage::Journal(it) if it.unfolded_bytes() > bytes_max);
+                matches!(&inner.stage, Stage::Journal(it) if it.unapplied_bytes() > bytes_max);
             if durably || is_heavy {
-                self.fold(inner)
+                self.apply_to_image(inner)
             } else {
                 Ok(())
             }
@@ -292,7 +292,9 @@ impl Replica {
             Stage::Journal(journal) if journal.has_uncommitted() => Err(io::Error::other(
                 "the sender cut a checkpoint in the middle of a point",
             )),
-            _ => self.fold(inner).and_then(|()| self.state.update(store)),
+            _ => self
+                .apply_to_image(inner)
+                .and_then(|()| self.state.update(store)),
         })
     }
 
@@ -319,7 +321,7 @@ impl Replica {
     }
 
     /// A reader of the newest point. It is cut off once it pins more than `pinned_bytes_max`.
-    pub fn freeze(&self, pinned_bytes_max: u64) -> io::Result<Option<Arc<Frozen>>> {
+    pub fn open_snapshot(&self, pinned_bytes_max: u64) -> io::Result<Option<Arc<Frozen>>> {
         let inner = &mut *self.inner.lock();
         self.image.check()?;
         if matches!(inner.stage, Stage::Unknown) {
@@ -327,14 +329,14 @@ impl Replica {
             // A stream that was under way has lost its place.
             inner.stage = Stage::Unknown;
         }
-        self.fold(inner)
+        self.apply_to_image(inner)
             .inspect_err(|_| inner.stage = Stage::Unknown)?;
         let Some(point) = self.point().filter(|_| !inner.is_resigned) else {
             return Ok(None);
         };
         inner
             .image
-            .freeze(&*self.directory, point, pinned_bytes_max)
+            .open_snapshot(&*self.directory, point, pinned_bytes_max)
             .map(Some)
     }
 
@@ -347,7 +349,7 @@ impl Replica {
 
     /// The image is about to be written by a guest. Cuts off its frozen
     /// readers, and drops an unfinished catch-up.
-    pub fn resign(&self) -> io::Result<()> {
+    pub fn become_owner(&self) -> io::Result<()> {
         self.sever_readers();
         let inner = &mut *self.inner.lock();
         if matches!(inner.stage, Stage::Spill(_)) {
@@ -362,7 +364,7 @@ impl Replica {
     }
 
     /// Starts out as the standby that this image is known to be.
-    pub fn assume(&self, checkpoint: Checkpoint, point: Point) -> io::Result<()> {
+    pub fn become_standby(&self, checkpoint: Checkpoint, point: Point) -> io::Result<()> {
         self.state
             .update(|state| state.checkpoint = Some(checkpoint))?;
         self.store_point(point, Staging::Nothing)
@@ -396,16 +398,16 @@ impl Replica {
         Ok(journal)
     }
 
-    fn commit_to(&self, journal: &mut Journal, point: Point) -> io::Result<()> {
-        self.expect_room(journal.unfolded_bytes())?;
-        journal.commit(point)
+    fn seal_point_in(&self, journal: &mut Journal, point: Point) -> io::Result<()> {
+        self.expect_room(journal.unapplied_bytes())?;
+        journal.seal_point(point)
     }
 
-    fn fold(&self, inner: &mut Inner) -> io::Result<()> {
+    fn apply_to_image(&self, inner: &mut Inner) -> io::Result<()> {
         let Stage::Journal(journal) = &mut inner.stage else {
             return Ok(());
         };
-        let Some(point) = journal.fold(&mut inner.image)? else {
+        let Some(point) = journal.apply_to_image(&mut inner.image)? else {
             return Ok(());
         };
         self.points.lock().durable = Some(point);

@@ -18,10 +18,10 @@ impl Replica {
         let State { staging, point, .. } = self.state.get();
         let folded = match std::mem::replace(&mut inner.stage, Stage::Unknown) {
             Stage::Journal(mut journal) => {
-                let folded = journal.fold(&mut inner.image)?;
+                let folded = journal.apply_to_image(&mut inner.image)?;
                 Ok((folded.or(self.points.lock().durable), Stage::Empty))
             }
-            _ => self.fold_files(staging, &mut inner.image),
+            _ => self.apply_files_to_image(staging, &mut inner.image),
         };
         let (point, stage) = match folded {
             Ok((folded, stage)) => (folded.or(point), stage),
@@ -70,7 +70,7 @@ impl Replica {
         Ok(())
     }
 
-    fn fold_files(
+    fn apply_files_to_image(
         &self,
         staging: Staging,
         image: &mut Watched,
@@ -91,7 +91,7 @@ impl Replica {
                 if !committed {
                     return Ok((None, Stage::Spill(spill)));
                 }
-                spill.fold(image).map(|()| (None, Stage::Empty))
+                spill.apply_to_image(image).map(|()| (None, Stage::Empty))
             }
         }
     }

@@ -238,7 +238,7 @@ impl File for LocalFile {
         cache::sync_range(file, bytes, libc::SYNC_FILE_RANGE_WAIT_BEFORE)
     }
 
-    fn mend(&self, data: &[u8], offset: u64) -> io::Result<()> {
+    fn sync_if_raced(&self, data: &[u8], offset: u64) -> io::Result<()> {
         let usage = cache::usage(&self.open.plain, offset..offset + data.len() as u64);
         let is_at_risk = usage.is_some_and(|usage| usage.in_write_back > 0);
         let Some(file) = self.open.exact().filter(|_| is_at_risk) else {

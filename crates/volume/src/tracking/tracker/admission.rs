@@ -63,7 +63,7 @@ impl Tracker {
         let mut front = self.front.lock();
         let was_idle = front.stage.waiting_since().is_none();
         front.stage.push(edit.clone(), pledge, open_bytes);
-        self.brake.count(edit.weight());
+        self.backpressure.count(edit.cost_bytes());
         if was_idle || front.stage.is_filling() {
             self.commit_due.notify_one();
         }

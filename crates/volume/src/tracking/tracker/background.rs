@@ -12,7 +12,7 @@ const LINGER: Duration = Duration::from_millis(5);
 /// How long the image may hold unsynced writes. After a crash, those are sent again.
 const SYNC_INTERVAL: Duration = Duration::from_millis(2200);
 /// The intent log can't be shortened past the last sync, so even the first is not put off for long.
-const FIRST_SYNC_PATIENCE: Duration = Duration::from_secs(10);
+const FIRST_SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 const LITTLE_BYTES: u64 = 32 << 20;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -23,7 +23,7 @@ impl Tracker {
             let committer = Arc::clone(self);
             std::thread::Builder::new()
                 .name("commit".into())
-                .spawn(move || committer.keep_committing())?;
+                .spawn(move || committer.keep_applying_staged())?;
             self.sync_soon();
         }
         Ok(())
@@ -52,7 +52,7 @@ impl Tracker {
             .is_some_and(|since| since.elapsed() > 2 * SYNC_INTERVAL)
     }
 
-    fn keep_committing(&self) {
+    fn keep_applying_staged(&self) {
         loop {
             let mut front = self.front.lock();
             while !front.halted {
@@ -68,7 +68,7 @@ impl Tracker {
             }
             front.hurried = false;
             drop(front);
-            if let Err(error) = self.commit() {
+            if let Err(error) = self.apply_staged() {
                 tracing::error!(%error, "cannot commit the guest's writes; will try again");
                 std::thread::sleep(RETRY_INTERVAL);
             }
@@ -80,16 +80,16 @@ impl Tracker {
     fn has_little_at_stake(&self) -> bool {
         let is_waiting = |view: &Arc<View>| {
             let backlog = view.backlog();
-            backlog.has_bulk() && backlog.ledger().bytes_sent < LITTLE_BYTES
+            backlog.has_blocks_to_copy() && backlog.resume_state().bytes_sent < LITTLE_BYTES
         };
         let Front { synced, halted, .. } = *self.front.lock();
-        synced.is_none() && !halted && self.views().iter().all(is_waiting)
+        synced.is_none() && !halted && self.peer_trackers().iter().all(is_waiting)
     }
 
     /// The first sync waits its interval too. It may have a lot to write, and a small disk is gone
     /// before it is needed.
     fn keep_syncing(&self) {
-        let patient_until = Instant::now() + FIRST_SYNC_PATIENCE;
+        let patient_until = Instant::now() + FIRST_SYNC_TIMEOUT;
         while self.has_little_at_stake() && Instant::now() < patient_until {
             std::thread::sleep(RETRY_INTERVAL);
         }

@@ -35,7 +35,7 @@ pub struct Tracker {
     directory: Arc<dyn Directory>,
     state: Arc<StateFile>,
     image: Arc<Image>,
-    brake: Arc<Brake>,
+    backpressure: Arc<Brake>,
     /// Held while an edit is staged, and while a batch is sealed, so that the two never overlap.
     admission: Mutex<Admission>,
     /// Never held over I/O, because guests' reads and the agent's deciding thread take it.
@@ -50,7 +50,7 @@ pub struct Tracker {
 #[derive(Debug)]
 struct Front {
     stage: Stage,
-    views: Vec<Arc<View>>,
+    peer_trackers: Vec<Arc<View>>,
     applied: u64,
     /// The last batch that the image has durably. `None` until the first sync.
     synced: Option<u64>,
@@ -71,7 +71,7 @@ struct Log {
     /// The last `Synced` in the log.
     synced: Option<u64>,
     /// [`Brake::written`], up to the last batch applied.
-    weight: u64,
+    cost_bytes: u64,
 }
 
 impl Tracker {
@@ -79,13 +79,13 @@ impl Tracker {
         directory: &Arc<dyn Directory>,
         state: &Arc<StateFile>,
         image: &Arc<Image>,
-        brake: &Arc<Brake>,
+        backpressure: &Arc<Brake>,
     ) -> io::Result<Arc<Self>> {
         let fresh = Recovered {
             sequence: state.get().sequence,
-            views: Default::default(),
+            peer_trackers: Default::default(),
         };
-        Self::start(directory, state, image, brake, fresh, false)
+        Self::start(directory, state, image, backpressure, fresh, false)
     }
 
     /// The tracker of a copy that had one when it stopped.
@@ -93,7 +93,7 @@ impl Tracker {
         directory: &Arc<dyn Directory>,
         state: &Arc<StateFile>,
         image: &Arc<Image>,
-        brake: &Arc<Brake>,
+        backpressure: &Arc<Brake>,
         files: FileEvidence,
     ) -> io::Result<Option<Arc<Self>>> {
         let Some(salt) = state.get().intents else {
@@ -102,7 +102,7 @@ impl Tracker {
         match recover(&**directory, image, salt, state.get().sequence) {
             Ok(recovered) => {
                 state.update(|state| state.sequence = recovered.sequence)?;
-                match Self::start(directory, state, image, brake, recovered, true) {
+                match Self::start(directory, state, image, backpressure, recovered, true) {
                     // The image is durable and has every write, so the copy can serve untracked.
                     Err(error) if is_out_of_space(&error) => {
                         tracing::error!(%error, "no room to track changes; peers will be compared by hash");
@@ -137,14 +137,22 @@ impl Tracker {
         directory: &Arc<dyn Directory>,
         state: &Arc<StateFile>,
         image: &Arc<Image>,
-        brake: &Arc<Brake>,
-        Recovered { sequence, views }: Recovered,
+        backpressure: &Arc<Brake>,
+        Recovered {
+            sequence,
+            peer_trackers: views,
+        }: Recovered,
         is_synced: bool,
     ) -> io::Result<Arc<Self>> {
-        let weight = brake.written();
+        let cost_bytes = backpressure.written();
         let views: Vec<_> = (views.into_values())
-            .map(|(ledger, owed)| {
-                Backlog::new(ledger, owed, (sequence, weight), directory.limits())
+            .map(|(ledger, unreplicated)| {
+                Backlog::new(
+                    ledger,
+                    unreplicated,
+                    (sequence, cost_bytes),
+                    directory.limits(),
+                )
             })
             .map(|backlog| View::new(backlog, image))
             .collect();
@@ -155,7 +163,7 @@ impl Tracker {
         let synced = is_synced.then_some(sequence);
         let front = Front {
             stage: Stage::new(sequence, directory.limits().batch_bytes),
-            views,
+            peer_trackers: views,
             applied: sequence,
             synced,
             fault: None,
@@ -168,82 +176,94 @@ impl Tracker {
             directory: Arc::clone(directory),
             state: Arc::clone(state),
             image: Arc::clone(image),
-            brake: Arc::clone(brake),
+            backpressure: Arc::clone(backpressure),
             admission: Admission::new(stage_files).into(),
             front: front.into(),
             log: Mutex::new(Log {
                 intents,
                 logged: sequence,
                 synced,
-                weight,
+                cost_bytes,
             }),
             commit_due: Condvar::new(),
             this: OnceLock::new(),
         }))
     }
 
-    pub fn views(&self) -> Vec<Arc<View>> {
-        self.front.lock().views.clone()
+    pub fn peer_trackers(&self) -> Vec<Arc<View>> {
+        self.front.lock().peer_trackers.clone()
     }
 
-    pub fn view(&self, peer: CopyId) -> Option<Arc<View>> {
+    pub fn peer_tracker(&self, peer: CopyId) -> Option<Arc<View>> {
         self.front
             .lock()
-            .views
+            .peer_trackers
             .iter()
             .find(|view| view.peer() == peer)
             .cloned()
     }
 
-    /// Starts the view of `ledger.peer` over. It is owed `owed`, and all past the horizon.
-    pub fn reset_view(&self, ledger: Ledger, owed: Runs) -> io::Result<Arc<View>> {
+    /// Starts the view of `ledger.peer` over. It is owed `unreplicated`, and all past the horizon.
+    pub fn reset_peer_tracker(&self, ledger: Ledger, unreplicated: Runs) -> io::Result<Arc<View>> {
         let dirty = Bitmap::new(self.image.size_bytes().div_ceil(BLOCK_BYTES));
-        owed.iter().for_each(|run| dirty.set(run.clone()));
+        unreplicated.iter().for_each(|run| dirty.set(run.clone()));
         let mut log = self.log.lock();
         self.finish_batch(&mut log)?;
-        self.record(&mut log, Entry::View { ledger, owed })?;
+        self.record(
+            &mut log,
+            Entry::PeerTracker {
+                resume_state: ledger,
+                unreplicated,
+            },
+        )?;
         let backlog = Backlog::new(
             ledger,
             dirty,
-            (log.logged, log.weight),
+            (log.logged, log.cost_bytes),
             self.directory.limits(),
         );
         let view = View::new(backlog, &self.image);
-        let views = &mut self.front.lock().views;
+        let views = &mut self.front.lock().peer_trackers;
         views.retain(|old| old.peer() != ledger.peer);
         views.push(Arc::clone(&view));
         Ok(view)
     }
 
     /// Drops all views but those of `kept`, and says how many are left.
-    pub fn retain_views(&self, kept: &[CopyId]) -> io::Result<usize> {
+    pub fn retain_peer_trackers(&self, kept: &[CopyId]) -> io::Result<usize> {
         for peer in self
-            .views()
+            .peer_trackers()
             .iter()
             .map(|view| view.peer())
             .filter(|peer| !kept.contains(peer))
         {
             let mut log = self.log.lock();
             self.record(&mut log, Entry::Dropped { peer })?;
-            self.front.lock().views.retain(|view| view.peer() != peer);
+            self.front
+                .lock()
+                .peer_trackers
+                .retain(|view| view.peer() != peer);
         }
-        Ok(self.front.lock().views.len())
+        Ok(self.front.lock().peer_trackers.len())
     }
 
     /// The peer has made checkpoint `number` durable, so what it covers can be forgotten.
-    pub fn settle(&self, view: &Arc<View>, number: u64) -> io::Result<()> {
+    pub fn complete_checkpoint(&self, view: &Arc<View>, number: u64) -> io::Result<()> {
         let mut log = self.log.lock();
         // A batch that is logged but not in the backlog would be forgotten with the rest.
         self.finish_batch(&mut log)?;
         let is_live = self
-            .view(view.peer())
+            .peer_tracker(view.peer())
             .is_some_and(|live| Arc::ptr_eq(&live, view));
-        let settlements = view.backlog().settle(number);
+        let settlements = view.backlog().complete_checkpoint(number);
         if settlements.is_empty() || !is_live {
             return Ok(());
         }
         crash::point("checkpoint-before-settle");
-        self.record_all(&mut log, settlements.into_iter().map(Entry::Settled))?;
+        self.record_all(
+            &mut log,
+            settlements.into_iter().map(Entry::CheckpointCompleted),
+        )?;
         crash::point("checkpoint-after-settle");
         Ok(())
     }
@@ -251,7 +271,7 @@ impl Tracker {
     /// The disk's position once `sequence` has been applied.
     pub fn position(&self, sequence: u64) -> Position {
         Position {
-            epoch: self.state.get().memory.won,
+            epoch: self.state.get().epochs.won,
             sequence,
         }
     }
@@ -299,7 +319,7 @@ impl Tracker {
     }
 
     /// Somebody is waiting for what is staged.
-    pub(crate) fn hurry(&self) {
+    pub(crate) fn request_apply(&self) {
         let mut front = self.front.lock();
         if front.stage.waiting_since().is_some() {
             front.hurried = true;
@@ -308,14 +328,14 @@ impl Tracker {
     }
 
     /// Puts all that has been staged into the image. After an error it stays staged.
-    pub fn commit(&self) -> io::Result<()> {
+    pub fn apply_staged(&self) -> io::Result<()> {
         let wanted = self.newest_sequence();
         while self.applied_sequence() < wanted {
             let mut log = self.log.lock();
             let Some(batch) = self.seal_unless_applied(wanted) else {
                 break;
             };
-            self.commit_batch(&mut log, &batch)?;
+            self.apply_staged_batch(&mut log, &batch)?;
         }
         Ok(())
     }
@@ -341,7 +361,7 @@ impl Tracker {
 
     fn finish_batch(&self, log: &mut Log) -> io::Result<()> {
         let unfinished = self.seal_unless_applied(log.logged);
-        unfinished.map_or(Ok(()), |batch| self.commit_batch(log, &batch))
+        unfinished.map_or(Ok(()), |batch| self.apply_staged_batch(log, &batch))
     }
 
     /// Returns the oldest batch that is not in the image, unless batch `wanted` already is.
@@ -354,7 +374,7 @@ impl Tracker {
         self.front.lock().stage.seal()
     }
 
-    fn commit_batch(&self, log: &mut Log, batch: &Batch) -> io::Result<()> {
+    fn apply_staged_batch(&self, log: &mut Log, batch: &Batch) -> io::Result<()> {
         let result = self.log_and_apply(log, batch);
         self.front.lock().fault = result.as_ref().err().map(|it| (it.kind(), it.to_string()));
         result
@@ -363,7 +383,7 @@ impl Tracker {
     fn log_and_apply(&self, log: &mut Log, batch: &Batch) -> io::Result<()> {
         let Batch {
             sequence,
-            ref edits,
+            writes: ref edits,
             ..
         } = *batch;
         if log.logged < sequence {
@@ -373,14 +393,14 @@ impl Tracker {
             log.logged = sequence;
             crash::point("batch-after-intent");
         }
-        let views = self.views();
+        let views = self.peer_trackers();
         views.iter().for_each(|view| view.backlog().begin(sequence));
         edits
             .iter()
             .try_for_each(|edit| self.image.apply_from_reserve(edit))?;
-        log.weight += batch.weight();
+        log.cost_bytes += batch.cost_bytes();
         for view in &views {
-            view.backlog().record(edits, (sequence, log.weight));
+            view.backlog().record(edits, (sequence, log.cost_bytes));
             view.notify();
         }
         let mut front = self.front.lock();
@@ -429,7 +449,7 @@ impl Tracker {
                 ));
             }
             self.image.sync()?;
-            log.intents.rewrite(&self.views(), applied, true)?;
+            log.intents.rewrite(&self.peer_trackers(), applied, true)?;
         }
         let news = synced
             .filter(|_| synced > log.synced)
@@ -442,7 +462,7 @@ impl Tracker {
 
     /// Ends tracking for good. No write may be staged or made meanwhile.
     pub(crate) fn stop(&self) -> io::Result<()> {
-        self.commit()?;
+        self.apply_staged()?;
         let log = self.log.lock();
         // Durable before any write bypasses the stage, or recovery could put an old one over it.
         self.state.update(|state| {

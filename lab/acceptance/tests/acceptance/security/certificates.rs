@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::Pattern;
-use tidewater_rig::{Cluster, Node, PATIENCE, Run, wait_until};
+use tidewater_rig::{Cluster, Node, Run, TIMEOUT, wait_until};
 
 use super::guests::nbdinfo;
 use super::rogue::{Rogue, speak};
@@ -173,7 +173,7 @@ fn expiry_raises_an_alert_ahead_of_time_and_renewal_ends_it_without_a_restart() 
                     "{name} shows an old certificate"
                 );
             }
-            wait_until("the alerts to follow", PATIENCE, || {
+            wait_until("the alerts to follow", TIMEOUT, || {
                 Ok(expiry_alerts(cluster)? == alerts)
             })?;
         }

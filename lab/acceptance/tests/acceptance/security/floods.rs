@@ -12,7 +12,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidewater_acceptance::Pattern;
 use tidewater_mirror::wire::exchange_versions;
 use tidewater_nbd::CONNECTIONS_PER_EXPORT_MAX;
-use tidewater_rig::{Cluster, PATIENCE, StandbyState, wait_for};
+use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_for};
 use tidewater_transport::Connection;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
@@ -83,7 +83,7 @@ fn a_disk_moves_into_a_host_whose_every_port_is_flooded() -> Result<()> {
             let story = || {
                 targets
                     .iter()
-                    .try_for_each(|_| starts.recv_timeout(PATIENCE))?;
+                    .try_for_each(|_| starts.recv_timeout(TIMEOUT))?;
                 cluster.move_to("db", "birch")?;
                 writing.wait_for_more().and_then(|()| writing.stop())?;
                 guest.verify(&cluster.guest_uri(&birch.follow_uri("db"), "db")?)
@@ -152,11 +152,11 @@ fn a_guest_gets_no_more_connections_by_spelling_its_export_another_way() -> Resu
             for _ in 0..CONNECTIONS_PER_EXPORT_MAX {
                 open.push(attach(&greedy, address, "follow/greedy").await?);
             }
-            let continuity = Rogue::new(cluster, "host", "ash")?
+            let write_session = Rogue::new(cluster, "host", "ash")?
                 .record("greedy")
                 .await?
-                .continuity();
-            let alias = format!("follow/greedy@{continuity}");
+                .write_session();
+            let alias = format!("follow/greedy@{write_session}");
             refused(attach(&greedy, address, &alias).await, "")?;
             open.pop();
             while attach(&greedy, address, &alias).await.is_err() {}
@@ -234,7 +234,7 @@ fn rubbish_in_any_file_of_one_copy_leaves_the_agent_serving_the_others() -> Resu
         for file in files.iter().chain([&ash.data_dir().join("host")]) {
             fs::write(file, [0xff; 20_000])?;
             ash.start()?;
-            wait_for("the other disk to be served", PATIENCE, || {
+            wait_for("the other disk to be served", TIMEOUT, || {
                 neighbour.verify(&uri)
             })?;
             cluster.ensure_no_crash()?;

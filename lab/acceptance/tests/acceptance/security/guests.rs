@@ -6,7 +6,7 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Pattern};
-use tidewater_rig::{PATIENCE, Run, wait_for};
+use tidewater_rig::{Run, TIMEOUT, wait_for};
 
 use super::{refused, reissue, showing, tenant, under_tls};
 use crate::stage::Stage;
@@ -100,11 +100,11 @@ fn an_expired_certificate_opens_nothing_but_its_open_connection_follows_the_disk
     under_tls(|cluster| {
         tenant(cluster, "db", "ash")?;
         let uri = cluster.guest_uri(&cluster.node("cedar").follow_uri("db"), "db")?;
-        let open = wait_for("the guest to connect in time", PATIENCE, || {
+        let open = wait_for("the guest to connect in time", TIMEOUT, || {
             reissue(cluster, "guest", "db", "--valid-for 3s").and_then(|_| Connection::open(&uri))
         })?;
         open.write(0, &[7; 512])?;
-        wait_for("the certificate to expire", PATIENCE, || {
+        wait_for("the certificate to expire", TIMEOUT, || {
             refused(nbdinfo("--size", &uri), "")
         })?;
         cluster.move_to("db", "birch")?;
@@ -123,7 +123,7 @@ fn a_unix_socket_needs_no_certificate_and_reaches_only_the_hosts_own_disks() -> 
             agent.arg("--nbd-socket").arg(&socket);
         })?;
         let uri = format!("nbd+unix:///follow/db?socket={}", socket.display());
-        wait_for("a refusal", PATIENCE, || {
+        wait_for("a refusal", TIMEOUT, || {
             refused(Connection::open(&uri), "disk attach db")
         })?;
         assert_eq!(socket.metadata()?.permissions().mode() & 0o777, 0o660);

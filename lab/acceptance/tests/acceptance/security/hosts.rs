@@ -1,12 +1,12 @@
 //! A host that has been taken over gets no disk but those that it has a part in.
 
 use anyhow::{Context, Result, bail, ensure};
-use tidewater_agent::greeting::{Answer, Session, Wish, answer, hear};
+use tidewater_agent::greeting::{Answer, Session, Wish, read_hello, send_response};
 use tidewater_device::Request;
 use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use tidewater_mirror::{Message, Reply, Welcome};
 use tidewater_ownership::{Change, Epoch, Position, Record, Requester, Tally};
-use tidewater_rig::{MoveState, PATIENCE, StandbyState, wait_for, wait_until};
+use tidewater_rig::{MoveState, StandbyState, TIMEOUT, wait_for, wait_until};
 use tidewater_transport::{Security, Voucher};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
@@ -29,8 +29,11 @@ fn a_host_is_served_a_disk_only_with_a_part_in_it_or_its_guests_voucher() -> Res
                 "cedar has no part in db",
             )?;
             for (role, name) in [("guest", "web"), ("viewer", "db"), ("host", "ash")] {
-                let voucher = meet(role, name).await?;
-                refused(cedar.forward(&record, Some(voucher)).await, "may not open")?;
+                let cert_proof = meet(role, name).await?;
+                refused(
+                    cedar.forward(&record, Some(cert_proof)).await,
+                    "may not open",
+                )?;
             }
 
             let (genuine, other) = (meet("guest", "db").await?, meet("guest", "web").await?);
@@ -42,9 +45,9 @@ fn a_host_is_served_a_disk_only_with_a_part_in_it_or_its_guests_voucher() -> Res
                 cedar.forward(&record, Some(public_only)).await,
                 "BadSignature",
             )?;
-            for voucher in [genuine.clone(), meet("operator", "olga").await?] {
+            for cert_proof in [genuine.clone(), meet("operator", "olga").await?] {
                 cedar
-                    .forward(&record, Some(voucher))
+                    .forward(&record, Some(cert_proof))
                     .await
                     .map_err(anyhow::Error::msg)?;
             }
@@ -57,7 +60,7 @@ fn a_host_is_served_a_disk_only_with_a_part_in_it_or_its_guests_voucher() -> Res
             let as_another = Wish::Forward {
                 session,
                 attempt: 0,
-                voucher: Some(genuine.clone()),
+                cert_proof: Some(genuine.clone()),
             };
             let (_, answer) = cedar.ask(&record, &record.owner, as_another).await?;
             ensure!(matches!(answer, Answer::Forbidden(_)), "{answer:?}");
@@ -131,15 +134,15 @@ fn an_operators_voucher_ends_with_its_certificate() -> Result<()> {
     under_tls(|cluster| {
         tenant(cluster, "db", "ash")?;
         let cedar = Rogue::new(cluster, "host", "cedar")?;
-        let voucher = wait_for("an operator to connect in time", PATIENCE, || {
+        let cert_proof = wait_for("an operator to connect in time", TIMEOUT, || {
             let operator = Security::load(reissue(cluster, "operator", "olga", "--valid-for 3s")?)?;
             speak(cedar.meet(&operator))
         })?;
         let record = speak(cedar.record("db"))?;
-        wait_for("the voucher to expire", PATIENCE, || {
+        wait_for("the voucher to expire", TIMEOUT, || {
             speak(async {
                 refused(
-                    cedar.forward(&record, Some(voucher.clone())).await,
+                    cedar.forward(&record, Some(cert_proof.clone())).await,
                     "expired",
                 )
             })
@@ -160,7 +163,7 @@ fn only_the_owner_writes_to_a_replica_and_nobody_to_the_owner() -> Result<()> {
             speak(async {
                 let record = rogue.record("db").await?;
                 let (from, epoch) = (record.owner.copy, record.epoch);
-                for (holder, _) in record.copies() {
+                for (location, _) in record.copies() {
                     for wish in [
                         Wish::Mirror {
                             from,
@@ -169,7 +172,7 @@ fn only_the_owner_writes_to_a_replica_and_nobody_to_the_owner() -> Result<()> {
                         },
                         Wish::Probe { from },
                     ] {
-                        let (_, answer) = rogue.ask(&record, holder, wish).await?;
+                        let (_, answer) = rogue.ask(&record, location, wish).await?;
                         ensure!(
                             matches!(answer, Answer::Forbidden(_) | Answer::Fenced),
                             "{answer:?}"
@@ -189,7 +192,7 @@ fn an_owner_that_overstates_its_epoch_is_fenced_all_the_same() -> Result<()> {
         tenant(cluster, "db", "ash")?;
         cluster.operate("standby add db --to birch --sync")?;
         let ash = Rogue::new(cluster, "host", "ash")?;
-        let record = wait_for("the standby to be listed, and to stay so", PATIENCE, || {
+        let record = wait_for("the standby to be listed, and to stay so", TIMEOUT, || {
             cluster.node("ash").resume()?;
             cluster
                 .cli()
@@ -204,7 +207,7 @@ fn an_owner_that_overstates_its_epoch_is_fenced_all_the_same() -> Result<()> {
             Ok(record)
         })?;
         speak(async {
-            let standby = record.standby_holders().next().context("no standby")?;
+            let standby = record.standby_locations().next().context("no standby")?;
             let wish = Wish::Mirror {
                 from: record.owner.copy,
                 epoch: Epoch(u64::MAX),
@@ -252,7 +255,7 @@ fn a_forged_verdict_costs_the_source_neither_its_copy_nor_its_ear_for_the_regist
 
         let image = cluster.image("db", "ash")?;
         cluster.cli().disk_delete("db")?;
-        wait_until("ash to obey the registry", PATIENCE, || Ok(!image.exists()))
+        wait_until("ash to obey the registry", TIMEOUT, || Ok(!image.exists()))
     })
 }
 
@@ -262,8 +265,8 @@ async fn take_and_lie(rogue: &Rogue<'_>, listener: &TcpListener) -> Result<()> {
         .security
         .accept(listener.accept().await?.0.into())
         .await?;
-    hear(&mut stream).await?;
-    answer(&mut stream, &Answer::Mirror).await?;
+    read_hello(&mut stream).await?;
+    send_response(&mut stream, &Answer::Mirror).await?;
     let (frames, replies) = tokio::io::split(stream);
     let (mut frames, mut replies) = (
         FrameReader::new(frames, FRAME_BYTES_MAX),
@@ -274,16 +277,16 @@ async fn take_and_lie(rogue: &Rogue<'_>, listener: &TcpListener) -> Result<()> {
         checkpoint: None,
         point: None,
         durable,
-        opening: 0,
+        open_id: 0,
         has_data: false,
         bytes_received: 0,
     };
-    replies.write(&Reply::Welcome(welcome), &[]).await?;
+    replies.write(&Reply::Hello(welcome), &[]).await?;
     let record = rogue.record("db").await?;
     let job = record.moving.as_ref().context("no move")?;
     loop {
         match frames.read().await?.0 {
-            Message::Go(_) => break,
+            Message::Cutover(_) => break,
             Message::Checkpoint(cut) => {
                 replies
                     .write(
@@ -311,7 +314,7 @@ async fn take_and_lie(rogue: &Rogue<'_>, listener: &TcpListener) -> Result<()> {
         copy: job.to.copy,
         from: record.epoch,
         id: job.id,
-        tally: Tally::default(),
+        move_stats: Tally::default(),
     };
     let mut forged = Record {
         version: u64::MAX,
@@ -322,11 +325,14 @@ async fn take_and_lie(rogue: &Rogue<'_>, listener: &TcpListener) -> Result<()> {
         .iter_mut()
         .for_each(|retired| retired.discard = true);
     replies
-        .write(&Reply::Verdict(Box::new(forged)), &[])
+        .write(&Reply::CasResult(Box::new(forged)), &[])
         .await?;
     // The source hears the lie before the registry can tell it anything.
     while frames.read::<Message>().await.is_ok() {}
-    let swapped = rogue.api.swap(&job.to.host, &swap(&record, commit)).await?;
+    let swapped = rogue
+        .api
+        .compare_and_swap(&job.to.host, &swap(&record, commit))
+        .await?;
     ensure!(swapped.won, "the source had tired of waiting");
     Ok(())
 }

@@ -43,7 +43,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         copies,
         moves: Vec::new(),
         standbys: Vec::new(),
-        errands: Vec::new(),
+        host_tasks: Vec::new(),
     }
 }
 
@@ -52,7 +52,7 @@ fn pretended_copy(record: &Record, disk: DiskId, copy: CopyId) -> CopyReport {
         attachments: Default::default(),
         cannot_open: false,
         last_heard: None,
-        rivals: Vec::new(),
+        possible_owners: Vec::new(),
         predecessors: Predecessors::default(),
         was_replaced: false,
         is_claiming: false,
@@ -65,7 +65,7 @@ fn pretended_copy(record: &Record, disk: DiskId, copy: CopyId) -> CopyReport {
         size_bytes: record.size_bytes,
         imported_path: None,
         state: CopyState::Serving,
-        memory: Memory {
+        epochs: Memory {
             won: Epoch(99),
             asked: Epoch(99),
             ..Memory::default()
@@ -78,10 +78,10 @@ fn pretended_copy(record: &Record, disk: DiskId, copy: CopyId) -> CopyReport {
         write_bytes_per_second: u64::MAX,
         writes_per_second: u64::MAX,
         flushes_per_second: u64::MAX,
-        opening: 0,
+        open_id: 0,
         bytes_received: u64::MAX,
         point_taken_at: Some(u64::MAX),
-        unbroken_since: Some(Epoch(u64::MAX)),
+        no_loss_since: Some(Epoch(u64::MAX)),
         error: None,
     }
 }
@@ -108,10 +108,16 @@ fn a_host_reports_and_swaps_only_for_itself() -> Result<()> {
                 "may not",
             )?;
             refused(cedar.api.orders(&ash, None).await, "may not")?;
-            refused(cedar.api.swap(&ash, &claim).await, "may not")?;
-            refused(cedar.api.swap(&own, &claim).await, "only for its own")?;
+            refused(cedar.api.compare_and_swap(&ash, &claim).await, "may not")?;
             refused(
-                cedar.api.swap(&own, &swap(&record, Change::Delete)).await,
+                cedar.api.compare_and_swap(&own, &claim).await,
+                "only for its own",
+            )?;
+            refused(
+                cedar
+                    .api
+                    .compare_and_swap(&own, &swap(&record, Change::Delete))
+                    .await,
                 "only for its own",
             )?;
             refused(cedar.api.delete_disk(&record.name).await, "may not")?;

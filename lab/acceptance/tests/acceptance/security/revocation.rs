@@ -9,7 +9,7 @@ use serde_json::Value;
 use tidewater_acceptance::Connection;
 use tidewater_api::Revocation;
 use tidewater_api::agent::Orders;
-use tidewater_rig::{Cluster, PATIENCE, Run, Store, built_binary, wait_for, wait_until};
+use tidewater_rig::{Cluster, Run, Store, TIMEOUT, built_binary, wait_for, wait_until};
 use tidewater_transport::{Role, Security, authority};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
@@ -39,7 +39,7 @@ fn revoke_file(path: &Path) -> String {
 /// Waits until `host` refuses the guest's certificate in `directory`.
 fn wait_for_refusal(cluster: &Cluster, host: &str, directory: &Path) -> Result<()> {
     let uri = showing(directory, &cluster.node(host).follow_uri("db"));
-    wait_for(&format!("{host} to refuse it"), PATIENCE, || {
+    wait_for(&format!("{host} to refuse it"), TIMEOUT, || {
         refused(Connection::open(&uri), "CertificateRevoked")
     })
 }
@@ -117,12 +117,12 @@ fn a_revoked_guest_is_cut_off_and_stays_out_of_an_agent_that_restarts_alone() ->
 
         cluster.operate("tls revoke --role guest --name db")?;
         for connection in connections {
-            wait_until("the connection to end", PATIENCE, || {
+            wait_until("the connection to end", TIMEOUT, || {
                 Ok(connection.read(0, 512).is_err())
             })?;
         }
         let ash = cluster.node("ash");
-        wait_until("ash to store the revocation", PATIENCE, || {
+        wait_until("ash to store the revocation", TIMEOUT, || {
             Ok(ash.data_dir().join("revocations.json").exists())
         })?;
         cluster.node("controller-0").kill();
@@ -131,7 +131,7 @@ fn a_revoked_guest_is_cut_off_and_stays_out_of_an_agent_that_restarts_alone() ->
 
         cluster.node("controller-0").start()?;
         reissue(cluster, "guest", "db", "")?;
-        wait_for("the new certificate to work", PATIENCE, || {
+        wait_for("the new certificate to work", TIMEOUT, || {
             guest.verify(&uri)
         })
     })
@@ -171,10 +171,10 @@ fn the_owner_ends_a_session_that_a_host_forwards_for_a_revoked_guest() -> Result
         let cedar = Rogue::new(cluster, "host", "cedar")?;
         speak(async {
             let record = cedar.record("db").await?;
-            let voucher = cedar
+            let cert_proof = cedar
                 .meet(&Security::load(cluster.issue("guest", "db")?)?)
                 .await?;
-            let session = cedar.forward(&record, Some(voucher.clone())).await;
+            let session = cedar.forward(&record, Some(cert_proof.clone())).await;
             let mut session = session.map_err(anyhow::Error::msg)?;
 
             cluster.operate("tls revoke --role guest --name db")?;
@@ -182,7 +182,7 @@ fn the_owner_ends_a_session_that_a_host_forwards_for_a_revoked_guest() -> Result
                 session.read_u8().await.is_err(),
                 "the session should have ended"
             );
-            refused(cedar.forward(&record, Some(voucher)).await, "Revoked")
+            refused(cedar.forward(&record, Some(cert_proof)).await, "Revoked")
         })
     })
 }
@@ -197,7 +197,7 @@ fn a_host_stops_forwarding_to_a_revoked_owner_until_it_has_a_new_certificate() -
         guest.write(0, &[7; 512])?;
 
         cluster.operate("host revoke ash")?;
-        wait_until("birch to drop the owner", PATIENCE, || {
+        wait_until("birch to drop the owner", TIMEOUT, || {
             Ok(birch.log()?.contains("the owner's certificate was revoked"))
         })?;
         reissue(cluster, "host", "ash", "")?;
@@ -275,7 +275,7 @@ fn a_revoked_controller_neither_serves_nor_leads_until_it_has_a_new_certificate(
 
         first.kill();
         second.start()?;
-        wait_until("the second controller to withdraw", PATIENCE, || {
+        wait_until("the second controller to withdraw", TIMEOUT, || {
             Ok(second
                 .log()?
                 .contains("this controller's certificate is revoked"))

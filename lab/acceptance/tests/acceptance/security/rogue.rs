@@ -3,11 +3,11 @@
 use std::io;
 
 use anyhow::{Context, Result};
-use tidewater_agent::greeting::{Answer, Greeting, Session, Wish, greet};
+use tidewater_agent::greeting::{Answer, Greeting, Session, Wish, send_hello};
 use tidewater_api::Client;
 use tidewater_api::agent::{RegistryMark, SwapRequest};
 use tidewater_ownership::{Change, Holder, Record, Requester};
-use tidewater_rig::{Cluster, PATIENCE};
+use tidewater_rig::{Cluster, TIMEOUT};
 use tidewater_transport::{Connection, Security, Voucher};
 use tokio::net::UnixStream;
 
@@ -24,7 +24,7 @@ pub(super) fn speak<T>(part: impl Future<Output = Result<T>>) -> Result<T> {
         .worker_threads(1)
         .enable_all()
         .build()?;
-    runtime.block_on(async { tokio::time::timeout(2 * PATIENCE, part).await? })
+    runtime.block_on(async { tokio::time::timeout(2 * TIMEOUT, part).await? })
 }
 
 impl<'a> Rogue<'a> {
@@ -56,12 +56,12 @@ impl<'a> Rogue<'a> {
         wish: Wish,
     ) -> io::Result<(Connection, Answer)> {
         let mut connection = self.dial(of.host.as_str()).await?;
-        let answer = greet(
+        let answer = send_hello(
             &mut connection,
             &Greeting {
                 disk: record.id,
                 copy: of.copy,
-                wish,
+                request: wish,
             },
         )
         .await?;
@@ -72,7 +72,7 @@ impl<'a> Rogue<'a> {
     pub(super) async fn forward(
         &self,
         record: &Record,
-        voucher: Option<Voucher>,
+        cert_proof: Option<Voucher>,
     ) -> Result<Connection, String> {
         let through = self.name.parse().expect("its name would do for a host");
         self.forward_in(
@@ -83,7 +83,7 @@ impl<'a> Rogue<'a> {
                 requester: Requester::Plain,
             },
             record,
-            voucher,
+            cert_proof,
         )
         .await
     }
@@ -92,12 +92,12 @@ impl<'a> Rogue<'a> {
         &self,
         session: Session,
         record: &Record,
-        voucher: Option<Voucher>,
+        cert_proof: Option<Voucher>,
     ) -> Result<Connection, String> {
         let wish = Wish::Forward {
             session,
             attempt: 0,
-            voucher,
+            cert_proof,
         };
         match self.ask(record, &record.owner, wish).await {
             Ok((connection, Answer::Forward { .. })) => Ok(connection),
@@ -113,7 +113,7 @@ impl<'a> Rogue<'a> {
             self.security.accept(near.into()),
             client.start_tls(far.into())
         )?;
-        accepted.voucher().cloned().context("no voucher")
+        accepted.cert_proof().cloned().context("no voucher")
     }
 }
 
@@ -122,7 +122,7 @@ pub(super) fn swap(record: &Record, change: Change) -> SwapRequest {
         disk: record.id,
         change,
         seen: RegistryMark::default(),
-        rivals: Vec::new(),
+        possible_owners: Vec::new(),
         noted: Default::default(),
     }
 }
