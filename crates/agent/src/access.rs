@@ -1,6 +1,6 @@
 //! Who may do what with a disk. An identity is `None` under `--insecure`, and on a Unix socket.
 
-use tidewater_ownership::{CopyId, DiskName, Record};
+use tidewater_ownership::{CopyId, DiskName, DiskRecord};
 use tidewater_transport::{Identity, Role};
 
 /// A guest's certificate opens its own disk, and an operator's opens any.
@@ -9,13 +9,13 @@ pub(crate) fn may_open(client: Option<&Identity>, disk: &DiskName) -> bool {
 }
 
 /// Whether `peer` is the host that `record` gives the copy `from`, as the disk's owner.
-pub(crate) fn is_owner(peer: Option<&Identity>, from: CopyId, record: &Record) -> bool {
+pub(crate) fn is_owner(peer: Option<&Identity>, from: CopyId, record: &DiskRecord) -> bool {
     let host = record.owner.host.as_str();
     record.owner.copy == from && peer.is_none_or(|peer| peer.is(Role::Host, host))
 }
 
 /// Whether `host` may pass requests to the owner on its own word, with no guest to vouch for.
-pub(crate) fn has_part(host: &str, record: &Record) -> bool {
+pub(crate) fn has_part(host: &str, record: &DiskRecord) -> bool {
     record.hosts().any(|named| named.as_str() == host)
 }
 

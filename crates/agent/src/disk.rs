@@ -7,19 +7,19 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_api::agent::RecordMark;
-use tidewater_ownership::{Change, CopyId, Epoch, Origin, Record, Role};
+use tidewater_ownership::{Change, CopyId, DiskRecord, Epoch, Origin, Role};
 use tidewater_volume::{Volume, unblock};
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
-use crate::context::{Context, News};
-use crate::copy::{self, Copy};
-use crate::provision::Shelf;
+use crate::context::{Context, RecordCache};
+use crate::copy::{self, LocalCopy};
+use crate::provision::CopyStore;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Finds any copy on this host.
-pub(crate) type Finder = Arc<dyn Fn(CopyId) -> Option<Arc<Copy>> + Send + Sync>;
+pub(crate) type Finder = Arc<dyn Fn(CopyId) -> Option<Arc<LocalCopy>> + Send + Sync>;
 
 /// The error for a copy that is really missing, unlike one that is there and cannot be opened.
 #[derive(Debug, thiserror::Error)]
@@ -36,8 +36,8 @@ impl DirectoryGone {
 #[derive(Debug)]
 pub(crate) struct Disk {
     context: Arc<Context>,
-    pub record_cache: News,
-    pub copies: watch::Sender<BTreeMap<CopyId, Arc<Copy>>>,
+    pub record_cache: RecordCache,
+    pub copies: watch::Sender<BTreeMap<CopyId, Arc<LocalCopy>>>,
     /// The copies that should be here and aren't, and why.
     pub missing: Mutex<BTreeMap<CopyId, io::Error>>,
     /// A copy needs looking at.
@@ -54,7 +54,7 @@ impl Disk {
     pub(crate) fn new(context: &Arc<Context>) -> Self {
         Self {
             context: Arc::clone(context),
-            record_cache: News::default(),
+            record_cache: RecordCache::default(),
             copies: watch::Sender::default(),
             missing: Mutex::default(),
             attention: Notify::new(),
@@ -64,12 +64,12 @@ impl Disk {
         }
     }
 
-    pub(crate) fn copy(&self, id: CopyId) -> Option<Arc<Copy>> {
+    pub(crate) fn copy(&self, id: CopyId) -> Option<Arc<LocalCopy>> {
         self.copies.borrow().get(&id).cloned()
     }
 
     /// Waits for a copy that the record names to be opened or made. `None` if that failed.
-    pub(crate) async fn await_copy(&self, id: CopyId) -> Option<Arc<Copy>> {
+    pub(crate) async fn await_copy(&self, id: CopyId) -> Option<Arc<LocalCopy>> {
         let is_settled = |copies: &BTreeMap<_, _>| {
             copies.contains_key(&id) || self.missing.lock().contains_key(&id)
         };
@@ -84,7 +84,7 @@ impl Disk {
 
     /// The parts that `record` gives this host. A copy that has owned the disk without the record's
     /// knowledge counts as retired even if it is discarded, so it is neither deleted nor a seed.
-    pub(crate) fn roles(&self, record: &Record) -> Vec<(CopyId, Role)> {
+    pub(crate) fn roles(&self, record: &DiskRecord) -> Vec<(CopyId, Role)> {
         let here = record
             .copies()
             .filter(|(location, _)| location.host == *self.context.name());
@@ -154,7 +154,7 @@ impl Disk {
 
     async fn reconcile(
         &self,
-        record: &Arc<Record>,
+        record: &Arc<DiskRecord>,
         find: &Finder,
         releasing: &mut BTreeSet<CopyId>,
     ) {
@@ -203,7 +203,7 @@ impl Disk {
 
     async fn provide(
         &self,
-        record: &Arc<Record>,
+        record: &Arc<DiskRecord>,
         id: CopyId,
         role: Role,
         find: &Finder,
@@ -270,7 +270,7 @@ impl Disk {
     }
 
     /// Deletes a copy that has its tombstone. Says whether the registry is being told so.
-    async fn discard(&self, record: &Record, id: CopyId) -> bool {
+    async fn discard(&self, record: &DiskRecord, id: CopyId) -> bool {
         self.close(id).await;
         let shelf = self.shelf();
         if let Err(error) = unblock(move || shelf.delete(id)).await {
@@ -325,7 +325,7 @@ impl Disk {
             .is_ok()
     }
 
-    fn shelf(&self) -> Shelf {
-        Shelf(Arc::clone(&self.context))
+    fn shelf(&self) -> CopyStore {
+        CopyStore(Arc::clone(&self.context))
     }
 }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
-use tidewater_mirror::{Class, Link};
+use tidewater_mirror::{Class, PriorityTokenBucket};
 use tidewater_ownership::HostName;
 use tokio_util::sync::CancellationToken;
 
@@ -92,7 +92,7 @@ pub(crate) struct Pacer {
 
 #[derive(Debug)]
 struct Path {
-    links: Vec<Arc<Link>>,
+    links: Vec<Arc<PriorityTokenBucket>>,
     found_at: Instant,
 }
 

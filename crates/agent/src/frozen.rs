@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use tidewater_device::{BlockDevice, Error, Reply, Request};
-use tidewater_volume::{Frozen, unblock};
+use tidewater_volume::{SnapshotReader, unblock};
 
 #[derive(Debug)]
-pub(crate) struct FrozenPoint(pub Arc<Frozen>);
+pub(crate) struct SnapshotDevice(pub Arc<SnapshotReader>);
 
-impl BlockDevice for FrozenPoint {
+impl BlockDevice for SnapshotDevice {
     fn size_bytes(&self) -> u64 {
         self.0.size_bytes()
     }

@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
 use tidewater_ownership::{
-    CopyId, DiskId, Epoch, Holder, HostName, Position, ReplicaAhead, Requester, RestartHistory,
+    CopyId, CopyLocation, DiskId, Epoch, HostName, Position, ReplicaAhead, Requester,
+    RestartHistory,
 };
-use tidewater_transport::{Connection, Voucher};
-use tidewater_volume::Point;
+use tidewater_transport::{ClientCertProof, Connection};
+use tidewater_volume::RecoveryPoint;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::context::Context;
@@ -21,15 +22,15 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
 const BYTES_MAX: usize = 64 << 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Greeting {
+pub struct PeerHello {
     pub disk: DiskId,
     /// The copy that is wanted.
     pub copy: CopyId,
-    pub request: Wish,
+    pub request: PeerRequest,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Wish {
+pub enum PeerRequest {
     /// An owner's stream follows, unless its `history` shows that it lacks what the replica holds.
     Mirror {
         from: CopyId,
@@ -41,7 +42,7 @@ pub enum Wish {
     Forward {
         session: Session,
         attempt: u64,
-        cert_proof: Option<Voucher>,
+        cert_proof: Option<ClientCertProof>,
     },
     /// An owner that is starting asks where its replica has got to.
     Probe { from: CopyId },
@@ -61,7 +62,7 @@ pub struct Session {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Answer {
+pub enum PeerResponse {
     Mirror,
     Forward {
         no_loss_since: Epoch,
@@ -74,7 +75,7 @@ pub enum Answer {
     /// The registry gives the caller no such right, so asking again is unlikely to help.
     Forbidden(String),
     Fetch {
-        point: Point,
+        point: RecoveryPoint,
         size_bytes: u64,
         history: RestartHistory,
     },
@@ -84,16 +85,16 @@ pub enum Answer {
 
 pub(crate) async fn dial(
     context: &Context,
-    to: &Holder,
-    greeting: &Greeting,
-) -> io::Result<(Connection, Answer)> {
+    to: &CopyLocation,
+    greeting: &PeerHello,
+) -> io::Result<(Connection, PeerResponse)> {
     let host = &to.host;
     let address = context
         .address_of(host)
         .ok_or_else(|| io::Error::other(format!("{host} has no address")))?;
     let dialled = async {
         let mut connection = match greeting.request {
-            Wish::Mirror { .. } => {
+            PeerRequest::Mirror { .. } => {
                 context
                     .security
                     .connect_for_bulk(&address, host.as_str())
@@ -106,8 +107,8 @@ pub(crate) async fn dial(
         // The reason ends up in logs and reports.
         let brief = |reason: String| reason.chars().take(500).collect::<String>();
         match send_hello(&mut connection, greeting).await? {
-            Answer::Refused(reason) => Err(io::Error::other(brief(reason))),
-            Answer::Forbidden(reason) => Err(io::Error::new(
+            PeerResponse::Refused(reason) => Err(io::Error::other(brief(reason))),
+            PeerResponse::Forbidden(reason) => Err(io::Error::new(
                 io::ErrorKind::PermissionDenied,
                 brief(reason),
             )),
@@ -124,8 +125,8 @@ pub(crate) async fn dial(
 /// The caller's side.
 pub async fn send_hello(
     connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    greeting: &Greeting,
-) -> io::Result<Answer> {
+    greeting: &PeerHello,
+) -> io::Result<PeerResponse> {
     exchange_versions(connection).await?;
     FrameWriter::new(&mut *connection)
         .write(greeting, &[])
@@ -136,12 +137,12 @@ pub async fn send_hello(
 /// The side of whoever is called.
 pub async fn read_hello(
     connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
-) -> io::Result<Greeting> {
+) -> io::Result<PeerHello> {
     exchange_versions(connection).await?;
     Ok(FrameReader::new(connection, BYTES_MAX).read().await?.0)
 }
 
-pub async fn send_response(connection: &mut Connection, answer: &Answer) -> io::Result<()> {
+pub async fn send_response(connection: &mut Connection, answer: &PeerResponse) -> io::Result<()> {
     tokio::time::timeout(TIMEOUT, FrameWriter::new(connection).write(answer, &[]))
         .await?
         .map(drop)

@@ -7,12 +7,12 @@ use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 use tidewater_api::agent::Verified;
-use tidewater_ownership::{AttachmentNumber, CopyId, DiskId, DiskName, Record};
+use tidewater_ownership::{AttachmentNumber, CopyId, DiskId, DiskName, DiskRecord};
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
 
-use crate::context::{Context, News};
-use crate::copy::Copy;
+use crate::context::{Context, RecordCache};
+use crate::copy::LocalCopy;
 use crate::disk::Disk;
 use crate::guests::Connections;
 
@@ -26,7 +26,7 @@ pub(crate) struct Host {
     /// Orders each new guest's writes after those of the dead guests before it.
     pub connections: Connections,
     /// The disks that the last orders attach to this host.
-    pub attached: Mutex<HashMap<DiskId, News>>,
+    pub attached: Mutex<HashMap<DiskId, RecordCache>>,
     /// Their sockets, or why there is none.
     pub sockets: Mutex<BTreeMap<DiskName, Result<PathBuf, String>>>,
     pub forwarded_bytes: AtomicU64,
@@ -94,7 +94,7 @@ impl Host {
     }
 
     /// The disks that have not been deleted, as far as this host has heard.
-    pub(crate) fn records(&self) -> impl Iterator<Item = (Arc<Disk>, Arc<Record>)> {
+    pub(crate) fn records(&self) -> impl Iterator<Item = (Arc<Disk>, Arc<DiskRecord>)> {
         let known = self
             .disks()
             .into_iter()
@@ -102,7 +102,7 @@ impl Host {
         known.filter(|(_, record)| !record.deleted)
     }
 
-    pub(crate) fn copies(&self) -> Vec<Arc<Copy>> {
+    pub(crate) fn copies(&self) -> Vec<Arc<LocalCopy>> {
         let of = |disk: Arc<Disk>| disk.copies.borrow().values().cloned().collect::<Vec<_>>();
         self.disks().into_iter().flat_map(of).collect()
     }
@@ -118,7 +118,7 @@ impl Host {
 
     /// The live attachments to this host, as far as it has heard.
     pub(crate) fn attachment_numbers(&self) -> BTreeMap<DiskName, AttachmentNumber> {
-        let number = |record: Arc<Record>| {
+        let number = |record: Arc<DiskRecord>| {
             Some((
                 record.name.clone(),
                 record.attachments().on(self.context.name())?.number,
@@ -127,7 +127,7 @@ impl Host {
         self.attached
             .lock()
             .values()
-            .filter_map(News::record)
+            .filter_map(RecordCache::record)
             .filter_map(number)
             .collect()
     }

@@ -12,7 +12,7 @@ use hyper_util::rt::TokioIo;
 use tidewater_api::agent::{CopyState, MoveReport, Registration, Report};
 use tidewater_api::metrics::{CONTENT_TYPE, Scrape, count};
 use tidewater_ownership::DiskId;
-use tidewater_transport::{Connection, Listener, Lobby, Role};
+use tidewater_transport::{Connection, HandshakeLimiter, Listener, Role};
 use tidewater_volume::Volume;
 
 use crate::host::Host;
@@ -23,7 +23,7 @@ const SCRAPE_TIMEOUT: Duration = Duration::from_secs(10);
 const REQUEST_BYTES_MAX: usize = 16 << 10;
 
 pub(crate) async fn serve(listener: Listener, host: Arc<Host>, registration: Registration) {
-    let lobby = Lobby::new(SCRAPES_MAX, SCRAPE_TIMEOUT);
+    let lobby = HandshakeLimiter::new(SCRAPES_MAX, SCRAPE_TIMEOUT);
     loop {
         let connection = listener.accept().await;
         let origin = connection.origin();

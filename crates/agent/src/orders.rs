@@ -4,14 +4,14 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_api::agent::{Errand, Orders, Verified};
+use tidewater_api::agent::{HostTask, Orders, Verified};
 use tidewater_ownership::{CopyId, DiskId};
 use tidewater_volume::unblock;
 
-use crate::context::{Backoff, Briefing};
+use crate::context::{Backoff, CachedRecord};
 use crate::copy;
 use crate::host::Host;
-use crate::provision::Shelf;
+use crate::provision::CopyStore;
 use crate::revocations::Revocations;
 
 const RETRY_MAX: Duration = Duration::from_secs(1);
@@ -60,7 +60,7 @@ fn apply_orders(host: &Arc<Host>, orders: Orders) {
         if record.attached.contains(context.name()) {
             attached.insert(record.id, disk.record_cache.clone());
         }
-        disk.record_cache.learn(Briefing {
+        disk.record_cache.learn(CachedRecord {
             generation: mark.generation,
             is_owner_monitored: orders.monitored.contains(&record.owner.copy),
             is_registry_vouched_for: orders.verify_cert_proof.contains(&record.owner.copy),
@@ -90,11 +90,11 @@ fn apply_orders(host: &Arc<Host>, orders: Orders) {
     }
 }
 
-async fn run(host: Arc<Host>, id: u64, host_task: Errand) {
+async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
     let result = match host_task {
-        Errand::Verify(disk) => verify(&host, disk).await,
-        Errand::Fit { copy, size_bytes } => fit(&host, copy, size_bytes).await,
-        Errand::ForceStart(copy) => force_start(&host, copy),
+        HostTask::Verify(disk) => verify(&host, disk).await,
+        HostTask::Fit { copy, size_bytes } => fit(&host, copy, size_bytes).await,
+        HostTask::ForceStart(copy) => force_start(&host, copy),
     };
     host.host_tasks
         .lock()
@@ -121,7 +121,7 @@ fn force_start(host: &Host, id: CopyId) -> Result<Verified, String> {
 async fn fit(host: &Host, id: CopyId, size_bytes: u64) -> Result<Verified, String> {
     let copy = host.copies().into_iter().find(|copy| copy.id() == id);
     let copy = copy.ok_or("its copy is not open; try again")?;
-    let shelf = Shelf(Arc::clone(&host.context));
+    let shelf = CopyStore(Arc::clone(&host.context));
     let checked = unblock(move || shelf.check_fit(copy.volume.identity(), size_bytes)).await;
     checked
         .map(|()| Verified::default())

@@ -7,17 +7,17 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use tidewater_api::agent::{IMAGE_FILE, copy_directory};
-use tidewater_mirror::Heir;
-use tidewater_ownership::{CopyId, Epoch, Record};
+use tidewater_mirror::StandbySeed;
+use tidewater_ownership::{CopyId, DiskRecord, Epoch};
 use tidewater_volume::storage::{Directory, LocalDirectory, WithReserve};
-use tidewater_volume::{Edit, Identity, Volume, pieces};
+use tidewater_volume::{Identity, Volume, WriteOp, pieces};
 
 use crate::context::Context;
 use crate::import::ImportPolicy;
 
 /// The copies' directories under one `--data`.
 #[derive(Clone, Debug)]
-pub(crate) struct Shelf(pub Arc<Context>);
+pub(crate) struct CopyStore(pub Arc<Context>);
 
 fn refuse(reason: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidInput, reason)
@@ -27,7 +27,7 @@ fn sync_directory(path: &Path) -> io::Result<()> {
     fs::File::open(path)?.sync_all()
 }
 
-impl Shelf {
+impl CopyStore {
     pub(crate) fn root(data: &Path) -> PathBuf {
         copy_directory(data, CopyId(0)).with_file_name("")
     }
@@ -53,14 +53,14 @@ impl Shelf {
         Volume::open(self.with_reserve(LocalDirectory(self.path(copy))))
     }
 
-    pub(crate) fn create_empty(&self, record: &Record, copy: CopyId) -> io::Result<Volume> {
+    pub(crate) fn create_empty(&self, record: &DiskRecord, copy: CopyId) -> io::Result<Volume> {
         self.create(self.clear(copy)?, record, copy)
     }
 
     /// An empty replica that may take matching blocks from the imported image at `image`.
     pub(crate) fn create_from_import(
         &self,
-        record: &Record,
+        record: &DiskRecord,
         copy: CopyId,
         image: &Path,
     ) -> io::Result<Volume> {
@@ -75,10 +75,10 @@ impl Shelf {
     /// The sender compares by hash, unless `standby_seed` says what the image is.
     pub(crate) fn create_from_seed(
         &self,
-        record: &Record,
+        record: &DiskRecord,
         copy: CopyId,
         seed: CopyId,
-        standby_seed: Option<Heir>,
+        standby_seed: Option<StandbySeed>,
     ) -> io::Result<Volume> {
         let directory = self.clear(copy)?;
         let is_seeded = fs::rename(
@@ -87,14 +87,14 @@ impl Shelf {
         )
         .is_ok();
         let volume = self.create(directory, record, copy)?;
-        if let Some(Heir { checkpoint, point }) = standby_seed.filter(|_| is_seeded) {
+        if let Some(StandbySeed { checkpoint, point }) = standby_seed.filter(|_| is_seeded) {
             volume.replica().become_standby(checkpoint, point)?;
         }
         Ok(volume)
     }
 
     /// Makes a new replica in the place of a damaged one, with the old image as its seed.
-    pub(crate) fn start_over(&self, record: &Record, copy: CopyId) -> io::Result<Volume> {
+    pub(crate) fn start_over(&self, record: &DiskRecord, copy: CopyId) -> io::Result<Volume> {
         let path = self.path(copy);
         for entry in fs::read_dir(&path)? {
             let entry = entry?;
@@ -109,7 +109,7 @@ impl Shelf {
     /// Adopts an operator's image in place.
     pub(crate) fn import(
         &self,
-        record: &Record,
+        record: &DiskRecord,
         copy: CopyId,
         path: &Path,
         is_declared_raw: bool,
@@ -143,7 +143,7 @@ impl Shelf {
     /// A new disk with the bytes of `source`: a standby's point, or a former owner's image.
     pub(crate) fn recover(
         &self,
-        record: &Record,
+        record: &DiskRecord,
         copy: CopyId,
         source: &Volume,
     ) -> io::Result<Volume> {
@@ -186,7 +186,7 @@ impl Shelf {
                         Some(frozen) => frozen.read(piece.clone()).map_err(io::Error::other)?,
                         None => source.image().read(piece.clone())?,
                     };
-                    for edit in Edit::sparse(piece.start, &data.into()) {
+                    for edit in WriteOp::sparse(piece.start, &data.into()) {
                         image.write_at(&[edit.payload()], edit.bytes().start)?;
                     }
                 }
@@ -217,7 +217,7 @@ impl Shelf {
     fn create(
         &self,
         directory: LocalDirectory,
-        record: &Record,
+        record: &DiskRecord,
         copy: CopyId,
     ) -> io::Result<Volume> {
         let identity = Identity {

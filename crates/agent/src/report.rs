@@ -6,11 +6,11 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tidewater_api::agent::{
-    CopyReport, CopyState, PROTOCOL_VERSION, Phase, Registration, RegistryMark, Report, Stamp,
-    StandbyReport,
+    CopyReport, CopyState, MonotonicTimestamp, PROTOCOL_VERSION, Phase, Registration, RegistryMark,
+    Report, StandbyReport,
 };
 use tidewater_api::{ClientError, ProblemKind};
-use tidewater_ownership::{Attachments, CopyId, Memory, Position, Predecessors};
+use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Position, Predecessors};
 use tidewater_volume::unblock;
 use tokio::time::{sleep_until, timeout};
 
@@ -36,7 +36,7 @@ pub(crate) struct Reporter {
     host: Arc<Host>,
     registration: Registration,
     number: u64,
-    receipt: Option<(Stamp, Instant)>,
+    receipt: Option<(MonotonicTimestamp, Instant)>,
     /// The copies in the last report, unless the leader may lack that.
     told: Option<HashMap<CopyId, CopyReport>>,
     meters: HashMap<CopyId, Meters>,
@@ -250,7 +250,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
         size_bytes: record.size_bytes,
         imported_path: None,
         state: CopyState::Missing,
-        epochs: Memory::default(),
+        epochs: DurableEpochs::default(),
         durable: Position::default(),
         allocated_bytes: 0,
         write_bytes_per_second: 0,

@@ -3,8 +3,8 @@
 use std::os::fd::{AsFd, OwnedFd};
 
 use socket2::SockRef;
-use tidewater_mirror::{Flow, Route};
-use tidewater_transport::{Connection, Outflow};
+use tidewater_mirror::{Route, SocketCounters};
+use tidewater_transport::{Connection, TcpSendCounters};
 
 /// Ethernet, IP and TCP, with timestamps.
 const HEADER_BYTES: f64 = 66.0;
@@ -39,13 +39,13 @@ impl Route for SocketRoute {
         self.overhead
     }
 
-    fn flow(&self) -> Option<Flow> {
-        let Outflow {
+    fn flow(&self) -> Option<SocketCounters> {
+        let TcpSendCounters {
             delivered_bytes,
             waiting_bytes,
             held_by_peer,
-        } = Outflow::of(self.socket.as_ref()?.as_fd()).ok()?;
-        Some(Flow {
+        } = TcpSendCounters::of(self.socket.as_ref()?.as_fd()).ok()?;
+        Some(SocketCounters {
             delivered_bytes,
             waiting_bytes,
             held_by_peer,

@@ -20,7 +20,7 @@ use crate::config::Config;
 use crate::context::Context;
 use crate::guests::{Exports, keep_sockets, listen_unix};
 use crate::host::Host;
-use crate::provision::Shelf;
+use crate::provision::CopyStore;
 use crate::revocations::Revocations;
 use crate::{copy, metrics, orders, peers, report, reserve, strain};
 
@@ -81,7 +81,7 @@ pub async fn run(
     fs::DirBuilder::new()
         .recursive(true)
         .mode(0o700)
-        .create(Shelf::root(&path))
+        .create(CopyStore::root(&path))
         .map_err(unusable)?;
     let _lock = early_lock.map_or_else(|| lock(&path), Ok)?;
     config.data = fs::canonicalize(&path).map_err(unusable)?;
@@ -116,7 +116,7 @@ pub async fn run(
     }
     let host = Host::new(Arc::clone(&context));
     let mut found = HashMap::<_, Vec<_>>::new();
-    for identity in Shelf(context).list().map_err(unusable)? {
+    for identity in CopyStore(context).list().map_err(unusable)? {
         found.entry(identity.disk).or_default().push(identity.copy);
     }
     let opening: Vec<_> = found

@@ -40,11 +40,11 @@ struct Guest {
     deficit: f64,
     /// How much longer it has lately been strained than not.
     strained_seconds: f64,
-    concession: Concession,
+    concession: ReducedTarget,
 }
 
 #[derive(Debug, Default)]
-struct Concession {
+struct ReducedTarget {
     rate: f64,
     seconds: f64,
     seconds_left: f64,
@@ -88,7 +88,7 @@ impl Guest {
         self.recent = follow(self.recent, EWMA_WINDOW_SECONDS);
         self.concession.seconds_left -= seconds;
         if !is_copying {
-            self.concession = Concession::default();
+            self.concession = ReducedTarget::default();
         }
         if !(is_waiting && is_copying) {
             (self.usual, self.deficit) = (follow(self.usual, EWMA_WINDOW_SECONDS), 0.0);
@@ -108,7 +108,7 @@ impl Guest {
             (self.strained_seconds + if is_under_pressure { seconds } else { -seconds }).max(0.0);
         if self.strained_seconds >= HOPELESS_SECONDS {
             let seconds = (2.0 * self.concession.seconds).max(FIRST_CONCESSION_SECONDS);
-            self.concession = Concession {
+            self.concession = ReducedTarget {
                 rate: self.recent * CONCESSION,
                 seconds,
                 seconds_left: seconds,

@@ -8,8 +8,9 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{
-    AttachmentNumber, Attachments, Change, CopyId, DiskId, DiskName, Epoch, Holder, HostName,
-    KeepReason, Memory, MoveId, Position, Predecessors, Record, Reign, ReplicaAhead, Tally,
+    AttachmentNumber, Attachments, Change, CopyId, CopyLocation, DiskId, DiskName, DiskRecord,
+    DurableEpochs, Epoch, HostName, KeepReason, MoveId, MoveStats, OwnerEpoch, Position,
+    Predecessors, ReplicaAhead,
 };
 
 use crate::OwnerWait;
@@ -48,7 +49,7 @@ pub struct Report {
     pub number: u64,
     /// The last receipt's stamp, and how many microseconds after its arrival this was measured. That
     /// bounds the report's age on the controller's own clock, however long it was delayed.
-    pub echo: Option<(Stamp, u64)>,
+    pub echo: Option<(MonotonicTimestamp, u64)>,
     /// The newest state of the registry that this host has ever seen, remembered through
     /// restarts. A registry that is behind it was restored from a backup.
     pub seen: RegistryMark,
@@ -88,7 +89,7 @@ pub struct Report {
 
 /// A moment on one controller's monotonic clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamp {
+pub struct MonotonicTimestamp {
     pub clock: u64,
     pub micros: u64,
 }
@@ -102,7 +103,7 @@ pub struct RegistryMark {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Receipt {
-    pub stamp: Stamp,
+    pub stamp: MonotonicTimestamp,
     /// The report was not taken, since the leader lacks the one that it builds on.
     pub wants_every_copy: bool,
     /// The registry's. The next report may be taken as all that the host has won in earlier ones.
@@ -136,7 +137,7 @@ pub struct CopyReport {
     pub imported_path: Option<PathBuf>,
     pub state: CopyState,
     #[serde(rename = "memory")]
-    pub epochs: Memory,
+    pub epochs: DurableEpochs,
     /// Survives power loss. Controllers keep the highest that they hear of, as its witness.
     pub durable: Position,
     /// Random, for each time that the copy is opened. Within one, `durable` never falls.
@@ -161,11 +162,11 @@ pub struct CopyReport {
     /// The latest owner that the agent has heard of since it started, unless that is at the epoch
     /// which this copy has won. It too is for a restored registry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub last_heard: Option<Reign>,
+    pub last_heard: Option<OwnerEpoch>,
     /// For an owner: the replicas that could have taken the disk from it without its knowledge.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[serde(rename = "rivals")]
-    pub possible_owners: Vec<Holder>,
+    pub possible_owners: Vec<CopyLocation>,
     /// The earlier owners that this copy descends from. A restored registry keeps any other copy
     /// that has owned the disk and never handed it on.
     #[serde(default, skip_serializing_if = "Predecessors::is_empty")]
@@ -218,7 +219,7 @@ pub struct MoveReport {
     pub to: CopyId,
     pub phase: Phase,
     #[serde(rename = "tally")]
-    pub move_stats: Tally,
+    pub move_stats: MoveStats,
     pub bytes_remaining: u64,
     pub copy_bytes_per_second: u64,
     pub dirty_bytes_per_second: u64,
@@ -275,7 +276,7 @@ pub struct Orders {
     pub token: u64,
     pub mark: RegistryMark,
     /// Every record that names a copy on this host, or is attached to it.
-    pub records: Vec<Record>,
+    pub records: Vec<DiskRecord>,
     /// The disks that this host reports a copy of, and of which only a tombstone is left.
     #[serde(default)]
     pub deleted: BTreeSet<DiskId>,
@@ -298,7 +299,7 @@ pub struct Orders {
     /// This host's share of its rack's uplink, and the peers that are behind it.
     pub rack_grant: Option<RackGrant>,
     #[serde(rename = "errands")]
-    pub host_tasks: Vec<(u64, Errand)>,
+    pub host_tasks: Vec<(u64, HostTask)>,
     pub revoked: Vec<crate::Revocation>,
 }
 
@@ -309,7 +310,7 @@ pub struct RackGrant {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Errand {
+pub enum HostTask {
     /// For the owner: compare each replica with what it should hold.
     Verify(DiskId),
     /// Fails unless the host's file system allows this copy's image such a size.
@@ -332,7 +333,7 @@ pub struct Comparison {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SwapRequest {
+pub struct CasRequest {
     pub disk: DiskId,
     pub change: Change,
     /// As in [`Report::seen`].
@@ -357,16 +358,16 @@ pub struct RecordMark {
 /// A verdict. When there is none to give (the registry is out of reach, or frozen after a
 /// restore), the request fails instead, and the agent asks again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SwapAnswer {
+pub struct CasResponse {
     pub won: bool,
     /// The record that the swap made, or the one that refused it.
-    pub located: Located,
+    pub located: LocatedRecord,
 }
 
 /// A record as the registry has it now, and how to reach the hosts in it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Located {
+pub struct LocatedRecord {
     pub mark: RegistryMark,
-    pub record: Record,
+    pub record: DiskRecord,
     pub peers: BTreeMap<HostName, String>,
 }

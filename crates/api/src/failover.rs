@@ -29,7 +29,7 @@ const TIMEOUT_WHEN_ABSENT: Duration = Duration::from_secs(2);
 const PASS_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Pace {
+pub(crate) enum RetryPolicy {
     /// One pass over the list, for callers that try again anyway.
     Brief,
     /// One pass, and the answer may be held back until there is news.
@@ -89,12 +89,13 @@ impl Controllers {
 
     pub(crate) async fn call(
         &self,
-        pace: Pace,
+        pace: RetryPolicy,
         method: Method,
         path: &str,
         fill: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Bytes, ClientError> {
-        let id = (pace == Pace::WaitForLeader && method != Method::GET).then(uuid::Uuid::new_v4);
+        let id =
+            (pace == RetryPolicy::WaitForLeader && method != Method::GET).then(uuid::Uuid::new_v4);
         let build = |url: &str, is_retry: bool| {
             let mut request = fill(self.http().request(method.clone(), format!("{url}{path}")));
             if let Some(id) = id {
@@ -125,7 +126,7 @@ impl Controllers {
             } else {
                 TIMEOUT_WHEN_ABSENT
             };
-            if pace != Pace::WaitForLeader || since.elapsed() > patience {
+            if pace != RetryPolicy::WaitForLeader || since.elapsed() > patience {
                 let effect = if delivered && id.is_some() {
                     "The change may still take effect: look before trying again"
                 } else if was_answered {
@@ -148,7 +149,7 @@ impl Controllers {
     /// Asks each controller at most once. Without a verdict, says what each one did.
     async fn pass(
         &self,
-        pace: Pace,
+        pace: RetryPolicy,
         build: impl Fn(&str, bool) -> RequestBuilder,
         delivered: &mut bool,
     ) -> Result<Result<Bytes, ClientError>, NoVerdict> {
@@ -179,7 +180,7 @@ impl Controllers {
                 Ok(body) => Ok(body),
                 // Only the refusal of a retry rules out the other tries.
                 Err(Failure::Refused(refusal))
-                    if pace == Pace::WaitForLeader && overlapped && !is_retry =>
+                    if pace == RetryPolicy::WaitForLeader && overlapped && !is_retry =>
                 {
                     *delivered = true;
                     reasons.push(format!("{}: {refusal}", self.urls[index]));
@@ -205,11 +206,11 @@ impl Controllers {
     }
 
     /// Ends when it is time to ask the next controller as well.
-    async fn suspect(&self, pace: Pace, index: Option<usize>) {
+    async fn suspect(&self, pace: RetryPolicy, index: Option<usize>) {
         match (pace, index) {
-            (Pace::Brief, Some(_)) => sleep(HEAD_START).await,
-            (Pace::WaitForLeader, Some(index)) => self.unwell(index, HEAD_START).await,
-            (Pace::Poll, _) | (_, None) => std::future::pending().await,
+            (RetryPolicy::Brief, Some(_)) => sleep(HEAD_START).await,
+            (RetryPolicy::WaitForLeader, Some(index)) => self.unwell(index, HEAD_START).await,
+            (RetryPolicy::Poll, _) | (_, None) => std::future::pending().await,
         }
     }
 
@@ -228,19 +229,19 @@ impl Controllers {
 
     async fn attempt(
         &self,
-        pace: Pace,
+        pace: RetryPolicy,
         index: usize,
         request: RequestBuilder,
     ) -> Result<Bytes, Failure> {
         let mut preferred = self.preferred.subscribe();
         let gave_up = async {
             match pace {
-                Pace::Brief => {
+                RetryPolicy::Brief => {
                     sleep(BRIEF_TIMEOUT).await;
                     self.preferred.send_modify(|_| ());
                 }
-                Pace::Poll => drop(timeout(POLL_TIMEOUT, preferred.changed()).await),
-                Pace::WaitForLeader => self.unwell(index, HEALTH_TIMEOUT).await,
+                RetryPolicy::Poll => drop(timeout(POLL_TIMEOUT, preferred.changed()).await),
+                RetryPolicy::WaitForLeader => self.unwell(index, HEALTH_TIMEOUT).await,
             }
         };
         tokio::select! {

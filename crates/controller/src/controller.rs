@@ -17,10 +17,10 @@ use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::Config;
-use crate::failure::{Answer, Failure};
+use crate::failure::{ApiError, ApiResult};
 use crate::fleet::UP_SECONDS;
 use crate::inbox::Inbox;
-use crate::store::{Edit, RequestEntry, Store};
+use crate::store::{RegistryUpdate, RequestEntry, Store};
 use crate::view::{Cluster, LAST_REPORT_TIMEOUT};
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -114,19 +114,19 @@ impl Controller {
 
     /// Waits until the catalog has every transaction that was committed before the call, so that
     /// what is read from it next is linearizable.
-    pub(crate) async fn catch_up(&self) -> Answer<()> {
+    pub(crate) async fn catch_up(&self) -> ApiResult<()> {
         let known = *self.cached_revision.borrow();
         let head = self.store.head().await?;
         if known > Some(head) {
             self.suspect_restore.notify_one();
-            return Err(Failure::unavailable(
+            return Err(ApiError::unavailable(
                 "the registry has gone backwards, and is being read again",
             ));
         }
         self.reach(head).await
     }
 
-    pub(crate) async fn reach(&self, revision: Revision) -> Answer<()> {
+    pub(crate) async fn reach(&self, revision: Revision) -> ApiResult<()> {
         let mut mirrored = self.cached_revision.subscribe();
         match timeout(
             CATCH_UP_TIMEOUT,
@@ -135,7 +135,7 @@ impl Controller {
         .await
         {
             Ok(Ok(_)) => Ok(()),
-            _ => Err(Failure::unavailable(
+            _ => Err(ApiError::unavailable(
                 "this controller has fallen behind the registry",
             )),
         }
@@ -143,8 +143,8 @@ impl Controller {
 
     pub(crate) async fn read_current<T>(
         &self,
-        look: impl FnOnce(&Cluster) -> Answer<T>,
-    ) -> Answer<T> {
+        look: impl FnOnce(&Cluster) -> ApiResult<T>,
+    ) -> ApiResult<T> {
         self.catch_up().await?;
         self.read(look)
     }
@@ -155,8 +155,8 @@ impl Controller {
     pub(crate) async fn read_moves<T>(
         &self,
         only: Option<MoveId>,
-        look: impl Fn(&Cluster) -> Answer<T>,
-    ) -> Answer<T> {
+        look: impl Fn(&Cluster) -> ApiResult<T>,
+    ) -> ApiResult<T> {
         let deadline = Instant::now() + LAST_REPORT_TIMEOUT;
         for _ in 0..CONFLICTS_MAX {
             let time_left = deadline.saturating_duration_since(Instant::now());
@@ -176,7 +176,7 @@ impl Controller {
             }
             self.catch_up().await?;
         }
-        Err(Failure::unavailable("too many moves ended meanwhile"))
+        Err(ApiError::unavailable("too many moves ended meanwhile"))
     }
 
     /// Commits what `decision` makes of the current state, deciding again after a conflict.
@@ -186,8 +186,8 @@ impl Controller {
     pub(crate) async fn decide<T: Serialize + DeserializeOwned>(
         &self,
         caller: &Caller,
-        decision: impl Fn(&Cluster) -> Answer<(Edit, T)>,
-    ) -> Answer<T> {
+        decision: impl Fn(&Cluster) -> ApiResult<(RegistryUpdate, T)>,
+    ) -> ApiResult<T> {
         for _ in 0..CONFLICTS_MAX {
             self.catch_up().await?;
             let (mut edit, verdict) = {
@@ -196,9 +196,9 @@ impl Controller {
                     .request
                     .and_then(|id| cluster.catalog.requests.get(&id))
                 {
-                    return serde_json::from_value(earlier.cas_result.clone().map_err(Failure)?)
+                    return serde_json::from_value(earlier.cas_result.clone().map_err(ApiError)?)
                         .map_err(|_| {
-                            Failure::invalid("this request id was used for another request")
+                            ApiError::invalid("this request id was used for another request")
                         });
                 }
                 match decision(&cluster) {
@@ -213,7 +213,7 @@ impl Controller {
             };
             if let Some(id) = &caller.request {
                 let verdict = match &verdict {
-                    Ok(result) => Ok(serde_json::to_value(result).map_err(Failure::invalid)?),
+                    Ok(result) => Ok(serde_json::to_value(result).map_err(ApiError::invalid)?),
                     Err(refusal) => Err(refusal.0.clone()),
                 };
                 edit = edit.replace(
@@ -230,13 +230,13 @@ impl Controller {
                 return verdict;
             }
         }
-        Err(Failure::unavailable(
+        Err(ApiError::unavailable(
             "too many other changes came in between",
         ))
     }
 
     /// Commits each edit that still can be. What conflicts is for the next round to decide again.
-    pub(crate) async fn commit_all(&self, edits: Vec<Edit>, by: &str) -> Answer<()> {
+    pub(crate) async fn commit_all(&self, edits: Vec<RegistryUpdate>, by: &str) -> ApiResult<()> {
         let commits: Vec<_> = edits
             .into_iter()
             .map(|edit| self.store.commit(edit, by))
@@ -245,7 +245,7 @@ impl Controller {
             .buffer_unordered(COMMITS_AT_ONCE)
             .collect::<Vec<_>>()
             .await;
-        let revisions = outcomes.into_iter().collect::<Answer<Vec<_>>>()?;
+        let revisions = outcomes.into_iter().collect::<ApiResult<Vec<_>>>()?;
         self.reach(revisions.into_iter().flatten().max().unwrap_or_default())
             .await
     }
@@ -323,7 +323,7 @@ impl Controller {
     }
 
     /// A disk as the catalog has it, once a swap of its roles has settled.
-    pub(crate) async fn disk_after_role_change(&self, name: &DiskName) -> Answer<Disk> {
+    pub(crate) async fn disk_after_role_change(&self, name: &DiskName) -> ApiResult<Disk> {
         self.until(|cluster| match cluster.record(name) {
             Ok(record) if cluster.awaits_successor(record) => None,
             found => Some(found.map(|record| cluster.disk(record))),

@@ -6,11 +6,11 @@ use tidewater_api::{Problem, ProblemKind};
 
 #[derive(Clone, Debug, thiserror::Error)]
 #[error(transparent)]
-pub(crate) struct Failure(pub Problem);
+pub(crate) struct ApiError(pub Problem);
 
-pub(crate) type Answer<T> = Result<T, Failure>;
+pub(crate) type ApiResult<T> = Result<T, ApiError>;
 
-impl Failure {
+impl ApiError {
     pub(crate) fn invalid(message: impl Display) -> Self {
         Self::new(ProblemKind::Invalid, message)
     }
@@ -44,7 +44,7 @@ impl Failure {
     }
 }
 
-impl From<tidewater_registry::Error> for Failure {
+impl From<tidewater_registry::Error> for ApiError {
     fn from(error: tidewater_registry::Error) -> Self {
         match error {
             tidewater_registry::Error::Refused(_) => Self::invalid(error),

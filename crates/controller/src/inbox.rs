@@ -5,26 +5,26 @@ use tidewater_api::agent::{Receipt, Report};
 use tidewater_ownership::HostName;
 use tokio::sync::{Notify, oneshot};
 
-use crate::failure::{Answer, Failure};
+use crate::failure::{ApiError, ApiResult};
 
 /// More than a report from each host of the largest fleet.
 const WAITING_MAX: usize = 32_768;
 
 #[derive(Debug, Default)]
 pub(crate) struct Inbox {
-    pub waiting: Mutex<Vec<(HostName, Report, oneshot::Sender<Reception>)>>,
+    pub waiting: Mutex<Vec<(HostName, Report, oneshot::Sender<IngestResult>)>>,
     pub arrived: Notify,
 }
 
 #[derive(Debug)]
-pub(crate) enum Reception {
+pub(crate) enum IngestResult {
     Answered(Receipt),
     /// Its host must register first.
     Returned(Box<Report>),
 }
 
 impl Inbox {
-    pub(crate) async fn hand_in(&self, host: &HostName, report: Report) -> Answer<Reception> {
+    pub(crate) async fn hand_in(&self, host: &HostName, report: Report) -> ApiResult<IngestResult> {
         let (sender, reception) = oneshot::channel();
         {
             let mut waiting = self.waiting.lock();
@@ -37,6 +37,6 @@ impl Inbox {
         self.arrived.notify_one();
         reception
             .await
-            .map_err(|_| Failure::unavailable("too many reports are waiting"))
+            .map_err(|_| ApiError::unavailable("too many reports are waiting"))
     }
 }

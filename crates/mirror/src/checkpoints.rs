@@ -35,12 +35,12 @@ pub(crate) struct Checkpoints {
 /// they get shorter, and so does the one that the guest must wait for. If the peer's disk is too
 /// slow for that, the guest is slowed until they do.
 #[derive(Debug)]
-pub(crate) struct RunUp {
+pub(crate) struct PreSync {
     patient_until: Instant,
     started: Instant,
     /// When this round's checkpoint left the stream's queue, where large writes can keep it for long.
     sent_at: Instant,
-    /// `Brake::written`, when this round and the one before it started.
+    /// `Backpressure::written`, when this round and the one before it started.
     written: (u64, u64),
     last: Option<Duration>,
     rounds: u32,
@@ -115,7 +115,7 @@ impl Checkpoints {
     }
 }
 
-impl RunUp {
+impl PreSync {
     pub(crate) fn new(written: u64, now: Instant) -> Self {
         Self {
             patient_until: now + TIMEOUT,
@@ -153,7 +153,7 @@ impl RunUp {
         took > SHORT_SYNC && self.rounds < ROUNDS_MAX && (has_shrunk || must_slow)
     }
 
-    /// How far `Brake::written` may go, if the guest must be slowed. It never stops the guest.
+    /// How far `Backpressure::written` may go, if the guest must be slowed. It never stops the guest.
     pub(crate) fn backpressure_limit(&self, now: Instant) -> Option<u64> {
         let time = now.saturating_duration_since(self.started);
         let rate = self.bytes_per_second?.max(1 << 20);
@@ -169,7 +169,7 @@ mod tests {
     /// a millisecond, and every sync takes `fixed` more than its bytes do.
     fn pre_sync(guest: u64, disk: u64, fixed: u64) -> (u64, bool) {
         let (mut now, mut written, mut unsynced) = (Instant::now(), 0, guest * 1000);
-        let mut pre_sync = RunUp::new(written, now);
+        let mut pre_sync = PreSync::new(written, now);
         loop {
             let took = fixed + unsynced / disk;
             now += Duration::from_millis(took);
@@ -196,7 +196,7 @@ mod tests {
     #[test]
     fn a_burst_of_other_work_on_the_device_is_sat_out() {
         let mut now = Instant::now();
-        let mut pre_sync = RunUp::new(0, now);
+        let mut pre_sync = PreSync::new(0, now);
         let verdicts = [100, 300, 300, 300, 2].map(|millis| {
             now += Duration::from_millis(millis);
             pre_sync.goes_on(0, Duration::ZERO, now)

@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 
-use tidewater_volume::{Edit, Replica, Runs, Volume, blocks_of, pieces};
+use tidewater_volume::{Replica, Runs, Volume, WriteOp, blocks_of, pieces};
 
 use crate::message::{HASH_BYTES, Key, hashes};
 
@@ -68,7 +68,7 @@ pub(crate) fn with_zeroes(
     for data in volume.image().data_in(bytes) {
         for piece in pieces(data?, PIECE_BYTES) {
             let data = volume.replica().read(piece.clone())?;
-            for edit in Edit::sparse(piece.start, &data).filter(|it| !it.payload().is_empty()) {
+            for edit in WriteOp::sparse(piece.start, &data).filter(|it| !it.payload().is_empty()) {
                 add(differing, blocks_of(edit.bytes()));
             }
         }

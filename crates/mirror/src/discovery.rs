@@ -21,7 +21,7 @@ const QUEUE_TIME: Duration = Duration::from_millis(50);
 
 /// How one socket's sending fares. The totals count from its opening.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Flow {
+pub struct SocketCounters {
     pub delivered_bytes: u64,
     /// In the socket, or in a queue on the way.
     pub waiting_bytes: u64,
@@ -31,20 +31,20 @@ pub struct Flow {
 
 /// What one socket has seen since it last told.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Sighting {
+pub(crate) struct DeliverySample {
     pub delivered_bytes: u64,
     pub is_queued: bool,
 }
 
 /// Turns one socket's totals into sightings.
 #[derive(Debug, Default)]
-pub(crate) struct Lookout {
-    last: Flow,
+pub(crate) struct SocketSampler {
+    last: SocketCounters,
     queued_since: Option<Instant>,
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Discovery {
+pub(crate) struct BandwidthEstimator {
     started: Option<Instant>,
     delivered_bytes: f64,
     is_queued: bool,
@@ -63,8 +63,8 @@ enum Phase {
     Probe,
 }
 
-impl Lookout {
-    pub(crate) fn see(&mut self, flow: Flow, now: Instant) -> Sighting {
+impl SocketSampler {
+    pub(crate) fn see(&mut self, flow: SocketCounters, now: Instant) -> DeliverySample {
         let last = std::mem::replace(&mut self.last, flow);
         let delivered_bytes = flow.delivered_bytes.saturating_sub(last.delivered_bytes);
         let is_waiting =
@@ -74,16 +74,16 @@ impl Lookout {
         let is_standing = self
             .queued_since
             .is_some_and(|since| now >= since + QUEUE_TIME);
-        Sighting {
+        DeliverySample {
             delivered_bytes,
             is_queued: is_standing && delivered_bytes > 0,
         }
     }
 }
 
-impl Discovery {
+impl BandwidthEstimator {
     /// `overhead` is the bytes on the link for each that was delivered.
-    pub(crate) fn observe(&mut self, seen: Sighting, overhead: f64, now: Instant) {
+    pub(crate) fn observe(&mut self, seen: DeliverySample, overhead: f64, now: Instant) {
         self.delivered_bytes += seen.delivered_bytes as f64 * overhead;
         self.is_queued |= seen.is_queued;
         let elapsed = now.saturating_duration_since(*self.started.get_or_insert(now));
@@ -139,8 +139,10 @@ mod tests {
     /// change every ten seconds. Returns the share of the link that it used in the last five, and
     /// its mean queue in milliseconds.
     fn outcome(rates: &[u64], another_is_queued: bool) -> (f64, f64) {
-        let (mut discovery, mut lookout) = (Discovery::default(), Lookout::default());
-        let (mut now, mut flow, mut ticks) = (Instant::now(), Flow::default(), Vec::new());
+        let (mut discovery, mut lookout) =
+            (BandwidthEstimator::default(), SocketSampler::default());
+        let (mut now, mut flow, mut ticks) =
+            (Instant::now(), SocketCounters::default(), Vec::new());
         for rate in rates.iter().flat_map(|rate| [*rate; 5000]) {
             now += TICK;
             let offered = discovery
@@ -151,7 +153,7 @@ mod tests {
             flow.delivered_bytes += delivered;
             flow.waiting_bytes = waiting - delivered;
             discovery.observe(lookout.see(flow, now), 1.0, now);
-            let other = Sighting {
+            let other = DeliverySample {
                 delivered_bytes: 0,
                 is_queued: another_is_queued,
             };
@@ -183,11 +185,14 @@ mod tests {
 
     #[test]
     fn a_peer_that_is_slow_to_read_or_cut_off_says_nothing_of_the_link() {
-        let (mut slow, mut cut_off, start) =
-            (Lookout::default(), Lookout::default(), Instant::now());
+        let (mut slow, mut cut_off, start) = (
+            SocketSampler::default(),
+            SocketSampler::default(),
+            Instant::now(),
+        );
         for tick in 1..500 {
             let (time, waiting_bytes) = (TICK * tick, 1 << 20);
-            let flow = Flow {
+            let flow = SocketCounters {
                 delivered_bytes: tick.into(),
                 waiting_bytes,
                 held_by_peer: time,
@@ -196,9 +201,9 @@ mod tests {
             assert!(
                 !cut_off
                     .see(
-                        Flow {
+                        SocketCounters {
                             waiting_bytes,
-                            ..Flow::default()
+                            ..SocketCounters::default()
                         },
                         start + time
                     )

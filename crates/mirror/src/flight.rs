@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use tidewater_volume::Progress;
+use tidewater_volume::StandbyProgress;
 
 /// How much time's worth of data to keep in flight, beyond the round trip. It covers a read here
 /// and a write over there; more would only make the guest's writes queue.
@@ -17,9 +17,9 @@ const PERIOD: Duration = Duration::from_millis(50);
 
 /// What it means when a frame has been applied.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Meaning {
+pub(crate) enum AckAction {
     Nothing,
-    /// The guest's writes have arrived, up to this much of `Brake::written`.
+    /// The guest's writes have arrived, up to this much of `Backpressure::written`.
     Writes {
         cost_bytes: u64,
     },
@@ -28,7 +28,7 @@ pub(crate) enum Meaning {
     Comparison,
     /// If the point is durable, the standby has all that was acknowledged before `as_of`.
     Point {
-        progress: Progress,
+        progress: StandbyProgress,
         as_of: Option<Instant>,
     },
     Prepared,
@@ -37,12 +37,12 @@ pub(crate) enum Meaning {
 #[derive(Debug)]
 struct Entry {
     bytes: u64,
-    meaning: Meaning,
+    meaning: AckAction,
     sent_at: Option<Instant>,
 }
 
 #[derive(Debug)]
-pub(crate) struct Flight {
+pub(crate) struct InFlight {
     entries: VecDeque<Entry>,
     /// How many of the entries have been handed to the socket.
     sent: usize,
@@ -54,7 +54,7 @@ pub(crate) struct Flight {
     period_started: Instant,
 }
 
-impl Flight {
+impl InFlight {
     pub(crate) fn new(now: Instant) -> Self {
         Self {
             entries: VecDeque::new(),
@@ -109,7 +109,7 @@ impl Flight {
         })
     }
 
-    pub(crate) fn plan(&mut self, bytes: u64, meaning: Meaning) {
+    pub(crate) fn plan(&mut self, bytes: u64, meaning: AckAction) {
         self.entries.push_back(Entry {
             bytes,
             meaning,
@@ -120,7 +120,7 @@ impl Flight {
     }
 
     /// The next frame is going to the socket. Returns what that frame means.
-    pub(crate) fn sending(&mut self, now: Instant) -> Meaning {
+    pub(crate) fn sending(&mut self, now: Instant) -> AckAction {
         let entry = &mut self.entries[self.sent];
         entry.sent_at = Some(now);
         self.sent += 1;
@@ -128,7 +128,7 @@ impl Flight {
     }
 
     /// The oldest frame has been applied. `None` if none was sent.
-    pub(crate) fn land(&mut self, now: Instant) -> Option<Meaning> {
+    pub(crate) fn land(&mut self, now: Instant) -> Option<AckAction> {
         let sent_at = self.entries.front()?.sent_at?;
         let entry = self.entries.pop_front()?;
         self.sent -= 1;

@@ -8,11 +8,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_ownership::Epoch;
 use tidewater_volume::{
-    BLOCK_BYTES, COUNT_MAX, Checkpoint, Edit, Ledger, Replica, Runs, Volume, crash,
+    BLOCK_BYTES, COUNT_MAX, Checkpoint, Replica, ResumeState, Runs, Volume, WriteOp, crash,
 };
 
 use crate::compare;
-use crate::message::{Content, Go, HASH_BYTES, Key, Message, Reply, Span, Welcome};
+use crate::message::{
+    Content, CutoverMessage, HASH_BYTES, Key, Message, ReceiverHello, Reply, Span,
+};
 use crate::packing::unpack;
 
 /// The most that one frame can make this end read and hash.
@@ -31,7 +33,7 @@ pub enum Step {
     /// The copy is ready for "go", once its custody is.
     Prepare(Epoch),
     /// All that "go" names is durable, and the copy is ready to serve. Ask for the next epoch.
-    Cutover(Box<Go>),
+    Cutover(Box<CutoverMessage>),
 }
 
 #[derive(Debug)]
@@ -45,12 +47,12 @@ pub struct Inbound {
 
 /// Adjacent data that has yet to be written. `parts` always add up to `bytes`.
 #[derive(Debug, Default)]
-struct Stretch {
+struct CoalescedWrite {
     bytes: Range<u64>,
     parts: Vec<Bytes>,
 }
 
-impl Stretch {
+impl CoalescedWrite {
     fn is_full(&self) -> bool {
         self.parts.len() >= 256 || self.bytes.end - self.bytes.start >= 16 << 20
     }
@@ -75,10 +77,10 @@ fn refuse(what: &str) -> io::Error {
 
 impl Inbound {
     /// No other stream may be writing to `volume`.
-    pub fn open(volume: &Arc<Volume>, bytes_received: u64) -> io::Result<(Self, Welcome)> {
+    pub fn open(volume: &Arc<Volume>, bytes_received: u64) -> io::Result<(Self, ReceiverHello)> {
         let replica = volume.replica();
         replica.reset_to_last_point()?;
-        let welcome = Welcome {
+        let welcome = ReceiverHello {
             checkpoint: replica.checkpoint(),
             point: replica.point(),
             durable: volume.durable_position(),
@@ -128,7 +130,7 @@ impl Inbound {
         let only_compares = |(spans, _): &(Vec<Span>, Bytes)| {
             spans.iter().all(|span| span.content == Content::Hashes)
         };
-        let (mut stretch, mut differing) = (Stretch::default(), Vec::new());
+        let (mut stretch, mut differing) = (CoalescedWrite::default(), Vec::new());
         for group in frames.chunk_by(|one, next| only_compares(one) && only_compares(next)) {
             if let [(spans, payload)] = group {
                 differing.push(self.apply_spans(spans, payload.clone(), &key, &mut stretch)?);
@@ -144,8 +146,9 @@ impl Inbound {
     fn compare_together(&self, frames: &[(Vec<Span>, Bytes)], key: &Key) -> io::Result<Vec<Runs>> {
         std::thread::scope(|scope| {
             let threads = frames.iter().map(|(spans, payload)| {
-                let compare =
-                    || self.apply_spans(spans, payload.clone(), key, &mut Stretch::default());
+                let compare = || {
+                    self.apply_spans(spans, payload.clone(), key, &mut CoalescedWrite::default())
+                };
                 std::thread::Builder::new()
                     .name("compare".into())
                     .spawn_scoped(scope, compare)
@@ -230,10 +233,10 @@ impl Inbound {
         })
     }
 
-    fn get_ready(&self, go: &Go) -> io::Result<()> {
+    fn get_ready(&self, go: &CutoverMessage) -> io::Result<()> {
         crash::point("destination-before-sync");
         let blocks = self.volume.size_bytes().div_ceil(BLOCK_BYTES);
-        let is_possible = |(ledger, unreplicated): &(Ledger, Runs)| {
+        let is_possible = |(ledger, unreplicated): &(ResumeState, Runs)| {
             ledger.durable_cursor <= blocks
                 && unreplicated
                     .iter()
@@ -275,7 +278,7 @@ impl Inbound {
         spans: &[Span],
         mut payload: Bytes,
         key: &Key,
-        stretch: &mut Stretch,
+        stretch: &mut CoalescedWrite,
     ) -> io::Result<Runs> {
         let mut take = |length: u64| match usize::try_from(length) {
             Ok(length) if length <= payload.len() => Ok(payload.split_to(length)),
@@ -300,7 +303,7 @@ impl Inbound {
                 Content::Packed(packed_bytes) => {
                     stretch.push(unpack(&take(*packed_bytes)?, length)?)
                 }
-                Content::Zeroes => replica.apply(Edit::Zero { offset, length })?,
+                Content::Zeroes => replica.apply(WriteOp::Zero { offset, length })?,
                 Content::Hashes => {
                     compared_bytes += length;
                     if compared_bytes > COMPARED_BYTES_MAX || !offset.is_multiple_of(BLOCK_BYTES) {

@@ -23,16 +23,17 @@ mod throttle;
 mod verify;
 pub mod wire;
 
-pub use discovery::Flow;
+pub use discovery::SocketCounters;
 pub use inbound::{Inbound, Step};
-pub use link::{Class, Link};
-pub use message::{Content, Frame, Go, Message, Reply, Span, Welcome};
+pub use link::{Class, PriorityTokenBucket};
+pub use message::{Content, CutoverMessage, Frame, Message, ReceiverHello, Reply, Span};
 pub use mirror::{
-    Cutover, Debts, Gauges, Heir, Mirror, Purpose, Status, Wishes, export_standby_state,
+    Cutover, Mirror, MirrorConfig, MirrorStats, Purpose, StandbyBacklogs, StandbySeed, Status,
+    export_standby_state,
 };
-pub use outbound::{Error, Item, Outbound, Pace, Rest};
+pub use outbound::{Error, IdleState, Item, Outbound, SendAllowance};
 pub use reader::Reader;
-pub use receive::{Custodian, receive};
+pub use receive::{HandoffTarget, receive};
 pub use send::Route;
-pub use throttle::Throttle;
+pub use throttle::DeviceThrottle;
 pub use verify::{Comparison, HashedStep, StepReader, VerifyAction};

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::discovery::{Discovery, Sighting};
+use crate::discovery::{BandwidthEstimator, DeliverySample};
 
 /// The distance between thresholds, in time on the link.
 const STEP: Duration = Duration::from_millis(4);
@@ -42,16 +42,16 @@ pub enum Class {
 }
 
 #[derive(Debug, Default)]
-pub struct Link {
+pub struct PriorityTokenBucket {
     bucket: Mutex<Bucket>,
     /// The streams that are waiting to send their guests' writes.
-    pub(crate) waiting_guests: Census,
-    pub(crate) moves: Census,
+    pub(crate) waiting_guests: MemberCount,
+    pub(crate) moves: MemberCount,
 }
 
 /// Counts its members for as long as they are kept.
 #[derive(Debug, Default)]
-pub(crate) struct Census(Arc<()>);
+pub(crate) struct MemberCount(Arc<()>);
 
 #[derive(Debug, Default)]
 struct Bucket {
@@ -64,10 +64,10 @@ struct Bucket {
     forwarding_credit: f64,
     ranks: BTreeSet<Rank>,
     /// Present if the rate is found by trial. It may be too low, so it holds back only bulk copy.
-    discovery: Option<Discovery>,
+    discovery: Option<BandwidthEstimator>,
 }
 
-impl Census {
+impl MemberCount {
     pub(crate) fn join(&self) -> Arc<()> {
         Arc::clone(&self.0)
     }
@@ -90,10 +90,10 @@ fn step_bytes(bytes_per_second: f64) -> f64 {
     (bytes_per_second * STEP.as_secs_f64()).max(STEP_BYTES_MIN)
 }
 
-impl Link {
+impl PriorityTokenBucket {
     /// A link of this rate, or else one that finds its own from what its streams deliver.
     pub fn new(bytes_per_second: Option<u64>) -> Self {
-        let discovery = bytes_per_second.is_none().then(Discovery::default);
+        let discovery = bytes_per_second.is_none().then(BandwidthEstimator::default);
         let link = Self {
             bucket: Mutex::new(Bucket {
                 discovery,
@@ -124,7 +124,7 @@ impl Link {
         Some(self.rate()? / self.waiting_guests.count().max(1))
     }
 
-    pub(crate) fn observe(&self, seen: Sighting, overhead: f64, now: Instant) {
+    pub(crate) fn observe(&self, seen: DeliverySample, overhead: f64, now: Instant) {
         let mut bucket = self.bucket.lock();
         bucket.fill(now);
         if let Some(discovery) = &mut bucket.discovery {
@@ -224,7 +224,7 @@ mod tests {
 
     /// Each sender's share of the link over ten seconds, given the share that it asks for.
     fn shares<const N: usize>(senders: [(Class, f64); N]) -> [f64; N] {
-        let (link, start) = (Link::default(), Instant::now());
+        let (link, start) = (PriorityTokenBucket::default(), Instant::now());
         link.set_rate(Some(RATE));
         link.set_queued((1, 0), true);
         link.set_queued((2, 0), true);

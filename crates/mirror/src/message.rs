@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{Epoch, MoveId, Position, Record, Tally};
-use tidewater_volume::{Checkpoint, Edit, Ledger, Point, Runs};
+use tidewater_ownership::{DiskRecord, Epoch, MoveId, MoveStats, Position};
+use tidewater_volume::{Checkpoint, RecoveryPoint, ResumeState, Runs, WriteOp};
 
 /// Of a keyed BLAKE3 hash. The key is new for each stream, so a guest can't prepare a collision.
 pub(crate) const HASH_BYTES: usize = 16;
@@ -14,9 +14,9 @@ pub(crate) type Key = [u8; 32];
 
 /// The receiver speaks first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Welcome {
+pub struct ReceiverHello {
     pub checkpoint: Option<Checkpoint>,
-    pub point: Option<Point>,
+    pub point: Option<RecoveryPoint>,
     pub durable: Position,
     /// [`tidewater_volume::Volume::open_id`].
     pub open_id: u64,
@@ -43,7 +43,7 @@ pub enum Message {
     CatchUp,
     /// The stream so far equals the disk at this point.
     Point {
-        point: Point,
+        point: RecoveryPoint,
         durably: bool,
     },
     /// Asks for all that came before to be made durable.
@@ -52,7 +52,7 @@ pub enum Message {
     /// "Go" is coming. The receiver does now whatever it can, so that the guest needn't wait for it.
     Prepare(Epoch),
     /// Always the last.
-    Cutover(Box<Go>),
+    Cutover(Box<CutoverMessage>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,20 +76,20 @@ pub enum Content {
 
 /// The source has closed its gate, and every write that it took is on this stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Go {
+pub struct CutoverMessage {
     pub id: MoveId,
     /// How many frames came before.
     pub frames: u64,
     /// Names the stream's lineage, the epoch and the final sequence.
     pub checkpoint: Checkpoint,
-    pub move_stats: Tally,
+    pub move_stats: MoveStats,
     /// What the disk's standbys are owed, for the new owner to carry on from.
-    pub standbys: Vec<(Ledger, Runs)>,
+    pub standbys: Vec<(ResumeState, Runs)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
-    Hello(Welcome),
+    Hello(ReceiverHello),
     /// One for each frame, in order, with the blocks that it found to differ.
     Applied {
         differing: Runs,
@@ -100,7 +100,7 @@ pub enum Reply {
         durable: Position,
     },
     /// The record as it was after the receiver's swap.
-    CasResult(Box<Record>),
+    CasResult(Box<DiskRecord>),
     /// The sender's epoch is too old.
     Fenced,
     Failed(String),
@@ -144,11 +144,11 @@ impl Blocks {
         self.spans.len()
     }
 
-    pub(crate) fn push(&mut self, edit: Edit) {
+    pub(crate) fn push(&mut self, edit: WriteOp) {
         let bytes = edit.bytes();
         match edit {
-            Edit::Data { data, .. } => self.push_span(bytes, Content::Data, data),
-            Edit::Zero { .. } => self.push_span(bytes, Content::Zeroes, Bytes::new()),
+            WriteOp::Data { data, .. } => self.push_span(bytes, Content::Data, data),
+            WriteOp::Zero { .. } => self.push_span(bytes, Content::Zeroes, Bytes::new()),
         }
     }
 

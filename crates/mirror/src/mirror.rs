@@ -6,13 +6,13 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Instant, SystemTime};
 
 use parking_lot::Mutex;
-use tidewater_ownership::{Attempt, CopyId, Epoch, Position, Record, Tally};
-use tidewater_volume::{BLOCK_BYTES, Checkpoint, Ledger, Point, Runs, Volume};
+use tidewater_ownership::{Attempt, CopyId, DiskRecord, Epoch, MoveStats, Position};
+use tidewater_volume::{BLOCK_BYTES, Checkpoint, RecoveryPoint, ResumeState, Runs, Volume};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::link::Link;
-use crate::outbound::Rest;
-use crate::throttle::Throttle;
+use crate::link::PriorityTokenBucket;
+use crate::outbound::IdleState;
+use crate::throttle::DeviceThrottle;
 use crate::verify::{Comparison, HashedStep};
 
 /// A standby that is owed more runs than "go" can carry is compared by hash after the move.
@@ -26,11 +26,11 @@ pub enum Purpose {
 
 /// What may change while a stream runs.
 #[derive(Clone, Debug, Default)]
-pub struct Wishes {
+pub struct MirrorConfig {
     /// The shared links that the stream crosses, its host's first.
-    pub links: Vec<Arc<Link>>,
+    pub links: Vec<Arc<PriorityTokenBucket>>,
     /// What all of its host's streams read from.
-    pub device: Arc<Throttle>,
+    pub device: Arc<DeviceThrottle>,
     pub limit_bytes_per_second: Option<u64>,
     pub rank: u64,
     /// A handoff is wanted, so the guest is slowed if it must be.
@@ -52,7 +52,7 @@ pub struct Status {
 
 /// What is reported.
 #[derive(Clone, Debug)]
-pub struct Gauges {
+pub struct MirrorStats {
     pub passes: u64,
     pub bytes_sent: u64,
     pub bytes_remaining: u64,
@@ -71,13 +71,13 @@ pub struct Gauges {
 
 /// What the old owner's image is, if the disk is handed over and it becomes the standby.
 #[derive(Clone, Copy, Debug)]
-pub struct Heir {
+pub struct StandbySeed {
     pub checkpoint: Checkpoint,
-    pub point: Point,
+    pub point: RecoveryPoint,
 }
 
 /// The blocks that each of some peers is owed.
-pub type Debts = Vec<(Ledger, Runs)>;
+pub type StandbyBacklogs = Vec<(ResumeState, Runs)>;
 
 /// An order to a stream to say "go", made while the source's gate was closed and drained.
 ///
@@ -87,9 +87,9 @@ pub struct Cutover {
     /// The move, and the epoch at which the gate was drained.
     pub attempt: Attempt,
     /// What the move has cost so far.
-    pub move_stats: Tally,
+    pub move_stats: MoveStats,
     /// What the disk's standbys still lack, for the new owner to carry on from.
-    pub standbys: Debts,
+    pub standbys: StandbyBacklogs,
 }
 
 #[derive(Debug)]
@@ -97,7 +97,7 @@ pub(crate) enum Command {
     Prepare(Epoch, oneshot::Sender<()>),
     /// Holds the guest back until little trails it, and then for as long as the receiver is kept.
     FinalThrottle(watch::Sender<bool>),
-    Cutover(Cutover, oneshot::Sender<Record>),
+    Cutover(Cutover, oneshot::Sender<DiskRecord>),
     Verify(oneshot::Sender<Comparison>),
     /// The read for a step of a verification has ended, on another thread.
     Hashed(io::Result<HashedStep>),
@@ -108,13 +108,13 @@ pub struct Mirror {
     pub(crate) volume: Arc<Volume>,
     pub(crate) peer: CopyId,
     pub(crate) purpose: Purpose,
-    pub(crate) mirror_config: watch::Sender<Wishes>,
+    pub(crate) mirror_config: watch::Sender<MirrorConfig>,
     pub(crate) status: watch::Sender<Status>,
-    pub(crate) stats: Mutex<Gauges>,
+    pub(crate) stats: Mutex<MirrorStats>,
     /// The peer has given a stream up, and saved nothing since.
     pub(crate) has_failed: AtomicBool,
     /// The running stream's latest.
-    pub(crate) rest: Mutex<Option<Rest>>,
+    pub(crate) rest: Mutex<Option<IdleState>>,
     /// To the stream that is running. A command never reaches a later one.
     pub(crate) commands: Mutex<Option<mpsc::Sender<Command>>>,
 }
@@ -131,7 +131,7 @@ pub fn export_standby_state(
     destination: CopyId,
     successor: Option<CopyId>,
     unix_millis: u64,
-) -> Option<(Debts, Option<Heir>)> {
+) -> Option<(StandbyBacklogs, Option<StandbySeed>)> {
     let tracker = volume.tracker()?;
     let blocks = volume.size_bytes().div_ceil(BLOCK_BYTES);
     let mut standbys = Vec::new();
@@ -154,17 +154,17 @@ pub fn export_standby_state(
             fastrand::u64(..),
             tracker.position(tracker.applied_sequence()),
         );
-        let ledger = Ledger {
+        let ledger = ResumeState {
             durable_checkpoint: 1,
             durable_cursor: blocks,
-            ..Ledger::new(copy, lineage, false)
+            ..ResumeState::new(copy, lineage, false)
         };
         standbys.push((ledger, Runs::new()));
-        let point = Point {
+        let point = RecoveryPoint {
             position,
             taken_at: unix_millis,
         };
-        Heir {
+        StandbySeed {
             checkpoint: Checkpoint {
                 lineage,
                 number: 1,
@@ -182,7 +182,7 @@ impl Mirror {
             .tracker()
             .and_then(|tracker| tracker.peer_tracker(peer));
         let ledger = view.map(|view| view.backlog().resume_state());
-        let stats = Gauges {
+        let stats = MirrorStats {
             passes: ledger.map_or(0, |ledger| ledger.passes),
             bytes_sent: ledger.map_or(0, |ledger| ledger.bytes_sent),
             bytes_remaining: volume.image().allocated_bytes(),
@@ -219,7 +219,7 @@ impl Mirror {
         stats.bytes_sent = stats.bytes_sent.max(bytes_sent);
     }
 
-    pub fn configure(&self, mirror_config: Wishes) {
+    pub fn configure(&self, mirror_config: MirrorConfig) {
         self.mirror_config.send_replace(mirror_config);
     }
 
@@ -227,9 +227,9 @@ impl Mirror {
         self.status.subscribe()
     }
 
-    pub fn stats(&self) -> Gauges {
+    pub fn stats(&self) -> MirrorStats {
         let (stats, rest) = (self.stats.lock().clone(), self.rest.lock().clone());
-        Gauges {
+        MirrorStats {
             as_of: stats.as_of.max(rest.and_then(|rest| rest.as_of())),
             ..stats
         }
@@ -260,9 +260,9 @@ impl Mirror {
     pub fn send_cutover(
         &self,
         attempt: Attempt,
-        move_stats: Tally,
+        move_stats: MoveStats,
         successor: Option<CopyId>,
-    ) -> Option<(Option<Heir>, oneshot::Receiver<Record>)> {
+    ) -> Option<(Option<StandbySeed>, oneshot::Receiver<DiskRecord>)> {
         let (standbys, standby_seed) =
             export_standby_state(&self.volume, self.peer, successor, unix_millis())?;
         let (verdict, coming) = oneshot::channel();

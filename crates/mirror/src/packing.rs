@@ -15,12 +15,12 @@ const REST_PIECES: u32 = 31;
 
 /// Shared by the threads that read one stream's claims. A lost update costs only a try.
 #[derive(Debug, Default)]
-pub(crate) struct Packer {
+pub(crate) struct Compressor {
     is_wanted: AtomicBool,
     resting: AtomicU32,
 }
 
-impl Packer {
+impl Compressor {
     pub(crate) fn set_wanted(&self, is_wanted: bool) {
         self.is_wanted.store(is_wanted, Relaxed);
     }
@@ -71,17 +71,17 @@ pub(crate) fn unpack(packed: &[u8], length: u64) -> io::Result<Bytes> {
 mod tests {
     use super::*;
 
-    fn eager() -> Packer {
-        Packer {
+    fn eager() -> Compressor {
+        Compressor {
             is_wanted: true.into(),
-            ..Packer::default()
+            ..Compressor::default()
         }
     }
 
     #[test]
     fn data_is_packed_only_while_the_link_is_the_limit() {
         let data = vec![7; 64 << 10];
-        assert_eq!(Packer::default().pack(&data), None);
+        assert_eq!(Compressor::default().pack(&data), None);
         assert_eq!(
             unpack(&eager().pack(&data).unwrap(), 64 << 10).unwrap(),
             data

@@ -3,32 +3,32 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewater_volume::{Claim, Edit, View, crash};
+use tidewater_volume::{CopyBatch, PeerTracker, WriteOp, crash};
 
 use crate::message::{Blocks, Frame, Key};
-use crate::packing::Packer;
+use crate::packing::Compressor;
 
 /// One for each stream.
 #[derive(Debug)]
 pub struct Reader {
-    pub(crate) view: Arc<View>,
+    pub(crate) view: Arc<PeerTracker>,
     pub(crate) key: Key,
-    pub(crate) packer: Packer,
+    pub(crate) packer: Compressor,
 }
 
 impl Reader {
     /// It blocks, and may run on any thread, in any order.
-    pub fn read(&self, claim: &Claim) -> io::Result<Frame> {
+    pub fn read(&self, claim: &CopyBatch) -> io::Result<Frame> {
         crash::point("claim-before-read");
         let mut blocks = Blocks::default();
         for edit in self.view.read(claim)? {
-            let Edit::Data { offset, data } = &edit else {
+            let WriteOp::Data { offset, data } = &edit else {
                 blocks.push(edit);
                 continue;
             };
-            for part in Edit::sparse(*offset, data) {
+            for part in WriteOp::sparse(*offset, data) {
                 match part {
-                    Edit::Data { offset, data } if claim.compare => {
+                    WriteOp::Data { offset, data } if claim.compare => {
                         blocks.push_hashes(&self.key, offset, &data)
                     }
                     part => match self.packer.pack(part.payload()) {

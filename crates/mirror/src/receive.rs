@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tidewater_ownership::{Epoch, MoveId, Record, Tally};
+use tidewater_ownership::{DiskRecord, Epoch, MoveId, MoveStats};
 use tidewater_volume::{Buffer, Checkpoint, Runs, Volume, crash, unblock};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::sync::{Mutex, mpsc, watch};
@@ -25,7 +25,7 @@ const LITTLE_BYTES: usize = 128 << 10;
 type Arrival = (Message, Bytes);
 
 /// The copy's side of ownership, and what it keeps from one stream to the next.
-pub trait Custodian {
+pub trait HandoffTarget {
     /// Gets ready to ask for the epoch after `from`. Fails if that could not be done.
     fn prepare(&self, from: Epoch) -> impl Future<Output = io::Result<()>>;
 
@@ -34,8 +34,8 @@ pub trait Custodian {
         &self,
         from: Epoch,
         id: MoveId,
-        move_stats: Tally,
-    ) -> impl Future<Output = io::Result<Record>>;
+        move_stats: MoveStats,
+    ) -> impl Future<Output = io::Result<DiskRecord>>;
 
     /// A frame arrived, and the sender's count of bytes sent has reached `bytes_received`.
     fn heard(&self, bytes_received: u64);
@@ -51,7 +51,7 @@ pub trait Custodian {
 pub async fn receive(
     connection: impl AsyncRead + AsyncWrite,
     volume: &Arc<Volume>,
-    custodian: &impl Custodian,
+    custodian: &impl HandoffTarget,
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let (reader, writer) = tokio::io::split(connection);
@@ -84,7 +84,7 @@ pub async fn receive(
 
 async fn read_frames(
     reader: impl AsyncRead + Unpin,
-    custodian: &impl Custodian,
+    custodian: &impl HandoffTarget,
     arrivals: mpsc::Sender<io::Result<Arrival>>,
 ) -> Infallible {
     let mut frames = FrameReader::new(BufReader::with_capacity(4 << 10, reader), FRAME_BYTES_MAX);
@@ -121,7 +121,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
     async fn apply_frames(
         &self,
         mut arrivals: mpsc::Receiver<io::Result<Arrival>>,
-        custodian: &impl Custodian,
+        custodian: &impl HandoffTarget,
         unsaved: &watch::Sender<Option<Checkpoint>>,
         retire: &watch::Sender<()>,
     ) -> io::Result<()> {

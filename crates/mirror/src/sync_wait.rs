@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use tidewater_volume::Progress;
+use tidewater_volume::StandbyProgress;
 
 /// A standby that is catching up confirms nothing until it has all that it lacks. This is long
 /// enough to resend a few damaged blocks with the syncs around them, and close to the 1.5 s that a
@@ -23,21 +23,26 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// after the followed one is therefore found overdue after at most twice the timeout.
 #[derive(Debug, Default)]
 pub(crate) struct SyncWait {
-    confirmed: Progress,
+    confirmed: StandbyProgress,
     /// What guests were waiting for, and when that was first seen.
-    followed: Option<(Progress, Instant)>,
+    followed: Option<(StandbyProgress, Instant)>,
     is_overdue: bool,
 }
 
 impl SyncWait {
     /// The standby has applied a point.
-    pub(crate) fn confirm(&mut self, progress: Progress) {
+    pub(crate) fn confirm(&mut self, progress: StandbyProgress) {
         self.confirmed = self.confirmed.join(progress);
     }
 
     /// Takes in what guests want of the standby, which is `None` unless they wait for it.
-    pub(crate) fn observe(&mut self, wanted: Option<Progress>, is_catching_up: bool, now: Instant) {
-        let has_ended = |(followed, _): &mut (Progress, Instant)| match wanted {
+    pub(crate) fn observe(
+        &mut self,
+        wanted: Option<StandbyProgress>,
+        is_catching_up: bool,
+        now: Instant,
+    ) {
+        let has_ended = |(followed, _): &mut (StandbyProgress, Instant)| match wanted {
             Some(_) => self.confirmed.covers(*followed),
             // The guests were released. The standby counts again once it has what they wanted.
             None => !is_catching_up && self.confirmed.received >= followed.received,
@@ -66,8 +71,8 @@ impl SyncWait {
 mod tests {
     use super::*;
 
-    fn up_to(number: u64) -> Progress {
-        Progress {
+    fn up_to(number: u64) -> StandbyProgress {
+        StandbyProgress {
             received: number,
             durable: number,
             ticket: number,
@@ -100,13 +105,13 @@ mod tests {
         wait.observe(Some(up_to(6)), false, later);
         assert!(wait.is_overdue());
 
-        wait.confirm(Progress {
+        wait.confirm(StandbyProgress {
             ticket: 0,
             ..up_to(4)
         });
         wait.observe(None, false, later);
         assert!(wait.is_overdue());
-        wait.confirm(Progress {
+        wait.confirm(StandbyProgress {
             ticket: 0,
             ..up_to(5)
         });

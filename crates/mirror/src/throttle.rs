@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::link::{Class, Link, whole};
+use crate::link::{Class, PriorityTokenBucket, whole};
 
 const PERIOD: Duration = Duration::from_millis(100);
 /// After a pause this long, nothing that was learnt of the device is kept.
@@ -22,10 +22,10 @@ const CREEP: f64 = 0.04;
 const BEST_MIN: f64 = 400e6;
 
 #[derive(Debug, Default)]
-pub struct Throttle {
+pub struct DeviceThrottle {
     is_under_pressure: AtomicBool,
     pacing: Mutex<Pacing>,
-    pub(crate) link: Link,
+    pub(crate) link: PriorityTokenBucket,
 }
 
 /// The rates are in bytes a second.
@@ -37,7 +37,7 @@ struct Pacing {
     rate: Option<f64>,
 }
 
-impl Throttle {
+impl DeviceThrottle {
     /// Whether guests are getting less done than they used to, for waiting on the device.
     pub fn is_under_pressure(&self) -> bool {
         self.is_under_pressure.load(Ordering::Relaxed)

@@ -13,7 +13,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_bitmap::RangeSet;
-use tidewater_volume::{BLOCK_BYTES, Backlog, Runs, View, Volume, blocks_of, bytes_of, crash};
+use tidewater_volume::{
+    BLOCK_BYTES, Backlog, PeerTracker, Runs, Volume, blocks_of, bytes_of, crash,
+};
 
 use crate::message::{Blocks, HASH_BYTES, Key, hashes};
 
@@ -48,7 +50,7 @@ pub enum VerifyAction {
 #[derive(Debug)]
 pub struct StepReader {
     volume: Arc<Volume>,
-    view: Arc<View>,
+    view: Arc<PeerTracker>,
     key: Key,
     /// The step covers as much of the start of this range as its limits allow.
     blocks: Range<u64>,
@@ -158,7 +160,7 @@ impl Verification {
     pub(crate) fn open_step(
         &mut self,
         volume: &Arc<Volume>,
-        view: &Arc<View>,
+        view: &Arc<PeerTracker>,
         key: Key,
         frames_before: u64,
     ) -> StepReader {

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use bytes::Bytes;
 use tidewater_mirror::Reply;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, VERSION, exchange_versions};
-use tidewater_ownership::{CopyId, DiskId, Holder, Origin, Record};
+use tidewater_ownership::{CopyId, CopyLocation, DiskId, DiskRecord, Origin};
 
 async fn frames(count: u8) -> Vec<u8> {
     let mut sent = Vec::new();
@@ -102,11 +102,11 @@ async fn another_version_or_protocol_is_refused() {
 
 #[tokio::test]
 async fn a_verdict_arrives_whole_though_its_record_has_empty_fields() {
-    let owner = Holder {
+    let owner = CopyLocation {
         host: "birch".parse().unwrap(),
         copy: CopyId(1),
     };
-    let record = Record::new(
+    let record = DiskRecord::new(
         DiskId::nil(),
         "db".parse().unwrap(),
         512,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::attachments::{AttachMode, AttachmentNumber, Attachments};
 use crate::ids::{CopyId, Epoch, HostName, MoveId, Position};
-use crate::record::{Holder, KeepReason, Mode, Move, Tally};
+use crate::record::{CopyLocation, KeepReason, Mode, Move, MoveStats};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Change {
@@ -27,7 +27,7 @@ pub enum Change {
         from: Epoch,
         id: MoveId,
         #[serde(rename = "tally")]
-        move_stats: Tally,
+        move_stats: MoveStats,
     },
     /// An in-sync standby that has fenced `from` takes the next epoch.
     #[serde(rename = "Seize")]
@@ -67,7 +67,7 @@ pub enum Change {
     /// Sends a move elsewhere, and back to the queue.
     Redirect {
         id: MoveId,
-        to: Holder,
+        to: CopyLocation,
     },
     #[serde(rename = "LetGo")]
     ReleaseHold(MoveId),
@@ -82,12 +82,12 @@ pub enum Change {
     },
     AddStandby {
         #[serde(rename = "holder")]
-        location: Holder,
+        location: CopyLocation,
         mode: Mode,
     },
     RemoveStandby,
     /// Starts, changes or cancels the seeding of a replacement for the standby.
-    RehomeStandby(Option<Holder>),
+    RehomeStandby(Option<CopyLocation>),
     ReplaceStandby {
         with: CopyId,
     },
@@ -99,7 +99,7 @@ pub enum Change {
     /// the id `replacement` takes its part, on the same host.
     Reseed {
         #[serde(rename = "holder")]
-        location: Holder,
+        location: CopyLocation,
         replacement: CopyId,
     },
     /// Lets its host delete a retired copy. This is refused for a copy that is kept.
@@ -110,7 +110,7 @@ pub enum Change {
     /// operator discards it. The record need not name the copy yet.
     Keep {
         #[serde(rename = "holder")]
-        location: Holder,
+        location: CopyLocation,
         /// The epoch of the copy's newest writes.
         owned: Epoch,
         reason: KeepReason,
@@ -132,7 +132,7 @@ pub enum Change {
     Delete,
     /// Brings a record that was restored from a backup up to what a copy has won since.
     Adopt {
-        owner: Holder,
+        owner: CopyLocation,
         epoch: Epoch,
         #[serde(rename = "unbroken_since")]
         no_loss_since: Epoch,

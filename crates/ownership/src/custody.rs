@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::change::Change;
 use crate::ids::{CopyId, Epoch, MoveId, Position};
-use crate::record::{Record, Role, Tally};
+use crate::record::{DiskRecord, MoveStats, Role};
 
 /// What a copy must remember through a crash. Nothing in it goes backwards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Memory {
+pub struct DurableEpochs {
     /// The highest epoch that this copy knows it has won.
     pub won: Epoch,
     /// The highest epoch that it may have asked for. A record that gives it a higher one proves
@@ -20,11 +20,11 @@ pub struct Memory {
     /// It acknowledges nothing to an owner of a lower epoch.
     pub fence: Epoch,
     #[serde(rename = "standing")]
-    pub validity: Standing,
+    pub validity: Validity,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Standing {
+pub enum Validity {
     #[default]
     Live,
     /// Has come back older than it was seen to be. It doesn't serve, and repairs nobody.
@@ -36,7 +36,7 @@ pub enum Standing {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
     /// A record arrived. It may be old news.
-    RecordReceived(Record),
+    RecordReceived(DiskRecord),
     /// A witness saw this copy at a later position than it has now. Look for that at start-up, and
     /// again before showing a closed copy a record that calls it owner: a swap from before the
     /// rollback may have landed since.
@@ -45,7 +45,7 @@ pub enum Event {
     CasResult {
         change: Change,
         won: bool,
-        record: Record,
+        record: DiskRecord,
     },
 
     /// Replica: an owner at this epoch opens a stream. Nothing may be taken from it before this.
@@ -64,7 +64,7 @@ pub enum Event {
     Cutover {
         from: Epoch,
         id: MoveId,
-        move_stats: Tally,
+        move_stats: MoveStats,
     },
 
     /// Owner: guests wait for this standby, and it has all that was acknowledged. `at` bears the
@@ -90,7 +90,7 @@ pub enum Event {
 pub enum Action {
     /// Make this durable. If its fence rose, first stop any stream of a lower epoch, and make all
     /// that it brought durable.
-    Persist(Memory),
+    Persist(DurableEpochs),
     /// Ask until a controller answers, and report that with [`Event::CasResult`].
     CompareAndSwap(Change),
     /// Serve at this epoch, waiting for no standby.
@@ -104,7 +104,7 @@ pub enum Action {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Gate {
+pub(crate) enum GateState {
     Closed,
     Open,
     Draining,
@@ -112,38 +112,38 @@ pub(crate) enum Gate {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Custody {
+pub struct OwnershipMachine {
     copy: CopyId,
     size_bytes: u64,
-    epochs: Memory,
-    gate: Gate,
+    epochs: DurableEpochs,
+    gate: GateState,
     /// The swap whose answer counts. Earlier ones may still land, but can win nothing from it.
     asking: Option<Change>,
     /// Whether acknowledged writes may have been lost, and no swap has said so yet.
     lost_writes: bool,
 }
 
-impl Custody {
+impl OwnershipMachine {
     /// A copy as it is after a start: closed, whatever it was before. Its memory may have been
     /// rolled back, so show it a record read since the start before it takes any stream.
-    pub fn new(copy: CopyId, size_bytes: u64, memory: Memory, lost_writes: bool) -> Self {
+    pub fn new(copy: CopyId, size_bytes: u64, memory: DurableEpochs, lost_writes: bool) -> Self {
         Self {
             copy,
             size_bytes,
             epochs: memory,
-            gate: Gate::Closed,
+            gate: GateState::Closed,
             asking: None,
             lost_writes,
         }
     }
 
-    pub fn epochs(&self) -> Memory {
+    pub fn epochs(&self) -> DurableEpochs {
         self.epochs
     }
 
     /// The epoch at which the gate is open.
     pub fn serving(&self) -> Option<Epoch> {
-        (self.gate == Gate::Open).then_some(self.epochs.won)
+        (self.gate == GateState::Open).then_some(self.epochs.won)
     }
 
     /// Whether this copy may let an owner at `epoch` write to it.
@@ -158,20 +158,20 @@ impl Custody {
 
     /// Returns whether this copy is neither stale nor quarantined.
     pub fn is_live(&self) -> bool {
-        self.epochs.validity == Standing::Live
+        self.epochs.validity == Validity::Live
     }
 
     pub(crate) fn copy(&self) -> CopyId {
         self.copy
     }
 
-    pub(crate) fn gate(&self) -> Gate {
+    pub(crate) fn gate(&self) -> GateState {
         self.gate
     }
 
     #[must_use]
     pub fn step(&mut self, event: Event) -> Vec<Action> {
-        if self.epochs.validity != Standing::Live {
+        if self.epochs.validity != Validity::Live {
             return match event {
                 Event::RecordReceived(record) => self.retire_if_replaced(&record),
                 _ => Vec::new(),
@@ -181,7 +181,7 @@ impl Custody {
         let copy = self.copy;
         match (self.gate, event) {
             (_, Event::RecordReceived(record)) => self.saw(&record),
-            (_, Event::RolledBack) => self.stand_down(Standing::Quarantined),
+            (_, Event::RolledBack) => self.stand_down(Validity::Quarantined),
             (
                 _,
                 Event::CasResult {
@@ -192,39 +192,39 @@ impl Custody {
             ) => self.answered(&change, won, &record),
 
             // A former owner may not know it yet, and would put its old bytes over newer ones.
-            (Gate::Closed, Event::Connected(epoch))
+            (GateState::Closed, Event::Connected(epoch))
                 if self.accepts_stream(epoch) && epoch > self.epochs.fence =>
             {
                 self.epochs.fence = epoch;
                 vec![Action::Persist(self.epochs)]
             }
 
-            (Gate::Open, Event::StartHandoff) if idle => {
+            (GateState::Open, Event::StartHandoff) if idle => {
                 // Remembered now, so that taking the disk back costs the guest no sync.
                 let mut actions = self.will_ask(self.epochs.won.next());
-                self.gate = Gate::Draining;
+                self.gate = GateState::Draining;
                 actions.push(Action::Drain);
                 actions
             }
-            (Gate::Draining, Event::Drained) => {
-                self.gate = Gate::CutoverSent;
+            (GateState::Draining, Event::Drained) => {
+                self.gate = GateState::CutoverSent;
                 Vec::new()
             }
-            (Gate::Draining, Event::HandoffAbandoned) => {
-                self.gate = Gate::Open;
+            (GateState::Draining, Event::HandoffAbandoned) => {
+                self.gate = GateState::Open;
                 vec![Action::Resume]
             }
             // Silence proves nothing: the destination may own the disk by now. Only a swap decides.
-            (Gate::CutoverSent, Event::HandoffAbandoned) if idle => {
-                self.gate = Gate::Closed;
+            (GateState::CutoverSent, Event::HandoffAbandoned) if idle => {
+                self.gate = GateState::Closed;
                 self.claim(self.epochs.won)
             }
 
-            (Gate::Closed, Event::Prepare(from)) if self.accepts_stream(from) => {
+            (GateState::Closed, Event::Prepare(from)) if self.accepts_stream(from) => {
                 self.will_ask(from.next())
             }
             (
-                Gate::Closed,
+                GateState::Closed,
                 Event::Cutover {
                     from,
                     id,
@@ -237,7 +237,7 @@ impl Custody {
                 move_stats,
             }),
 
-            (Gate::Open, Event::StandbyCaughtUp { standby, at })
+            (GateState::Open, Event::StandbyCaughtUp { standby, at })
                 if idle && at.epoch == self.epochs.won =>
             {
                 self.ask(Change::MarkInSync {
@@ -247,10 +247,10 @@ impl Custody {
                 })
             }
             // A new epoch unlists the standby, and outruns any enrolment or seizure under way.
-            (Gate::Open, Event::StandbyLost) if !self.is_asking_for_epoch() => {
+            (GateState::Open, Event::StandbyLost) if !self.is_asking_for_epoch() => {
                 self.claim(self.epochs.won)
             }
-            (Gate::Closed, Event::OwnerSilent { from })
+            (GateState::Closed, Event::OwnerSilent { from })
                 if idle && self.epochs.won == Epoch::UNINITIALIZED && self.epochs.fence <= from =>
             {
                 self.epochs.fence = from.next();
@@ -258,7 +258,7 @@ impl Custody {
                 vec![Action::Persist(self.epochs)]
             }
             (
-                Gate::Closed,
+                GateState::Closed,
                 Event::OwnerFenced {
                     from,
                     id,
@@ -274,7 +274,7 @@ impl Custody {
                 })
             }
 
-            (Gate::Closed, Event::Rebuilt(from)) if self.accepts_stream(from) => {
+            (GateState::Closed, Event::Rebuilt(from)) if self.accepts_stream(from) => {
                 self.ask(Change::PromoteRebuilt { copy, from })
             }
 
@@ -296,15 +296,15 @@ impl Custody {
         }
     }
 
-    fn saw(&mut self, record: &Record) -> Vec<Action> {
+    fn saw(&mut self, record: &DiskRecord) -> Vec<Action> {
         if record.role(self.copy) != Some(Role::Owner) {
             return self.retire_if_replaced(record);
         }
         if record.epoch > self.epochs.asked {
-            return self.stand_down(Standing::Quarantined);
+            return self.stand_down(Validity::Quarantined);
         }
         // An epoch below `won` is old news, or a restored backup that has yet to catch up.
-        let must_claim = self.gate == Gate::Closed || record.epoch > self.epochs.won;
+        let must_claim = self.gate == GateState::Closed || record.epoch > self.epochs.won;
         if must_claim && record.epoch >= self.epochs.won && !self.is_asking_for_epoch() {
             if self.epochs.won == Epoch::UNINITIALIZED {
                 // A rollback may have undone the fence that keeps the former owner out.
@@ -315,14 +315,14 @@ impl Custody {
         Vec::new()
     }
 
-    fn answered(&mut self, change: &Change, won: bool, record: &Record) -> Vec<Action> {
+    fn answered(&mut self, change: &Change, won: bool, record: &DiskRecord) -> Vec<Action> {
         if self.asking.take_if(|asked| asked == change).is_none() {
             return Vec::new();
         }
         match change.target_epoch() {
             Some(epoch) if won => {
                 self.epochs.won = epoch;
-                self.gate = Gate::Open;
+                self.gate = GateState::Open;
                 self.lost_writes = false;
                 vec![Action::Persist(self.epochs), Action::Open(epoch)]
             }
@@ -331,7 +331,7 @@ impl Custody {
         }
     }
 
-    fn retire_if_replaced(&mut self, record: &Record) -> Vec<Action> {
+    fn retire_if_replaced(&mut self, record: &DiskRecord) -> Vec<Action> {
         let replaced = match record.role(self.copy) {
             Some(Role::Retired | Role::Discarded) => true,
             Some(Role::Owner | Role::Incoming | Role::Standby) => false,
@@ -340,16 +340,16 @@ impl Custody {
         // A record with a lower epoch may be old news. But one that keeps this copy has decided
         // against it in full knowledge of its epoch.
         let is_decided = record.epoch >= self.epochs.won || record.keep_reason(self.copy).is_some();
-        if replaced && is_decided && self.epochs.validity != Standing::Stale {
-            self.stand_down(Standing::Stale)
+        if replaced && is_decided && self.epochs.validity != Validity::Stale {
+            self.stand_down(Validity::Stale)
         } else {
             Vec::new()
         }
     }
 
-    fn stand_down(&mut self, standing: Standing) -> Vec<Action> {
+    fn stand_down(&mut self, standing: Validity) -> Vec<Action> {
         self.epochs.validity = standing;
-        self.gate = Gate::Closed;
+        self.gate = GateState::Closed;
         self.asking = None;
         vec![Action::Refuse, Action::Persist(self.epochs)]
     }

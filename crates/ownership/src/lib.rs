@@ -1,6 +1,6 @@
 //! Who may write to a disk. Nothing here does I/O or reads a clock.
 //!
-//! The registry holds one [`Record`] for each disk. It changes only through [`Record::apply`],
+//! The registry holds one [`DiskRecord`] for each disk. It changes only through [`DiskRecord::apply`],
 //! under a compare-and-swap, so changes cannot race. Each copy of the disk runs a
 //! [`CopyMachine`], which opens that copy's write gate only on winning a swap to the next [`Epoch`].
 //! Behind the gate, a [`GuestFence`] lets one guest write at a time, as the record's
@@ -22,8 +22,8 @@ mod startup;
 
 pub use attachments::{ATTACHED_MAX, AttachMode, Attachment, AttachmentNumber, Attachments};
 pub use change::Change;
-pub use continuity::{BadContinuity, Continuity};
-pub use custody::{Action, Custody, Event, Memory, Standing};
+pub use continuity::{InvalidWriteSession, WriteSession};
+pub use custody::{Action, DurableEpochs, Event, OwnershipMachine, Validity};
 pub use guest_fence::{Admission, GuestFence, Requester};
 pub use history::{HistoryTooLong, ReplicaAhead, Restart, RestartHistory, StartGrounds};
 pub use ids::{BadName, CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
@@ -34,8 +34,8 @@ pub use machine::handoff::{Attempt, HandoffAbort, HandoffEvent, HandoffOperation
 pub use machine::timing::{Doubling, Timing};
 pub use machine::{CopyMachine, Effect, Input, Situation, StreamState};
 pub use record::{
-    Holder, KeepReason, Mode, Move, Origin, Outcome, Record, Reign, Retired, Role, Standby, Tally,
-    UnixSeconds,
+    CopyLocation, DiskRecord, KeepReason, Mode, Move, MoveStats, Origin, Outcome, OwnerEpoch,
+    Retired, Role, Standby, UnixSeconds,
 };
 pub use refusal::Refusal;
 pub use rules::Applied;

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{CopyId, Epoch};
-use crate::record::Record;
+use crate::record::DiskRecord;
 
 /// The epoch from which a restored registry carried on with a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -46,7 +46,7 @@ impl Predecessors {
     }
 }
 
-impl Record {
+impl DiskRecord {
     /// The predecessors of whichever replica takes the disk over from this record.
     pub fn predecessors_of_next_owner(&self) -> Predecessors {
         let retired = self

@@ -13,7 +13,7 @@ pub type UnixSeconds = u64;
 
 /// Agents send it to each other in a format without field names, so no field may ever be skipped.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Record {
+pub struct DiskRecord {
     pub id: DiskId,
     pub name: DiskName,
     /// Disks with the same label move to one host, and hand over together.
@@ -28,14 +28,14 @@ pub struct Record {
     /// The epoch since which no acknowledged write can have been lost.
     #[serde(rename = "unbroken_since")]
     pub no_loss_since: Epoch,
-    pub owner: Holder,
+    pub owner: CopyLocation,
     /// The one move under way.
     pub moving: Option<Move>,
     pub standby: Option<Standby>,
     /// A new copy on the owner's host, to be filled from the standby and take the place of one that
     /// is lost. It lasts only as long as the standby is listed as in sync.
     #[serde(default)]
-    pub rebuilding: Option<Holder>,
+    pub rebuilding: Option<CopyLocation>,
     pub retired: Vec<Retired>,
     /// The registry's generation in which this was made anew from a host's report, if it ever was.
     #[serde(default)]
@@ -47,7 +47,7 @@ pub struct Record {
     /// the registry's knowledge. While any is listed, no epoch is given out.
     #[serde(default)]
     #[serde(rename = "rivals")]
-    pub possible_owners: Vec<Holder>,
+    pub possible_owners: Vec<CopyLocation>,
     /// Where the latest restored registry carried on from, once it has.
     #[serde(default)]
     pub resumed: Option<Resumed>,
@@ -56,7 +56,7 @@ pub struct Record {
     /// not hang.
     #[serde(default)]
     pub attached: Vec<HostName>,
-    /// Read this through [`Record::attachments`], which also understands older records.
+    /// Read this through [`DiskRecord::attachments`], which also understands older records.
     #[serde(default)]
     pub attachments: Attachments,
     /// The tombstone. The record stays until every holder has released its copy.
@@ -81,7 +81,7 @@ pub enum Origin {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Holder {
+pub struct CopyLocation {
     pub host: HostName,
     pub copy: CopyId,
 }
@@ -90,7 +90,7 @@ pub struct Holder {
 pub struct Move {
     pub id: MoveId,
     /// The standby's own holder, if the move goes to the standby's host.
-    pub to: Holder,
+    pub to: CopyLocation,
     /// What the old owner's bytes will be called, if they become the standby.
     pub successor: CopyId,
     /// Until it is admitted, the move is queued.
@@ -110,7 +110,7 @@ pub struct Move {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
-    Completed(Tally),
+    Completed(MoveStats),
     /// With a cause, unless the move's end was asked for.
     Aborted(Option<String>),
     Failed(String),
@@ -118,13 +118,13 @@ pub enum Outcome {
 
 /// What a move cost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Tally {
+pub struct MoveStats {
     pub passes: u64,
     pub bytes_sent: u64,
     pub pause_micros: u64,
 }
 
-impl Tally {
+impl MoveStats {
     /// Each figure only ever rises, so of two accounts the higher is the later.
     #[must_use]
     pub fn higher(self, other: Self) -> Self {
@@ -139,13 +139,13 @@ impl Tally {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Standby {
     #[serde(rename = "holder")]
-    pub location: Holder,
+    pub location: CopyLocation,
     pub mode: Mode,
     /// While this is set, the standby holds every acknowledged write, and has this position at
     /// least. Every change of epoch clears it.
     pub in_sync_from: Option<Position>,
     /// Takes the holder's place once it has a point.
-    pub replacement: Option<Holder>,
+    pub replacement: Option<CopyLocation>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -159,7 +159,7 @@ pub enum Mode {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Retired {
     #[serde(rename = "holder")]
-    pub location: Holder,
+    pub location: CopyLocation,
     /// The last epoch that it owned. An abandoned replica has none, and its bytes match no
     /// point of the disk.
     pub owned: Option<Epoch>,
@@ -196,7 +196,7 @@ pub enum KeepReason {
 
 /// Who owned a disk at one epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reign {
+pub struct OwnerEpoch {
     pub owner: CopyId,
     pub epoch: Epoch,
     #[serde(rename = "unbroken_since")]
@@ -215,8 +215,14 @@ pub enum Role {
     Discarded,
 }
 
-impl Record {
-    pub fn new(id: DiskId, name: DiskName, size_bytes: u64, origin: Origin, owner: Holder) -> Self {
+impl DiskRecord {
+    pub fn new(
+        id: DiskId,
+        name: DiskName,
+        size_bytes: u64,
+        origin: Origin,
+        owner: CopyLocation,
+    ) -> Self {
         Self {
             id,
             name,
@@ -242,7 +248,7 @@ impl Record {
     }
 
     /// Every copy, once. A queued move's destination holds none yet.
-    pub fn copies(&self) -> impl Iterator<Item = (&Holder, Role)> {
+    pub fn copies(&self) -> impl Iterator<Item = (&CopyLocation, Role)> {
         let owner = (!self.deleted).then_some((&self.owner, Role::Owner));
         let standbys = self
             .standby_locations()
@@ -304,22 +310,22 @@ impl Record {
             .map(|(_, reason)| reason)
     }
 
-    pub fn owner_epoch(&self) -> Reign {
-        Reign {
+    pub fn owner_epoch(&self) -> OwnerEpoch {
+        OwnerEpoch {
             owner: self.owner.copy,
             epoch: self.epoch,
             no_loss_since: self.no_loss_since,
         }
     }
 
-    pub fn standby_locations(&self) -> impl Iterator<Item = &Holder> {
+    pub fn standby_locations(&self) -> impl Iterator<Item = &CopyLocation> {
         self.standby
             .iter()
             .flat_map(|it| std::iter::once(&it.location).chain(&it.replacement))
     }
 
     /// The copies that the owner mirrors to.
-    pub fn replicas(&self) -> impl Iterator<Item = &Holder> {
+    pub fn replicas(&self) -> impl Iterator<Item = &CopyLocation> {
         let job = self
             .moving
             .iter()
@@ -328,7 +334,7 @@ impl Record {
     }
 
     /// The standby, if it is listed as holding every acknowledged write.
-    pub fn in_sync(&self) -> Option<&Holder> {
+    pub fn in_sync(&self) -> Option<&CopyLocation> {
         self.standby
             .as_ref()
             .filter(|it| it.in_sync_from.is_some())

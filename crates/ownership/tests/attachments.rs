@@ -1,8 +1,8 @@
 //! One guest at a time: the record's rules, and the owner's fence.
 
 use tidewater_ownership::{
-    ATTACHED_MAX, Admission, AttachMode, AttachmentNumber, Attachments, Change, CopyId, DiskId,
-    Epoch, GuestFence, Holder, HostName, Origin, Record, Refusal, Requester,
+    ATTACHED_MAX, Admission, AttachMode, AttachmentNumber, Attachments, Change, CopyId,
+    CopyLocation, DiskId, DiskRecord, Epoch, GuestFence, HostName, Origin, Refusal, Requester,
 };
 
 const OWNER: CopyId = CopyId(1);
@@ -26,32 +26,32 @@ fn take_over(number: u32) -> Change {
     }
 }
 
-fn apply(record: Record, changes: &[Change]) -> Result<Record, Refusal> {
+fn apply(record: DiskRecord, changes: &[Change]) -> Result<DiskRecord, Refusal> {
     changes
         .iter()
         .try_fold(record, |record, change| Ok(record.apply(change, 0)?.record))
 }
 
-fn disk() -> Record {
-    let owner = Holder {
+fn disk() -> DiskRecord {
+    let owner = CopyLocation {
         host: host("ash"),
         copy: OWNER,
     };
-    let new = Record::new(
+    let new = DiskRecord::new(
         DiskId::nil(),
         "db".parse().unwrap(),
         512,
         Origin::Zeroes,
         owner,
     );
-    Record {
+    DiskRecord {
         epoch: Epoch(1),
         ..new
     }
 }
 
 /// A disk that was attached to ash, and then changed.
-fn after(changes: &[Change]) -> Result<Record, Refusal> {
+fn after(changes: &[Change]) -> Result<DiskRecord, Refusal> {
     apply(
         apply(disk(), &[attach("ash", AttachMode::Exclusive)])?,
         changes,
@@ -128,7 +128,7 @@ fn fenced_hosts_make_room_for_new_ones() {
 
 #[test]
 fn a_record_from_before_numbers_keeps_its_guests_until_one_writes() {
-    let old = Record {
+    let old = DiskRecord {
         attached: vec![host("ash"), host("birch")],
         ..disk()
     };
@@ -157,7 +157,7 @@ fn merging_never_revives_a_fenced_attachment() {
             records.extend(next.map(|applied| applied.record));
         }
     }
-    let lists: std::collections::HashSet<_> = records.iter().map(Record::attachments).collect();
+    let lists: std::collections::HashSet<_> = records.iter().map(DiskRecord::attachments).collect();
     for one in &lists {
         for other in &lists {
             let merged = one.merge(other);

@@ -1,21 +1,21 @@
 //! Corners of one copy's state machine that the model reaches late, or not at all.
 
 use tidewater_ownership::{
-    Action, Change, CopyId, Custody, DiskId, Epoch, Event, Holder, Memory, MoveId, Origin,
-    Position, Record, Standing,
+    Action, Change, CopyId, CopyLocation, DiskId, DiskRecord, DurableEpochs, Epoch, Event, MoveId,
+    Origin, OwnershipMachine, Position, Validity,
 };
 
 const OWNER: CopyId = CopyId(1);
 
-fn record(epoch: u64) -> Record {
-    let owner = Holder {
+fn record(epoch: u64) -> DiskRecord {
+    let owner = CopyLocation {
         host: "ash".parse().expect("a valid name"),
         copy: OWNER,
     };
     let name = "db".parse().expect("a valid name");
-    Record {
+    DiskRecord {
         epoch: Epoch(epoch),
-        ..Record::new(DiskId::nil(), name, 512, Origin::Zeroes, owner)
+        ..DiskRecord::new(DiskId::nil(), name, 512, Origin::Zeroes, owner)
     }
 }
 
@@ -45,16 +45,16 @@ fn caught_up(epoch: u64) -> Event {
     }
 }
 
-fn restarted(lost_writes: bool) -> Custody {
-    let memory = Memory {
+fn restarted(lost_writes: bool) -> OwnershipMachine {
+    let memory = DurableEpochs {
         won: Epoch(1),
         asked: Epoch(1),
-        ..Memory::default()
+        ..DurableEpochs::default()
     };
-    Custody::new(OWNER, 512, memory, lost_writes)
+    OwnershipMachine::new(OWNER, 512, memory, lost_writes)
 }
 
-fn serving_at_epoch_2() -> Custody {
+fn serving_at_epoch_2() -> OwnershipMachine {
     let mut custody = restarted(false);
     let claim = swap(custody.step(Event::RecordReceived(record(1))));
     let _ = custody.step(answer(claim, true, 2));
@@ -108,17 +108,17 @@ fn a_source_that_gave_up_claims_again_once_a_restored_record_has_caught_up() {
 
 #[test]
 fn a_rolled_back_standby_that_finds_itself_owner_fences_the_former_owner_for_good() {
-    let before_seizing = Memory {
+    let before_seizing = DurableEpochs {
         asked: Epoch(2),
         fence: Epoch(1),
-        ..Memory::default()
+        ..DurableEpochs::default()
     };
-    let actions =
-        Custody::new(OWNER, 512, before_seizing, false).step(Event::RecordReceived(record(2)));
+    let actions = OwnershipMachine::new(OWNER, 512, before_seizing, false)
+        .step(Event::RecordReceived(record(2)));
     let Action::Persist(memory) = actions[0] else {
         panic!("{actions:?}")
     };
-    assert!(!Custody::new(OWNER, 512, memory, false).accepts_stream(Epoch(1)));
+    assert!(!OwnershipMachine::new(OWNER, 512, memory, false).accepts_stream(Epoch(1)));
 }
 
 #[test]
@@ -128,7 +128,7 @@ fn an_epoch_that_a_copy_never_asked_for_proves_a_rollback() {
         custody.step(Event::RecordReceived(record(2)))[0],
         Action::Refuse
     );
-    assert_eq!(custody.epochs().validity, Standing::Quarantined);
+    assert_eq!(custody.epochs().validity, Validity::Quarantined);
 }
 
 #[test]
@@ -139,13 +139,13 @@ fn a_standby_admits_the_writes_that_it_finds_lost_while_it_fences_the_owner() {
         id: MoveId(1),
         lost_writes: true,
     };
-    let mut custody = Custody::new(CopyId(2), 512, Memory::default(), false);
+    let mut custody = OwnershipMachine::new(CopyId(2), 512, DurableEpochs::default(), false);
     assert_eq!(custody.step(fenced.clone()), [], "the fence comes first");
 
     let actions = custody.step(Event::OwnerSilent { from });
     assert!(matches!(
         actions[..],
-        [Action::Persist(Memory {
+        [Action::Persist(DurableEpochs {
             fence: Epoch(2),
             ..
         })]

@@ -12,9 +12,10 @@ use common::{
     unborn_disk,
 };
 use tidewater_ownership::{
-    Action, Change, CopyId, CopyMachine, Custody, Effect, EnrollmentEvent, EnrollmentOperation,
-    Epoch, Event, FailoverEvent, FailoverOperation, HandoffAbort, HandoffEvent, HandoffOperation,
-    Input, Memory, Mode, Position, Record, Role, Situation, StreamState, Tally, Timing,
+    Action, Change, CopyId, CopyMachine, DiskRecord, DurableEpochs, Effect, EnrollmentEvent,
+    EnrollmentOperation, Epoch, Event, FailoverEvent, FailoverOperation, HandoffAbort,
+    HandoffEvent, HandoffOperation, Input, Mode, MoveStats, OwnershipMachine, Position, Role,
+    Situation, StreamState, Timing,
 };
 
 const TIMING: &Timing = &Timing::DEFAULT;
@@ -22,7 +23,7 @@ const TIMING: &Timing = &Timing::DEFAULT;
 /// One copy's machine, the registry's record, and the operations that the machine has under way.
 struct Rig {
     machine: CopyMachine,
-    record: Record,
+    record: DiskRecord,
     stream: StreamState,
     is_controller_in_touch: bool,
     is_current_standby: bool,
@@ -31,13 +32,13 @@ struct Rig {
     failover: Option<FailoverOperation>,
     swap: Option<Change>,
     are_guests_waiting: bool,
-    announced: Option<Record>,
+    announced: Option<DiskRecord>,
     ended: Option<Result<(), HandoffAbort>>,
 }
 
 impl Rig {
     fn new(copy: CopyId) -> Self {
-        let ownership = Custody::new(copy, SIZE_BYTES, Memory::default(), false);
+        let ownership = OwnershipMachine::new(copy, SIZE_BYTES, DurableEpochs::default(), false);
         Self {
             machine: CopyMachine::new(ownership, TIMING),
             record: unborn_disk(),
@@ -108,7 +109,7 @@ impl Rig {
         }
     }
 
-    fn after(&self, change: &Change) -> Record {
+    fn after(&self, change: &Change) -> DiskRecord {
         self.record
             .apply(change, 0)
             .expect("the record accepts the change")
@@ -172,7 +173,7 @@ impl Rig {
         timeout
     }
 
-    fn answer_cutover(&mut self, claimed: Record) {
+    fn answer_cutover(&mut self, claimed: DiskRecord) {
         let known = Box::new(self.record.clone());
         self.step(Input::Handoff(HandoffEvent::Answered {
             claimed: Box::new(claimed),
@@ -193,7 +194,7 @@ fn commit_by_birch() -> Change {
         copy: BIRCH,
         from: Epoch(1),
         id: FIRST,
-        move_stats: Tally::default(),
+        move_stats: MoveStats::default(),
     }
 }
 
@@ -280,7 +281,7 @@ fn a_destination_is_believed_about_its_commit_and_about_nothing_else() {
     let mut rig = Rig::owner(&start_move(FIRST, BIRCH));
     rig.reach_cutover();
     let honest = rig.after(&commit_by_birch());
-    let mut forged = Record {
+    let mut forged = DiskRecord {
         version: u64::MAX,
         epoch: Epoch(99),
         ..honest.clone()
@@ -296,7 +297,7 @@ fn a_destination_is_believed_about_its_commit_and_about_nothing_else() {
 fn an_answer_that_names_a_stranger_as_the_owner_is_a_refusal() {
     let mut rig = Rig::owner(&start_move(FIRST, BIRCH));
     rig.reach_cutover();
-    rig.answer_cutover(Record {
+    rig.answer_cutover(DiskRecord {
         owner: location(CEDAR),
         ..rig.after(&commit_by_birch())
     });

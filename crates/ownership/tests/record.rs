@@ -1,4 +1,4 @@
-//! What `Record::apply` accepts and refuses, one change at a time.
+//! What `DiskRecord::apply` accepts and refuses, one change at a time.
 
 mod common;
 
@@ -7,8 +7,8 @@ use common::{
     start_move, unborn_disk,
 };
 use tidewater_ownership::{
-    AttachMode, Change, CopyId, Epoch, KeepReason, Mode, Move, Outcome, Position, Record, Refusal,
-    Role, Tally,
+    AttachMode, Change, CopyId, DiskRecord, Epoch, KeepReason, Mode, Move, MoveStats, Outcome,
+    Position, Refusal, Role,
 };
 
 fn claim(copy: CopyId, from: u64, lost_writes: bool) -> Change {
@@ -25,7 +25,7 @@ fn commit(copy: CopyId, from: u64) -> Change {
         copy,
         from: Epoch(from),
         id: FIRST,
-        move_stats: Tally::default(),
+        move_stats: MoveStats::default(),
     }
 }
 
@@ -51,7 +51,7 @@ fn enrol(standby: CopyId, epoch: u64) -> Change {
 
 /// The record of a disk that ash owned at epoch 1, after these changes.
 #[track_caller]
-fn after(changes: &[Change]) -> Record {
+fn after(changes: &[Change]) -> DiskRecord {
     let mut record = unborn_disk();
     for change in [claim(ASH, 0, false)].iter().chain(changes) {
         record = record
@@ -63,7 +63,7 @@ fn after(changes: &[Change]) -> Record {
 }
 
 #[track_caller]
-fn refusal(record: &Record, change: &Change) -> Refusal {
+fn refusal(record: &DiskRecord, change: &Change) -> Refusal {
     record.apply(change, 0).expect_err("the change is refused")
 }
 
@@ -133,7 +133,7 @@ fn of_a_commit_and_an_abort_exactly_one_wins() {
     for (winner, outcome, loser) in [
         (
             &commit(BIRCH, 1),
-            Outcome::Completed(Tally::default()),
+            Outcome::Completed(MoveStats::default()),
             &abort,
         ),
         (&abort, Outcome::Aborted(None), &commit(BIRCH, 1)),
@@ -358,12 +358,12 @@ fn a_record_survives_json() {
         start_move(FIRST, BIRCH),
     ]);
     let text = serde_json::to_string(&record).unwrap();
-    assert_eq!(serde_json::from_str::<Record>(&text).unwrap(), record);
+    assert_eq!(serde_json::from_str::<DiskRecord>(&text).unwrap(), record);
 }
 
 #[test]
 fn a_kept_copy_outlasts_every_change_but_an_operators_discard() {
-    let apply = |record: Record, change: Change| record.apply(&change, 0).unwrap().record;
+    let apply = |record: DiskRecord, change: Change| record.apply(&change, 0).unwrap().record;
     let keep = Change::Keep {
         location: location(BIRCH),
         owned: Epoch(1),
@@ -387,7 +387,8 @@ fn a_kept_copy_outlasts_every_change_but_an_operators_discard() {
 fn only_an_epoch_that_was_given_out_twice_marks_a_copy_as_diverged() {
     const GENERATION: u64 = 7;
     let mut record = after(&[start_move(FIRST, BIRCH), commit(BIRCH, 1)]);
-    let has_diverged = |record: &Record, won| record.has_diverged(CEDAR, Epoch(won), GENERATION);
+    let has_diverged =
+        |record: &DiskRecord, won| record.has_diverged(CEDAR, Epoch(won), GENERATION);
     assert!(!has_diverged(&record, 1), "a predecessor");
     assert!(
         has_diverged(&record, 2),

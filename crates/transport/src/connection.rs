@@ -10,7 +10,7 @@ use tokio_rustls::TlsStream;
 
 use crate::identity::Identity;
 use crate::socket::{Socket, forward_io};
-use crate::voucher::Voucher;
+use crate::voucher::ClientCertProof;
 
 /// How much is encrypted ahead of the socket, and so can leave in one system call.
 const TLS_WRITE_BUFFER_BYTES: usize = 256 << 10;
@@ -22,7 +22,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub struct Connection {
     stream: Stream,
     peer: Option<Identity>,
-    cert_proof: Option<Voucher>,
+    cert_proof: Option<ClientCertProof>,
 }
 
 #[derive(Debug)]
@@ -38,7 +38,7 @@ impl Connection {
     }
 
     /// The proof of [`Connection::peer`], for a server to pass on.
-    pub fn cert_proof(&self) -> Option<&Voucher> {
+    pub fn cert_proof(&self) -> Option<&ClientCertProof> {
         self.cert_proof.as_ref()
     }
 
@@ -54,7 +54,10 @@ impl Connection {
         matches!(self.socket(), Socket::Unix(_))
     }
 
-    pub(crate) fn secured(mut stream: TlsStream<Socket>, cert_proof: Option<Voucher>) -> Self {
+    pub(crate) fn secured(
+        mut stream: TlsStream<Socket>,
+        cert_proof: Option<ClientCertProof>,
+    ) -> Self {
         match &mut stream {
             TlsStream::Client(tls) => tls
                 .get_mut()

@@ -18,13 +18,13 @@ const GATHERED_BYTES_MAX: usize = 512 << 10;
 /// A connection whose reader promises that any buffer of more than 32 KiB is one that the peer is
 /// going to fill, as with a message of known length. It sleeps until most of that has come.
 #[derive(Debug)]
-pub struct Gathering {
+pub struct LowWaterReader {
     connection: Connection,
     /// The socket's low-water mark.
     awaited_bytes: usize,
 }
 
-impl Gathering {
+impl LowWaterReader {
     pub fn new(connection: Connection) -> Self {
         Self {
             connection,
@@ -33,7 +33,7 @@ impl Gathering {
     }
 }
 
-impl AsyncRead for Gathering {
+impl AsyncRead for LowWaterReader {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -50,7 +50,7 @@ impl AsyncRead for Gathering {
     }
 }
 
-impl AsyncWrite for Gathering {
+impl AsyncWrite for LowWaterReader {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,

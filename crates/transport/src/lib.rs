@@ -1,6 +1,6 @@
 //! Sockets, mutual TLS, and who is at the other end.
 //!
-//! A server accepts on a [`Listener`], runs each handshake in a [`Lobby`] on its shared runtime,
+//! A server accepts on a [`Listener`], runs each handshake in a [`HandshakeLimiter`] on its shared runtime,
 //! and then gives the [`Connection`] a thread with [`on_own_thread`]. [`Security`] proves an
 //! [`Identity`]; what that identity may do is for the caller to decide.
 
@@ -23,12 +23,12 @@ mod voucher;
 pub use connection::{Connection, Listener};
 pub use credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
 pub use error::Error;
-pub use gathering::Gathering;
+pub use gathering::LowWaterReader;
 pub use identity::{Identity, InvalidSerial, Role, Serial, UnknownRole};
-pub use lobby::Lobby;
+pub use lobby::HandshakeLimiter;
 pub use revocation::Revocation;
 pub use rustls;
 pub use security::Security;
-pub use tcp::Outflow;
+pub use tcp::TcpSendCounters;
 pub use thread::on_own_thread;
-pub use voucher::Voucher;
+pub use voucher::ClientCertProof;

@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 /// would let idle sockets lock out real clients, which need only a few round trips. Evicting
 /// regardless of address would let one machine do that by connecting fast enough.
 #[derive(Clone, Debug)]
-pub struct Lobby {
+pub struct HandshakeLimiter {
     capacity: usize,
     patience: Duration,
     waiting: Arc<Mutex<Waiting>>,
@@ -27,13 +27,13 @@ struct Waiting {
     seats: HashMap<Option<IpAddr>, BTreeMap<u64, oneshot::Sender<()>>>,
 }
 
-struct Seat {
+struct HandshakePermit {
     from: Option<IpAddr>,
     number: u64,
     waiting: Arc<Mutex<Waiting>>,
 }
 
-impl Lobby {
+impl HandshakeLimiter {
     pub fn new(capacity: usize, patience: Duration) -> Self {
         Self {
             capacity,
@@ -55,7 +55,7 @@ impl Lobby {
         }
         waiting.arrivals += 1;
         waiting.count += 1;
-        let seat = Seat {
+        let seat = HandshakePermit {
             from,
             number: waiting.arrivals,
             waiting: self.waiting.clone(),
@@ -107,7 +107,7 @@ impl Waiting {
     }
 }
 
-impl Drop for Seat {
+impl Drop for HandshakePermit {
     fn drop(&mut self) {
         self.waiting.lock().vacate(self.from, self.number);
     }

@@ -20,7 +20,7 @@ use crate::error::Error;
 use crate::identity::{Identity, expiry};
 use crate::revocation::{Revocation, Revocations};
 use crate::trust::{Expected, Trust};
-use crate::voucher::Voucher;
+use crate::voucher::ClientCertProof;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -145,7 +145,7 @@ impl Security {
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         let chain = chain.iter().map(|link| link.to_vec()).collect();
         let signed = check.signed.get().cloned();
-        let cert_proof = signed.map(|(signed, signature)| Voucher {
+        let cert_proof = signed.map(|(signed, signature)| ClientCertProof {
             chain,
             signed,
             signature,
@@ -154,7 +154,10 @@ impl Security {
     }
 
     /// Whom a voucher from another host speaks for.
-    pub fn verify_cert_proof(&self, cert_proof: &Voucher) -> Result<Identity, rustls::Error> {
+    pub fn verify_cert_proof(
+        &self,
+        cert_proof: &ClientCertProof,
+    ) -> Result<Identity, rustls::Error> {
         cert_proof.verify(
             self.0
                 .as_ref()

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 /// How a socket's sending fares. The totals count from its opening.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Outflow {
+pub struct TcpSendCounters {
     pub delivered_bytes: u64,
     /// In the socket, or in a queue on the way.
     pub waiting_bytes: u64,
@@ -14,7 +14,7 @@ pub struct Outflow {
     pub held_by_peer: Duration,
 }
 
-impl Outflow {
+impl TcpSendCounters {
     pub fn of(socket: BorrowedFd<'_>) -> io::Result<Self> {
         let info = info(socket)?;
         // Of what is under way, the shortest round trip accounts for only its share.

@@ -20,14 +20,14 @@ use crate::trust::Trust;
 const HANDSHAKE_BEGINNINGS: [&[u8]; 2] = [&[1], &[b' '; 64]];
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Voucher {
+pub struct ClientCertProof {
     /// The holder's certificate, and then any intermediates.
     pub chain: Vec<Vec<u8>>,
     pub signed: Vec<u8>,
     pub signature: Vec<u8>,
 }
 
-impl Voucher {
+impl ClientCertProof {
     /// A guest's certificate may have expired since it connected. That ends no connection, so it
     /// must not end one at the disk's next move either. An operator's opens too much for that.
     pub(crate) fn verify(&self, trust: &Trust) -> Result<Identity, Error> {
@@ -71,7 +71,7 @@ impl Voucher {
 }
 
 /// It opens a disk, so it stays out of logs.
-impl fmt::Debug for Voucher {
+impl fmt::Debug for ClientCertProof {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("Voucher").finish_non_exhaustive()
     }

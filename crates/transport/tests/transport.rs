@@ -14,8 +14,8 @@ use tempfile::TempDir;
 use tidewater_transport::authority::{self, AUTHORITY_KEY_FILE, DEFAULT_VALIDITY};
 use tidewater_transport::rustls::ClientConfig;
 use tidewater_transport::{
-    AUTHORITY_FILE, CERTIFICATE_FILE, Connection, Error, KEY_FILE, Lobby, Revocation, Role,
-    Security, on_own_thread,
+    AUTHORITY_FILE, CERTIFICATE_FILE, Connection, Error, HandshakeLimiter, KEY_FILE, Revocation,
+    Role, Security, on_own_thread,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, UnixStream};
@@ -349,7 +349,7 @@ fn a_connection_on_its_own_thread_needs_nothing_of_the_runtime_that_accepted_it(
 
 #[tokio::test]
 async fn a_full_lobby_evicts_whoever_has_waited_longest() {
-    let lobby = Lobby::new(2, Duration::MAX);
+    let lobby = HandshakeLimiter::new(2, Duration::MAX);
     let oldest = lobby.admit(None, pending::<io::Result<()>>());
     let second = lobby.admit(None, async {
         tokio::task::yield_now().await;
@@ -367,7 +367,7 @@ async fn a_full_lobby_evicts_whoever_has_waited_longest() {
 
 #[tokio::test]
 async fn a_flood_from_one_address_evicts_only_itself() {
-    let lobby = Lobby::new(3, Duration::MAX);
+    let lobby = HandshakeLimiter::new(3, Duration::MAX);
     let [honest, flooder] = [1, 2].map(|last| Some([10, 0, 0, last].into()));
     let slow = lobby.admit(honest, async { Ok(()) });
     let flood = Vec::from_iter((0..100).map(|_| lobby.admit(flooder, async { Ok(()) })));
@@ -379,6 +379,7 @@ async fn a_flood_from_one_address_evicts_only_itself() {
 
 #[tokio::test]
 async fn a_silent_client_runs_out_of_time() {
-    let silent = Lobby::new(2, Duration::from_millis(1)).admit(None, pending::<io::Result<()>>());
+    let silent =
+        HandshakeLimiter::new(2, Duration::from_millis(1)).admit(None, pending::<io::Result<()>>());
     assert_eq!(silent.await.unwrap_err().kind(), ErrorKind::TimedOut);
 }

@@ -5,7 +5,7 @@ use tidewater_device::{PAYLOAD_BYTES_MAX, Request, SECTOR_BYTES};
 use virtio_bindings::virtio_blk::*;
 
 use crate::fault::{Fault, require};
-use crate::memory::Memory;
+use crate::memory::MappedMemory;
 use crate::ring::{Buffer, Chain};
 
 pub(crate) const FEATURES: u64 = 1 << VIRTIO_BLK_F_SIZE_MAX
@@ -71,7 +71,11 @@ pub(crate) fn configuration(size_bytes: u64) -> [u8; 256] {
 }
 
 /// Copies the request out of the guest's memory. `features` are those that the guest accepted.
-pub(crate) fn command(chain: &Chain, memory: &Memory, features: u64) -> Result<Command, Fault> {
+pub(crate) fn command(
+    chain: &Chain,
+    memory: &MappedMemory,
+    features: u64,
+) -> Result<Command, Fault> {
     const HEADER_BYTES: u64 = 16;
     let bounded = |bytes: Option<u64>| {
         let bytes = bytes.and_then(|bytes| u32::try_from(bytes).ok());
@@ -142,7 +146,7 @@ pub(crate) fn serial(name: &str) -> Bytes {
 }
 
 /// Writes the data and then the status, which is the last byte. Returns how much was written.
-pub(crate) fn reply(writable: &[Buffer], outcome: &Outcome, memory: &Memory) -> u32 {
+pub(crate) fn reply(writable: &[Buffer], outcome: &Outcome, memory: &MappedMemory) -> u32 {
     let Some(room) = length(writable).checked_sub(1) else {
         return 0;
     };

@@ -6,7 +6,7 @@ use tidewater_device::BlockDevice;
 ///
 /// The first word changes whenever writes may have been lost, and is the same on every host. The
 /// second word may differ from host to host.
-pub type Stamp = [u64; 2];
+pub type WriteSessionId = [u64; 2];
 
 /// What a socket leads to.
 pub trait Disk: 'static {
@@ -18,9 +18,9 @@ pub trait Disk: 'static {
     fn size_bytes(&self) -> u64;
 
     /// Waits until the disk is being served, and says under which stamp.
-    fn current_stamp(&self) -> impl Future<Output = Stamp>;
+    fn current_stamp(&self) -> impl Future<Output = WriteSessionId>;
 
-    /// The device answers `Severed` or `Fenced` once `stamp` no longer holds. From then on the guest gets
+    /// The device answers `MustDisconnect` or `Fenced` once `stamp` no longer holds. From then on the guest gets
     /// nothing but errors, until it reboots.
-    fn open(&self, stamp: Stamp) -> Self::Device;
+    fn open(&self, stamp: WriteSessionId) -> Self::Device;
 }

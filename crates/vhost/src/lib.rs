@@ -18,5 +18,5 @@ mod ring;
 mod session;
 mod setup;
 
-pub use disk::{Disk, Stamp};
+pub use disk::{Disk, WriteSessionId};
 pub use session::serve;

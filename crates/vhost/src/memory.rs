@@ -15,7 +15,7 @@ use crate::fault::Fault;
 const LOG_PAGE_BYTES: u64 = 4096;
 
 #[derive(Default)]
-pub(crate) struct Memory {
+pub(crate) struct MappedMemory {
     guest: GuestMemoryMmap,
     regions: Vec<VhostUserMemoryRegion>,
     /// A bit for each page, which tells the hypervisor to send it again.
@@ -35,7 +35,7 @@ pub(crate) fn map(file: File, offset: u64, length: u64) -> io::Result<MmapRegion
     MmapRegion::from_file(FileOffset::new(file, offset), length).map_err(io::Error::other)
 }
 
-impl Memory {
+impl MappedMemory {
     pub(crate) fn set_regions(
         &mut self,
         regions: &[VhostUserMemoryRegion],

@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use vm_memory::{MmapRegion, VolatileMemory};
 
-use crate::disk::Stamp;
+use crate::disk::WriteSessionId;
 use crate::memory;
 
 pub(crate) const RING_SIZE_MAX: u16 = 1024;
@@ -31,26 +31,26 @@ const SEVERED: u64 = 2;
 const ANSWERING: u64 = 1 << 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Standing {
+pub(crate) enum SessionState {
     /// No request has been taken since the guest reset the device, or came to this host.
     New,
-    Stamped(Stamp),
+    Stamped(WriteSessionId),
     /// Writes that were acknowledged to this guest may be gone.
     WritesLost,
 }
 
-pub(crate) struct Notes {
+pub(crate) struct InflightRegion {
     mapping: MmapRegion,
     rings: u16,
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct RingNotes<'a> {
-    inflight: &'a Notes,
+pub(crate) struct InflightQueue<'a> {
+    inflight: &'a InflightRegion,
     first_word: usize,
 }
 
-impl Notes {
+impl InflightRegion {
     pub(crate) fn size_bytes(rings: u16) -> u64 {
         8 * (HEADER_WORDS + usize::from(rings) * RING_WORDS) as u64
     }
@@ -70,17 +70,17 @@ impl Notes {
         })
     }
 
-    pub(crate) fn standing(&self) -> Standing {
+    pub(crate) fn standing(&self) -> SessionState {
         match self.load(0) {
-            NEW => Standing::New,
-            STAMPED => Standing::Stamped([self.load(1), self.load(2)]),
-            _ => Standing::WritesLost,
+            NEW => SessionState::New,
+            STAMPED => SessionState::Stamped([self.load(1), self.load(2)]),
+            _ => SessionState::WritesLost,
         }
     }
 
     /// Does nothing unless the guest is new.
-    pub(crate) fn stamp(&self, stamp: Stamp) {
-        if self.standing() == Standing::New {
+    pub(crate) fn stamp(&self, stamp: WriteSessionId) {
+        if self.standing() == SessionState::New {
             self.store(1, stamp[0]);
             self.store(2, stamp[1]);
             self.store(0, STAMPED);
@@ -97,9 +97,9 @@ impl Notes {
         }
     }
 
-    pub(crate) fn ring(&self, ring: usize) -> Option<RingNotes<'_>> {
+    pub(crate) fn ring(&self, ring: usize) -> Option<InflightQueue<'_>> {
         let first_word = HEADER_WORDS + ring * RING_WORDS;
-        (ring < self.rings.into()).then_some(RingNotes {
+        (ring < self.rings.into()).then_some(InflightQueue {
             inflight: self,
             first_word,
         })
@@ -120,7 +120,7 @@ impl Notes {
     }
 }
 
-impl RingNotes<'_> {
+impl InflightQueue<'_> {
     /// The heads that an older server took, and that the guest, whose used index is `used`, still
     /// waits for. The answer that was being given counts if the guest can see it.
     pub(crate) fn unanswered(self, used: u16) -> Vec<u16> {
@@ -147,7 +147,7 @@ mod tests {
     #[test]
     fn an_older_server_that_died_while_answering_has_answered_if_the_guest_can_see_it() {
         for (used_after_death, unanswered) in [(u16::MAX, vec![7, 900]), (0, vec![7])] {
-            let notes = Notes::open(Notes::blank_file(2).unwrap(), 0, 2).unwrap();
+            let notes = InflightRegion::open(InflightRegion::blank_file(2).unwrap(), 0, 2).unwrap();
             let ring = notes.ring(1).unwrap();
             notes.store(ring.first_word, ANSWERING | 900);
             notes.store(ring.first_word + 1, 1 << 7);

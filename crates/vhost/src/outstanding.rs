@@ -14,7 +14,7 @@
 use std::collections::VecDeque;
 
 use crate::fault::{Fault, require};
-use crate::memory::Memory;
+use crate::memory::MappedMemory;
 
 const INDEX: u64 = 2;
 const ENTRIES: u64 = 4;
@@ -45,7 +45,7 @@ impl Outstanding {
     }
 
     /// Reads the list that an earlier server left, and finishes an exchange that it had begun.
-    pub(crate) fn load(&mut self, memory: &Memory) -> Result<(), Fault> {
+    pub(crate) fn load(&mut self, memory: &MappedMemory) -> Result<(), Fault> {
         let count = memory
             .load_index(self.taken_address())?
             .wrapping_sub(self.next_used);
@@ -79,7 +79,7 @@ impl Outstanding {
     }
 
     /// Writes the whole list to the guest's memory.
-    pub(crate) fn store(&self, memory: &Memory) -> Result<(), Fault> {
+    pub(crate) fn store(&self, memory: &MappedMemory) -> Result<(), Fault> {
         for (place, head) in self.heads.iter().enumerate() {
             memory.store_word(self.entry_address(place), (*head).into())?;
         }
@@ -105,7 +105,7 @@ impl Outstanding {
     }
 
     /// Adds the next request of the ring.
-    pub(crate) fn take(&mut self, head: u16, memory: &Memory) -> Result<(), Fault> {
+    pub(crate) fn take(&mut self, head: u16, memory: &MappedMemory) -> Result<(), Fault> {
         require(head < self.ring_size, "a request starts outside its ring")?;
         require(
             !self.heads.contains(&head),
@@ -122,7 +122,7 @@ impl Outstanding {
         &mut self,
         head: u16,
         written_bytes: u32,
-        memory: &Memory,
+        memory: &MappedMemory,
     ) -> Result<(), Fault> {
         let place = self.heads.iter().position(|listed| *listed == head);
         let place = place.ok_or(Fault::Rule("an answered request was never taken"))?;

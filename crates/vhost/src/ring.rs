@@ -13,8 +13,8 @@ use virtio_bindings::virtio_ring::{
 };
 
 use crate::fault::{Fault, require};
-use crate::memory::Memory;
-use crate::notes::{RING_SIZE_MAX, RingNotes, Standing};
+use crate::memory::MappedMemory;
+use crate::notes::{InflightQueue, RING_SIZE_MAX, SessionState};
 use crate::outstanding::Outstanding;
 
 const DESCRIPTOR_BYTES: u32 = 16;
@@ -27,9 +27,9 @@ const IN_USE: u16 = 1 << 15;
 
 /// What a ring that is in use says about its guest's stamp, in the other 14 bits of its flags.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct StampCode(u16);
+pub(crate) struct WriteSessionCode(u16);
 
-impl StampCode {
+impl WriteSessionCode {
     /// An older server used the ring, and listed its unanswered requests only in its notes.
     const OLDER_SERVER: Self = Self(0);
     /// The guest must get errors on another host: it gets them here, or its stamp does not fit.
@@ -37,8 +37,8 @@ impl StampCode {
     const FIRST_STAMP: u64 = 2;
     const MAX: u16 = (1 << 14) - 1;
 
-    pub(crate) fn of(standing: Standing) -> Self {
-        let Standing::Stamped([word, _]) = standing else {
+    pub(crate) fn of(standing: SessionState) -> Self {
+        let SessionState::Stamped([word, _]) = standing else {
             return Self::UNUSABLE;
         };
         let code = u16::try_from(word.saturating_add(Self::FIRST_STAMP)).ok();
@@ -47,7 +47,7 @@ impl StampCode {
     }
 
     /// Whether a guest that left this code on another host may carry on under `standing` here.
-    pub(crate) fn vouches_for(self, standing: Standing) -> bool {
+    pub(crate) fn vouches_for(self, standing: SessionState) -> bool {
         self != Self::UNUSABLE && self == Self::of(standing)
     }
 }
@@ -73,9 +73,9 @@ pub(crate) struct Ring {
     replay: Vec<u16>,
     is_call_due: bool,
     /// What the ring's flags hold, while it is in use.
-    code: Option<StampCode>,
+    code: Option<WriteSessionCode>,
     /// The code that the ring came with from another host, until it has been checked.
-    pub inherited: Option<StampCode>,
+    pub inherited: Option<WriteSessionCode>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -97,20 +97,20 @@ impl Ring {
     pub(crate) fn start(
         &mut self,
         kick: AsyncFd<OwnedFd>,
-        memory: &Memory,
-        notes: RingNotes<'_>,
+        memory: &MappedMemory,
+        notes: InflightQueue<'_>,
         is_new_here: bool,
     ) -> Result<(), Fault> {
         require(self.size > 0, "a ring has no size")?;
         let used = self.layout.used;
         let next_used = memory.load_index(used.wrapping_add(INDEX))?;
         let flags = memory.load_index(used)?;
-        self.code = (flags & IN_USE != 0).then_some(StampCode((flags & !IN_USE) >> 1));
+        self.code = (flags & IN_USE != 0).then_some(WriteSessionCode((flags & !IN_USE) >> 1));
         self.inherited = self.code.filter(|_| is_new_here);
         self.outstanding = Outstanding::new(used, self.size, next_used, Vec::new());
         match self.code {
             None => {}
-            Some(StampCode::OLDER_SERVER) => {
+            Some(WriteSessionCode::OLDER_SERVER) => {
                 let mut heads = notes.unanswered(next_used);
                 heads.retain(|head| *head < self.size);
                 self.outstanding = Outstanding::new(used, self.size, next_used, heads);
@@ -118,7 +118,7 @@ impl Ring {
             Some(_) => {
                 if let Err(fault) = self.outstanding.load(memory) {
                     tracing::warn!(%fault, "a guest has damaged the list of its unanswered requests");
-                    self.inherited = Some(StampCode::UNUSABLE);
+                    self.inherited = Some(WriteSessionCode::UNUSABLE);
                 }
             }
         }
@@ -128,9 +128,12 @@ impl Ring {
     }
 
     /// Marks the ring as in use, under this stamp. From then on its list of requests is valid.
-    fn mark_in_use(&mut self, code: StampCode, memory: &Memory) -> Result<(), Fault> {
+    fn mark_in_use(&mut self, code: WriteSessionCode, memory: &MappedMemory) -> Result<(), Fault> {
         if self.code != Some(code) {
-            if self.code.is_none_or(|old| old == StampCode::OLDER_SERVER) {
+            if self
+                .code
+                .is_none_or(|old| old == WriteSessionCode::OLDER_SERVER)
+            {
                 self.outstanding.store(memory)?;
             }
             memory.store_index(self.layout.used, IN_USE | code.0 << 1)?;
@@ -140,7 +143,7 @@ impl Ring {
     }
 
     /// Call once every request has been answered, and every write is durable.
-    pub(crate) fn mark_settled(&mut self, memory: &Memory) -> Result<(), Fault> {
+    pub(crate) fn mark_settled(&mut self, memory: &MappedMemory) -> Result<(), Fault> {
         if self.is_started() && self.code.is_some() {
             memory.store_index(self.layout.used, 0)?;
             self.code = None;
@@ -149,7 +152,7 @@ impl Ring {
     }
 
     /// The last server may have died between an answer and telling anybody of it.
-    pub(crate) fn announce(&mut self, memory: &Memory) {
+    pub(crate) fn announce(&mut self, memory: &MappedMemory) {
         if self.is_started() {
             memory.touch(self.layout.used, ENTRIES + 8 * u64::from(self.size) + 2);
             self.interrupt();
@@ -177,7 +180,7 @@ impl Ring {
         }
     }
 
-    pub(crate) fn has_requests(&self, memory: &Memory) -> bool {
+    pub(crate) fn has_requests(&self, memory: &MappedMemory) -> bool {
         let index = || memory.load_index(self.layout.available.wrapping_add(INDEX));
         self.is_started()
             && self.is_enabled
@@ -189,7 +192,11 @@ impl Ring {
         self.replay.pop_if(|_| self.kick.is_some())
     }
 
-    pub(crate) fn take(&mut self, memory: &Memory, code: StampCode) -> Result<Option<u16>, Fault> {
+    pub(crate) fn take(
+        &mut self,
+        memory: &MappedMemory,
+        code: WriteSessionCode,
+    ) -> Result<Option<u16>, Fault> {
         if self.is_enabled && !self.replay.is_empty() {
             return Ok(self.take_again());
         } else if !self.has_requests(memory) {
@@ -202,7 +209,7 @@ impl Ring {
         Ok(Some(head))
     }
 
-    pub(crate) fn chain(&self, head: u16, memory: &Memory) -> Result<Chain, Fault> {
+    pub(crate) fn chain(&self, head: u16, memory: &MappedMemory) -> Result<Chain, Fault> {
         let (mut table, mut entries) = (self.layout.descriptors, u32::from(self.size));
         let (mut next, mut is_indirect, mut chain) = (head, false, Chain::default());
         for _ in 0..=RING_SIZE_MAX {
@@ -237,8 +244,8 @@ impl Ring {
         &mut self,
         head: u16,
         written_bytes: u32,
-        memory: &Memory,
-        code: StampCode,
+        memory: &MappedMemory,
+        code: WriteSessionCode,
     ) -> Result<(), Fault> {
         self.mark_in_use(code, memory)?;
         self.outstanding.answer(head, written_bytes, memory)?;
@@ -247,7 +254,7 @@ impl Ring {
     }
 
     /// Interrupts the guest once for all the answers since the last time, if it wants that.
-    pub(crate) fn call_if_due(&mut self, memory: &Memory) {
+    pub(crate) fn call_if_due(&mut self, memory: &MappedMemory) {
         if std::mem::take(&mut self.is_call_due) {
             // The guest sets its flags, and then looks for answers. One of the two must see the other.
             fence(Ordering::SeqCst);

@@ -21,10 +21,10 @@ use vhost::vhost_user::message::FrontendReq;
 use vhost::vhost_user::{BackendReqHandler, Error as ProtocolError};
 
 use crate::block::{self, Command, Outcome};
-use crate::disk::{Disk, Stamp};
+use crate::disk::{Disk, WriteSessionId};
 use crate::fault::Fault;
-use crate::notes::Standing;
-use crate::ring::{Buffer, StampCode};
+use crate::notes::SessionState;
+use crate::ring::{Buffer, WriteSessionCode};
 use crate::setup::{Setup, watch};
 
 /// No request is taken while this many are running, or they hold this much.
@@ -59,9 +59,9 @@ pub fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
 
 struct Session<'a, D: Disk> {
     disk: &'a D,
-    device: Option<(Stamp, Arc<D::Device>)>,
+    device: Option<(WriteSessionId, Arc<D::Device>)>,
     setup: &'a Mutex<Setup>,
-    running: FuturesUnordered<BoxFuture<'static, (Job, Result<Outcome, Severed>)>>,
+    running: FuturesUnordered<BoxFuture<'static, (Job, Result<Outcome, MustDisconnect>)>>,
     held_bytes: usize,
     /// The ring that was last looked at.
     turn: usize,
@@ -74,7 +74,7 @@ struct Job {
     held_bytes: usize,
 }
 
-struct Severed(String);
+struct MustDisconnect(String);
 
 impl<'a, D: Disk> Session<'a, D> {
     async fn run(&mut self, socket: UnixStream, setup: Arc<Mutex<Setup>>) -> io::Result<()> {
@@ -113,7 +113,7 @@ impl<'a, D: Disk> Session<'a, D> {
                 Some(ended) = self.running.next() => self.answer_batch(ended),
                 stamp = self.disk.current_stamp(), if needs_stamp => {
                     let mut setup = self.setup();
-                    setup.check_inherited(Standing::Stamped(stamp));
+                    setup.check_inherited(SessionState::Stamped(stamp));
                     setup.inflight.iter().for_each(|notes| notes.stamp(stamp));
                 }
                 () = kicked, if !needs_stamp => {}
@@ -128,7 +128,7 @@ impl<'a, D: Disk> Session<'a, D> {
     /// Takes from the rings in turn. Says whether requests are waiting for a stamp.
     fn take_requests(&mut self) -> bool {
         let setup = &mut *self.setup();
-        if setup.standing() == Standing::New {
+        if setup.standing() == SessionState::New {
             let has_requests = setup
                 .rings
                 .iter()
@@ -136,7 +136,7 @@ impl<'a, D: Disk> Session<'a, D> {
             return has_requests || setup.has_inherited();
         }
         setup.check_inherited(setup.standing());
-        let code = StampCode::of(setup.standing());
+        let code = WriteSessionCode::of(setup.standing());
         let mut empty_rings = 0;
         while empty_rings < setup.rings.len()
             && self.running.len() < RUNNING_MAX
@@ -190,8 +190,8 @@ impl<'a, D: Disk> Session<'a, D> {
             .push(std::future::ready((job, Ok(outcome))).boxed());
     }
 
-    fn device(&mut self, standing: Standing) -> Option<Arc<D::Device>> {
-        let Standing::Stamped(stamp) = standing else {
+    fn device(&mut self, standing: SessionState) -> Option<Arc<D::Device>> {
+        let SessionState::Stamped(stamp) = standing else {
             return None;
         };
         self.device
@@ -202,14 +202,14 @@ impl<'a, D: Disk> Session<'a, D> {
         Some(Arc::clone(device))
     }
 
-    fn answer_batch(&mut self, first: (Job, Result<Outcome, Severed>)) {
+    fn answer_batch(&mut self, first: (Job, Result<Outcome, MustDisconnect>)) {
         let setup = &mut *self.setup();
         let others = std::iter::from_fn(|| self.running.next().now_or_never().flatten());
         for (job, outcome) in std::iter::once(first).chain(others).take(BATCH_ANSWERS) {
             self.held_bytes -= job.held_bytes;
             let outcome = outcome.unwrap_or_else(|severed| sever(setup, &severed));
             let written_bytes = block::reply(&job.writable, &outcome, &setup.memory);
-            let code = StampCode::of(setup.standing());
+            let code = WriteSessionCode::of(setup.standing());
             let ring = &mut setup.rings[job.ring];
             if let Err(fault) = ring.answer(job.head, written_bytes, &setup.memory, code) {
                 abandon(setup, job.ring, &fault);
@@ -242,7 +242,7 @@ impl<'a, D: Disk> Session<'a, D> {
         }
         let standing = self.setup().standing();
         let Some(device) = self.device(standing) else {
-            return standing == Standing::New;
+            return standing == SessionState::New;
         };
         let flushed = execute(&*device, Request::Flush).await;
         matches!(
@@ -268,20 +268,20 @@ async fn peek(socket: &AsyncFd<OwnedFd>) -> io::Result<u32> {
     Ok(u32::from_ne_bytes(kind))
 }
 
-async fn execute(device: &impl BlockDevice, request: Request) -> Result<Outcome, Severed> {
+async fn execute(device: &impl BlockDevice, request: Request) -> Result<Outcome, MustDisconnect> {
     if request.check(device).is_err() {
         return Ok(Outcome::Failed);
     }
     match device.execute(request).await {
         Ok(Reply::Data(data)) => Ok(Outcome::Done(data)),
         Ok(Reply::Done | Reply::Extents(_)) => Ok(Outcome::Done(Bytes::new())),
-        Err(Error::MustDisconnect(why)) => Err(Severed(why)),
-        Err(fenced @ Error::Fenced) => Err(Severed(fenced.to_string())),
+        Err(Error::MustDisconnect(why)) => Err(MustDisconnect(why)),
+        Err(fenced @ Error::Fenced) => Err(MustDisconnect(fenced.to_string())),
         Err(_) => Ok(Outcome::Failed),
     }
 }
 
-fn sever(setup: &Setup, Severed(why): &Severed) -> Outcome {
+fn sever(setup: &Setup, MustDisconnect(why): &MustDisconnect) -> Outcome {
     setup.inflight.iter().for_each(|notes| notes.sever(why));
     Outcome::Failed
 }

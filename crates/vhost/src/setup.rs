@@ -13,16 +13,16 @@ use virtio_bindings::virtio_config::VIRTIO_F_VERSION_1;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_INDIRECT_DESC;
 
 use crate::block;
-use crate::memory::{self, Memory};
-use crate::notes::{Notes, RING_SIZE_MAX, Standing};
+use crate::memory::{self, MappedMemory};
+use crate::notes::{InflightRegion, RING_SIZE_MAX, SessionState};
 use crate::ring::{Layout, Ring};
 
 #[derive(Default)]
 pub(crate) struct Setup {
     pub size_bytes: u64,
     pub features: u64,
-    pub memory: Memory,
-    pub inflight: Option<Notes>,
+    pub memory: MappedMemory,
+    pub inflight: Option<InflightRegion>,
     pub rings: Vec<Ring>,
     /// Requests are running, and will be answered on the rings and notes as they are.
     pub is_busy: bool,
@@ -41,10 +41,10 @@ fn failed(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
 }
 
 impl Setup {
-    pub(crate) fn standing(&self) -> Standing {
+    pub(crate) fn standing(&self) -> SessionState {
         self.inflight
             .as_ref()
-            .map_or(Standing::New, Notes::standing)
+            .map_or(SessionState::New, InflightRegion::standing)
     }
 
     /// Whether a ring has come from another host in use, and has not been checked yet.
@@ -55,7 +55,7 @@ impl Setup {
     }
 
     /// Gives the guest errors if it came from another host with writes that may have been lost.
-    pub(crate) fn check_inherited(&mut self, standing: Standing) {
+    pub(crate) fn check_inherited(&mut self, standing: SessionState) {
         for code in self
             .rings
             .iter_mut()
@@ -164,8 +164,11 @@ impl VhostUserBackendReqHandlerMut for Setup {
     }
 
     fn get_inflight_fd(&mut self, asked: &VhostUserInflight) -> Result<(VhostUserInflight, File)> {
-        let (mmap_size, rings) = (Notes::size_bytes(asked.num_queues), asked.num_queues);
-        let file = Notes::blank_file(rings).map_err(failed)?;
+        let (mmap_size, rings) = (
+            InflightRegion::size_bytes(asked.num_queues),
+            asked.num_queues,
+        );
+        let file = InflightRegion::blank_file(rings).map_err(failed)?;
         Ok((
             VhostUserInflight::new(mmap_size, 0, rings, asked.queue_size),
             file,
@@ -176,8 +179,8 @@ impl VhostUserBackendReqHandlerMut for Setup {
         self.expect_idle()?;
         self.rings.iter_mut().for_each(|ring| _ = ring.stop());
         self.inflight =
-            Some(Notes::open(file, given.mmap_offset, given.num_queues).map_err(failed)?);
-        self.is_new_here = self.standing() == Standing::New;
+            Some(InflightRegion::open(file, given.mmap_offset, given.num_queues).map_err(failed)?);
+        self.is_new_here = self.standing() == SessionState::New;
         Ok(())
     }
 

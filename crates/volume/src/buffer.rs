@@ -23,12 +23,12 @@ static SPARE: Mutex<Vec<Piece>> = Mutex::new(Vec::new());
 /// It may start out with another disk's bytes, so whoever takes one must fill all of it.
 #[derive(Debug)]
 pub struct Buffer {
-    memory: Memory,
+    memory: Allocation,
     length: usize,
 }
 
 #[derive(Debug)]
-enum Memory {
+enum Allocation {
     Small(Vec<u8>),
     Pooled(Piece),
 }
@@ -69,7 +69,7 @@ impl Buffer {
     pub fn new(length: usize) -> Self {
         if length < POOLED_BYTES_MIN {
             return Self {
-                memory: Memory::Small(vec![0; length]),
+                memory: Allocation::Small(vec![0; length]),
                 length,
             };
         }
@@ -83,7 +83,7 @@ impl Buffer {
                 spare.len() - 1
             });
         Self {
-            memory: Memory::Pooled(spare.remove(found)),
+            memory: Allocation::Pooled(spare.remove(found)),
             length,
         }
     }
@@ -100,8 +100,8 @@ impl Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        let memory = std::mem::replace(&mut self.memory, Memory::Small(Vec::new()));
-        if let Memory::Pooled(piece) = memory {
+        let memory = std::mem::replace(&mut self.memory, Allocation::Small(Vec::new()));
+        if let Allocation::Pooled(piece) = memory {
             let mut spare = SPARE.lock();
             spare.push(piece);
             while spare.iter().map(|piece| piece.size).sum::<usize>() > SPARE_BYTES_MAX {
@@ -116,9 +116,9 @@ impl Deref for Buffer {
 
     fn deref(&self) -> &[u8] {
         match &self.memory {
-            Memory::Small(bytes) => bytes,
+            Allocation::Small(bytes) => bytes,
             // SAFETY: the piece keeps its bytes mapped, and only this buffer reaches them.
-            Memory::Pooled(piece) => &(unsafe { &*piece.bytes() })[..self.length],
+            Allocation::Pooled(piece) => &(unsafe { &*piece.bytes() })[..self.length],
         }
     }
 }
@@ -126,9 +126,9 @@ impl Deref for Buffer {
 impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
         match &mut self.memory {
-            Memory::Small(bytes) => bytes,
+            Allocation::Small(bytes) => bytes,
             // SAFETY: as in `deref`, and the buffer is borrowed exclusively.
-            Memory::Pooled(piece) => &mut (unsafe { &mut *piece.bytes() })[..self.length],
+            Allocation::Pooled(piece) => &mut (unsafe { &mut *piece.bytes() })[..self.length],
         }
     }
 }

@@ -12,12 +12,12 @@ pub const BLOCK_BYTES: u64 = 4096;
 pub type Runs = Vec<Range<u64>>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Edit {
+pub enum WriteOp {
     Data { offset: u64, data: Bytes },
     Zero { offset: u64, length: u64 },
 }
 
-impl Edit {
+impl WriteOp {
     pub fn zero(bytes: Range<u64>) -> Self {
         Self::Zero {
             offset: bytes.start,
@@ -118,7 +118,7 @@ impl Edit {
 }
 
 /// What `edits` come to, as edits that don't overlap.
-pub(crate) fn net_effect(edits: &[Edit]) -> Vec<Edit> {
+pub(crate) fn net_effect(edits: &[WriteOp]) -> Vec<WriteOp> {
     let (mut covered, mut net) = (RangeSet::new(), Vec::new());
     for edit in edits.iter().rev() {
         let mut visible = RangeSet::from_iter([edit.bytes()]);
@@ -127,11 +127,11 @@ pub(crate) fn net_effect(edits: &[Edit]) -> Vec<Edit> {
             .for_each(|hidden| visible.remove(hidden));
         covered.insert(edit.bytes());
         net.extend(visible.iter().map(|part| match edit {
-            Edit::Data { offset, data } => Edit::Data {
+            WriteOp::Data { offset, data } => WriteOp::Data {
                 offset: part.start,
                 data: data.slice(within(&part, *offset)),
             },
-            Edit::Zero { .. } => Edit::zero(part),
+            WriteOp::Zero { .. } => WriteOp::zero(part),
         }));
     }
     net

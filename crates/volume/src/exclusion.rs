@@ -10,7 +10,7 @@ use crate::edit::overlap;
 
 /// Users of the same bytes go in the order in which they came. Others never wait.
 #[derive(Debug, Default)]
-pub(crate) struct Exclusion {
+pub(crate) struct RangeLock {
     users: Mutex<Users>,
     left: Condvar,
 }
@@ -27,7 +27,7 @@ pub(crate) enum Access {
     Write,
 }
 
-impl Exclusion {
+impl RangeLock {
     pub(crate) fn with<T>(&self, bytes: Range<u64>, access: Access, work: impl FnOnce() -> T) -> T {
         let mut users = self.users.lock();
         users.tickets += 1;

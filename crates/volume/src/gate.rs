@@ -33,7 +33,7 @@ enum Setting {
 
 /// Held from before a request touches the disk until its answer is known.
 #[derive(Debug)]
-pub(crate) struct Pass<'a> {
+pub(crate) struct GatePermit<'a> {
     gate: &'a Gate,
     is_write: bool,
 }
@@ -129,7 +129,7 @@ impl Gate {
         &self,
         requester: Requester,
         is_write: bool,
-    ) -> Result<Pass<'_>, Error> {
+    ) -> Result<GatePermit<'_>, Error> {
         self.until(|state| self.admit(state, requester, is_write))
             .await
     }
@@ -139,7 +139,7 @@ impl Gate {
         &self,
         requester: Requester,
         is_write: bool,
-    ) -> Option<Result<Pass<'_>, Error>> {
+    ) -> Option<Result<GatePermit<'_>, Error>> {
         self.admit(&mut self.state.lock(), requester, is_write)
     }
 
@@ -148,7 +148,7 @@ impl Gate {
         state: &mut State,
         requester: Requester,
         is_write: bool,
-    ) -> Option<Result<Pass<'_>, Error>> {
+    ) -> Option<Result<GatePermit<'_>, Error>> {
         match state.setting {
             Setting::Closed => return None,
             Setting::Refusing => return Some(Err(Error::NotOwner)),
@@ -157,7 +157,7 @@ impl Gate {
         match state.fence.admit(requester, is_write) {
             Admission::Admit => {
                 state.inside += 1;
-                Some(Ok(Pass {
+                Some(Ok(GatePermit {
                     gate: self,
                     is_write,
                 }))
@@ -173,11 +173,11 @@ impl Gate {
     }
 
     /// Enters on behalf of no guest, and gives up at once unless the gate is open.
-    pub(crate) fn try_enter(&self) -> Option<Pass<'_>> {
+    pub(crate) fn try_enter(&self) -> Option<GatePermit<'_>> {
         let mut state = self.state.lock();
         (state.setting == Setting::Open).then(|| {
             state.inside += 1;
-            Pass {
+            GatePermit {
                 gate: self,
                 is_write: false,
             }
@@ -203,7 +203,7 @@ impl Gate {
     }
 }
 
-impl Drop for Pass<'_> {
+impl Drop for GatePermit<'_> {
     fn drop(&mut self) {
         let mut state = self.gate.state.lock();
         state.inside -= 1;

@@ -11,9 +11,9 @@ use tidewater_ownership::Requester;
 use tokio::sync::MutexGuard;
 
 use crate::buffer::Buffer;
-use crate::edit::{Edit, in_memory, pieces, within};
+use crate::edit::{WriteOp, in_memory, pieces, within};
 use crate::extents::extents;
-use crate::gate::Pass;
+use crate::gate::GatePermit;
 use crate::storage::{File, is_out_of_space};
 use crate::tracking::{PIECE_BYTES_MAX, Staged};
 use crate::volume::Volume;
@@ -62,7 +62,7 @@ impl Volume {
             Request::Write { offset, data, .. } => {
                 for piece in pieces(offset..offset + data.len() as u64, PIECE_BYTES_MAX) {
                     let data = self.piece_of(&data, within(&piece, offset));
-                    self.write(Edit::Data {
+                    self.write(WriteOp::Data {
                         offset: piece.start,
                         data,
                     })
@@ -71,7 +71,7 @@ impl Volume {
             }
             Request::Zero { offset, length, .. } => {
                 self.run_blocking(move |volume| {
-                    volume.write_blocking(&Edit::Zero { offset, length })
+                    volume.write_blocking(&WriteOp::Zero { offset, length })
                 })
                 .await?;
             }
@@ -99,7 +99,7 @@ impl Volume {
         &self,
         requester: Requester,
         request: &Request,
-    ) -> Result<(Pass<'_>, Option<MutexGuard<'_, ()>>), Error> {
+    ) -> Result<(GatePermit<'_>, Option<MutexGuard<'_, ()>>), Error> {
         let bytes = match request {
             Request::Write { data, .. } => data.len() as u64,
             _ => 0,
@@ -144,7 +144,7 @@ impl Volume {
     }
 
     /// Makes one edit, of at most a megabyte of data, with no regard for the gate. It blocks.
-    pub fn write_blocking(&self, edit: &Edit) -> io::Result<()> {
+    pub fn write_blocking(&self, edit: &WriteOp) -> io::Result<()> {
         let mut has_lacked_space = false;
         loop {
             match self.try_write(edit) {
@@ -177,7 +177,7 @@ impl Volume {
     }
 
     /// Like [`Volume::write_blocking`], but gives up instead of waiting for a commit.
-    pub fn try_write(&self, edit: &Edit) -> io::Result<Staged> {
+    pub fn try_write(&self, edit: &WriteOp) -> io::Result<Staged> {
         let _editing = self.editing.read();
         let staged = match self.tracker() {
             Some(tracker) => tracker.stage(edit)?,
@@ -202,7 +202,7 @@ impl Volume {
         copy.freeze()
     }
 
-    async fn write(self: &Arc<Self>, edit: Edit) -> io::Result<()> {
+    async fn write(self: &Arc<Self>, edit: WriteOp) -> io::Result<()> {
         match self.try_write(&edit) {
             Ok(Staged::Yes) => Ok(()),
             Err(error) if !is_out_of_space(&error) => Err(error),
@@ -214,7 +214,7 @@ impl Volume {
     }
 
     async fn read(self: &Arc<Self>, bytes: Range<u64>) -> io::Result<Vec<u8>> {
-        let overlaid = |mut buffer: Vec<u8>, edits: Vec<Edit>| {
+        let overlaid = |mut buffer: Vec<u8>, edits: Vec<WriteOp>| {
             edits
                 .iter()
                 .for_each(|edit| edit.overlay(&mut buffer, bytes.start));

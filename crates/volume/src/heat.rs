@@ -13,14 +13,14 @@ const HOT_BLOCKS_MIN: u64 = 256;
 const MEMORY_BLOCKS: u64 = 1 << 18;
 
 #[derive(Debug, Default)]
-pub(crate) struct Heat {
+pub(crate) struct WriteHeatMap {
     /// Blocks written to each of some equal slices. A disk that is never written needs none.
     counts: OnceLock<Box<[AtomicU64]>>,
     total: AtomicU64,
 }
 
 /// `disk` is always the disk's size in blocks.
-impl Heat {
+impl WriteHeatMap {
     pub(crate) fn note(&self, written: Range<u64>, disk: u64) {
         let counts = self
             .counts
@@ -59,7 +59,7 @@ mod tests {
 
     const DISK: u64 = 1 << 29;
 
-    fn write(heat: &Heat, within: Range<u64>) {
+    fn write(heat: &WriteHeatMap, within: Range<u64>) {
         let mut random = fastrand::Rng::with_seed(1);
         let blocks = std::iter::repeat_with(|| random.u64(within.clone()));
         blocks
@@ -67,7 +67,7 @@ mod tests {
             .for_each(|block| heat.note(block..block + 1, DISK));
     }
 
-    fn hot_slices(heat: &Heat) -> Vec<u64> {
+    fn hot_slices(heat: &WriteHeatMap) -> Vec<u64> {
         (0..SLICES)
             .filter(|slice| heat.hot_until(DISK / SLICES * slice, DISK).is_some())
             .collect()
@@ -75,7 +75,7 @@ mod tests {
 
     #[test]
     fn a_busy_region_is_hot_until_the_guest_writes_all_over() {
-        let heat = Heat::default();
+        let heat = WriteHeatMap::default();
         write(&heat, 0..DISK / 128);
         assert_eq!(hot_slices(&heat), [0, 1, 2, 3]);
         write(&heat, 0..DISK);

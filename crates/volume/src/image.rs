@@ -9,11 +9,11 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::buffer::Buffer;
-use crate::edit::{BLOCK_BYTES, Edit, blocks_of, in_memory, pieces};
-use crate::exclusion::{Access, Exclusion};
-use crate::heat::Heat;
+use crate::edit::{BLOCK_BYTES, WriteOp, blocks_of, in_memory, pieces};
+use crate::exclusion::{Access, RangeLock};
+use crate::heat::WriteHeatMap;
 use crate::state::{Cache, StateFile};
-use crate::storage::{File, Pledge, Reserve, data_in};
+use crate::storage::{File, Reservation, Reserve, data_in};
 
 const SLICE_BYTES_MIN: u64 = 2 << 20;
 /// How much is written back at once, where the kernel tells what is dirty.
@@ -33,8 +33,8 @@ pub struct Image {
     synced: Mutex<u64>,
     /// A failed sync may have dropped any unsynced write, and the next would succeed regardless.
     failure: OnceLock<String>,
-    exclusion: Exclusion,
-    heat: Heat,
+    exclusion: RangeLock,
+    heat: WriteHeatMap,
     /// The state of the copy whose image this is. A failure of either is one of both.
     state: Option<Arc<StateFile>>,
     /// The reserve of the file system that the image is on.
@@ -49,8 +49,8 @@ impl Image {
             edits: 1.into(),
             synced: 0.into(),
             failure: OnceLock::new(),
-            exclusion: Exclusion::default(),
-            heat: Heat::default(),
+            exclusion: RangeLock::default(),
+            heat: WriteHeatMap::default(),
             state,
             reserve: Arc::default(),
         }
@@ -106,8 +106,8 @@ impl Image {
             .map(|()| buffer.freeze())
     }
 
-    pub(crate) fn read_edit(&self, bytes: Range<u64>) -> io::Result<Edit> {
-        Ok(Edit::Data {
+    pub(crate) fn read_edit(&self, bytes: Range<u64>) -> io::Result<WriteOp> {
+        Ok(WriteOp::Data {
             offset: bytes.start,
             data: Bytes::from(self.read(bytes)?),
         })
@@ -154,13 +154,13 @@ impl Image {
         self.edits.load(Ordering::Acquire)
     }
 
-    pub(crate) fn apply(&self, edit: &Edit) -> io::Result<()> {
+    pub(crate) fn apply(&self, edit: &WriteOp) -> io::Result<()> {
         self.check()?;
         let result = self
             .exclusion
             .with(edit.bytes(), Access::Write, || match edit {
-                Edit::Data { offset, data } => self.overwrite(data, *offset),
-                Edit::Zero { .. } => self.zero(edit.bytes()),
+                WriteOp::Data { offset, data } => self.overwrite(data, *offset),
+                WriteOp::Zero { .. } => self.zero(edit.bytes()),
             });
         self.edits.fetch_add(1, Ordering::Release);
         result
@@ -168,15 +168,15 @@ impl Image {
 
     /// Applies an edit that must not fail for lack of space: one that has been acknowledged, or a
     /// trim, which on XFS needs a few free blocks itself.
-    pub(crate) fn apply_from_reserve(&self, edit: &Edit) -> io::Result<()> {
+    pub(crate) fn apply_from_reserve(&self, edit: &WriteOp) -> io::Result<()> {
         self.reserve
             .spend(edit.payload().len() as u64, || self.apply(edit))
     }
 
     /// Applies a guest's edit that has not been acknowledged yet. It fails if it needs new blocks
     /// while the file system is full, or while the reserve needs them.
-    pub(crate) fn apply_if_room(&self, edit: &Edit) -> io::Result<()> {
-        if matches!(edit, Edit::Zero { .. }) {
+    pub(crate) fn apply_if_room(&self, edit: &WriteOp) -> io::Result<()> {
+        if matches!(edit, WriteOp::Zero { .. }) {
             return self.apply_from_reserve(edit);
         }
         if !self.reserve.is_whole() {
@@ -186,7 +186,7 @@ impl Image {
     }
 
     /// Claims enough of the reserve for a later write to `bytes`, if that much can be spared.
-    pub(crate) fn pledge(&self, bytes: Range<u64>) -> Option<Pledge> {
+    pub(crate) fn pledge(&self, bytes: Range<u64>) -> Option<Reservation> {
         let blocks = blocks_of(bytes);
         self.reserve
             .pledge((blocks.end - blocks.start) * BLOCK_BYTES)
@@ -408,7 +408,7 @@ mod tests {
     fn the_ragged_ends_of_a_trim_are_kept_from_write_back_as_data_is() {
         let file = Arc::new(Witness::default());
         Image::new(file.clone(), 16384, None)
-            .apply(&Edit::zero(512..8704))
+            .apply(&WriteOp::zero(512..8704))
             .unwrap();
         let guarded = |bytes: Range<u64>| ["await", "write", "mend"].map(|it| (it, bytes.clone()));
         let expected = [
@@ -423,7 +423,7 @@ mod tests {
     fn a_failure_of_write_back_that_a_write_hears_of_fails_every_later_sync() {
         let image = Image::new(Arc::new(Witness::default()), 4096, None);
         let write = || {
-            image.apply(&Edit::Data {
+            image.apply(&WriteOp::Data {
                 offset: 512,
                 data: vec![1; 512].into(),
             })

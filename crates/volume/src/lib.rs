@@ -1,7 +1,7 @@
 //! One copy of a disk on one host.
 //!
 //! An owner's guest comes in through [`Volume::execute`]. While any peer needs to hear of its
-//! writes they pass through the [`Tracker`], which keeps a [`View`] of what each peer is owed.
+//! writes they pass through the [`Tracker`], which keeps a [`PeerTracker`] of what each peer is owed.
 //! A copy on the receiving end is written through a [`Replica`].
 //!
 //! Apart from the guest's way in, everything here blocks, and reaches the disk only through
@@ -29,13 +29,13 @@ mod volume;
 mod waits;
 
 pub use buffer::Buffer;
-pub use edit::{BLOCK_BYTES, Edit, Runs, blocks_of, bytes_of, pieces};
+pub use edit::{BLOCK_BYTES, Runs, WriteOp, blocks_of, bytes_of, pieces};
 pub use gate::Gate;
 pub use guest::unblock;
 pub use image::Image;
-pub use lockstep::{Lockstep, Progress};
+pub use lockstep::{StandbyProgress, SyncAckWaiter};
 pub use notes::{MoveBaseline, Notes, NotesFile};
-pub use replica::{Frozen, Replica};
-pub use state::{COUNT_MAX, Checkpoint, Identity, Point};
-pub use tracking::{Backlog, Brake, Claim, Ledger, Staged, Tracker, View};
+pub use replica::{Replica, SnapshotReader};
+pub use state::{COUNT_MAX, Checkpoint, Identity, RecoveryPoint};
+pub use tracking::{Backlog, Backpressure, CopyBatch, PeerTracker, ResumeState, Staged, Tracker};
 pub use volume::{Activity, Volume};

@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 
 /// How far a standby has got, or must get.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Progress {
+pub struct StandbyProgress {
     /// It has every write up to this sequence.
     pub received: u64,
     /// It has synced every write up to this one.
@@ -20,7 +20,7 @@ pub struct Progress {
     pub ticket: u64,
 }
 
-impl Progress {
+impl StandbyProgress {
     pub fn covers(self, other: Self) -> bool {
         self.join(other) == self
     }
@@ -36,7 +36,7 @@ impl Progress {
 }
 
 #[derive(Debug, Default)]
-pub struct Lockstep {
+pub struct SyncAckWaiter {
     state: Mutex<State>,
     confirmed: Notify,
     wanted: Notify,
@@ -47,12 +47,12 @@ struct State {
     standby: Option<CopyId>,
     /// Counts releases, so that a waiter notices one that a new engagement followed.
     term: u64,
-    wanted: Progress,
-    confirmed: Progress,
+    wanted: StandbyProgress,
+    confirmed: StandbyProgress,
     abandoned: bool,
 }
 
-impl Lockstep {
+impl SyncAckWaiter {
     /// The standby that guests wait for.
     pub fn standby(&self) -> Option<CopyId> {
         self.state.lock().standby
@@ -67,7 +67,7 @@ impl Lockstep {
         let mut state = self.state.lock();
         state.standby = None;
         state.term += 1;
-        state.confirmed = Progress::default();
+        state.confirmed = StandbyProgress::default();
         self.confirmed.notify_waiters();
     }
 
@@ -77,7 +77,7 @@ impl Lockstep {
     }
 
     /// What guests are waiting for from `standby`, if they wait for it at all.
-    pub fn wanted(&self, standby: CopyId) -> Option<Progress> {
+    pub fn wanted(&self, standby: CopyId) -> Option<StandbyProgress> {
         let state = self.state.lock();
         (state.standby == Some(standby)).then_some(state.wanted)
     }
@@ -87,7 +87,7 @@ impl Lockstep {
         self.wanted.notified()
     }
 
-    pub fn confirm(&self, standby: CopyId, progress: Progress) {
+    pub fn confirm(&self, standby: CopyId, progress: StandbyProgress) {
         let mut state = self.state.lock();
         if state.standby == Some(standby) {
             state.confirmed = state.confirmed.join(progress);
@@ -100,7 +100,7 @@ impl Lockstep {
     pub(crate) async fn wait(&self, received: u64, durable: u64) -> Result<(), Error> {
         let (term, needed) = {
             let mut state = self.state.lock();
-            let needed = Progress {
+            let needed = StandbyProgress {
                 received,
                 durable,
                 ticket: state.wanted.ticket + 1,

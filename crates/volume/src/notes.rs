@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{CopyId, Holder, HostName, KeepReason, MoveId, Predecessors};
+use tidewater_ownership::{CopyId, CopyLocation, HostName, KeepReason, MoveId, Predecessors};
 
 use crate::storage::{Directory, Slot};
 
@@ -18,7 +18,7 @@ const OLD_RIVAL_FILE: &str = "rival";
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notes {
     /// The replicas that this copy has streamed to, and that could still take the disk from it.
-    pub replicas: Vec<Holder>,
+    pub replicas: Vec<CopyLocation>,
     /// The registry's generation, and the version of the disk's record, when a replica was last
     /// added. A record with a lower version in that generation has been rolled back.
     pub generation: u64,
@@ -75,7 +75,7 @@ impl NotesFile {
             None => {
                 let old = Slot::<HostName>::open(&**directory, Path::new(OLD_RIVAL_FILE))?;
                 // The old file does not say which copy it was, and no copy has this id.
-                let replica = old.map(|(_, host)| Holder {
+                let replica = old.map(|(_, host)| CopyLocation {
                     host,
                     copy: CopyId(0),
                 });

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_device::DISK_BYTES_MAX;
-use tidewater_ownership::{CopyId, DiskId, DiskName, Epoch, Memory, Position};
+use tidewater_ownership::{CopyId, DiskId, DiskName, DurableEpochs, Epoch, Position};
 
 use crate::storage::{Directory, Slot, corrupt, reuse_or_create};
 
@@ -45,7 +45,7 @@ pub const COUNT_MAX: u64 = u64::MAX / 2;
 
 /// An instant of the disk that a standby equals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Point {
+pub struct RecoveryPoint {
     pub position: Position,
     /// Milliseconds of Unix time on the owner's clock, for people.
     pub taken_at: u64,
@@ -54,14 +54,14 @@ pub struct Point {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct State {
     pub size_bytes: u64,
-    pub epochs: Memory,
+    pub epochs: DurableEpochs,
     pub sequence: u64,
     pub cache: Cache,
     /// The salt of the intent log, while there is one.
     pub intents: Option<u64>,
     pub checkpoint: Option<Checkpoint>,
     /// The point that the image equals, before any that are in the journal.
-    pub point: Option<Point>,
+    pub point: Option<RecoveryPoint>,
     pub staging: Staging,
 }
 

@@ -9,22 +9,22 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_ownership::{
-    Attachments, CopyId, Epoch, FileEvidence, Memory, Position, ReplicaAhead, RestartHistory,
-    StartGrounds,
+    Attachments, CopyId, DurableEpochs, Epoch, FileEvidence, Position, ReplicaAhead,
+    RestartHistory, StartGrounds,
 };
 
 use crate::attachments::AttachmentsFile;
-use crate::edit::{BLOCK_BYTES, Edit};
+use crate::edit::{BLOCK_BYTES, WriteOp};
 use crate::gate::Gate;
 use crate::history::HistoryFile;
 use crate::image::Image;
-use crate::lockstep::Lockstep;
+use crate::lockstep::SyncAckWaiter;
 use crate::notes::NotesFile;
 use crate::replica::Replica;
 use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile};
 use crate::storage::{Directory, File, Slot};
-use crate::tracking::{Brake, Tracker};
-use crate::waits::Waits;
+use crate::tracking::{Backpressure, Tracker};
+use crate::waits::IoWaitTime;
 
 const SEED_FILE: &str = "seed";
 
@@ -39,8 +39,8 @@ pub struct Volume {
     replica: Replica,
     gate: Gate,
     attachments: AttachmentsFile,
-    sync_acks: Lockstep,
-    pub(crate) backpressure: Arc<Brake>,
+    sync_acks: SyncAckWaiter,
+    pub(crate) backpressure: Arc<Backpressure>,
     /// The lock is never held over I/O, because the agent's deciding thread takes it.
     tracker: RwLock<Option<Arc<Tracker>>>,
     /// Each edit holds this for reading, so that tracking cannot start or stop in the middle of one.
@@ -57,7 +57,7 @@ pub struct Volume {
     written_bytes: AtomicU64,
     pub(crate) flushes: AtomicU64,
     pub(crate) requests: AtomicU64,
-    pub(crate) waits: Waits,
+    pub(crate) waits: IoWaitTime,
 }
 
 /// What guests have asked of a copy since it was opened.
@@ -147,7 +147,7 @@ impl Volume {
         {
             tracing::warn!(%error, "cannot reuse the imported image, so its blocks will be sent");
         }
-        let backpressure = Arc::new(Brake::default());
+        let backpressure = Arc::new(Backpressure::default());
         let (attachments, stored_attachments) = AttachmentsFile::open(&*directory)?;
         let tracker = Tracker::recover(
             &directory,
@@ -171,7 +171,7 @@ impl Volume {
             backpressure,
             gate: Gate::new(stored_attachments),
             attachments,
-            sync_acks: Lockstep::default(),
+            sync_acks: SyncAckWaiter::default(),
             switching: Mutex::new(()),
             written_since_bump: false.into(),
             flushed_since_bump: false.into(),
@@ -180,7 +180,7 @@ impl Volume {
             written_bytes: 0.into(),
             flushes: 0.into(),
             requests: 0.into(),
-            waits: Waits::default(),
+            waits: IoWaitTime::default(),
         }))
     }
 
@@ -212,11 +212,11 @@ impl Volume {
         &self.gate
     }
 
-    pub fn sync_acks(&self) -> &Lockstep {
+    pub fn sync_acks(&self) -> &SyncAckWaiter {
         &self.sync_acks
     }
 
-    pub fn backpressure(&self) -> &Brake {
+    pub fn backpressure(&self) -> &Backpressure {
         &self.backpressure
     }
 
@@ -224,7 +224,7 @@ impl Volume {
         self.tracker.read().clone()
     }
 
-    pub fn epochs(&self) -> Memory {
+    pub fn epochs(&self) -> DurableEpochs {
         self.state.get().epochs
     }
 
@@ -307,7 +307,7 @@ impl Volume {
     }
 
     /// Stores `memory`. Winning an epoch also ends the last one's doubts about the cache.
-    pub fn persist_epochs(&self, memory: Memory) -> io::Result<()> {
+    pub fn persist_epochs(&self, memory: DurableEpochs) -> io::Result<()> {
         if memory.won > self.epochs().won {
             self.history.note_win(memory.won)?;
         }
@@ -520,7 +520,7 @@ impl Volume {
         }
     }
 
-    pub(crate) fn count_write(&self, edit: &Edit) {
+    pub(crate) fn count_write(&self, edit: &WriteOp) {
         self.written_since_bump.store(true, Ordering::Relaxed);
         if !edit.payload().is_empty() {
             self.image.record_write(edit.blocks());

@@ -6,23 +6,23 @@ use parking_lot::Mutex;
 
 /// Waits that overlap count once.
 #[derive(Debug, Default)]
-pub(crate) struct Waits(Mutex<Tally>);
+pub(crate) struct IoWaitTime(Mutex<WaitTotals>);
 
 #[derive(Debug, Default)]
-struct Tally {
+struct WaitTotals {
     waiting: u32,
     since: Option<Instant>,
     ended: Duration,
 }
 
-pub(crate) struct Wait<'a>(&'a Waits);
+pub(crate) struct IoWaitGuard<'a>(&'a IoWaitTime);
 
-impl Waits {
-    pub(crate) fn begin(&self) -> Wait<'_> {
+impl IoWaitTime {
+    pub(crate) fn begin(&self) -> IoWaitGuard<'_> {
         let totals = &mut *self.0.lock();
         totals.waiting += 1;
         totals.since.get_or_insert_with(Instant::now);
-        Wait(self)
+        IoWaitGuard(self)
     }
 
     /// It includes a wait that has yet to end.
@@ -36,7 +36,7 @@ impl Waits {
     }
 }
 
-impl Drop for Wait<'_> {
+impl Drop for IoWaitGuard<'_> {
     fn drop(&mut self) {
         let totals = &mut *self.0.0.lock();
         totals.waiting -= 1;

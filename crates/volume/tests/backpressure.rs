@@ -7,7 +7,8 @@ use std::task::{Context, Poll, Waker};
 
 use tidewater_device::Request;
 use tidewater_ownership::{
-    AttachMode, AttachmentNumber, Change, CopyId, DiskId, Epoch, Holder, Origin, Record, Requester,
+    AttachMode, AttachmentNumber, Change, CopyId, CopyLocation, DiskId, DiskRecord, Epoch, Origin,
+    Requester,
 };
 use tidewater_volume::storage::LocalDirectory;
 use tidewater_volume::{Identity, Volume};
@@ -16,11 +17,11 @@ const SIZE_BYTES: u64 = 1 << 20;
 
 #[tokio::test]
 async fn a_newcomers_large_write_that_waits_for_the_registry_does_not_hold_up_the_writer() {
-    let owner = Holder {
+    let owner = CopyLocation {
         host: "ash".parse().unwrap(),
         copy: CopyId(1),
     };
-    let mut record = Record::new(
+    let mut record = DiskRecord::new(
         DiskId::nil(),
         "db".parse().unwrap(),
         SIZE_BYTES,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_ownership::{CopyId, DiskId, Epoch, Position};
 use tidewater_volume::storage::LocalDirectory;
-use tidewater_volume::{Checkpoint, Edit, Identity, Point, Volume};
+use tidewater_volume::{Checkpoint, Identity, RecoveryPoint, Volume, WriteOp};
 
 fn at(sequence: u64) -> Position {
     Position {
@@ -28,7 +28,7 @@ fn a_standby_stays_at_its_point_until_a_catch_up_is_committed() {
     let replica = volume.replica();
     replica
         .seal_point(
-            Point {
+            RecoveryPoint {
                 position: at(4),
                 taken_at: 0,
             },
@@ -38,7 +38,7 @@ fn a_standby_stays_at_its_point_until_a_catch_up_is_committed() {
 
     replica.begin_catch_up().unwrap();
     replica
-        .apply(Edit::Data {
+        .apply(WriteOp::Data {
             offset: 0,
             data: vec![7; 4096].into(),
         })
@@ -61,7 +61,7 @@ fn a_standby_stays_at_its_point_until_a_catch_up_is_committed() {
     volume
         .replica()
         .seal_point(
-            Point {
+            RecoveryPoint {
                 position: at(10),
                 taken_at: 0,
             },

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidewater_ownership::{CopyId, DiskId};
 use tidewater_volume::storage::LocalDirectory;
-use tidewater_volume::{BLOCK_BYTES, Edit, Identity, Ledger, Runs, Volume};
+use tidewater_volume::{BLOCK_BYTES, Identity, ResumeState, Runs, Volume, WriteOp};
 
 const PEER: CopyId = CopyId(2);
 const BLOCKS: u64 = 512;
@@ -20,7 +20,7 @@ fn write(volume: &Volume, blocks: Range<u64>) {
     ]
     .into();
     volume
-        .write_blocking(&Edit::Data {
+        .write_blocking(&WriteOp::Data {
             offset: blocks.start * BLOCK_BYTES,
             data,
         })
@@ -45,7 +45,7 @@ fn deferred_blocks_outlast_a_checkpoint_and_a_crash() {
         write(&volume, block..block + 1);
     }
     let view = volume
-        .track(|it| it.reset_peer_tracker(Ledger::new(PEER, 1, false), Runs::new()))
+        .track(|it| it.reset_peer_tracker(ResumeState::new(PEER, 1, false), Runs::new()))
         .unwrap();
 
     let claim = view

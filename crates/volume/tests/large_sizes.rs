@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidewater_device::Request;
 use tidewater_ownership::{CopyId, DiskId, Requester};
 use tidewater_volume::storage::LocalDirectory;
-use tidewater_volume::{BLOCK_BYTES, Identity, Ledger, Runs, Volume};
+use tidewater_volume::{BLOCK_BYTES, Identity, ResumeState, Runs, Volume};
 
 const PEER: CopyId = CopyId(2);
 const BLOCKS: u64 = (2 << 40) / BLOCK_BYTES;
@@ -33,7 +33,7 @@ fn a_checkpoint_that_leaves_millions_of_blocks_owed_is_stored_and_recovered() {
     let tracker = volume.track(|tracker| Ok(Arc::clone(tracker))).unwrap();
     tracker.sync_image().unwrap();
     let view = tracker
-        .reset_peer_tracker(Ledger::new(PEER, 1, false), Runs::new())
+        .reset_peer_tracker(ResumeState::new(PEER, 1, false), Runs::new())
         .unwrap();
 
     // The first pass takes the whole empty disk as one hole, and the guest then writes behind it.
@@ -67,9 +67,9 @@ async fn a_mirror_that_queues_part_of_a_large_write_does_not_keep_all_of_it_in_m
     let volume = create(folder.path(), (32 << 20) / BLOCK_BYTES);
     volume.gate().open();
     // The first pass has covered one megabyte, so only that much of the write is queued.
-    let ledger = Ledger {
+    let ledger = ResumeState {
         durable_cursor: (1 << 20) / BLOCK_BYTES,
-        ..Ledger::new(PEER, 1, false)
+        ..ResumeState::new(PEER, 1, false)
     };
     let view = volume
         .track(|tracker| tracker.reset_peer_tracker(ledger, Runs::new()))

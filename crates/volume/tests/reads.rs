@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_device::{Reply, Request};
 use tidewater_ownership::{CopyId, DiskId, Requester};
 use tidewater_volume::storage::LocalDirectory;
-use tidewater_volume::{Edit, Identity, Volume};
+use tidewater_volume::{Identity, Volume, WriteOp};
 
 const BYTES: u32 = 256 << 10;
 
@@ -32,7 +32,7 @@ async fn race(is_tracked: bool) {
             .take(if is_tracked { 200 } else { 5000 })
         {
             writer
-                .write_blocking(&Edit::Data {
+                .write_blocking(&WriteOp::Data {
                     offset: 0,
                     data: vec![fill; BYTES as usize].into(),
                 })

@@ -4,15 +4,15 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_mirror::{Error, Inbound, Item, Outbound, Pace, Welcome};
-use tidewater_ownership::{CopyId, Epoch, Memory, Position};
+use tidewater_mirror::{Error, Inbound, Item, Outbound, ReceiverHello, SendAllowance};
+use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Position};
 use tidewater_simulation::{Disk, Fault, new_identity};
-use tidewater_volume::{Checkpoint, Edit, Ledger, Point, Runs, Volume};
+use tidewater_volume::{Checkpoint, RecoveryPoint, ResumeState, Runs, Volume, WriteOp};
 
 /// Its last block is short.
 pub(crate) const SIZE_BYTES: u64 = (64 << 10) + 512;
 pub(crate) const PEER: CopyId = CopyId(2);
-pub(crate) const PACE: Pace = Pace {
+pub(crate) const PACE: SendAllowance = SendAllowance {
     frame_bytes: 16 << 10,
     may_copy: true,
     bytes_per_second: None,
@@ -25,15 +25,15 @@ pub(crate) struct Copy {
     pub volume: Arc<Volume>,
 }
 
-pub(crate) fn data(sector: u8) -> Edit {
-    Edit::Data {
+pub(crate) fn data(sector: u8) -> WriteOp {
+    WriteOp::Data {
         offset: u64::from(sector % 128) * 512,
         data: vec![sector; 1024].into(),
     }
 }
 
-pub(crate) fn point(sequence: u64) -> Point {
-    Point {
+pub(crate) fn point(sequence: u64) -> RecoveryPoint {
+    RecoveryPoint {
         position: Position {
             epoch: Epoch(1),
             sequence,
@@ -69,15 +69,15 @@ impl Copy {
     pub(crate) fn owner() -> io::Result<Self> {
         let copy = Self::new()?;
         let volume = &copy.volume;
-        volume.persist_epochs(Memory {
+        volume.persist_epochs(DurableEpochs {
             won: Epoch(1),
             asked: Epoch(1),
-            ..Memory::default()
+            ..DurableEpochs::default()
         })?;
-        let ledger = Ledger {
+        let ledger = ResumeState {
             durable_checkpoint: 1,
             durable_cursor: 8,
-            ..Ledger::new(PEER, 1, false)
+            ..ResumeState::new(PEER, 1, false)
         };
         volume.track(|tracker| {
             tracker
@@ -124,7 +124,7 @@ impl Copy {
             .iter()
             .flat_map(|tracker| tracker.peer_trackers())
         {
-            let Ledger {
+            let ResumeState {
                 lineage,
                 durable_checkpoint: number,
                 ..
@@ -134,7 +134,7 @@ impl Copy {
                 number,
                 position: Position::default(),
             });
-            let welcome = Welcome {
+            let welcome = ReceiverHello {
                 checkpoint,
                 ..welcome.clone()
             };

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use serde::de::DeserializeOwned;
-use tidewater_agent::greeting::{Answer, Greeting, Wish, read_hello};
+use tidewater_agent::greeting::{PeerHello, PeerRequest, PeerResponse, read_hello};
 use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter, VERSION};
 use tidewater_mirror::{Message, Reply};
 use tidewater_transport::{Role, Security, authority};
@@ -32,7 +32,7 @@ pub fn frames(input: &[u8]) {
         for stream in bare_and_framed(input).await {
             read_all::<Message>(&stream).await;
             read_all::<Reply>(&stream).await;
-            read_all::<Answer>(&stream).await;
+            read_all::<PeerResponse>(&stream).await;
         }
     });
 }
@@ -54,9 +54,9 @@ pub fn greeting(input: &[u8]) {
             [b"TIDE", &VERSION.to_le_bytes()[..], &framed].concat(),
         ] {
             let heard = read_hello(&mut tokio::io::join(&stream[..], tokio::io::sink())).await;
-            if let Ok(Greeting {
+            if let Ok(PeerHello {
                 request:
-                    Wish::Forward {
+                    PeerRequest::Forward {
                         cert_proof: Some(cert_proof),
                         ..
                     },

@@ -3,8 +3,8 @@
 use std::fs;
 use std::sync::LazyLock;
 
-use tidewater_api::agent::{Orders, Report, SwapRequest};
-use tidewater_ownership::{Change, Record};
+use tidewater_api::agent::{CasRequest, Orders, Report};
+use tidewater_ownership::{Change, DiskRecord};
 use tidewater_registry::Transaction;
 use tidewater_transport::Security;
 
@@ -14,7 +14,7 @@ const FILE_NAME: &str = "registry.redb";
 
 /// `input` is JSON: a record and changes to it, a message, or a backup.
 pub fn registry_entries(input: &[u8]) {
-    if let Ok((mut record, changes)) = serde_json::from_slice::<(Record, Vec<Change>)>(input) {
+    if let Ok((mut record, changes)) = serde_json::from_slice::<(DiskRecord, Vec<Change>)>(input) {
         for change in changes {
             record = record
                 .apply(&change, 0)
@@ -23,7 +23,7 @@ pub fn registry_entries(input: &[u8]) {
     }
     let _ = serde_json::from_slice::<Report>(input);
     let _ = serde_json::from_slice::<Orders>(input);
-    let _ = serde_json::from_slice::<SwapRequest>(input);
+    let _ = serde_json::from_slice::<CasRequest>(input);
     if serde_json::from_slice::<serde_json::Value>(input).is_ok_and(|it| it["format"] == 1) {
         let directory = tempfile::tempdir().expect("a directory");
         let location = directory.path().to_string_lossy();

@@ -7,10 +7,10 @@ use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_mirror::wire::FrameWriter;
 use tidewater_mirror::{
-    Content, Custodian, Cutover, Error, Message, Outbound, Span, Welcome, receive,
+    Content, Cutover, Error, HandoffTarget, Message, Outbound, ReceiverHello, Span, receive,
 };
-use tidewater_ownership::{Attempt, Epoch, MoveId, Record, Tally};
-use tidewater_volume::{BLOCK_BYTES, Edit, Runs};
+use tidewater_ownership::{Attempt, DiskRecord, Epoch, MoveId, MoveStats};
+use tidewater_volume::{BLOCK_BYTES, Runs, WriteOp};
 
 use crate::copies::{Copy, PACE, PEER, SIZE_BYTES, data, send};
 use crate::{block_on, script};
@@ -49,12 +49,17 @@ enum ReceiverStep {
 
 struct Unreachable;
 
-impl Custodian for Unreachable {
+impl HandoffTarget for Unreachable {
     async fn prepare(&self, _from: Epoch) -> io::Result<()> {
         Ok(())
     }
 
-    async fn commit_handoff(&self, _from: Epoch, _id: MoveId, _tally: Tally) -> io::Result<Record> {
+    async fn commit_handoff(
+        &self,
+        _from: Epoch,
+        _id: MoveId,
+        _tally: MoveStats,
+    ) -> io::Result<DiskRecord> {
         Err(io::ErrorKind::TimedOut.into())
     }
 
@@ -152,7 +157,7 @@ pub fn outbound(input: &[u8]) {
 fn hear_replies(
     copy: &Copy,
     is_standby: bool,
-    welcome: &Welcome,
+    welcome: &ReceiverHello,
     steps: &[u8],
 ) -> Result<(), Error> {
     let (volume, mut now) = (&copy.volume, Instant::now());
@@ -173,7 +178,7 @@ fn hear_replies(
             }
             ReceiverStep::Write { sector } => volume.write_blocking(&data(sector))?,
             ReceiverStep::Trim { sector } => {
-                volume.write_blocking(&Edit::zero(data(sector).bytes()))?
+                volume.write_blocking(&WriteOp::zero(data(sector).bytes()))?
             }
             ReceiverStep::Verify => drop(outbound.verify(now, 0, &PACE)?),
             ReceiverStep::Prepare => outbound.prepare(Epoch(1)),
@@ -185,7 +190,7 @@ fn hear_replies(
                         to: outbound.peer_tracker().peer(),
                         from: volume.epochs().won,
                     },
-                    move_stats: Tally::default(),
+                    move_stats: MoveStats::default(),
                     standbys: Vec::new(),
                 };
                 outbound.send_cutover(now, 0, &PACE, cutover)?;

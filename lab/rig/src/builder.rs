@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use crate::{
     cli::Cli,
     cluster::Cluster,
-    etcd::Seat,
+    etcd::MemberConfig,
     file_system::{FileSystem, MountOptions},
     network::Network,
     node::{Launch, Node, Role},
@@ -24,24 +24,24 @@ pub enum Store {
 
 /// The nodes that an option is for: pass a `Role`, or a node's name.
 #[derive(Clone, Debug)]
-pub enum Which {
+pub enum NodeSelector {
     All(Role),
     Named(String),
 }
 
-impl From<Role> for Which {
+impl From<Role> for NodeSelector {
     fn from(role: Role) -> Self {
         Self::All(role)
     }
 }
 
-impl From<&str> for Which {
+impl From<&str> for NodeSelector {
     fn from(name: &str) -> Self {
         Self::Named(name.into())
     }
 }
 
-impl Which {
+impl NodeSelector {
     fn includes(&self, node: &Node) -> bool {
         match self {
             Self::All(role) => *role == node.role(),
@@ -67,8 +67,8 @@ pub struct Builder {
     file_systems: Option<(FileSystem, u64)>,
     has_faulty_devices: bool,
     has_adjustable_clocks: bool,
-    args: Vec<(Which, OsString)>,
-    env: Vec<(Which, (String, String))>,
+    args: Vec<(NodeSelector, OsString)>,
+    env: Vec<(NodeSelector, (String, String))>,
 }
 
 impl Cluster {
@@ -178,14 +178,14 @@ impl Builder {
         }
     }
 
-    pub fn args(mut self, which: impl Into<Which>, args: &[&str]) -> Self {
+    pub fn args(mut self, which: impl Into<NodeSelector>, args: &[&str]) -> Self {
         let which = which.into();
         self.args
             .extend(args.iter().map(|arg| (which.clone(), arg.into())));
         self
     }
 
-    pub fn env(mut self, which: impl Into<Which>, name: &str, value: &str) -> Self {
+    pub fn env(mut self, which: impl Into<NodeSelector>, name: &str, value: &str) -> Self {
         self.env.push((which.into(), (name.into(), value.into())));
         self
     }
@@ -341,7 +341,7 @@ fn boot(cluster: &Cluster) -> Result<()> {
 }
 
 fn etcd_args(node: &Node, nodes: &[Node], authority: Option<&Authority>) -> Result<Vec<OsString>> {
-    let seat = |node: &Node| Seat {
+    let seat = |node: &Node| MemberConfig {
         name: node.name().into(),
         data: node.data_dir(),
         client: node.listen_address(),
@@ -380,7 +380,7 @@ fn list(nodes: &[Node], role: Role, describe: impl Fn(&Node) -> String) -> Strin
         .join(",")
 }
 
-fn chosen<T: Clone>(options: &[(Which, T)], node: &Node) -> Vec<T> {
+fn chosen<T: Clone>(options: &[(NodeSelector, T)], node: &Node) -> Vec<T> {
     let mine = options.iter().filter(|(which, _)| which.includes(node));
     mine.map(|(_, option)| option.clone()).collect()
 }

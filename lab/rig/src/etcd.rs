@@ -23,14 +23,14 @@ const FIRST_PORT: u16 = 17410;
 
 /// Where one member is found.
 #[derive(Debug)]
-pub(crate) struct Seat {
+pub(crate) struct MemberConfig {
     pub name: String,
     pub data: PathBuf,
     pub client: SocketAddr,
     pub peer: SocketAddr,
 }
 
-impl Seat {
+impl MemberConfig {
     /// `tls` is the files of the authority, of the member's certificate, and of its key.
     pub(crate) fn args(&self, all: &[Self], tls: Option<&[PathBuf; 3]>) -> Vec<String> {
         let Self {
@@ -67,7 +67,7 @@ impl Seat {
 /// disk causes no elections: they survive being killed, but stand for no test of power loss.
 #[derive(Debug)]
 pub struct Etcd {
-    seats: Vec<Seat>,
+    seats: Vec<MemberConfig>,
     states: Vec<State>,
     tls: Option<[PathBuf; 3]>,
     sandbox: Sandbox,
@@ -168,7 +168,7 @@ impl Etcd {
         let seat = |member| {
             let (name, port) = (format!("etcd-{member}"), FIRST_PORT + 3 * member);
             let (client, peer) = ((address, port).into(), (address, port + 1).into());
-            Seat {
+            MemberConfig {
                 data: sandbox.path(&name),
                 name,
                 client,

@@ -41,7 +41,7 @@ mod usage;
 mod wait;
 
 pub use binary::built_binary;
-pub use builder::{Builder, Store, Which};
+pub use builder::{Builder, NodeSelector, Store};
 pub use cli::{Cli, CliError};
 pub use cluster::Cluster;
 pub use container::{Container, Containers};

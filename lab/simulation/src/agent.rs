@@ -4,10 +4,10 @@
 use std::collections::VecDeque;
 use std::io;
 
-use tidewater_mirror::Heir;
+use tidewater_mirror::StandbySeed;
 use tidewater_ownership::{
-    Action, CopyMachine, Custody, Effect, Event, HandoffEvent, HandoffOperation, Input, Memory,
-    Timing,
+    Action, CopyMachine, DurableEpochs, Effect, Event, HandoffEvent, HandoffOperation, Input,
+    OwnershipMachine, Timing,
 };
 use tidewater_volume::Volume;
 
@@ -22,7 +22,7 @@ pub(crate) struct Agent {
     pub inbox: VecDeque<Message>,
     pub operation: Option<Operation>,
     /// What this copy's image will be as a standby, if the latest cutover promotes the standby.
-    pub standby_seed: Option<Heir>,
+    pub standby_seed: Option<StandbySeed>,
     /// Whether the machine has had the gate closed for a handoff, so that the guest waits.
     pub is_guest_paused: bool,
 }
@@ -48,7 +48,7 @@ impl Agent {
     /// Makes the state of a copy that has just been opened.
     pub(crate) fn new(volume: &Volume) -> Self {
         let copy = volume.identity().copy;
-        let custody = Custody::new(
+        let custody = OwnershipMachine::new(
             copy,
             volume.size_bytes(),
             volume.epochs(),
@@ -96,7 +96,7 @@ impl Agent {
 }
 
 /// Carries out [`Action::Persist`].
-pub(crate) fn persist(volume: &Volume, memory: Memory) -> io::Result<()> {
+pub(crate) fn persist(volume: &Volume, memory: DurableEpochs) -> io::Result<()> {
     if memory.fence > volume.epochs().fence {
         volume.replica().reset_to_last_point()?;
     }

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use tidewater_device::SECTOR_BYTES;
 use tidewater_ownership::Position;
-use tidewater_volume::Edit;
+use tidewater_volume::WriteOp;
 
 use crate::disk::index;
 
@@ -26,7 +26,7 @@ pub(crate) fn stamps_of(bytes: &[u8]) -> Stamps {
 }
 
 /// Writes new stamps to `sectors`, and zeroes to those of them that are `blank`.
-pub(crate) fn stamped(sectors: Range<u64>, blank: &Range<u64>) -> Edit {
+pub(crate) fn stamped(sectors: Range<u64>, blank: &Range<u64>) -> WriteOp {
     let offset = sectors.start * SECTOR_BYTES;
     let stamp = |sector| {
         if blank.contains(&sector) {
@@ -38,14 +38,14 @@ pub(crate) fn stamped(sectors: Range<u64>, blank: &Range<u64>) -> Edit {
     let data: Vec<_> = sectors
         .map(|sector| stamp(sector).to_le_bytes().repeat(64))
         .collect();
-    Edit::Data {
+    WriteOp::Data {
         offset,
         data: data.concat().into(),
     }
 }
 
 /// The sectors that `edit` changes, and what to.
-fn changes(edit: &Edit) -> impl Iterator<Item = (usize, u64)> {
+fn changes(edit: &WriteOp) -> impl Iterator<Item = (usize, u64)> {
     let Range { start, end } = edit.bytes();
     let stamps = stamps_of(edit.payload())
         .into_iter()
@@ -96,7 +96,7 @@ impl Guest {
     }
 
     /// Aligned or not, short or long, often on the same few sectors, and sometimes a trim.
-    pub(crate) fn random_edit(&self) -> Edit {
+    pub(crate) fn random_edit(&self) -> WriteOp {
         let total = self.current.len() as u64;
         let start = fastrand::u64(
             ..if fastrand::u8(..4) == 0 {
@@ -112,20 +112,20 @@ impl Guest {
         };
         let sectors = start..total.min(start + length);
         match fastrand::u8(..10) {
-            0..3 => Edit::zero(sectors.start * SECTOR_BYTES..sectors.end * SECTOR_BYTES),
+            0..3 => WriteOp::zero(sectors.start * SECTOR_BYTES..sectors.end * SECTOR_BYTES),
             3 => stamped(sectors, &(start + fastrand::u64(..4)..start + 24)),
             _ => stamped(sectors, &(0..0)),
         }
     }
 
     /// Whether `edit` is a trim, or a write only to sectors that are known to hold data.
-    pub(crate) fn needs_no_space(&self, edit: &Edit) -> bool {
+    pub(crate) fn needs_no_space(&self, edit: &WriteOp) -> bool {
         let may_be_hole =
             |sector| self.current[sector] == 0 || self.doubtful.contains(&(sector, 0));
         edit.payload().is_empty() || !changes(edit).any(|(sector, _)| may_be_hole(sector))
     }
 
-    pub(crate) fn acknowledged(&mut self, edit: &Edit, batch: Option<Position>) {
+    pub(crate) fn acknowledged(&mut self, edit: &WriteOp, batch: Option<Position>) {
         for (sector, stamp) in changes(edit) {
             self.current[sector] = stamp;
             self.unflushed[sector].push(stamp);
@@ -135,7 +135,7 @@ impl Guest {
         }
     }
 
-    pub(crate) fn unanswered(&mut self, edit: &Edit) {
+    pub(crate) fn unanswered(&mut self, edit: &WriteOp) {
         for (sector, stamp) in changes(edit) {
             self.doubtful.push((sector, stamp));
             self.unflushed[sector].push(stamp);

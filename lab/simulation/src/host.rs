@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tidewater_ownership::{CopyId, DiskId, Position};
 use tidewater_volume::storage::{Directory, Reserve, WithReserve};
-use tidewater_volume::{Frozen, Identity, Volume};
+use tidewater_volume::{Identity, SnapshotReader, Volume};
 
 use crate::agent::Agent;
 use crate::disk::{Disk, Fault, Files, IMAGE};
@@ -24,7 +24,7 @@ pub(crate) struct Host {
     /// As in the disk's record. A copy that is smaller grows as it starts.
     pub size_bytes: u64,
     /// Frozen readers, and what each saw first.
-    pub readers: Vec<(Arc<Frozen>, Stamps)>,
+    pub readers: Vec<(Arc<SnapshotReader>, Stamps)>,
     /// The newest point that this standby has called durable.
     pub promised: Position,
     pub snapshot: Option<Files>,
@@ -175,7 +175,7 @@ impl Host {
     }
 
     /// `None` if the reader has been cut off.
-    fn read(&self, reader: &Frozen) -> Option<Stamps> {
+    fn read(&self, reader: &SnapshotReader) -> Option<Stamps> {
         self.disk
             .unharmed(|| reader.read(0..reader.size_bytes()))
             .ok()

@@ -1,6 +1,6 @@
-//! The registry: one real [`Record`], and the compare-and-swap requests on their way to it.
+//! The registry: one real [`DiskRecord`], and the compare-and-swap requests on their way to it.
 
-use tidewater_ownership::{Change, CopyId, DiskId, Holder, Move, MoveId, Origin, Record};
+use tidewater_ownership::{Change, CopyId, CopyLocation, DiskId, DiskRecord, Move, MoveId, Origin};
 
 use crate::host::new_identity;
 
@@ -12,18 +12,18 @@ pub(crate) struct Request {
     pub sender: u64,
 }
 
-/// The disk's record, which changes only through [`Record::apply`].
+/// The disk's record, which changes only through [`DiskRecord::apply`].
 #[derive(Debug)]
 pub(crate) struct Registry {
-    record: Record,
+    record: DiskRecord,
     /// The requests that have not arrived yet. They may arrive in any order.
     pub requests: Vec<Request>,
 }
 
 /// Returns the record's name for a new copy. Its host is named after it, since nothing in the
 /// simulation looks a host up.
-pub(crate) fn location(copy: CopyId) -> Holder {
-    Holder {
+pub(crate) fn location(copy: CopyId) -> CopyLocation {
+    CopyLocation {
         host: format!("host-{}", copy.0)
             .parse()
             .expect("the name is valid"),
@@ -35,7 +35,7 @@ impl Registry {
     /// Makes the record of a new disk, whose first owner has yet to claim it.
     pub(crate) fn new(owner: CopyId, size_bytes: u64) -> Self {
         let name = new_identity(owner).name;
-        let record = Record::new(
+        let record = DiskRecord::new(
             DiskId::nil(),
             name,
             size_bytes,
@@ -48,7 +48,7 @@ impl Registry {
         }
     }
 
-    pub(crate) fn record(&self) -> &Record {
+    pub(crate) fn record(&self) -> &DiskRecord {
         &self.record
     }
 

@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tidewater_mirror::{
-    Content, Cutover, Error, Frame, Inbound, Item, Message, Outbound, Pace, Reply, Step, StepReader,
+    Content, Cutover, Error, Frame, Inbound, Item, Message, Outbound, Reply, SendAllowance, Step,
+    StepReader,
 };
-use tidewater_ownership::{Epoch, MoveId, Tally};
-use tidewater_volume::{Checkpoint, Claim, Runs, Volume};
+use tidewater_ownership::{Epoch, MoveId, MoveStats};
+use tidewater_volume::{Checkpoint, CopyBatch, Runs, Volume};
 
 /// What one of a handoff's operations asks of the stream's thread.
 #[derive(Debug)]
@@ -29,7 +30,7 @@ pub(crate) enum ReceiverCall {
     Commit {
         from: Epoch,
         id: MoveId,
-        move_stats: Tally,
+        move_stats: MoveStats,
     },
 }
 
@@ -91,7 +92,7 @@ impl Stream {
     }
 
     /// Takes any one of the claims that wait to be read, with its frame's number.
-    pub(crate) fn take_claim(&mut self) -> Option<(usize, Claim)> {
+    pub(crate) fn take_claim(&mut self) -> Option<(usize, CopyBatch)> {
         self.gather();
         let is_unread = |place: &usize| matches!(self.queue[*place], Some(Item::Unread(_)));
         let place = fastrand::choice((0..self.queue.len()).filter(is_unread).collect::<Vec<_>>())?;
@@ -145,7 +146,11 @@ impl Stream {
     }
 
     /// Takes the oldest command. If the stream declines it, returns the operation that it was for.
-    pub(crate) fn obey(&mut self, now: Instant, pace: &Pace) -> Result<Option<u64>, Error> {
+    pub(crate) fn obey(
+        &mut self,
+        now: Instant,
+        pace: &SendAllowance,
+    ) -> Result<Option<u64>, Error> {
         match self.commands.pop_front() {
             None => {}
             Some(Command::Prepare { operation, .. } | Command::CutOver { operation, .. })

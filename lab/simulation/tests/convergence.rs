@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_mirror::{Inbound, Item, Message, Outbound, Pace};
+use tidewater_mirror::{Inbound, Item, Message, Outbound, SendAllowance};
 use tidewater_ownership::{CopyId, Epoch};
 use tidewater_simulation::{Disk, new_identity};
-use tidewater_volume::{BLOCK_BYTES, Edit, Runs, Volume, pieces};
+use tidewater_volume::{BLOCK_BYTES, Runs, Volume, WriteOp, pieces};
 
 const MIB: u64 = 1 << 20;
 const FRAME_BYTES: u64 = 64 << 10;
@@ -16,7 +16,7 @@ const FRAME_BYTES: u64 = 64 << 10;
 struct Move {
     source: Arc<Volume>,
     outbound: Outbound,
-    pace: Pace,
+    pace: SendAllowance,
     now: Instant,
     largest_payload: usize,
     checkpoints: usize,
@@ -26,7 +26,7 @@ fn write(volume: &Volume, bytes: Range<u64>) {
     for piece in pieces(bytes, MIB) {
         let data = vec![1; usize::try_from(piece.end - piece.start).unwrap()];
         volume
-            .write_blocking(&Edit::Data {
+            .write_blocking(&WriteOp::Data {
                 offset: piece.start,
                 data: data.into(),
             })
@@ -46,7 +46,7 @@ impl Move {
         let now = Instant::now();
         let (_, welcome) = Inbound::open(&copy(2), 0).unwrap();
         let outbound = Outbound::open(&source, CopyId(2), false, &welcome, now).unwrap();
-        let pace = Pace {
+        let pace = SendAllowance {
             frame_bytes: FRAME_BYTES,
             may_copy: true,
             bytes_per_second: Some(1_000_000),

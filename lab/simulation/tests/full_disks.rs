@@ -2,7 +2,7 @@
 
 use tidewater_simulation::Peer::{Destination, Standby};
 use tidewater_simulation::{Fault, World, seeds};
-use tidewater_volume::Edit;
+use tidewater_volume::WriteOp;
 use tidewater_volume::storage::{Limits, is_out_of_space};
 
 /// The sectors from here on have never been written.
@@ -18,8 +18,8 @@ fn tell(story: impl Fn(&mut World) + Sync) {
     });
 }
 
-fn write_to_a_hole() -> Edit {
-    Edit::Data {
+fn write_to_a_hole() -> WriteOp {
+    WriteOp::Data {
         offset: UNUSED * 512,
         data: vec![7; 8192].into(),
     }
@@ -31,7 +31,7 @@ fn a_move_starts_and_completes_from_a_full_source() {
         world.disk(None).fill();
         world.connect(Destination);
         world.write(0..64);
-        assert!(world.edit(&Edit::zero(0..16384)));
+        assert!(world.edit(&WriteOp::zero(0..16384)));
         world.hand_over(Destination);
     });
 }
@@ -114,7 +114,7 @@ fn with_no_reserve_a_write_is_acknowledged_only_once_it_has_its_blocks() {
             assert!(world.flush());
         }
         assert!(world.edit(&write_to_a_hole()));
-        assert!(world.edit(&Edit::zero(0..4096)));
+        assert!(world.edit(&WriteOp::zero(0..4096)));
         world.write(0..8);
         world.disk(None).fill();
         assert!(world.flush());

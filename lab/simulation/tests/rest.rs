@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_mirror::{Inbound, Item, Message, Outbound, Pace};
+use tidewater_mirror::{Inbound, Item, Message, Outbound, SendAllowance};
 use tidewater_ownership::CopyId;
 use tidewater_simulation::{Disk, new_identity};
-use tidewater_volume::{Edit, Runs, Volume};
+use tidewater_volume::{Runs, Volume, WriteOp};
 
 const STANDBY: CopyId = CopyId(2);
 
@@ -37,7 +37,7 @@ impl Pair {
 
     /// Lets `ticks` tenths of a second pass, with a standby that answers at once.
     fn points_in(&mut self, ticks: usize) -> usize {
-        let pace = Pace {
+        let pace = SendAllowance {
             frame_bytes: 1 << 20,
             may_copy: true,
             bytes_per_second: None,
@@ -63,7 +63,7 @@ impl Pair {
 
     fn write(&self) {
         self.owner
-            .write_blocking(&Edit::Data {
+            .write_blocking(&WriteOp::Data {
                 offset: 0,
                 data: vec![1; 4096].into(),
             })

@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_mirror::{Inbound, Item, Message, Outbound, Pace};
+use tidewater_mirror::{Inbound, Item, Message, Outbound, SendAllowance};
 use tidewater_ownership::{CopyId, Epoch};
 use tidewater_simulation::{Disk, new_identity};
-use tidewater_volume::{Edit, Runs, Volume};
+use tidewater_volume::{Runs, Volume, WriteOp};
 
 #[test]
 fn a_busy_disk_gets_to_its_handoff_though_each_sync_takes_seconds() {
@@ -25,7 +25,7 @@ fn a_busy_disk_gets_to_its_handoff_though_each_sync_takes_seconds() {
     let mut now = Instant::now();
     let (_, welcome) = Inbound::open(&destination, 0).unwrap();
     let mut outbound = Outbound::open(&source, CopyId(2), false, &welcome, now).unwrap();
-    let pace = Pace {
+    let pace = SendAllowance {
         frame_bytes: 1 << 20,
         may_copy: true,
         bytes_per_second: None,
@@ -36,7 +36,7 @@ fn a_busy_disk_gets_to_its_handoff_though_each_sync_takes_seconds() {
     for tick in 0..600 {
         now += Duration::from_millis(100);
         source
-            .write_blocking(&Edit::Data {
+            .write_blocking(&WriteOp::Data {
                 offset: 0,
                 data: vec![1; 4096].into(),
             })

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use tidewater_mirror::{Inbound, Item, Outbound, Pace, Step};
+use tidewater_mirror::{Inbound, Item, Outbound, SendAllowance, Step};
 use tidewater_ownership::CopyId;
 use tidewater_simulation::Peer::{Destination, Standby};
 use tidewater_simulation::{Disk, Fault, Peer, World, new_identity, seeds};
 use tidewater_volume::storage::{Directory, Limits, RESERVE_FILE};
-use tidewater_volume::{BLOCK_BYTES, Edit, Runs, Volume};
+use tidewater_volume::{BLOCK_BYTES, Runs, Volume, WriteOp};
 
 /// 64 blocks, and a tail of three sectors.
 const SECTORS: u64 = 515;
@@ -86,7 +86,7 @@ fn writes_and_trims_of_less_than_a_block_land_on_clean_and_dirty_blocks() {
         world.turn(Standby);
         for block in [0, 2, 3, 64] {
             world.write(block * 8 + 1..block * 8 + 3);
-            world.edit(&Edit::zero(
+            world.edit(&WriteOp::zero(
                 block * BLOCK_BYTES + 1024..block * BLOCK_BYTES + 1536,
             ));
         }
@@ -284,7 +284,7 @@ fn damage_to_any_byte_of_a_copys_records_is_detected_or_harmless() {
     let prepare = || {
         let mut world = World::new(24, 0..0, Limits::default());
         world.converge(Standby);
-        world.edit(&Edit::zero(0..512));
+        world.edit(&WriteOp::zero(0..512));
         world.write(9..10);
         world.converge(Standby);
         world.write(17..18);
@@ -328,7 +328,7 @@ fn a_vast_disk_with_an_odd_tail_arrives_whole_at_its_power_of_two_edges() {
     let mut now = Instant::now();
     let (mut inbound, welcome) = Inbound::open(&destination, 0).unwrap();
     let mut outbound = Outbound::open(&source, CopyId(2), false, &welcome, now).unwrap();
-    let pace = Pace {
+    let pace = SendAllowance {
         frame_bytes: 1 << 20,
         may_copy: true,
         bytes_per_second: None,
@@ -339,7 +339,7 @@ fn a_vast_disk_with_an_odd_tail_arrives_whole_at_its_power_of_two_edges() {
         for edge in &edges {
             let data = vec![pass; 2048].into();
             source
-                .write_blocking(&Edit::Data {
+                .write_blocking(&WriteOp::Data {
                     offset: edge.start,
                     data,
                 })
@@ -394,7 +394,7 @@ fn a_standby_whose_journal_fails_to_sync_admits_it_if_an_acknowledged_point_is_g
         let mut point = replica.point().expect("the standby has been seeded");
         point.position.sequence += 1;
         replica
-            .apply(Edit::Data {
+            .apply(WriteOp::Data {
                 offset: 0,
                 data: vec![7; 4096].into(),
             })

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
-use tidewater_mirror::{Comparison, Inbound, Item, Outbound, Pace, Step, VerifyAction};
+use tidewater_mirror::{Comparison, Inbound, Item, Outbound, SendAllowance, Step, VerifyAction};
 use tidewater_ownership::CopyId;
 use tidewater_simulation::{Disk, interleaved, new_identity};
-use tidewater_volume::{BLOCK_BYTES, Edit, Runs, Volume};
+use tidewater_volume::{BLOCK_BYTES, Runs, Volume, WriteOp};
 
 const STANDBY: CopyId = CopyId(2);
 const MIB: u64 = 1 << 20;
@@ -21,7 +21,7 @@ struct Pair {
     standby: Arc<Volume>,
     outbound: Outbound,
     inbound: Inbound,
-    pace: Pace,
+    pace: SendAllowance,
     now: Instant,
 }
 
@@ -37,7 +37,7 @@ impl Pair {
         let standby = copy(STANDBY);
         for offset in (0..DISK_BYTES).step_by(1 << 20) {
             owner
-                .write_blocking(&Edit::Data {
+                .write_blocking(&WriteOp::Data {
                     offset,
                     data: vec![1; 1 << 20].into(),
                 })
@@ -46,7 +46,7 @@ impl Pair {
         let now = Instant::now();
         let (inbound, welcome) = Inbound::open(&standby, 0).unwrap();
         let outbound = Outbound::open(&owner, STANDBY, true, &welcome, now).unwrap();
-        let pace = Pace {
+        let pace = SendAllowance {
             frame_bytes: MIB,
             may_copy: true,
             bytes_per_second: None,
@@ -64,7 +64,7 @@ impl Pair {
             pair.exchange();
         }
         pair.standby
-            .write_blocking(&Edit::Data {
+            .write_blocking(&WriteOp::Data {
                 offset: 0,
                 data: vec![2; 512].into(),
             })
@@ -171,7 +171,7 @@ fn a_verification_leaves_out_only_the_blocks_that_were_written_during_their_step
             VerifyAction::Read(reader) => {
                 pair.outbound.hashed(reader.run().unwrap());
                 pair.owner
-                    .write_blocking(&Edit::Data {
+                    .write_blocking(&WriteOp::Data {
                         offset,
                         data: vec![3; 512].into(),
                     })
@@ -202,7 +202,7 @@ fn a_block_that_was_copied_in_the_middle_of_a_batch_is_not_reported_as_different
     let owner = Arc::clone(&pair.owner);
     for offset in [0, MIB] {
         owner
-            .write_blocking(&Edit::Data {
+            .write_blocking(&WriteOp::Data {
                 offset,
                 data: vec![3; 512].into(),
             })

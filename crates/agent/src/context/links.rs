@@ -4,18 +4,18 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_api::agent::RackGrant;
-use tidewater_mirror::Link;
+use tidewater_mirror::PriorityTokenBucket;
 use tidewater_ownership::HostName;
 
 #[derive(Debug)]
 pub(crate) struct Links {
-    uplink: Arc<Link>,
-    rack: Arc<Link>,
+    uplink: Arc<PriorityTokenBucket>,
+    rack: Arc<PriorityTokenBucket>,
     other_racks: Mutex<Vec<HostName>>,
 }
 
 impl Links {
-    pub(super) fn new(uplink: Link) -> Self {
+    pub(super) fn new(uplink: PriorityTokenBucket) -> Self {
         Self {
             uplink: Arc::new(uplink),
             rack: Arc::default(),
@@ -29,7 +29,7 @@ impl Links {
         *self.other_racks.lock() = grant.map(|grant| grant.other_racks).unwrap_or_default();
     }
 
-    pub(super) fn toward(&self, host: &HostName) -> Vec<Arc<Link>> {
+    pub(super) fn toward(&self, host: &HostName) -> Vec<Arc<PriorityTokenBucket>> {
         let rack = self.other_racks.lock().contains(host).then_some(&self.rack);
         [&self.uplink].into_iter().chain(rack).cloned().collect()
     }

@@ -11,11 +11,11 @@ use std::time::Instant;
 
 pub(crate) use backoff::{Backoff, sleep_with_jitter};
 use links::Links;
-pub(crate) use news::{Briefing, News};
+pub(crate) use news::{CachedRecord, RecordCache};
 use parking_lot::Mutex;
 use tidewater_api::Client;
 use tidewater_api::agent::RegistryMark;
-use tidewater_mirror::{Link, Throttle};
+use tidewater_mirror::{DeviceThrottle, PriorityTokenBucket};
 use tidewater_ownership::HostName;
 use tidewater_transport::Security;
 use tidewater_volume::storage::Reserve;
@@ -51,7 +51,7 @@ pub(crate) struct Context {
     /// The space that is set aside under `--data`.
     pub reserve: Arc<Reserve>,
     /// What holds the images.
-    pub device: Arc<Throttle>,
+    pub device: Arc<DeviceThrottle>,
     /// Swaps that are not urgent go one at a time, or a fleet that starts would swamp the registry.
     cas_permit: tokio::sync::Mutex<()>,
     addresses: Mutex<HashMap<HostName, String>>,
@@ -68,7 +68,7 @@ impl Context {
         Self {
             reserve: Arc::new(reserve),
             device: Arc::default(),
-            links: Links::new(Link::new(config.uplink)),
+            links: Links::new(PriorityTokenBucket::new(config.uplink)),
             forwarding: Forwarding::default(),
             config,
             security,
@@ -90,7 +90,7 @@ impl Context {
     }
 
     /// The links that traffic to `host` crosses.
-    pub(crate) fn links_to(&self, host: &HostName) -> Vec<Arc<Link>> {
+    pub(crate) fn links_to(&self, host: &HostName) -> Vec<Arc<PriorityTokenBucket>> {
         self.links.toward(host)
     }
 

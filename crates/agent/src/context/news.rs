@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_ownership::{CopyId, Position, Record, Reign};
+use tidewater_ownership::{CopyId, DiskRecord, OwnerEpoch, Position};
 use tokio::sync::watch;
 
 /// A disk's record, as last heard of.
 #[derive(Clone, Debug)]
-pub(crate) struct Briefing {
+pub(crate) struct CachedRecord {
     pub generation: u64,
-    pub record: Arc<Record>,
+    pub record: Arc<DiskRecord>,
     /// Where this host's copies have been seen. Only orders tell that.
     pub high_water_marks: Option<BTreeMap<CopyId, Position>>,
     /// Whether the owner's copy is in [`tidewater_api::agent::Orders::monitored`].
@@ -22,13 +22,13 @@ pub(crate) struct Briefing {
 
 /// News of one disk comes by several ways, in any order. This keeps the newest.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct News {
-    newest: watch::Sender<Option<Briefing>>,
+pub(crate) struct RecordCache {
+    newest: watch::Sender<Option<CachedRecord>>,
     /// That of the highest epoch. It outlasts a restored registry's older records, to correct them.
-    owner_epoch: Arc<Mutex<Option<Reign>>>,
+    owner_epoch: Arc<Mutex<Option<OwnerEpoch>>>,
 }
 
-impl Briefing {
+impl CachedRecord {
     /// The epoch counts for a record that was worked out from a verdict, whose version may be low.
     fn age(&self) -> impl Ord + use<> {
         (
@@ -40,8 +40,8 @@ impl Briefing {
     }
 }
 
-impl News {
-    pub(crate) fn learn(&self, cached_record: Briefing) {
+impl RecordCache {
+    pub(crate) fn learn(&self, cached_record: CachedRecord) {
         let heard = cached_record.record.owner_epoch();
         let mut owner_epoch = self.owner_epoch.lock();
         *owner_epoch = owner_epoch
@@ -60,12 +60,12 @@ impl News {
     }
 
     /// A record that did not come from a controller.
-    pub(crate) fn update_from_peer(&self, record: Record) {
+    pub(crate) fn update_from_peer(&self, record: DiskRecord) {
         if let Some(known) = self
             .cached_record()
             .filter(|known| known.record.id == record.id)
         {
-            self.learn(Briefing {
+            self.learn(CachedRecord {
                 record: Arc::new(record),
                 high_water_marks: None,
                 ..known
@@ -73,22 +73,22 @@ impl News {
         }
     }
 
-    pub(crate) fn cached_record(&self) -> Option<Briefing> {
+    pub(crate) fn cached_record(&self) -> Option<CachedRecord> {
         self.newest.borrow().clone()
     }
 
-    pub(crate) fn record(&self) -> Option<Arc<Record>> {
+    pub(crate) fn record(&self) -> Option<Arc<DiskRecord>> {
         self.newest
             .borrow()
             .as_ref()
             .map(|cached_record| Arc::clone(&cached_record.record))
     }
 
-    pub(crate) fn subscribe(&self) -> watch::Receiver<Option<Briefing>> {
+    pub(crate) fn subscribe(&self) -> watch::Receiver<Option<CachedRecord>> {
         self.newest.subscribe()
     }
 
-    pub(crate) fn owner_epoch(&self) -> Option<Reign> {
+    pub(crate) fn owner_epoch(&self) -> Option<OwnerEpoch> {
         *self.owner_epoch.lock()
     }
 }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_api::ClientError;
-use tidewater_api::agent::{Located, RecordMark, RegistryMark, SwapRequest};
+use tidewater_api::agent::{CasRequest, LocatedRecord, RecordMark, RegistryMark};
 use tidewater_ownership::{Change, DiskId, DiskName, HostName};
 
-use super::{Backoff, Briefing, Context};
+use super::{Backoff, CachedRecord, Context};
 
 /// After a controller has taken a report.
 const IN_TOUCH_FOR: Duration = Duration::from_secs(2);
@@ -32,7 +32,10 @@ impl Context {
     }
 
     /// Reads a disk's record as it is now. Any thread may ask.
-    pub(crate) async fn locate(self: &Arc<Self>, disk: &DiskName) -> Result<Briefing, ClientError> {
+    pub(crate) async fn locate(
+        self: &Arc<Self>,
+        disk: &DiskName,
+    ) -> Result<CachedRecord, ClientError> {
         let (context, disk) = (Arc::clone(self), disk.clone());
         self.decide(async move { Ok(context.brief(context.client.locate(&disk).await?)) })
             .await
@@ -46,8 +49,8 @@ impl Context {
         possible_owners: Vec<HostName>,
         noted: RecordMark,
         is_urgent: bool,
-    ) -> Option<(bool, Briefing)> {
-        let mut request = SwapRequest {
+    ) -> Option<(bool, CachedRecord)> {
+        let mut request = CasRequest {
             disk,
             change,
             seen: RegistryMark::default(),
@@ -82,14 +85,14 @@ impl Context {
 
     fn brief(
         &self,
-        Located {
+        LocatedRecord {
             mark,
             record,
             peers,
-        }: Located,
-    ) -> Briefing {
+        }: LocatedRecord,
+    ) -> CachedRecord {
         self.note(mark, peers);
-        Briefing {
+        CachedRecord {
             generation: mark.generation,
             record: Arc::new(record),
             high_water_marks: None,

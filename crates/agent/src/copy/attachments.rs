@@ -9,14 +9,14 @@ use std::time::Duration;
 use tidewater_ownership::Change;
 use tidewater_volume::unblock;
 
-use super::state::Copy;
+use super::state::LocalCopy;
 use crate::context::Backoff;
 
 /// The longest pause between two tries. A guest's write is waiting meanwhile.
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 
 /// Keeps the gate enforcing the attachments in the disk's record, for as long as the copy is open.
-pub(super) async fn keep_enforced(copy: &Copy) {
+pub(super) async fn keep_enforced(copy: &LocalCopy) {
     tokio::join!(
         learn_from_records(copy),
         store_and_enforce(copy),
@@ -25,7 +25,7 @@ pub(super) async fn keep_enforced(copy: &Copy) {
 }
 
 /// Shows the gate every record at once, even while the copy is busy with a change of ownership.
-async fn learn_from_records(copy: &Copy) {
+async fn learn_from_records(copy: &LocalCopy) {
     let mut news = copy.record_cache.subscribe();
     loop {
         if let Some(record) = copy.record_cache.record() {
@@ -38,7 +38,7 @@ async fn learn_from_records(copy: &Copy) {
 }
 
 /// Stores what the gate has learned, puts it in force, and tells the controller.
-async fn store_and_enforce(copy: &Copy) {
+async fn store_and_enforce(copy: &LocalCopy) {
     const WORK: &str = "store the disk's attachments";
     let mut backoff = Backoff::up_to(RETRY_PAUSE_MAX);
     loop {
@@ -62,7 +62,7 @@ async fn store_and_enforce(copy: &Copy) {
 
 /// Asks the registry to fence the older attachments when a migrating guest first writes. The
 /// registry must hold the fence before the write lands, or a promoted standby would not know of it.
-async fn take_over_when_asked(copy: &Copy) {
+async fn take_over_when_asked(copy: &LocalCopy) {
     let disk = copy.volume.identity().disk;
     let mut backoff = Backoff::up_to(RETRY_PAUSE_MAX);
     loop {

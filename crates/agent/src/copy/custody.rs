@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_api::agent::RecordMark;
-use tidewater_ownership::{Action, Change, Epoch, Memory, Record, Standing};
+use tidewater_ownership::{Action, Change, DiskRecord, DurableEpochs, Epoch, Validity};
 use tidewater_volume::{Volume, crash, unblock};
 
-use super::state::Tenure;
+use super::state::LocalRole;
 use super::task::CopyTask;
 use crate::context::Backoff;
 
@@ -39,7 +39,7 @@ impl CopyTask {
 
     /// Stores `memory`. If that raises the fence, it first ends any stream of a lower epoch and
     /// makes all that the stream brought durable.
-    async fn persist(&mut self, memory: Memory) {
+    async fn persist(&mut self, memory: DurableEpochs) {
         let is_fencing = memory.fence > self.copy.volume.epochs().fence;
         let must_settle = is_fencing
             && self
@@ -49,7 +49,7 @@ impl CopyTask {
         if must_settle {
             self.stop_inbound().await;
         }
-        if memory.validity == Standing::Stale {
+        if memory.validity == Validity::Stale {
             crash::point("source-before-retire");
         }
         self.retry_until_done("store its state", move |volume| {
@@ -79,7 +79,7 @@ impl CopyTask {
         }
         tracing::info!(%epoch, "serving");
         copy.status.send_modify(|status| status.standby_seed = None);
-        self.set_local_role(Tenure::Owner { no_loss_since });
+        self.set_local_role(LocalRole::Owner { no_loss_since });
         self.must_reconcile = true;
         copy.volume.sync_acks().release();
         copy.volume.gate().open();
@@ -88,7 +88,7 @@ impl CopyTask {
 
     async fn refuse(&mut self) {
         // The note comes first, because a copy can be recovered from as soon as it refuses guests.
-        let is_overtaken = self.machine.ownership().epochs().validity == Standing::Stale
+        let is_overtaken = self.machine.ownership().epochs().validity == Validity::Stale
             && self.copy.may_have_been_overtaken();
         if is_overtaken && let Err(error) = self.copy.note_overtaken().await {
             tracing::warn!(%error, "cannot note that the copy was overtaken; will try again");
@@ -98,7 +98,7 @@ impl CopyTask {
         if let Some(intake) = &self.inbound {
             intake.stop.cancel();
         }
-        if self.machine.ownership().epochs().validity == Standing::Quarantined {
+        if self.machine.ownership().epochs().validity == Validity::Quarantined {
             tracing::error!("this copy is older than it has been seen to be, and will not serve");
         } else {
             tracing::info!("this copy is stale, because another one has taken its place");
@@ -115,7 +115,7 @@ impl CopyTask {
     /// Asks the registry for `change` until a controller answers.
     fn start_cas(&mut self, change: Change) {
         if change.target_epoch().is_some() {
-            self.set_local_role(Tenure::Claimant);
+            self.set_local_role(LocalRole::Claimant);
         }
         match change {
             Change::Commit { .. } => crash::point("destination-before-swap"),
@@ -146,7 +146,7 @@ impl CopyTask {
             // The source hears the result at once. It need not wait until this copy has stored it.
             if let Some(reply) = cutover_reply {
                 crash::point("destination-after-swap");
-                reply.send(Record::clone(&cached_record.record)).ok();
+                reply.send(DiskRecord::clone(&cached_record.record)).ok();
             }
             Some((change, won, cached_record))
         });

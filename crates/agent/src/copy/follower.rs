@@ -3,19 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_ownership::{Epoch, Event, Record, Role};
+use tidewater_ownership::{DiskRecord, Epoch, Event, Role};
 use tidewater_volume::unblock;
 
 use super::startup::{self, Finding};
 use super::task::CopyTask;
-use crate::context::Briefing;
+use crate::context::CachedRecord;
 
 /// How long a copy that could not grow waits before it tries again.
 const GROWTH_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl CopyTask {
     /// Does all that `cached_record` calls for. Doing that again for the same record is harmless.
-    pub(super) async fn reconcile(&mut self, cached_record: Briefing) {
+    pub(super) async fn reconcile(&mut self, cached_record: CachedRecord) {
         if self.must_grow(&cached_record.record) {
             self.grow(cached_record.record.size_bytes).await;
         }
@@ -31,7 +31,7 @@ impl CopyTask {
     }
 
     /// Goes on with the record for which [`CopyTask::reconcile`] started a check for a rollback.
-    pub(super) async fn finish_startup(&mut self, finding: Finding, cached_record: &Briefing) {
+    pub(super) async fn finish_startup(&mut self, finding: Finding, cached_record: &CachedRecord) {
         // A cutover has made the copy ask for the disk meanwhile, so the finding is out of date.
         if self.copy.may_own() {
             self.must_reconcile = true;
@@ -45,10 +45,10 @@ impl CopyTask {
         self.follow(cached_record).await;
     }
 
-    async fn follow(&mut self, cached_record: &Briefing) {
+    async fn follow(&mut self, cached_record: &CachedRecord) {
         let record = &cached_record.record;
         self.record = Some(Arc::clone(record));
-        self.raise(Event::RecordReceived(Record::clone(record)))
+        self.raise(Event::RecordReceived(DiskRecord::clone(record)))
             .await;
         self.copy.align_notes(cached_record).await;
 
@@ -63,7 +63,7 @@ impl CopyTask {
         }
     }
 
-    fn must_grow(&self, record: &Record) -> bool {
+    fn must_grow(&self, record: &DiskRecord) -> bool {
         let role = record.role(self.copy.id());
         self.copy.volume.size_bytes() < record.size_bytes
             && self.machine.ownership().is_live()

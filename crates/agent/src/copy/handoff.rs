@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_ownership::{
-    Attempt, HandoffAbort, HandoffEvent, HandoffOperation, MoveId, Record, Tally,
+    Attempt, DiskRecord, HandoffAbort, HandoffEvent, HandoffOperation, MoveId, MoveStats,
 };
 use tidewater_volume::{MoveBaseline, crash, unblock};
 use tokio::time::timeout;
 
-use super::state::{Copy, Departure};
+use super::state::{LocalCopy, OutgoingMove};
 use super::task::CopyTask;
 use crate::context::sleep_with_jitter;
 
@@ -40,16 +40,16 @@ impl CopyTask {
     }
 
     /// Starts to report on the record's move, if that is new, and forgets a move that has ended.
-    pub(super) async fn reconcile_outgoing_move(&mut self, record: &Record) {
+    pub(super) async fn reconcile_outgoing_move(&mut self, record: &DiskRecord) {
         let baseline = self.align_baseline(record).await;
         let job = record.moving.as_ref().filter(|job| job.admitted);
         let outgoing_move = job.and_then(|job| {
             let mirror = self.copy.mirror(job.to.copy)?;
             let known = self.copy.status.borrow().outgoing_move.clone();
             if let Some(known) = known.filter(|known| known.id == job.id && known.to == job.to) {
-                return Some(Departure { mirror, ..known });
+                return Some(OutgoingMove { mirror, ..known });
             }
-            Some(Departure {
+            Some(OutgoingMove {
                 id: job.id,
                 to: job.to.clone(),
                 mirror,
@@ -68,7 +68,7 @@ impl CopyTask {
     }
 
     /// Returns the baseline of the record's move, and notes it if a restart could not work it out.
-    async fn align_baseline(&mut self, record: &Record) -> Option<MoveBaseline> {
+    async fn align_baseline(&mut self, record: &DiskRecord) -> Option<MoveBaseline> {
         let job = record.moving.as_ref()?;
         let known = self
             .copy
@@ -138,18 +138,18 @@ impl CopyTask {
         self.copy.context.report_due.notify_one();
     }
 
-    pub(super) fn update_outgoing_move(&mut self, change: impl FnOnce(&mut Departure)) {
+    pub(super) fn update_outgoing_move(&mut self, change: impl FnOnce(&mut OutgoingMove)) {
         self.copy
             .status
             .send_if_modified(|status| status.outgoing_move.as_mut().map(change).is_some());
     }
 }
 
-impl Departure {
+impl OutgoingMove {
     /// Returns what the move has cost so far, if its handoff paused the guest for `pause`.
-    pub(super) fn move_stats(&self, pause: Duration) -> Tally {
+    pub(super) fn move_stats(&self, pause: Duration) -> MoveStats {
         let stats = self.mirror.stats();
-        Tally {
+        MoveStats {
             passes: stats.passes,
             bytes_sent: self.baseline.bytes_sent(stats.bytes_sent),
             pause_micros: u64::try_from(pause.as_micros()).unwrap_or(u64::MAX),
@@ -157,7 +157,7 @@ impl Departure {
     }
 }
 
-async fn run(copy: &Copy, operation: HandoffOperation) -> Result<HandoffResult, HandoffAbort> {
+async fn run(copy: &LocalCopy, operation: HandoffOperation) -> Result<HandoffResult, HandoffAbort> {
     match operation {
         HandoffOperation::Prepare(attempt) => prepare(copy, attempt).await?,
         HandoffOperation::Throttle(attempt) => {
@@ -189,7 +189,7 @@ async fn run(copy: &Copy, operation: HandoffOperation) -> Result<HandoffResult, 
 }
 
 /// Returns the move that `attempt` is for, unless another has taken its place.
-fn outgoing_move(copy: &Copy, attempt: Attempt) -> Result<Departure, HandoffAbort> {
+fn outgoing_move(copy: &LocalCopy, attempt: Attempt) -> Result<OutgoingMove, HandoffAbort> {
     let outgoing_move = copy.status.borrow().outgoing_move.clone();
     outgoing_move
         .filter(|outgoing_move| {
@@ -198,7 +198,7 @@ fn outgoing_move(copy: &Copy, attempt: Attempt) -> Result<Departure, HandoffAbor
         .ok_or(HandoffAbort::Superseded)
 }
 
-async fn prepare(copy: &Copy, attempt: Attempt) -> Result<(), HandoffAbort> {
+async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort> {
     let located = copy.context.locate(&copy.volume.identity().name).await;
     copy.record_cache
         .learn(located.map_err(|error| HandoffAbort::NoController(error.to_string()))?);
@@ -209,7 +209,7 @@ async fn prepare(copy: &Copy, attempt: Attempt) -> Result<(), HandoffAbort> {
         .ok_or(HandoffAbort::StreamEnded)
 }
 
-async fn drain(copy: &Copy) -> Result<(), HandoffAbort> {
+async fn drain(copy: &LocalCopy) -> Result<(), HandoffAbort> {
     copy.volume.gate().drained().await;
     let volume = Arc::clone(&copy.volume);
     let committed = unblock(move || volume.apply_staged()).await;
@@ -218,7 +218,7 @@ async fn drain(copy: &Copy) -> Result<(), HandoffAbort> {
     Ok(())
 }
 
-async fn cut_over(copy: &Copy, attempt: Attempt) -> Result<HandoffEvent, HandoffAbort> {
+async fn cut_over(copy: &LocalCopy, attempt: Attempt) -> Result<HandoffEvent, HandoffAbort> {
     let outgoing_move = outgoing_move(copy, attempt)?;
     let record = copy.record_cache.record().ok_or(HandoffAbort::Superseded)?;
     let job = attempt.move_in(&record).ok_or(HandoffAbort::Superseded)?;

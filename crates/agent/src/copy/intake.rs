@@ -4,29 +4,31 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidewater_mirror::{Custodian, receive};
-use tidewater_ownership::{Epoch, Event, MoveId, Record, ReplicaAhead, RestartHistory, Tally};
-use tidewater_transport::{Connection, Gathering, on_own_thread};
+use tidewater_mirror::{HandoffTarget, receive};
+use tidewater_ownership::{
+    DiskRecord, Epoch, Event, MoveId, MoveStats, ReplicaAhead, RestartHistory,
+};
+use tidewater_transport::{Connection, LowWaterReader, on_own_thread};
 use tidewater_volume::{crash, unblock};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
-use super::state::{Copy, Received};
+use super::state::{LocalCopy, Received};
 use super::task::{Command, CopyTask};
-use crate::greeting::{Answer, send_response};
+use crate::greeting::{PeerResponse, send_response};
 
 /// The one peer's connection that is writing to this replica, or reading its point.
 #[derive(Debug)]
-pub(super) struct Intake {
+pub(super) struct InboundStream {
     /// A fence above this epoch ends the connection.
     pub epoch: Epoch,
     pub stop: CancellationToken,
     ended: JoinHandle<()>,
 }
 
-impl Intake {
+impl InboundStream {
     /// Starts `serving`, which must end soon after `stop` is cancelled.
     pub(super) fn start(
         epoch: Epoch,
@@ -58,10 +60,10 @@ impl Intake {
 #[derive(Debug)]
 pub(super) struct Refused {
     pub connection: Box<Connection>,
-    pub answer: Box<Answer>,
+    pub answer: Box<PeerResponse>,
 }
 
-impl Copy {
+impl LocalCopy {
     /// Offers a peer's connection to the task. A refusal is sent from here, so that the task never
     /// waits for the network.
     pub(super) async fn offer(
@@ -78,8 +80,8 @@ impl Copy {
 
 /// Takes a stream from the owner that `record` names, in place of any other.
 pub(crate) async fn take_stream(
-    copy: Arc<Copy>,
-    record: &Record,
+    copy: Arc<LocalCopy>,
+    record: &DiskRecord,
     epoch: Epoch,
     history: RestartHistory,
     connection: Connection,
@@ -126,7 +128,7 @@ impl CopyTask {
         let stopped = stop.clone();
         let revoked = self.copy.context.security.revoked(connection.peer());
         let serving = on_own_thread("receive", *connection, async move |mut connection| {
-            send_response(&mut connection, &Answer::Mirror).await?;
+            send_response(&mut connection, &PeerResponse::Mirror).await?;
             let stop = async {
                 tokio::select! {
                     () = stopped.cancelled() => {}
@@ -134,12 +136,18 @@ impl CopyTask {
                 }
             };
             let copy = &receiver.0;
-            let result = receive(Gathering::new(connection), &copy.volume, &receiver, stop).await;
+            let result = receive(
+                LowWaterReader::new(connection),
+                &copy.volume,
+                &receiver,
+                stop,
+            )
+            .await;
             copy.received
                 .send_modify(|received| received.last_frame_at = None);
             result
         });
-        self.inbound = Some(Intake::start(proven, stop, serving));
+        self.inbound = Some(InboundStream::start(proven, stop, serving));
         Ok(())
     }
 
@@ -151,27 +159,27 @@ impl CopyTask {
     }
 
     /// Returns what to tell an owner at `epoch` whose stream the state machine does not accept.
-    fn explain_refusal(&self, registry_epoch: Epoch, epoch: Epoch) -> Answer {
+    fn explain_refusal(&self, registry_epoch: Epoch, epoch: Epoch) -> PeerResponse {
         let ownership = self.machine.ownership();
         let memory = ownership.epochs();
         let is_fenced = epoch < memory.fence.max(memory.won) && ownership.is_live();
         let held = self.copy.volume.highest_known_position();
         if !is_fenced {
-            Answer::Refused("the copy can't take a stream now".into())
+            PeerResponse::Refused("the copy can't take a stream now".into())
         } else if memory.won == Epoch::UNINITIALIZED && held.epoch > epoch.max(registry_epoch) {
             // The registry has gone back in time as well as the owner. Told only of the fence, the
             // owner would claim epochs until it was past it, and its history would show no gap.
-            Answer::Ahead(ReplicaAhead {
+            PeerResponse::Ahead(ReplicaAhead {
                 held,
                 was_forced: false,
             })
         } else {
-            Answer::Fenced
+            PeerResponse::Fenced
         }
     }
 
     /// Stores the owner's history, or returns why this replica refuses that owner.
-    async fn check_history(&mut self, history: RestartHistory) -> Option<Answer> {
+    async fn check_history(&mut self, history: RestartHistory) -> Option<PeerResponse> {
         let volume = Arc::clone(&self.copy.volume);
         match unblock(move || volume.admit_owner(history)).await {
             Ok(Ok(())) => None,
@@ -184,9 +192,9 @@ impl CopyTask {
                         .send_modify(|status| status.ahead_of_owner = Some(ahead));
                     self.copy.context.report_due.notify_one();
                 }
-                Some(Answer::Ahead(ahead))
+                Some(PeerResponse::Ahead(ahead))
             }
-            Err(error) => Some(Answer::Refused(format!(
+            Err(error) => Some(PeerResponse::Refused(format!(
                 "cannot store the disk's history: {error}"
             ))),
         }
@@ -194,9 +202,9 @@ impl CopyTask {
 }
 
 /// What a stream's thread may ask of the copy that it writes to.
-struct Receiver(Arc<Copy>);
+struct Receiver(Arc<LocalCopy>);
 
-impl Custodian for Receiver {
+impl HandoffTarget for Receiver {
     async fn prepare(&self, from: Epoch) -> io::Result<()> {
         crash::point("destination-before-prepare");
         let located = self.0.context.locate(&self.0.volume.identity().name).await;
@@ -214,8 +222,8 @@ impl Custodian for Receiver {
         &self,
         from: Epoch,
         id: MoveId,
-        move_stats: Tally,
-    ) -> io::Result<Record> {
+        move_stats: MoveStats,
+    ) -> io::Result<DiskRecord> {
         let event = Box::new(Event::Cutover {
             from,
             id,

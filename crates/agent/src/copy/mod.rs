@@ -2,7 +2,7 @@
 //!
 //! Each copy has one task, in [`task`], which owns a [`tidewater_ownership::CopyMachine`]. That
 //! machine makes every decision about ownership, and the task does the I/O for it. The rest of the
-//! agent sees only a [`Copy`]: the volume, a queue of commands to the task, and the status that the
+//! agent sees only a [`LocalCopy`]: the volume, a queue of commands to the task, and the status that the
 //! task publishes. Guests' requests go straight to the volume, and never wait for the task.
 //!
 //! | module | what the task does there |
@@ -35,6 +35,6 @@ mod waiting;
 
 pub(crate) use intake::take_stream;
 pub(crate) use rebuild::lend_point;
-pub(crate) use state::{Copy, Tenure};
+pub(crate) use state::{LocalCopy, LocalRole};
 pub(crate) use status::{Meters, verify};
 pub(crate) use task::{start, stop};

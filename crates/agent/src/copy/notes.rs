@@ -7,16 +7,16 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewater_ownership::{Epoch, Holder, Role, Standing};
+use tidewater_ownership::{CopyLocation, Epoch, Role, Validity};
 use tidewater_volume::{Notes, unblock};
 
-use super::state::Copy;
-use crate::context::Briefing;
+use super::state::LocalCopy;
+use crate::context::CachedRecord;
 
-impl Copy {
+impl LocalCopy {
     /// Notes durably that `replica` could take the disk from this copy.
-    pub(super) async fn note_replica(&self, replica: &Holder) -> io::Result<()> {
-        let Some(Briefing {
+    pub(super) async fn note_replica(&self, replica: &CopyLocation) -> io::Result<()> {
+        let Some(CachedRecord {
             generation, record, ..
         }) = self.record_cache.cached_record()
         else {
@@ -35,7 +35,7 @@ impl Copy {
 
     /// Forgets the replicas that `cached_record` rules out, and remembers if it keeps this copy. A replica
     /// notes its predecessors. After a failure the old notes stay, and the next briefing tries again.
-    pub(super) async fn align_notes(&self, cached_record: &Briefing) {
+    pub(super) async fn align_notes(&self, cached_record: &CachedRecord) {
         let record = Arc::clone(&cached_record.record);
         let kept = record.keep_reason(self.id());
         // Only orders prove that a restored registry has read these notes. Only they have witnesses.
@@ -65,8 +65,8 @@ impl Copy {
     }
 
     /// The replicas that could have taken the disk from this copy without its knowledge.
-    pub(super) fn possible_owners(&self) -> Vec<Holder> {
-        if self.volume.epochs().validity != Standing::Live {
+    pub(super) fn possible_owners(&self) -> Vec<CopyLocation> {
+        if self.volume.epochs().validity != Validity::Live {
             return Vec::new();
         }
         let mut replicas = self.volume.notes().get().replicas;
@@ -83,7 +83,7 @@ impl Copy {
     /// standby took the disk. It acknowledged none of them, but they are in its image.
     pub(super) fn may_have_been_overtaken(&self) -> bool {
         let memory = self.volume.epochs();
-        if memory.won == Epoch::UNINITIALIZED || memory.validity != Standing::Live {
+        if memory.won == Epoch::UNINITIALIZED || memory.validity != Validity::Live {
             return false;
         }
         let Some(cached_record) = self.record_cache.cached_record() else {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::select_all;
-use tidewater_mirror::{Error, Mirror, Purpose, Status, Wishes};
-use tidewater_ownership::{CopyId, Event, Holder, Record, Role, StreamState};
+use tidewater_mirror::{Error, Mirror, MirrorConfig, Purpose, Status};
+use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, Event, Role, StreamState};
 use tidewater_transport::on_own_thread;
 use tidewater_volume::unblock;
 use tokio::sync::watch;
@@ -15,9 +15,9 @@ use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
 use super::operation::Operation;
-use super::state::{Copy, Outgoing};
+use super::state::{LocalCopy, Outgoing};
 use crate::context::Backoff;
-use crate::greeting::{Answer, Wish, dial};
+use crate::greeting::{PeerRequest, PeerResponse, dial};
 use crate::route::SocketRoute;
 
 /// The longest pause between two tries to connect to a replica.
@@ -28,7 +28,7 @@ const RETRY_MAX: Duration = Duration::from_millis(700);
 /// A stream that has been told to stop may take any time to end, because its thread may be stuck.
 /// Nothing here waits for that, so the copy's task stays free to act on its timeouts.
 pub(super) struct Streams {
-    copy: Arc<Copy>,
+    copy: Arc<LocalCopy>,
     running: BTreeMap<CopyId, Running>,
     /// The replicas whose streams have been told to stop, and have yet to end.
     stopping: Vec<CopyId>,
@@ -47,7 +47,7 @@ struct Running {
 }
 
 impl Streams {
-    pub(super) fn new(copy: &Arc<Copy>) -> Self {
+    pub(super) fn new(copy: &Arc<LocalCopy>) -> Self {
         Self {
             copy: Arc::clone(copy),
             running: BTreeMap::new(),
@@ -60,7 +60,7 @@ impl Streams {
 
     /// Starts and stops streams to match `record`. What cannot be done yet is left for the call
     /// that follows [`Streams::changed`].
-    pub(super) fn reconcile(&mut self, record: &Record) {
+    pub(super) fn reconcile(&mut self, record: &DiskRecord) {
         let wanted: Vec<_> = record.replicas().map(|replica| replica.copy).collect();
         self.stop_all_but(&wanted);
         for replica in record.replicas() {
@@ -151,12 +151,12 @@ impl Streams {
         }
     }
 
-    fn mirror_config(&self, replica: &Holder, record: &Record) -> Wishes {
+    fn mirror_config(&self, replica: &CopyLocation, record: &DiskRecord) -> MirrorConfig {
         let job = record
             .moving
             .as_ref()
             .filter(|job| job.admitted && job.to == *replica);
-        Wishes {
+        MirrorConfig {
             links: self.copy.context.links_to(&replica.host),
             device: Arc::clone(&self.copy.context.device),
             limit_bytes_per_second: job.and_then(|job| job.limit_bytes_per_second),
@@ -166,7 +166,7 @@ impl Streams {
         }
     }
 
-    fn start(&mut self, to: &Holder, record: &Record) {
+    fn start(&mut self, to: &CopyLocation, record: &DiskRecord) {
         let copy = &self.copy;
         let is_standby = record.role(to.copy) == Some(Role::Standby);
         let purpose = if is_standby {
@@ -208,7 +208,7 @@ impl Streams {
 
 /// Stops tracking writes for all other replicas, and returns whether that worked. A failure
 /// returns only after a pause, because the caller tries again at once.
-async fn forget_all_but(copy: Arc<Copy>, kept: Vec<CopyId>) -> bool {
+async fn forget_all_but(copy: Arc<LocalCopy>, kept: Vec<CopyId>) -> bool {
     let volume = Arc::clone(&copy.volume);
     let Err(error) = unblock(move || volume.track_only(&kept)).await else {
         return true;
@@ -222,8 +222,8 @@ async fn forget_all_but(copy: Arc<Copy>, kept: Vec<CopyId>) -> bool {
 
 /// Runs one stream after another to one replica, until it is told to stop.
 struct Sender {
-    copy: Arc<Copy>,
-    to: Holder,
+    copy: Arc<LocalCopy>,
+    to: CopyLocation,
     mirror: Arc<Mirror>,
     stop: CancellationToken,
 }
@@ -275,7 +275,7 @@ impl Sender {
     async fn send(&self) -> Result<(), Error> {
         let Self { copy, to, .. } = self;
         let epoch = copy.volume.epochs().won;
-        let wish = Wish::Mirror {
+        let wish = PeerRequest::Mirror {
             from: copy.id(),
             epoch,
             history: copy.volume.restart_history(),
@@ -289,8 +289,8 @@ impl Sender {
             return Ok(());
         };
         let connection = match dialled? {
-            (connection, Answer::Mirror) => connection,
-            (_, Answer::Ahead(ahead)) => return Err(ahead.into()),
+            (connection, PeerResponse::Mirror) => connection,
+            (_, PeerResponse::Ahead(ahead)) => return Err(ahead.into()),
             _ => return Err(Error::Fenced),
         };
         copy.note_replica(to).await?;

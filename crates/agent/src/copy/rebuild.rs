@@ -12,18 +12,18 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_device::{Reply, Request};
 use tidewater_nbd::Client;
-use tidewater_ownership::{Epoch, Event, Holder};
+use tidewater_ownership::{CopyLocation, Epoch, Event};
 use tidewater_transport::{Connection, on_own_thread};
-use tidewater_volume::{Edit, Frozen, Volume, crash, pieces, unblock};
+use tidewater_volume::{SnapshotReader, Volume, WriteOp, crash, pieces, unblock};
 use tokio::time::timeout;
 
-use super::intake::{Intake, Refused};
+use super::intake::{InboundStream, Refused};
 use super::standby::is_current;
-use super::state::Copy;
+use super::state::LocalCopy;
 use super::task::{Command, CopyTask};
 use crate::context::Backoff;
-use crate::frozen::FrozenPoint;
-use crate::greeting::{Answer, Wish, dial, send_response};
+use crate::frozen::SnapshotDevice;
+use crate::greeting::{PeerRequest, PeerResponse, dial, send_response};
 
 const PIECE_BYTES: u64 = 1 << 20;
 const PIECES_IN_FLIGHT: usize = 16;
@@ -31,7 +31,7 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// On a standby: fences `epoch`, and serves the point that has every write acknowledged in it.
 pub(crate) async fn lend_point(
-    copy: Arc<Copy>,
+    copy: Arc<LocalCopy>,
     epoch: Epoch,
     connection: Connection,
 ) -> io::Result<()> {
@@ -55,11 +55,11 @@ impl CopyTask {
         let frozen = match self.freeze_last_point(epoch).await {
             Ok(frozen) => frozen,
             Err(error) => {
-                let answer = Box::new(Answer::Refused(error.to_string()));
+                let answer = Box::new(PeerResponse::Refused(error.to_string()));
                 return Err(Refused { connection, answer });
             }
         };
-        let offer = Answer::Fetch {
+        let offer = PeerResponse::Fetch {
             point: frozen.point(),
             size_bytes: frozen.size_bytes(),
             history: self.copy.volume.restart_history(),
@@ -69,16 +69,16 @@ impl CopyTask {
         let revoked = self.copy.context.security.revoked(connection.peer());
         let serving = on_own_thread("lend", *connection, async move |mut connection| {
             send_response(&mut connection, &offer).await?;
-            let device = FrozenPoint(frozen);
+            let device = SnapshotDevice(frozen);
             let served = tidewater_nbd::transmit(connection, &device, revoked);
             stopped.run_until_cancelled(served).await.unwrap_or(Ok(()))
         });
-        self.inbound = Some(Intake::start(epoch.next(), stop, serving));
+        self.inbound = Some(InboundStream::start(epoch.next(), stop, serving));
         Ok(())
     }
 
     /// Fences `epoch`, and opens a reader of the last point of that epoch.
-    async fn freeze_last_point(&mut self, epoch: Epoch) -> io::Result<Arc<Frozen>> {
+    async fn freeze_last_point(&mut self, epoch: Epoch) -> io::Result<Arc<SnapshotReader>> {
         let unproven = || io::Error::other("the standby can't vouch for its point");
         self.raise(Event::Connected(epoch.next())).await;
         let is_fenced = self.machine.ownership().accepts_stream(epoch.next());
@@ -94,7 +94,7 @@ impl CopyTask {
 }
 
 /// On the owner's host: fills a copy that the record wants rebuilt, and asks for the disk.
-pub(super) async fn rebuild_if_asked(copy: &Copy) {
+pub(super) async fn rebuild_if_asked(copy: &LocalCopy) {
     const WORK: &str = "rebuild it from the standby";
     let mut news = copy.record_cache.subscribe();
     let mut backoff = Backoff::up_to(Duration::from_secs(1));
@@ -126,16 +126,16 @@ pub(super) async fn rebuild_if_asked(copy: &Copy) {
     }
 }
 
-async fn fetch(copy: &Copy, standby: &Holder, epoch: Epoch) -> io::Result<()> {
+async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> io::Result<()> {
     let greeting = copy.greeting(
         standby,
-        Wish::Fetch {
+        PeerRequest::Fetch {
             from: copy.id(),
             epoch,
         },
     );
     let (connection, answer) = dial(&copy.context, standby, &greeting).await?;
-    let Answer::Fetch {
+    let PeerResponse::Fetch {
         point,
         size_bytes,
         history,
@@ -152,7 +152,7 @@ async fn fetch(copy: &Copy, standby: &Holder, epoch: Epoch) -> io::Result<()> {
     on(volume, move |it| {
         it.replica().reset_to_last_point()?;
         it.admit_owner(history)?.map_err(io::Error::other)?;
-        it.replica().apply(Edit::Zero {
+        it.replica().apply(WriteOp::Zero {
             offset: 0,
             length: size_bytes,
         })
@@ -196,7 +196,7 @@ async fn fetch(copy: &Copy, standby: &Holder, epoch: Epoch) -> io::Result<()> {
     on(volume, move |it| it.replica().seal_point(point, true)).await
 }
 
-async fn read(client: &Client, bytes: Range<u64>) -> io::Result<Vec<Edit>> {
+async fn read(client: &Client, bytes: Range<u64>) -> io::Result<Vec<WriteOp>> {
     let (offset, length) = (bytes.start, bytes.end - bytes.start);
     let request = Request::Read {
         offset,
@@ -205,7 +205,7 @@ async fn read(client: &Client, bytes: Range<u64>) -> io::Result<Vec<Edit>> {
     let Reply::Data(data) = ask(client, request).await? else {
         return Err(senseless());
     };
-    Ok(Edit::sparse(offset, &data).collect())
+    Ok(WriteOp::sparse(offset, &data).collect())
 }
 
 async fn ask(client: &Client, request: Request) -> io::Result<Reply> {

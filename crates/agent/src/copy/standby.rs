@@ -13,9 +13,9 @@ use tidewater_ownership::{
 use tidewater_volume::unblock;
 use tokio::time::{sleep, timeout};
 
-use super::state::Copy;
+use super::state::LocalCopy;
 use super::task::CopyTask;
-use crate::context::Briefing;
+use crate::context::CachedRecord;
 
 /// How often a standby that is to be promoted looks at whether its owner has gone silent.
 const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -80,12 +80,12 @@ impl CopyTask {
 
 /// Waits until `standby` durably has every write made so far, and returns its position. Returns
 /// `None` if this copy has lost the disk or the standby meanwhile.
-async fn confirm(copy: &Copy, standby: CopyId) -> Option<Position> {
+async fn confirm(copy: &LocalCopy, standby: CopyId) -> Option<Position> {
     copy.volume.wait_for_standby(true).await.ok()?;
     Some(copy.mirror(standby)?.stats().durable)
 }
 
-async fn check_controller(copy: &Copy) -> EnrollmentEvent {
+async fn check_controller(copy: &LocalCopy) -> EnrollmentEvent {
     match copy.context.locate(&copy.volume.identity().name).await {
         Ok(cached_record) => {
             copy.record_cache.learn(cached_record);
@@ -98,7 +98,7 @@ async fn check_controller(copy: &Copy) -> EnrollmentEvent {
     }
 }
 
-async fn await_silence(copy: &Copy, silence: Duration) {
+async fn await_silence(copy: &LocalCopy, silence: Duration) {
     while copy
         .received
         .borrow()
@@ -109,7 +109,7 @@ async fn await_silence(copy: &Copy, silence: Duration) {
     }
 }
 
-async fn inspect(copy: &Copy) -> FailoverEvent {
+async fn inspect(copy: &LocalCopy) -> FailoverEvent {
     const WORK: &str = "get ready to take the disk";
     let volume = Arc::clone(&copy.volume);
     if let Err(error) = unblock(move || volume.track_only(&[])).await {
@@ -127,8 +127,8 @@ async fn inspect(copy: &Copy) -> FailoverEvent {
 }
 
 /// Whether this is the copy that the record lists, and not an empty or an older one in its place.
-pub(super) fn is_current(copy: &Copy) -> bool {
-    let Some(Briefing {
+pub(super) fn is_current(copy: &LocalCopy) -> bool {
+    let Some(CachedRecord {
         record,
         high_water_marks: Some(witnessed),
         ..

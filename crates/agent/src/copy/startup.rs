@@ -9,14 +9,14 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidewater_api::OwnerWait;
 use tidewater_ownership::{
-    FileEvidence, Holder, Position, Record, ReplicaWait, StartEvidence, StartGrounds,
+    CopyLocation, DiskRecord, FileEvidence, Position, ReplicaWait, StartEvidence, StartGrounds,
 };
 use tokio::time::timeout;
 
-use super::state::Copy;
+use super::state::LocalCopy;
 use super::waiting::Overruled;
-use crate::context::{Backoff, Briefing};
-use crate::greeting::{Answer, Wish, dial};
+use crate::context::{Backoff, CachedRecord};
+use crate::greeting::{PeerRequest, PeerResponse, dial};
 
 /// A wait is reported once it has lasted this long. That is twice the shortest
 /// [`ReplicaWait::AtMost`], so an ordinary restart with a dead replica raises no alert.
@@ -37,7 +37,7 @@ pub(super) enum Finding {
 
 /// Checks the copy that `cached_record` names as the owner. This can take any time, but it ends as soon
 /// as the record gives a copy another part, as when the standby is promoted or removed.
-pub(super) async fn check(copy: &Copy, cached_record: &Briefing) -> Finding {
+pub(super) async fn check(copy: &LocalCopy, cached_record: &CachedRecord) -> Finding {
     // Only orders name the witnesses, and they follow every change of the record.
     let Some(witnessed) = &cached_record.high_water_marks else {
         return Finding::NeedsNewerOrders;
@@ -72,7 +72,7 @@ pub(super) async fn check(copy: &Copy, cached_record: &Briefing) -> Finding {
 
 /// Whether two records agree in all that the check depends on. Other changes must not interrupt a
 /// wait, or its alert would flicker and an operator's order to end it could find none under way.
-fn has_same_parts(one: &Record, other: &Record) -> bool {
+fn has_same_parts(one: &DiskRecord, other: &DiskRecord) -> bool {
     one.epoch == other.epoch
         && one.owner == other.owner
         && one.deleted == other.deleted
@@ -80,7 +80,7 @@ fn has_same_parts(one: &Record, other: &Record) -> bool {
         && one.replicas().eq(other.replicas())
 }
 
-async fn ask_replicas(copy: &Copy, record: &Record, evidence: StartEvidence) -> Finding {
+async fn ask_replicas(copy: &LocalCopy, record: &DiskRecord, evidence: StartEvidence) -> Finding {
     let mut silent: Vec<_> = record.replicas().collect();
     let mut answers: FuturesUnordered<_> = record
         .replicas()
@@ -123,12 +123,16 @@ async fn ask_replicas(copy: &Copy, record: &Record, evidence: StartEvidence) -> 
 }
 
 /// Asks `replica` how far it has got, until it answers. An owner that needs no answer asks only once.
-async fn ask_position(copy: &Copy, replica: &Holder, needs_answer: bool) -> Option<Position> {
-    let greeting = copy.greeting(replica, Wish::Probe { from: copy.id() });
+async fn ask_position(
+    copy: &LocalCopy,
+    replica: &CopyLocation,
+    needs_answer: bool,
+) -> Option<Position> {
+    let greeting = copy.greeting(replica, PeerRequest::Probe { from: copy.id() });
     let mut backoff = Backoff::up_to(RETRY_MAX);
     loop {
         match dial(&copy.context, replica, &greeting).await {
-            Ok((_, Answer::Probe(position))) => return Some(position),
+            Ok((_, PeerResponse::Probe(position))) => return Some(position),
             Ok((_, answer)) => tracing::debug!(?answer, "a replica did not tell its position"),
             Err(error) => tracing::debug!(%error, "cannot ask a replica for its position"),
         }
@@ -139,7 +143,7 @@ async fn ask_position(copy: &Copy, replica: &Holder, needs_answer: bool) -> Opti
     }
 }
 
-fn is_behind(copy: &Copy, seen: Position) -> bool {
+fn is_behind(copy: &LocalCopy, seen: Position) -> bool {
     let position = copy.volume.durable_position();
     if position < seen {
         tracing::error!(%position, %seen, "rolled back");
@@ -147,7 +151,7 @@ fn is_behind(copy: &Copy, seen: Position) -> bool {
     position < seen
 }
 
-fn describe(silent: &[&Holder], evidence: StartEvidence) -> OwnerWait {
+fn describe(silent: &[&CopyLocation], evidence: StartEvidence) -> OwnerWait {
     let reason = match (evidence.files, evidence.was_monitored) {
         (FileEvidence::Replaced, _) => {
             "its files were copied or overwritten, and may be older than the replica"

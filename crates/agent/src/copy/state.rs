@@ -5,9 +5,9 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidewater_mirror::{Heir, Mirror};
+use tidewater_mirror::{Mirror, StandbySeed};
 use tidewater_ownership::{
-    CopyId, Epoch, Event, HandoffAbort, Holder, MoveId, ReplicaAhead, Tally,
+    CopyId, CopyLocation, Epoch, Event, HandoffAbort, MoveId, MoveStats, ReplicaAhead,
 };
 use tidewater_volume::{MoveBaseline, Volume};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -15,17 +15,17 @@ use tokio_util::sync::CancellationToken;
 
 use super::task::Command;
 use super::waiting::PeerWait;
-use crate::context::{Context, News};
-use crate::greeting::{Greeting, Wish};
+use crate::context::{Context, RecordCache};
+use crate::greeting::{PeerHello, PeerRequest};
 
 /// A handle on one open copy of a disk. Any thread may use it.
 ///
 /// It holds nothing that a decision about ownership is made from. That state belongs to the copy's
 /// task, which takes [`Command`]s and publishes a [`CopyStatus`].
 #[derive(Debug)]
-pub(crate) struct Copy {
+pub(crate) struct LocalCopy {
     pub context: Arc<Context>,
-    pub record_cache: News,
+    pub record_cache: RecordCache,
     pub volume: Arc<Volume>,
     pub(super) commands: mpsc::Sender<Command>,
     pub(super) status: watch::Sender<CopyStatus>,
@@ -40,16 +40,16 @@ pub(crate) struct Copy {
 /// What a copy's task publishes for guests, peers and reports.
 #[derive(Clone, Debug, Default)]
 pub(super) struct CopyStatus {
-    pub local_role: Tenure,
+    pub local_role: LocalRole,
     /// Whether the copy waits for the result of a compare-and-swap for an epoch.
     pub is_claiming: bool,
     /// The work that keeps failing, and the latest error of each.
     pub errors: BTreeMap<&'static str, String>,
     /// The replicas that this owner mirrors to.
     pub outgoing: BTreeMap<CopyId, Outgoing>,
-    pub outgoing_move: Option<Departure>,
+    pub outgoing_move: Option<OutgoingMove>,
     /// What this image is to the new owner, if the last cutover succeeded.
-    pub standby_seed: Option<Heir>,
+    pub standby_seed: Option<StandbySeed>,
     /// Set once this replica has refused an owner that lacks writes which the replica holds.
     pub ahead_of_owner: Option<ReplicaAhead>,
     /// What a starting owner is waiting for.
@@ -67,7 +67,7 @@ pub(super) struct Received {
 
 /// How a copy stands to its disk's guests.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Tenure {
+pub(crate) enum LocalRole {
     /// The copy has seen no record since it was opened.
     #[default]
     Unknown,
@@ -92,45 +92,48 @@ pub(super) struct Outgoing {
 
 /// The move that is taking the disk from this copy.
 #[derive(Clone, Debug)]
-pub(super) struct Departure {
+pub(super) struct OutgoingMove {
     pub id: MoveId,
-    pub to: Holder,
+    pub to: CopyLocation,
     pub mirror: Arc<Mirror>,
     /// How the move's count of bytes follows from the mirror's.
     pub baseline: MoveBaseline,
     /// When a handoff closed the gate, for as long as that handoff is undecided.
     pub switching_since: Option<Instant>,
     /// When the disk was handed over, and what the move had cost by then.
-    pub handed_over: Option<(Instant, Tally)>,
+    pub handed_over: Option<(Instant, MoveStats)>,
     /// Why the last attempt at a handoff was given up.
     pub last_abort: Option<HandoffAbort>,
 }
 
-impl Copy {
+impl LocalCopy {
     pub(crate) fn id(&self) -> CopyId {
         self.volume.identity().copy
     }
 
-    pub(crate) fn local_role(&self) -> Tenure {
+    pub(crate) fn local_role(&self) -> LocalRole {
         self.status.borrow().local_role
     }
 
     pub(crate) fn has_opened(&self) -> bool {
-        matches!(self.local_role(), Tenure::Owner { .. })
+        matches!(self.local_role(), LocalRole::Owner { .. })
     }
 
     /// Returns whether the copy has yet to learn, since it was opened, what part it has.
     pub(crate) fn is_undecided(&self) -> bool {
-        self.local_role() == Tenure::Unknown && !self.volume.gate().is_refusing()
+        self.local_role() == LocalRole::Unknown && !self.volume.gate().is_refusing()
     }
 
     /// Returns whether the copy owns the disk, or may be about to.
     pub(crate) fn may_own(&self) -> bool {
-        matches!(self.local_role(), Tenure::Claimant | Tenure::Owner { .. })
+        matches!(
+            self.local_role(),
+            LocalRole::Claimant | LocalRole::Owner { .. }
+        )
     }
 
     /// Waits until the copy's tenure is one that `is_wanted`.
-    pub(crate) async fn await_local_role(&self, is_wanted: impl Fn(Tenure) -> bool) {
+    pub(crate) async fn await_local_role(&self, is_wanted: impl Fn(LocalRole) -> bool) {
         let mut status = self.status.subscribe();
         let found = status.wait_for(|status| is_wanted(status.local_role)).await;
         found.map(drop).expect("this handle keeps the sender alive");
@@ -142,16 +145,16 @@ impl Copy {
         let is_owner = tokio::select! {
             biased;
             is_owner = self.volume.gate().decided() => is_owner,
-            () = self.await_local_role(|local_role| local_role == Tenure::Replica) => false,
+            () = self.await_local_role(|local_role| local_role == LocalRole::Replica) => false,
         };
         match self.local_role() {
-            Tenure::Owner { no_loss_since } if is_owner => Some(no_loss_since),
+            LocalRole::Owner { no_loss_since } if is_owner => Some(no_loss_since),
             _ => None,
         }
     }
 
     /// Returns what a standby that takes over this image may assume, if the last cutover succeeded.
-    pub(crate) fn standby_seed(&self) -> Option<Heir> {
+    pub(crate) fn standby_seed(&self) -> Option<StandbySeed> {
         self.status.borrow().standby_seed
     }
 
@@ -180,7 +183,7 @@ impl Copy {
         self.ask(|done| Command::Raise(Box::new(event), done)).await;
     }
 
-    /// Reports that the copy cannot do `work`, until [`Copy::clear_error`]. Only a change is logged.
+    /// Reports that the copy cannot do `work`, until [`LocalCopy::clear_error`]. Only a change is logged.
     pub(super) fn set_error(&self, work: &'static str, error: impl Display) {
         let message = format!("cannot {work}: {error}");
         if self.status.borrow().errors.get(work) != Some(&message) {
@@ -196,8 +199,8 @@ impl Copy {
             .send_if_modified(|status| status.errors.remove(work).is_some());
     }
 
-    pub(super) fn greeting(&self, to: &Holder, wish: Wish) -> Greeting {
-        Greeting {
+    pub(super) fn greeting(&self, to: &CopyLocation, wish: PeerRequest) -> PeerHello {
+        PeerHello {
             disk: self.volume.identity().disk,
             copy: to.copy,
             request: wish,

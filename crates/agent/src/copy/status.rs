@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 use tidewater_api::agent::{
     Comparison, CopyReport, CopyState, MoveReport, Phase, Report, StandbyReport, Verified,
 };
-use tidewater_mirror::{Gauges, Status};
-use tidewater_ownership::{CopyId, Epoch, FileEvidence, Role, Standing};
+use tidewater_mirror::{MirrorStats, Status};
+use tidewater_ownership::{CopyId, Epoch, FileEvidence, Role, Validity};
 
-use super::state::{Copy, Departure, Tenure};
+use super::state::{LocalCopy, LocalRole, OutgoingMove};
 use crate::meter::Meter;
 
 /// How long a completed move's final tally is repeated for, so that it outlasts a change of leader.
@@ -27,19 +27,19 @@ pub(crate) struct Meters {
     sent: HashMap<CopyId, Meter>,
 }
 
-impl Copy {
+impl LocalCopy {
     pub(crate) fn report(&self, report: &mut Report, meters: &mut Meters, now: Instant) {
         let (volume, identity) = (&self.volume, self.volume.identity());
         let memory = volume.epochs();
         let status = self.status.borrow().clone();
         let state = match memory.validity {
-            Standing::Stale => CopyState::Stale,
-            Standing::Quarantined => CopyState::Quarantined,
-            Standing::Live if volume.gate().is_open() => CopyState::Serving,
-            Standing::Live if self.may_own() || memory.won > Epoch::UNINITIALIZED => {
+            Validity::Stale => CopyState::Stale,
+            Validity::Quarantined => CopyState::Quarantined,
+            Validity::Live if volume.gate().is_open() => CopyState::Serving,
+            Validity::Live if self.may_own() || memory.won > Epoch::UNINITIALIZED => {
                 CopyState::Closed
             }
-            Standing::Live => CopyState::Replica,
+            Validity::Live => CopyState::Replica,
         };
         let activity = volume.activity();
         let write_bytes_per_second = meters.written.rate(activity.written_bytes, now);
@@ -65,7 +65,7 @@ impl Copy {
             bytes_received: point.map_or(self.received.borrow().bytes, |_| 0),
             point_taken_at: point.map(|point| point.taken_at),
             no_loss_since: match status.local_role {
-                Tenure::Owner { no_loss_since } => Some(no_loss_since),
+                LocalRole::Owner { no_loss_since } => Some(no_loss_since),
                 _ => None,
             },
             attachments: volume.gate().enforced_attachments(),
@@ -103,7 +103,7 @@ impl Copy {
         let record = self
             .record_cache
             .record()
-            .filter(|_| memory.validity == Standing::Live);
+            .filter(|_| memory.validity == Validity::Live);
         let standbys = record.iter().flat_map(|record| record.standby_locations());
         report
             .standbys
@@ -127,22 +127,22 @@ impl Copy {
 
     /// Only a restored record gives a stale copy a part. The leader can't tell that from a handoff
     /// that it has yet to see, but here the news comes before the staleness.
-    fn miscast(&self, standing: Standing) -> Option<String> {
+    fn miscast(&self, standing: Validity) -> Option<String> {
         let record = self
             .record_cache
             .record()
-            .filter(|_| standing == Standing::Stale)?;
+            .filter(|_| standing == Validity::Stale)?;
         let is_live = !matches!(record.role(self.id())?, Role::Retired | Role::Discarded);
         is_live.then(|| "it is stale, and will never serve again".to_owned())
     }
 
     fn report_move(
         &self,
-        outgoing_move: &Departure,
+        outgoing_move: &OutgoingMove,
         meters: &mut Meters,
         now: Instant,
     ) -> Option<MoveReport> {
-        let Departure {
+        let OutgoingMove {
             id,
             to,
             mirror,
@@ -228,7 +228,7 @@ impl Copy {
     }
 
     /// Why the last stream ended, until a later one has got somewhere.
-    fn stream_error(&self, peer: CopyId, stats: &Gauges, status: Status) -> Option<String> {
+    fn stream_error(&self, peer: CopyId, stats: &MirrorStats, status: Status) -> Option<String> {
         let (failed_at, error) = self.status.borrow().outgoing.get(&peer)?.error.clone()?;
         let has_recovered = status.is_connected && stats.heard_at > failed_at;
         (!has_recovered).then_some(error)
@@ -236,7 +236,7 @@ impl Copy {
 }
 
 /// Compares each replica with the owner.
-pub(crate) async fn verify(copy: Arc<Copy>) -> Result<Verified, String> {
+pub(crate) async fn verify(copy: Arc<LocalCopy>) -> Result<Verified, String> {
     let record = copy
         .record_cache
         .record()

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_ownership::{
-    Change, CopyMachine, Custody, Effect, EnrollmentEvent, Epoch, Event, FailoverEvent, Input,
-    Record, RestartHistory, Role, Situation, Standing, Timing,
+    Change, CopyMachine, DiskRecord, Effect, EnrollmentEvent, Epoch, Event, FailoverEvent, Input,
+    OwnershipMachine, RestartHistory, Role, Situation, Timing, Validity,
 };
 use tidewater_transport::Connection;
 use tidewater_volume::{Volume, unblock};
@@ -15,13 +15,13 @@ use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
 use super::handoff::{HandoffResult, ThrottleGuard};
-use super::intake::{Intake, Refused};
+use super::intake::{InboundStream, Refused};
 use super::operation::Operation;
 use super::outgoing::Streams;
 use super::startup::Finding;
-use super::state::{Copy, Tenure};
+use super::state::{LocalCopy, LocalRole};
 use super::{attachments, rebuild, standby};
-use crate::context::{Briefing, Context, News};
+use crate::context::{CachedRecord, Context, RecordCache};
 
 /// How long a stopping copy waits for its guests' requests.
 const STOP_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -35,7 +35,7 @@ pub(super) enum Command {
     Raise(Box<Event>, oneshot::Sender<()>),
     /// Pass an [`Event::Cutover`] to the state machine. If the copy then asks for the disk, reply with
     /// the record as it was after that compare-and-swap.
-    Commit(Box<Event>, oneshot::Sender<Record>),
+    Commit(Box<Event>, oneshot::Sender<DiskRecord>),
     /// Take a stream from an owner, in place of any other.
     TakeStream {
         /// The newest epoch that the registry is known to have given out.
@@ -61,24 +61,24 @@ pub(super) enum Command {
 /// the machine observe how things stand. Only what must be durable before the next decision is
 /// awaited in the loop itself. All other slow work is an [`Operation`].
 pub(super) struct CopyTask {
-    pub copy: Arc<Copy>,
+    pub copy: Arc<LocalCopy>,
     pub machine: CopyMachine,
     commands: mpsc::Receiver<Command>,
-    record_cache: watch::Receiver<Option<Briefing>>,
+    record_cache: watch::Receiver<Option<CachedRecord>>,
     /// The last record that the machine was shown by [`CopyTask::reconcile`].
-    pub record: Option<Arc<Record>>,
+    pub record: Option<Arc<DiskRecord>>,
     /// Whether something other than a new record calls for [`CopyTask::reconcile`].
     pub must_reconcile: bool,
 
     pub outgoing: Streams,
-    pub inbound: Option<Intake>,
+    pub inbound: Option<InboundStream>,
 
     /// The check for a rollback, and the record that it is for.
-    pub startup: Operation<(Finding, Briefing)>,
+    pub startup: Operation<(Finding, CachedRecord)>,
     /// The latest compare-and-swap. Its result is `None` if the disk's record is gone.
-    pub cas: Operation<Option<(Change, bool, Briefing)>>,
+    pub cas: Operation<Option<(Change, bool, CachedRecord)>>,
     /// Where to send the result of the compare-and-swap that a cutover is about to start.
-    pub cutover_reply: Option<oneshot::Sender<Record>>,
+    pub cutover_reply: Option<oneshot::Sender<DiskRecord>>,
     pub handoff: Operation<HandoffResult>,
     /// Holds the guest back from the end of the handoff's throttling until the drain takes it over.
     pub throttle: Option<ThrottleGuard>,
@@ -89,18 +89,18 @@ pub(super) struct CopyTask {
 }
 
 /// Starts the task of a copy that has just been opened. Its gate stays closed until it wins an epoch.
-pub(crate) fn start(context: &Arc<Context>, news: &News, volume: Volume) -> Arc<Copy> {
-    if volume.epochs().validity != Standing::Live {
+pub(crate) fn start(context: &Arc<Context>, news: &RecordCache, volume: Volume) -> Arc<LocalCopy> {
+    if volume.epochs().validity != Validity::Live {
         volume.refuse();
     }
-    let ownership = Custody::new(
+    let ownership = OwnershipMachine::new(
         volume.identity().copy,
         volume.size_bytes(),
         volume.epochs(),
         volume.lost_writes(),
     );
     let (sender, commands) = mpsc::channel(QUEUED_COMMANDS_MAX);
-    let copy = Arc::new(Copy {
+    let copy = Arc::new(LocalCopy {
         context: Arc::clone(context),
         record_cache: news.clone(),
         volume: Arc::new(volume),
@@ -133,7 +133,7 @@ pub(crate) fn start(context: &Arc<Context>, news: &News, volume: Volume) -> Arc<
 }
 
 /// Ends all of a copy's work, and makes its image durable. Guests' requests are left waiting.
-pub(crate) async fn stop(copy: &Copy) -> io::Result<()> {
+pub(crate) async fn stop(copy: &LocalCopy) -> io::Result<()> {
     copy.stopped.cancel();
     copy.finished.cancelled().await;
     if tokio::time::timeout(STOP_DRAIN_TIMEOUT, copy.volume.gate().drained())
@@ -173,7 +173,7 @@ impl CopyTask {
         copy.finished.cancel();
     }
 
-    fn into_streams(self) -> (Option<Intake>, Streams) {
+    fn into_streams(self) -> (Option<InboundStream>, Streams) {
         (self.inbound, self.outgoing)
     }
 
@@ -196,7 +196,7 @@ impl CopyTask {
             () = self.copy.stopped.cancelled() => return,
             answer = self.cas.finished() => {
                 if let Some((change, won, cached_record)) = answer {
-                    let record = Record::clone(&cached_record.record);
+                    let record = DiskRecord::clone(&cached_record.record);
                     self.copy.record_cache.learn(cached_record);
                     self.raise(Event::CasResult { change, won, record }).await;
                 }
@@ -276,7 +276,7 @@ impl CopyTask {
         let effects = self.machine.step(Input::Ownership(event));
         self.apply(effects, no_loss_since).await;
         if names_another_owner && self.machine.ownership().is_idle_replica() {
-            self.set_local_role(Tenure::Replica);
+            self.set_local_role(LocalRole::Replica);
         }
     }
 
@@ -320,8 +320,8 @@ impl CopyTask {
     }
 
     /// Publishes a new tenure. A copy that has opened its gate keeps the tenure of an owner.
-    pub(super) fn set_local_role(&mut self, local_role: Tenure) {
-        let is_final = self.copy.has_opened() && !matches!(local_role, Tenure::Owner { .. });
+    pub(super) fn set_local_role(&mut self, local_role: LocalRole) {
+        let is_final = self.copy.has_opened() && !matches!(local_role, LocalRole::Owner { .. });
         if !is_final && self.copy.local_role() != local_role {
             self.copy
                 .status

@@ -1,13 +1,13 @@
 //! An owner's wait for another host, which is reported and which an operator can overrule.
 //!
 //! Some owners cannot tell by themselves that it is safe to serve. Such an owner waits through
-//! [`Copy::wait_for_peers`]. The controller then raises the `owner_waiting` alert, and
-//! `tidewater disk force-start` ends the wait through [`Copy::overrule_wait`].
+//! [`LocalCopy::wait_for_peers`]. The controller then raises the `owner_waiting` alert, and
+//! `tidewater disk force-start` ends the wait through [`LocalCopy::overrule_wait`].
 
 use tidewater_api::OwnerWait;
 use tokio_util::sync::CancellationToken;
 
-use super::state::Copy;
+use super::state::LocalCopy;
 
 /// The wait that is under way. A copy has at most one at a time.
 #[derive(Clone, Debug)]
@@ -21,7 +21,7 @@ pub(super) struct PeerWait {
 pub(crate) struct Overruled;
 
 /// Withdraws the report of a wait, also when the waiting task is cancelled.
-struct EndWaitOnDrop<'a>(&'a Copy);
+struct EndWaitOnDrop<'a>(&'a LocalCopy);
 
 impl Drop for EndWaitOnDrop<'_> {
     fn drop(&mut self) {
@@ -30,7 +30,7 @@ impl Drop for EndWaitOnDrop<'_> {
     }
 }
 
-impl Copy {
+impl LocalCopy {
     /// Runs `until`, and reports `shown` to the controller for as long as that takes.
     ///
     /// An operator's word ends only this wait. A later wait, which may have another reason, needs

@@ -7,18 +7,18 @@ use std::time::Duration;
 
 use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_nbd::{Peer, Refusal};
-use tidewater_ownership::{AttachmentNumber, Continuity, DiskName, Record, Requester, Role};
+use tidewater_ownership::{AttachmentNumber, DiskName, DiskRecord, Requester, Role, WriteSession};
 use tidewater_volume::unblock;
 use tokio::time::timeout;
 
-use super::follow::{Follower, unnumbered_attachment};
+use super::follow::{OwnerProxy, unnumbered_attachment};
 use super::names::{ExportName, FOLLOW};
 use super::own::OwnCopy;
 use super::predecessors::Ordered;
 use crate::access::{has_part, may_open, no_part};
-use crate::context::Briefing;
+use crate::context::CachedRecord;
 use crate::disk::Disk;
-use crate::frozen::FrozenPoint;
+use crate::frozen::SnapshotDevice;
 use crate::host::{Attachment, Host};
 
 /// How long a guest waits for an agent that is starting, or a copy that is being made.
@@ -38,15 +38,15 @@ pub(crate) struct Export {
 #[derive(Debug)]
 enum Kind {
     Own(OwnCopy),
-    Frozen(FrozenPoint),
-    Follow(Box<Follower>),
+    Frozen(SnapshotDevice),
+    Follow(Box<OwnerProxy>),
 }
 
 impl tidewater_nbd::Exports for Exports {
     type Device = Ordered<Export>;
 
     fn list(&self, peer: &Peer) -> Vec<String> {
-        let is_served = |disk: &Disk, record: &Record| {
+        let is_served = |disk: &Disk, record: &DiskRecord| {
             disk.roles(record)
                 .iter()
                 .any(|(_, role)| matches!(role, Role::Owner | Role::Standby))
@@ -110,7 +110,7 @@ impl tidewater_nbd::Exports for Exports {
 }
 
 impl Exports {
-    fn find(&self, name: &DiskName) -> Option<(Arc<Disk>, Arc<Record>)> {
+    fn find(&self, name: &DiskName) -> Option<(Arc<Disk>, Arc<DiskRecord>)> {
         self.0.records().find(|(_, record)| record.name == *name)
     }
 
@@ -118,10 +118,10 @@ impl Exports {
     async fn follow(
         &self,
         name: &DiskName,
-        write_session: Option<Continuity>,
+        write_session: Option<WriteSession>,
         attachment: Option<AttachmentNumber>,
         peer: &Peer,
-    ) -> Result<Follower, Refusal> {
+    ) -> Result<OwnerProxy, Refusal> {
         let (context, cached_record) = (&self.0.context, self.locate(name).await?);
         let host = context.name().as_str();
         let record = Arc::clone(&cached_record.record);
@@ -140,7 +140,7 @@ impl Exports {
                  guest with the name that `tidewater disk attach {name} --host {host}` prints"
             )));
         }
-        let follower = Follower::new(&self.0, cached_record, requester).relying_on(write_session);
+        let follower = OwnerProxy::new(&self.0, cached_record, requester).relying_on(write_session);
         match peer {
             Peer::Authenticated(_, cert_proof) => Ok(follower.vouching(cert_proof.clone())),
             // The owner would refuse it, and the guest would only find out by hanging.
@@ -152,7 +152,11 @@ impl Exports {
     }
 
     /// An attachment's export opens only on the attachment's host, and only until it is fenced.
-    fn check_attachment(&self, record: &Record, number: AttachmentNumber) -> Result<(), Refusal> {
+    fn check_attachment(
+        &self,
+        record: &DiskRecord,
+        number: AttachmentNumber,
+    ) -> Result<(), Refusal> {
         let attachments = record.attachments();
         let name = &record.name;
         let host = self.0.context.name();
@@ -173,9 +177,9 @@ impl Exports {
         }
     }
 
-    async fn locate(&self, name: &DiskName) -> Result<Briefing, Refusal> {
+    async fn locate(&self, name: &DiskName) -> Result<CachedRecord, Refusal> {
         let known = self.find(name);
-        let is_serving = |(disk, record): &(Arc<Disk>, Arc<Record>)| {
+        let is_serving = |(disk, record): &(Arc<Disk>, Arc<DiskRecord>)| {
             disk.copy(record.owner.copy)
                 .is_some_and(|copy| copy.volume.gate().is_open())
         };
@@ -245,7 +249,7 @@ impl Exports {
         }
         let volume = Arc::clone(&copy.volume);
         match unblock(move || volume.replica().open_snapshot(PINNED_BYTES_MAX)).await {
-            Ok(Some(frozen)) => Ok(Kind::Frozen(FrozenPoint(frozen))),
+            Ok(Some(frozen)) => Ok(Kind::Frozen(SnapshotDevice(frozen))),
             Ok(None) => Err(Refusal::Unavailable(format!(
                 "the standby of {name} has no point yet"
             ))),

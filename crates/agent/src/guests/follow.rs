@@ -14,17 +14,17 @@ use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_nbd::{Client, ClientError};
 use tidewater_ownership::{
-    AttachmentNumber, Continuity, CopyId, Epoch, HostName, Record, Requester,
+    AttachmentNumber, CopyId, DiskRecord, Epoch, HostName, Requester, WriteSession,
 };
-use tidewater_transport::Voucher;
+use tidewater_transport::ClientCertProof;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::own::OwnCopy;
-use crate::context::{Backoff, Briefing, News};
-use crate::copy::Copy;
+use crate::context::{Backoff, CachedRecord, RecordCache};
+use crate::copy::LocalCopy;
 use crate::forwarding::Pacer;
-use crate::greeting::{Answer, Greeting, Session, Wish, dial};
+use crate::greeting::{PeerHello, PeerRequest, PeerResponse, Session, dial};
 use crate::host::Host;
 use crate::route::overhead;
 
@@ -34,15 +34,15 @@ const DOUBT: Duration = Duration::from_millis(500);
 const SILENCE_MAX: Duration = Duration::from_secs(8);
 
 #[derive(Debug)]
-pub(super) struct Follower {
+pub(super) struct OwnerProxy {
     host: Arc<Host>,
-    record_cache: News,
+    record_cache: RecordCache,
     size_bytes: u64,
     /// As it was when the guest connected, unless it has been here before.
-    write_session: Continuity,
+    write_session: WriteSession,
     session: Session,
     attempts: AtomicU64,
-    cert_proof: Option<Voucher>,
+    cert_proof: Option<ClientCertProof>,
     complaint: Once,
     route: Mutex<Option<Arc<Route>>>,
     /// Held by the request that is looking for the owner, or asking after it.
@@ -52,7 +52,7 @@ pub(super) struct Follower {
 
 #[derive(Debug)]
 enum Route {
-    Local(Arc<Copy>, Epoch),
+    Local(Arc<LocalCopy>, Epoch),
     Remote(Remote, Epoch),
 }
 
@@ -88,7 +88,10 @@ fn severed(why: &str) -> Error {
 }
 
 /// The attachment of a guest on `host` that was started before attachments had numbers.
-pub(super) fn unnumbered_attachment(record: &Record, host: &HostName) -> Option<AttachmentNumber> {
+pub(super) fn unnumbered_attachment(
+    record: &DiskRecord,
+    host: &HostName,
+) -> Option<AttachmentNumber> {
     let attachments = record.attachments();
     attachments
         .on(host)
@@ -96,14 +99,14 @@ pub(super) fn unnumbered_attachment(record: &Record, host: &HostName) -> Option<
         .map(|found| found.number)
 }
 
-impl Follower {
-    pub(super) fn new(host: &Arc<Host>, cached_record: Briefing, requester: Requester) -> Self {
+impl OwnerProxy {
+    pub(super) fn new(host: &Arc<Host>, cached_record: CachedRecord, requester: Requester) -> Self {
         let (size_bytes, write_session) = (
             cached_record.record.size_bytes,
             cached_record.record.write_session(),
         );
         let (through, incarnation) = (host.context.name().clone(), host.context.incarnation);
-        let news = News::default();
+        let news = RecordCache::default();
         news.learn(cached_record);
         Self {
             host: Arc::clone(host),
@@ -130,7 +133,7 @@ impl Follower {
     }
 
     /// For a guest that showed a certificate. With that, this host needs no part in the disk.
-    pub(super) fn vouching(self, cert_proof: Voucher) -> Self {
+    pub(super) fn vouching(self, cert_proof: ClientCertProof) -> Self {
         Self {
             cert_proof: Some(cert_proof),
             ..self
@@ -138,7 +141,7 @@ impl Follower {
     }
 
     /// For a guest that may have been acknowledged writes on an earlier connection.
-    pub(super) fn relying_on(self, write_session: Continuity) -> Self {
+    pub(super) fn relying_on(self, write_session: WriteSession) -> Self {
         Self {
             write_session,
             ..self
@@ -149,19 +152,22 @@ impl Follower {
     /// that has written nothing should not suffer for it.
     pub(super) async fn await_write_session(
         host: &Arc<Host>,
-        cached_record: Briefing,
-    ) -> Continuity {
+        cached_record: CachedRecord,
+    ) -> WriteSession {
         let mut scout = Self::new(host, cached_record, Requester::Plain);
         let known = scout.write_session;
         scout.write_session.since = Epoch(u64::MAX);
-        scout.search(None).await.map_or(known, |route| Continuity {
-            since: route.no_loss_since(),
-            ..known
-        })
+        scout
+            .search(None)
+            .await
+            .map_or(known, |route| WriteSession {
+                since: route.no_loss_since(),
+                ..known
+            })
     }
 
     /// The newest record that this connection or this host has heard of.
-    fn record(&self) -> Arc<Record> {
+    fn record(&self) -> Arc<DiskRecord> {
         let known = || self.record_cache.record().expect("known from the start");
         if let Some(cached_record) = self
             .host
@@ -187,7 +193,7 @@ impl Follower {
 
     /// Whether `record` shows that the guest's attachment has ended. A number that belongs to
     /// another host was lost in a restore of the registry, and then issued again.
-    fn is_fenced(&self, record: &Record) -> bool {
+    fn is_fenced(&self, record: &DiskRecord) -> bool {
         let Requester::Attached(number) = self.session.requester else {
             return false;
         };
@@ -237,7 +243,7 @@ impl Follower {
 
     /// A route to the owner that `record` names. There is none until the owner has grown to
     /// the size that the guest was told.
-    async fn connect(&self, record: &Record) -> Option<Route> {
+    async fn connect(&self, record: &DiskRecord) -> Option<Route> {
         let (context, owner) = (&self.host.context, &record.owner);
         if owner.host == *context.name() {
             let copy = self.host.disk(record.id)?.copy(owner.copy)?;
@@ -245,12 +251,12 @@ impl Follower {
             return (copy.volume.size_bytes() >= self.size_bytes)
                 .then_some(Route::Local(copy, since));
         }
-        let wish = Wish::Forward {
+        let wish = PeerRequest::Forward {
             session: self.session.clone(),
             attempt: self.attempts.fetch_add(1, Ordering::Relaxed),
             cert_proof: self.cert_proof.clone(),
         };
-        let greeting = Greeting {
+        let greeting = PeerHello {
             disk: record.id,
             copy: owner.copy,
             request: wish,
@@ -258,7 +264,7 @@ impl Follower {
         let (connection, no_loss_since) = match dial(context, owner, &greeting).await {
             Ok((
                 connection,
-                Answer::Forward {
+                PeerResponse::Forward {
                     no_loss_since,
                     size_bytes,
                 },
@@ -339,7 +345,7 @@ impl Follower {
     }
 }
 
-impl BlockDevice for Follower {
+impl BlockDevice for OwnerProxy {
     fn size_bytes(&self) -> u64 {
         self.size_bytes
     }

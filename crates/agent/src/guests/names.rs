@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use tidewater_nbd::Refusal;
-use tidewater_ownership::{AttachmentNumber, Continuity, DiskName};
+use tidewater_ownership::{AttachmentNumber, DiskName, WriteSession};
 
 /// Begins the name of every export that follows its disk to the current owner.
 pub(super) const FOLLOW: &str = "follow/";
@@ -14,7 +14,7 @@ pub(super) struct ExportName {
     pub disk: DiskName,
     pub follows: bool,
     /// The export is refused if acknowledged writes may have been lost since this began.
-    pub write_session: Option<Continuity>,
+    pub write_session: Option<WriteSession>,
     /// Absent from plain exports, and from names printed before attachments had numbers.
     pub attachment: Option<AttachmentNumber>,
 }

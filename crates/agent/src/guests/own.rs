@@ -6,18 +6,18 @@ use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_ownership::Requester;
 use tokio_util::sync::CancellationToken;
 
-use crate::copy::Copy;
+use crate::copy::LocalCopy;
 
 /// It is bound to the copy, so once that is stale it refuses for good, even if the disk comes back.
 #[derive(Debug)]
 pub(crate) struct OwnCopy {
-    copy: Arc<Copy>,
+    copy: Arc<LocalCopy>,
     requester: Requester,
     hung_up: CancellationToken,
 }
 
 impl OwnCopy {
-    pub(crate) fn new(copy: Arc<Copy>, requester: Requester) -> Self {
+    pub(crate) fn new(copy: Arc<LocalCopy>, requester: Requester) -> Self {
         Self {
             copy,
             requester,

@@ -11,18 +11,18 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use tidewater_ownership::{
-    AttachmentNumber, Continuity, DiskId, DiskName, Epoch, Record, Requester,
+    AttachmentNumber, DiskId, DiskName, DiskRecord, Epoch, Requester, WriteSession,
 };
-use tidewater_vhost::Stamp;
+use tidewater_vhost::WriteSessionId;
 use tidewater_volume::unblock;
 use tokio::net::UnixListener;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use super::follow::{Follower, unnumbered_attachment};
+use super::follow::{OwnerProxy, unnumbered_attachment};
 use super::predecessors::Ordered;
 use super::unix::listen_unix;
-use crate::context::{Briefing, News};
+use crate::context::{CachedRecord, RecordCache};
 use crate::host::Host;
 
 const EXTENSION: &str = "sock";
@@ -166,11 +166,11 @@ fn attend(socket: UnixStream, disk: Arc<Followed>) -> impl Future<Output = io::R
 /// The disk behind a socket, wherever it is.
 struct Followed {
     host: Arc<Host>,
-    record_cache: News,
+    record_cache: RecordCache,
 }
 
 impl Followed {
-    fn cached_record(&self) -> Briefing {
+    fn cached_record(&self) -> CachedRecord {
         // The host forgets a disk that is detached, and has other news of it if it is attached again.
         let known = self
             .record_cache
@@ -183,7 +183,7 @@ impl Followed {
         newest.unwrap_or(known)
     }
 
-    fn record(&self) -> Arc<Record> {
+    fn record(&self) -> Arc<DiskRecord> {
         self.cached_record().record
     }
 }
@@ -195,7 +195,7 @@ struct Hypervisor {
 }
 
 impl tidewater_vhost::Disk for Hypervisor {
-    type Device = Ordered<Follower>;
+    type Device = Ordered<OwnerProxy>;
 
     fn name(&self) -> String {
         self.disk.record().name.to_string()
@@ -208,18 +208,18 @@ impl tidewater_vhost::Disk for Hypervisor {
     /// The stamp holds the guest's continuity, and above the disk's 32 bits its attachment's number.
     /// The hypervisor keeps the stamp until the guest reboots. So a fenced guest stays fenced when
     /// its hypervisor reconnects, even if the disk has been attached to this host again.
-    async fn current_stamp(&self) -> Stamp {
-        let Continuity { since, disk } =
-            Follower::await_write_session(&self.disk.host, self.disk.cached_record()).await;
+    async fn current_stamp(&self) -> WriteSessionId {
+        let WriteSession { since, disk } =
+            OwnerProxy::await_write_session(&self.disk.host, self.disk.cached_record()).await;
         let attachments = self.disk.record().attachments();
         let attachment = attachments.on(self.disk.host.context.name());
         let number = attachment.map_or(AttachmentNumber::NONE, |attachment| attachment.number);
         [since.0, u64::from(number.0) << 32 | disk]
     }
 
-    fn open(&self, [since, number_and_disk]: Stamp) -> Self::Device {
+    fn open(&self, [since, number_and_disk]: WriteSessionId) -> Self::Device {
         let disk = number_and_disk & u64::from(u32::MAX);
-        let write_session = Continuity {
+        let write_session = WriteSession {
             since: Epoch(since),
             disk,
         };
@@ -229,7 +229,7 @@ impl tidewater_vhost::Disk for Hypervisor {
                 .unwrap_or(number);
         }
         let requester = Requester::Attached(number);
-        let follower = Follower::new(&self.disk.host, self.disk.cached_record(), requester)
+        let follower = OwnerProxy::new(&self.disk.host, self.disk.cached_record(), requester)
             .relying_on(write_session);
         let device = self
             .disk

@@ -4,45 +4,45 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_ownership::{Epoch, Record, Requester, RestartHistory, Role};
-use tidewater_transport::{Connection, Identity, Voucher};
+use tidewater_ownership::{DiskRecord, Epoch, Requester, RestartHistory, Role};
+use tidewater_transport::{ClientCertProof, Connection, Identity};
 use tokio::time::timeout;
 
 use crate::access::{has_part, is_owner, may_open, no_part};
-use crate::copy::{Copy, Tenure};
+use crate::copy::{LocalCopy, LocalRole};
 use crate::disk::Disk;
-use crate::greeting::{Answer, Greeting, Session, Wish, read_hello, send_response};
+use crate::greeting::{PeerHello, PeerRequest, PeerResponse, Session, read_hello, send_response};
 use crate::host::Host;
 
 /// How long a peer waits for a copy that this host may be about to hear of, or to open.
 const COPY_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
-pub(super) struct Doorman {
+pub(super) struct PeerAuthorizer {
     pub host: Arc<Host>,
 }
 
 /// What a peer has been found to have a right to.
 pub(super) enum Grant {
     Stream {
-        copy: Arc<Copy>,
-        record: Arc<Record>,
+        copy: Arc<LocalCopy>,
+        record: Arc<DiskRecord>,
         epoch: Epoch,
         history: RestartHistory,
     },
     Forward {
-        copy: Arc<Copy>,
+        copy: Arc<LocalCopy>,
         session: Session,
         attempt: u64,
         guest: Option<Identity>,
     },
     Fetch {
-        copy: Arc<Copy>,
+        copy: Arc<LocalCopy>,
         epoch: Epoch,
     },
 }
 
-impl Doorman {
+impl PeerAuthorizer {
     /// `None` if an answer was all that the peer gets.
     pub(super) async fn admit(
         self,
@@ -58,27 +58,31 @@ impl Doorman {
         }
     }
 
-    async fn judge(&self, greeting: &Greeting, peer: Option<&Identity>) -> Result<Grant, Answer> {
+    async fn judge(
+        &self,
+        greeting: &PeerHello,
+        peer: Option<&Identity>,
+    ) -> Result<Grant, PeerResponse> {
         if let Some(peer) = peer.filter(|peer| peer.role != tidewater_transport::Role::Host) {
-            return Err(Answer::Forbidden(format!("{peer} is not a host")));
+            return Err(PeerResponse::Forbidden(format!("{peer} is not a host")));
         }
         let found = timeout(COPY_TIMEOUT, self.find(greeting)).await;
         let (disk, copy) = found
             .unwrap_or(Err("this host has no such copy".into()))
-            .map_err(Answer::Refused)?;
+            .map_err(PeerResponse::Refused)?;
         // A handshake may come before the first orders, which bring the revocations.
         if let Some(peer) = peer.filter(|peer| self.host.context.security.is_revoked(peer)) {
-            return Err(Answer::Forbidden(format!("{peer} has been revoked")));
+            return Err(PeerResponse::Forbidden(format!("{peer} has been revoked")));
         }
         let (from, epoch) = match greeting.request {
-            Wish::Forward {
+            PeerRequest::Forward {
                 ref session,
                 attempt,
                 ref cert_proof,
             } => {
                 // No host may end the sessions of another.
                 if let Some(peer) = peer.filter(|peer| peer.name != session.through.as_str()) {
-                    return Err(Answer::Forbidden(format!(
+                    return Err(PeerResponse::Forbidden(format!(
                         "{peer} is not {}",
                         session.through
                     )));
@@ -94,8 +98,8 @@ impl Doorman {
                     guest,
                 });
             }
-            Wish::Fetch { from, epoch } => {
-                let is_due = |record: &Record| {
+            PeerRequest::Fetch { from, epoch } => {
+                let is_due = |record: &DiskRecord| {
                     is_owner(peer, record.owner.copy, record)
                         && record.is_rebuilding(from)
                         && record.epoch == epoch
@@ -104,24 +108,25 @@ impl Doorman {
                             .is_some_and(|standby| standby.copy == copy.id())
                 };
                 let record = self.record(&disk, is_due).await?;
-                let refusal = Answer::Forbidden("the record asks for no such rebuilding".into());
+                let refusal =
+                    PeerResponse::Forbidden("the record asks for no such rebuilding".into());
                 return is_due(&record)
                     .then_some(Grant::Fetch { copy, epoch })
                     .ok_or(refusal);
             }
-            Wish::Mirror { from, epoch, .. } => (from, epoch),
-            Wish::Probe { from } => (from, Epoch::UNINITIALIZED),
+            PeerRequest::Mirror { from, epoch, .. } => (from, epoch),
+            PeerRequest::Probe { from } => (from, Epoch::UNINITIALIZED),
         };
-        let is_known = |record: &Record| is_owner(peer, from, record) && record.epoch >= epoch;
+        let is_known = |record: &DiskRecord| is_owner(peer, from, record) && record.epoch >= epoch;
         let record = self.record(&disk, is_known).await?;
         let is_owner = is_owner(peer, from, &record);
         let is_replica = matches!(record.role(copy.id()), Some(Role::Incoming | Role::Standby));
         Err(match greeting.request {
-            _ if !is_owner && record.epoch > epoch => Answer::Fenced,
-            _ if !is_owner => Answer::Forbidden("only the disk's owner may".into()),
-            Wish::Probe { .. } => Answer::Probe(copy.volume.highest_known_position()),
-            _ if !is_replica => Answer::Refused("the copy is no longer wanted".into()),
-            Wish::Mirror { ref history, .. } => {
+            _ if !is_owner && record.epoch > epoch => PeerResponse::Fenced,
+            _ if !is_owner => PeerResponse::Forbidden("only the disk's owner may".into()),
+            PeerRequest::Probe { .. } => PeerResponse::Probe(copy.volume.highest_known_position()),
+            _ if !is_replica => PeerResponse::Refused("the copy is no longer wanted".into()),
+            PeerRequest::Mirror { ref history, .. } => {
                 return Ok(Grant::Stream {
                     copy,
                     record,
@@ -129,11 +134,11 @@ impl Doorman {
                     history: history.clone(),
                 });
             }
-            Wish::Forward { .. } | Wish::Fetch { .. } => unreachable!("judged above"),
+            PeerRequest::Forward { .. } | PeerRequest::Fetch { .. } => unreachable!("judged above"),
         })
     }
 
-    async fn find(&self, greeting: &Greeting) -> Result<(Arc<Disk>, Arc<Copy>), String> {
+    async fn find(&self, greeting: &PeerHello) -> Result<(Arc<Disk>, Arc<LocalCopy>), String> {
         let mut orders = self.host.has_orders.subscribe();
         let disk = loop {
             match self
@@ -155,12 +160,14 @@ impl Doorman {
         };
         let copy = copy.ok_or_else(why)?;
         match greeting.request {
-            Wish::Forward { .. } => drop(copy.ownership().await),
-            Wish::Mirror { .. } | Wish::Fetch { .. } if !copy.volume.gate().is_refusing() => {
-                copy.await_local_role(|local_role| local_role != Tenure::Unknown)
+            PeerRequest::Forward { .. } => drop(copy.ownership().await),
+            PeerRequest::Mirror { .. } | PeerRequest::Fetch { .. }
+                if !copy.volume.gate().is_refusing() =>
+            {
+                copy.await_local_role(|local_role| local_role != LocalRole::Unknown)
                     .await;
             }
-            Wish::Mirror { .. } | Wish::Probe { .. } | Wish::Fetch { .. } => {}
+            PeerRequest::Mirror { .. } | PeerRequest::Probe { .. } | PeerRequest::Fetch { .. } => {}
         }
         Ok((disk, copy))
     }
@@ -170,14 +177,14 @@ impl Doorman {
         &self,
         disk: &Disk,
         peer: Option<&Identity>,
-        cert_proof: Option<&Voucher>,
-    ) -> Result<Option<Identity>, Answer> {
+        cert_proof: Option<&ClientCertProof>,
+    ) -> Result<Option<Identity>, PeerResponse> {
         let Some(Identity { name: host, .. }) = peer else {
             return Ok(None);
         };
         let guest =
             cert_proof.map(|cert_proof| self.host.context.security.verify_cert_proof(cert_proof));
-        let is_allowed = |record: &Record| {
+        let is_allowed = |record: &DiskRecord| {
             matches!(&guest, Some(Ok(guest)) if may_open(Some(guest), &record.name))
                 || has_part(host, record)
         };
@@ -186,7 +193,7 @@ impl Doorman {
             return Ok(guest.and_then(Result::ok));
         }
         let refusal = no_part(host, &record.name);
-        Err(Answer::Forbidden(match guest {
+        Err(PeerResponse::Forbidden(match guest {
             Some(Ok(guest)) => format!("{guest} may not open this disk, and {refusal}"),
             Some(Err(error)) => format!("the guest is not believed ({error}), and {refusal}"),
             None => refusal,
@@ -198,9 +205,9 @@ impl Doorman {
     async fn check_attachment(
         &self,
         disk: &Disk,
-        copy: &Copy,
+        copy: &LocalCopy,
         session: &Session,
-    ) -> Result<(), Answer> {
+    ) -> Result<(), PeerResponse> {
         let Requester::Attached(number) = session.requester else {
             return Ok(());
         };
@@ -210,12 +217,12 @@ impl Doorman {
         let attachments = record.attachments();
         copy.volume.gate().learn_attachments(&attachments);
         if !attachments.has_issued(number) {
-            return Err(Answer::Refused(format!(
+            return Err(PeerResponse::Refused(format!(
                 "the owner has not heard of attachment {number}"
             )));
         }
         match attachments.get(number) {
-            Some(attachment) if attachment.host != session.through => Err(Answer::Forbidden(
+            Some(attachment) if attachment.host != session.through => Err(PeerResponse::Forbidden(
                 format!("attachment {number} is to {}", attachment.host),
             )),
             _ => Ok(()),
@@ -226,12 +233,12 @@ impl Doorman {
     async fn record(
         &self,
         disk: &Disk,
-        suffices: impl Fn(&Record) -> bool,
-    ) -> Result<Arc<Record>, Answer> {
+        suffices: impl Fn(&DiskRecord) -> bool,
+    ) -> Result<Arc<DiskRecord>, PeerResponse> {
         let known = || {
             disk.record_cache
                 .record()
-                .ok_or(Answer::Refused("the disk is unknown".into()))
+                .ok_or(PeerResponse::Refused("the disk is unknown".into()))
         };
         let record = known()?;
         if !suffices(&record)

@@ -5,9 +5,9 @@ mod sessions;
 
 use std::sync::Arc;
 
-use tidewater_transport::{Listener, Lobby};
+use tidewater_transport::{HandshakeLimiter, Listener};
 
-use self::admission::{Doorman, Grant};
+use self::admission::{Grant, PeerAuthorizer};
 use self::sessions::Sessions;
 use crate::copy;
 use crate::greeting::TIMEOUT;
@@ -17,8 +17,8 @@ const GREETINGS_MAX: usize = 512;
 
 pub(crate) async fn serve(listener: Listener, host: Arc<Host>) {
     let sessions = Arc::new(Sessions::new(Arc::clone(&host)));
-    let doorman = Doorman { host };
-    let lobby = Lobby::new(GREETINGS_MAX, TIMEOUT);
+    let doorman = PeerAuthorizer { host };
+    let lobby = HandshakeLimiter::new(GREETINGS_MAX, TIMEOUT);
     loop {
         let (connection, sessions) = (listener.accept().await, Arc::clone(&sessions));
         // Whoever has no right to anything never leaves the lobby.

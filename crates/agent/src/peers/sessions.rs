@@ -14,9 +14,9 @@ use tidewater_ownership::CopyId;
 use tidewater_transport::{Connection, Identity, on_own_thread};
 use tokio_util::sync::CancellationToken;
 
-use crate::copy::{Copy, Tenure};
+use crate::copy::{LocalCopy, LocalRole};
 use crate::forwarding::{PacedReads, Pacer};
-use crate::greeting::{Answer, Session, send_response};
+use crate::greeting::{PeerResponse, Session, send_response};
 use crate::guests::OwnCopy;
 use crate::host::Host;
 use crate::route::overhead;
@@ -58,7 +58,7 @@ impl Sessions {
     pub(super) async fn forward(
         &self,
         mut connection: Connection,
-        copy: Arc<Copy>,
+        copy: Arc<LocalCopy>,
         session: Session,
         number: u64,
         guest: Option<Identity>,
@@ -67,14 +67,14 @@ impl Sessions {
         let key = (copy.id(), session);
         self.end_other_incarnations(&key).await;
         let local_role = copy.local_role();
-        let (Tenure::Owner { no_loss_since }, false) =
+        let (LocalRole::Owner { no_loss_since }, false) =
             (local_role, copy.volume.gate().is_refusing())
         else {
-            let refusal = Answer::Refused("the copy does not own the disk".into());
+            let refusal = PeerResponse::Refused("the copy does not own the disk".into());
             return send_response(&mut connection, &refusal).await;
         };
         let Some(Attempt { stop, turn, .. }) = self.supersede(&key, number) else {
-            let refusal = Answer::Refused("too late, or too many sessions".into());
+            let refusal = PeerResponse::Refused("too late, or too many sessions".into());
             return send_response(&mut connection, &refusal).await;
         };
         let Some(turn) = stop.run_until_cancelled(turn.lock()).await else {
@@ -101,7 +101,7 @@ impl Sessions {
             device.watch_duplicate(connection.as_fd())?;
             send_response(
                 &mut connection,
-                &Answer::Forward {
+                &PeerResponse::Forward {
                     no_loss_since,
                     size_bytes,
                 },

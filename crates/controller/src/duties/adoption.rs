@@ -10,24 +10,24 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_ownership::{
-    Change, CopyId, Epoch, Holder, HostName, KeepReason, Move, Origin, Record, Reign, Retired,
-    Role, Standing,
+    Change, CopyId, CopyLocation, DiskRecord, Epoch, HostName, KeepReason, Move, Origin,
+    OwnerEpoch, Retired, Role, Validity,
 };
 
 use crate::clock;
 use crate::controller::Controller;
-use crate::failure::Answer;
-use crate::fleet::{Doubt, Presence, UP_SECONDS};
-use crate::store::{Edit, Heard, NameEntry, Tombstone, Versioned};
-use crate::view::{Cluster, Credit, POSSIBLE_OWNERS_MAX, Verdict, keep, new_copy_on};
+use crate::failure::ApiResult;
+use crate::fleet::{HostStatus, RestoreEvidence, UP_SECONDS};
+use crate::store::{Heard, NameEntry, RegistryUpdate, Tombstone, Versioned};
+use crate::view::{Cluster, LostCasOutcome, POSSIBLE_OWNERS_MAX, ReportTrust, keep, new_copy_on};
 
 const ENDED: &str = "it had ended before the registry was restored from a backup";
 
 /// Catches up, and begins a new generation if any of `restore_evidence`, all raised before the call, stands.
 pub(crate) async fn check_restore_evidence(
     controller: &Controller,
-    restore_evidence: &[Doubt],
-) -> Answer<()> {
+    restore_evidence: &[RestoreEvidence],
+) -> ApiResult<()> {
     let proof = controller.read_current(|Cluster { catalog, .. }| {
         let standing = restore_evidence.iter().find(|doubt| doubt.stands(catalog));
         Ok(standing.map(|doubt| {
@@ -44,7 +44,7 @@ pub(crate) async fn check_restore_evidence(
     controller.catch_up().await
 }
 
-pub(super) fn adopt(cluster: &Cluster) -> Vec<Edit> {
+pub(super) fn adopt(cluster: &Cluster) -> Vec<RegistryUpdate> {
     // These wait too: if the claim is true, they must not win an epoch.
     let disputed: Vec<_> = cluster
         .disputes()
@@ -70,7 +70,7 @@ pub(super) fn adopt(cluster: &Cluster) -> Vec<Edit> {
             let is_early = copy.kept.is_some()
                 && !cluster.catalog.disks.contains_key(&copy.disk)
                 && cluster.seconds_listening() < UP_SECONDS;
-            if is_early || cluster.verdict(copy) == Some(Verdict::Pending) {
+            if is_early || cluster.verdict(copy) == Some(LostCasOutcome::Pending) {
                 is_pending = true;
                 continue;
             }
@@ -91,14 +91,14 @@ pub(super) fn adopt(cluster: &Cluster) -> Vec<Edit> {
                 continue;
             };
             match cluster.credit(host, copy) {
-                Credit::Believed => mends.push(mend),
-                Credit::Unfounded => {
+                ReportTrust::Believed => mends.push(mend),
+                ReportTrust::Unfounded => {
                     tracing::warn!(%host, disk = %copy.name, "its owner does not bear a report out");
                     if is_named {
                         mends.extend(keep_unfounded_winner(cluster, host, copy));
                     }
                 }
-                Credit::Pending | Credit::Disputed => is_pending = true,
+                ReportTrust::Pending | ReportTrust::Disputed => is_pending = true,
             }
         }
         if mends.is_empty() && !is_pending {
@@ -115,7 +115,11 @@ pub(super) fn adopt(cluster: &Cluster) -> Vec<Edit> {
 
 /// Takes back what the backup says about the disks that `host` owns, and may be untrue by now.
 /// If there is nothing to take back, ends the wait for the host by storing `heard`.
-pub(crate) fn invalidate_restored(cluster: &Cluster, host: &HostName, heard: Heard) -> Vec<Edit> {
+pub(crate) fn invalidate_restored(
+    cluster: &Cluster,
+    host: &HostName,
+    heard: Heard,
+) -> Vec<RegistryUpdate> {
     let owned = cluster
         .catalog
         .on_host(host)
@@ -136,9 +140,9 @@ pub(crate) fn invalidate_restored(cluster: &Cluster, host: &HostName, heard: Hea
 
 fn distrust_record(
     cluster: &Cluster,
-    record: &Versioned<Record>,
-    owner: Option<&Presence>,
-) -> Option<Edit> {
+    record: &Versioned<DiskRecord>,
+    owner: Option<&HostStatus>,
+) -> Option<RegistryUpdate> {
     // It may have been made and moved since, to a host that nothing here names, and must not be
     // made again. So its owner becomes a copy that is missing. Any that has moved has a later epoch.
     if record.epoch == Epoch::UNINITIALIZED && !record.deleted {
@@ -196,7 +200,11 @@ fn distrust_record(
 }
 
 /// Ends a move that had ended after the backup, and would otherwise start again.
-fn end_move(cluster: &Cluster, record: &Versioned<Record>, job: &Move) -> Option<Edit> {
+fn end_move(
+    cluster: &Cluster,
+    record: &Versioned<DiskRecord>,
+    job: &Move,
+) -> Option<RegistryUpdate> {
     let ended = cluster.change(
         cluster.edit(),
         record,
@@ -207,7 +215,10 @@ fn end_move(cluster: &Cluster, record: &Versioned<Record>, job: &Move) -> Option
 }
 
 /// Stops waiting for the rivals that are now known not to have won.
-fn rule_out_possible_owners(cluster: &Cluster, record: &Versioned<Record>) -> Option<Edit> {
+fn rule_out_possible_owners(
+    cluster: &Cluster,
+    record: &Versioned<DiskRecord>,
+) -> Option<RegistryUpdate> {
     let mut remaining = record.possible_owners.clone();
     remaining.retain(|rival| cluster.may_have_won(record, rival));
     let note = "a replica has turned out not to have taken it over";
@@ -219,7 +230,7 @@ fn rule_out_possible_owners(cluster: &Cluster, record: &Versioned<Record>) -> Op
 }
 
 /// Lets the recorded owner win an epoch without the hosts that have yet to report.
-pub(crate) fn overrule_wait(cluster: &Cluster, record: &Versioned<Record>) -> Edit {
+pub(crate) fn overrule_wait(cluster: &Cluster, record: &Versioned<DiskRecord>) -> RegistryUpdate {
     let note = "its owner no longer waits for the hosts that have not reported since the restore";
     amend(cluster.edit(), record, note, |record| {
         record.resume(cluster.catalog.mark().generation)
@@ -227,7 +238,7 @@ pub(crate) fn overrule_wait(cluster: &Cluster, record: &Versioned<Record>) -> Ed
 }
 
 /// Keeps a copy that the lost registry had kept, or that has served beside the recorded owner.
-fn keep_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Edit> {
+fn keep_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<RegistryUpdate> {
     let record = cluster.catalog.disks.get(&copy.disk)?;
     let won = copy.epochs.won;
     let generation = cluster.catalog.mark().generation;
@@ -243,7 +254,7 @@ fn keep_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Ed
     if (is_discarded && !is_spared) || record.keep_reason(copy.copy).is_some() {
         return None;
     }
-    let location = Holder {
+    let location = CopyLocation {
         host: host.clone(),
         copy: copy.copy,
     };
@@ -256,14 +267,18 @@ fn keep_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Ed
 
 /// Keeps a listed copy whose claim to a later epoch is not believed. If the claim is true, the copy
 /// holds writes that the owner lacks. Left as it is, it would also tell of a restore again and again.
-fn keep_unfounded_winner(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Edit> {
+fn keep_unfounded_winner(
+    cluster: &Cluster,
+    host: &HostName,
+    copy: &CopyReport,
+) -> Option<RegistryUpdate> {
     let won = copy.epochs.won;
     let record = cluster
         .catalog
         .disks
         .get(&copy.disk)
         .filter(|record| won > record.epoch)?;
-    let location = Holder {
+    let location = CopyLocation {
         host: host.clone(),
         copy: copy.copy,
     };
@@ -276,12 +291,12 @@ fn keep_despite_deletion(
     host: &HostName,
     copy: &CopyReport,
     tombstone: &Versioned<Tombstone>,
-) -> Edit {
-    let location = Holder {
+) -> RegistryUpdate {
+    let location = CopyLocation {
         host: host.clone(),
         copy: copy.copy,
     };
-    let mut record = Record::new(
+    let mut record = DiskRecord::new(
         copy.disk,
         copy.name.clone(),
         copy.size_bytes,
@@ -309,8 +324,12 @@ fn keep_despite_deletion(
 
 /// Gives new ids to the replicas that the records put on `host`, and that are not there. Its agent
 /// would make them again, and an empty copy would then pass for proof that the old one never won.
-fn replace_absent_replicas(cluster: &Cluster, host: &HostName, presence: &Presence) -> Vec<Edit> {
-    let replace = |record: &Versioned<Record>| {
+fn replace_absent_replicas(
+    cluster: &Cluster,
+    host: &HostName,
+    presence: &HostStatus,
+) -> Vec<RegistryUpdate> {
+    let replace = |record: &Versioned<DiskRecord>| {
         let location = record.replicas().find(|location| location.host == *host)?;
         let replacement = replacement_id(cluster, record, host);
         let is_there =
@@ -332,7 +351,7 @@ fn replace_absent_replicas(cluster: &Cluster, host: &HostName, presence: &Presen
 
 /// The id of the copy that replaces a disk's replica on `host` in this generation. It is derived
 /// and not random, so that a later round can tell that the replacement has been made.
-fn replacement_id(cluster: &Cluster, record: &Record, host: &HostName) -> CopyId {
+fn replacement_id(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> CopyId {
     let mut hasher = DefaultHasher::new();
     (cluster.catalog.mark().generation, record.id, host).hash(&mut hasher);
     CopyId(hasher.finish())
@@ -341,12 +360,16 @@ fn replacement_id(cluster: &Cluster, record: &Record, host: &HostName) -> CopyId
 /// Takes a replica's part from a copy that has since owned the disk or been retired, and so will
 /// never take a stream again. A new copy on the same host takes that part, unless it is the
 /// destination of an operator's move: that move had ended.
-fn replace_spent_replica(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Edit> {
-    let is_spent = copy.epochs.won > Epoch::UNINITIALIZED || copy.epochs.validity != Standing::Live;
+fn replace_spent_replica(
+    cluster: &Cluster,
+    host: &HostName,
+    copy: &CopyReport,
+) -> Option<RegistryUpdate> {
+    let is_spent = copy.epochs.won > Epoch::UNINITIALIZED || copy.epochs.validity != Validity::Live;
     let record = cluster.catalog.disks.get(&copy.disk);
     let record =
         record.filter(|record| is_spent && cluster.owner_epoch(copy).epoch <= record.epoch)?;
-    let location = Holder {
+    let location = CopyLocation {
         host: host.clone(),
         copy: copy.copy,
     };
@@ -375,12 +398,12 @@ fn replace_spent_replica(cluster: &Cluster, host: &HostName, copy: &CopyReport) 
     }))
 }
 
-fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<Edit> {
-    let location = Holder {
+fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<RegistryUpdate> {
+    let location = CopyLocation {
         host: host.clone(),
         copy: copy.copy,
     };
-    let Reign {
+    let OwnerEpoch {
         epoch: won,
         no_loss_since,
         ..
@@ -396,7 +419,7 @@ fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<E
         // A stale copy only stands in until the true owner reports, and guests are dropped on what
         // the record says meanwhile. Nothing can serve on its word, unless it has a move to commit.
         let may_commit = record.owner == location && record.moving.is_some();
-        let stands_in = copy.epochs.validity == Standing::Stale && !may_commit;
+        let stands_in = copy.epochs.validity == Validity::Stale && !may_commit;
         let no_loss_since = if stands_in {
             record.no_loss_since
         } else {
@@ -417,7 +440,7 @@ fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<E
             .map(|(edit, _)| edit);
     }
     if copy.size_bytes > record.size_bytes && record.role(copy.copy).is_some() {
-        let grow = |record: &mut Record| record.size_bytes = copy.size_bytes;
+        let grow = |record: &mut DiskRecord| record.size_bytes = copy.size_bytes;
         return Some(amend(
             cluster.edit(),
             record,
@@ -454,9 +477,14 @@ fn adopt_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> Option<E
 
 /// The point of a standby that may have been promoted stays at hand for `disk recover`: its former
 /// owner's copy is deleted at once.
-fn retirement(cluster: &Cluster, location: Holder, copy: &CopyReport, discard: bool) -> Retired {
+fn retirement(
+    cluster: &Cluster,
+    location: CopyLocation,
+    copy: &CopyReport,
+    discard: bool,
+) -> Retired {
     let may_be_promoted =
-        copy.point_taken_at.is_some() && cluster.verdict(copy) == Some(Verdict::Unknown);
+        copy.point_taken_at.is_some() && cluster.verdict(copy) == Some(LostCasOutcome::Unknown);
     let last = if may_be_promoted {
         copy.epochs.asked
     } else {
@@ -484,15 +512,15 @@ fn origin_of(copy: &CopyReport) -> Origin {
 }
 
 /// For a disk that was made after the backup.
-fn recreate(cluster: &Cluster, owner: Holder, copy: &CopyReport) -> Edit {
+fn recreate(cluster: &Cluster, owner: CopyLocation, copy: &CopyReport) -> RegistryUpdate {
     let origin = origin_of(copy);
-    let mut record = Record::new(copy.disk, copy.name.clone(), copy.size_bytes, origin, owner);
-    Reign {
+    let mut record = DiskRecord::new(copy.disk, copy.name.clone(), copy.size_bytes, origin, owner);
+    OwnerEpoch {
         epoch: record.epoch,
         no_loss_since: record.no_loss_since,
         ..
     } = cluster.owner_epoch(copy);
-    if copy.epochs.validity == Standing::Stale {
+    if copy.epochs.validity == Validity::Stale {
         record.no_loss_since = Epoch::UNINITIALIZED;
     }
     record.owner_since = Some(record.epoch);
@@ -501,7 +529,7 @@ fn recreate(cluster: &Cluster, owner: Holder, copy: &CopyReport) -> Edit {
         return cluster.edit().create(&record);
     };
     // The older of the two had been deleted. Its bytes are kept, under a name of its own.
-    let aside = |record: &Record| {
+    let aside = |record: &DiskRecord| {
         let name: String = record.name.as_str().chars().take(80).collect();
         format!("{name}.{}", record.id.simple())
             .parse()
@@ -522,7 +550,11 @@ fn recreate(cluster: &Cluster, owner: Holder, copy: &CopyReport) -> Edit {
     })
 }
 
-fn change(cluster: &Cluster, record: &Versioned<Record>, change: Change) -> Option<Edit> {
+fn change(
+    cluster: &Cluster,
+    record: &Versioned<DiskRecord>,
+    change: Change,
+) -> Option<RegistryUpdate> {
     cluster
         .change(cluster.edit(), record, &[change], None)
         .ok()
@@ -530,7 +562,12 @@ fn change(cluster: &Cluster, record: &Versioned<Record>, change: Change) -> Opti
 }
 
 /// For repairs that give no copy any right, and so need no [`Change`].
-fn amend(edit: Edit, read: &Versioned<Record>, note: &str, mend: impl FnOnce(&mut Record)) -> Edit {
+fn amend(
+    edit: RegistryUpdate,
+    read: &Versioned<DiskRecord>,
+    note: &str,
+    mend: impl FnOnce(&mut DiskRecord),
+) -> RegistryUpdate {
     let mut record = read.value.clone();
     record.version += 1;
     mend(&mut record);

@@ -7,7 +7,7 @@ use tidewater_api::agent::{Receipt, Report};
 use tidewater_ownership::HostName;
 
 use crate::controller::Controller;
-use crate::inbox::Reception;
+use crate::inbox::IngestResult;
 use crate::view::Cluster;
 
 pub(super) async fn run(controller: &Controller) {
@@ -26,7 +26,7 @@ fn receive(
     cluster: &mut Cluster,
     host: &HostName,
     report: Report,
-) -> Reception {
+) -> IngestResult {
     let Cluster { catalog, fleet, .. } = cluster;
     let wants_every_copy = report.changed_since.is_some()
         && fleet
@@ -40,7 +40,7 @@ fn receive(
             .is_none_or(|it| it.registration != report.registration)
             || catalog.is_removed(host)
         {
-            return Reception::Returned(Box::new(report));
+            return IngestResult::Returned(Box::new(report));
         }
         if fleet.apply_report(catalog, host, report) || catalog.awaits(host) {
             controller.replan.notify_one();
@@ -49,7 +49,7 @@ fn receive(
     let generation = catalog.mark().generation;
     let lag_bounds = fleet.lag_bounds(host);
     let stamp = fleet.stamp();
-    Reception::Answered(Receipt {
+    IngestResult::Answered(Receipt {
         stamp,
         wants_every_copy,
         generation,

@@ -12,7 +12,7 @@ use crate::clock;
 use crate::config::Config;
 use crate::controller::Controller;
 use crate::store::{
-    Edit, Entry, EvacuationEntry, MoveEntry, RequestEntry, Tombstone, WitnessEntry,
+    Entry, EvacuationEntry, HighWaterMarksEntry, MoveEntry, RegistryUpdate, RequestEntry, Tombstone,
 };
 use crate::view::Cluster;
 
@@ -68,11 +68,11 @@ fn forget_ended_moves(Cluster { catalog, fleet, .. }: &mut Cluster) {
 }
 
 /// Never lower than what is stored, since that is part of what was witnessed.
-fn store_high_water_marks(cluster: &Cluster, host: &HostName) -> Option<Edit> {
+fn store_high_water_marks(cluster: &Cluster, host: &HostName) -> Option<RegistryUpdate> {
     let live = cluster.catalog.live_copies_on(host);
     let positions =
         live.filter_map(|(location, _)| Some((location.copy, cluster.high_water_mark(location)?)));
-    let entry = WitnessEntry(
+    let entry = HighWaterMarksEntry(
         positions
             .filter(|(_, at)| *at > Position::default())
             .collect(),
@@ -83,7 +83,7 @@ fn store_high_water_marks(cluster: &Cluster, host: &HostName) -> Option<Edit> {
 }
 
 /// Nothing is discarded while the owner is not serving: it may be all that is left of the disk.
-fn expired_copies(cluster: &Cluster, config: &Config) -> Vec<Edit> {
+fn expired_copies(cluster: &Cluster, config: &Config) -> Vec<RegistryUpdate> {
     let now = clock::unix_seconds();
     let is_expired = |retired: &&Retired| {
         let keep = if retired.owned.is_some() {
@@ -105,7 +105,7 @@ fn expired_copies(cluster: &Cluster, config: &Config) -> Vec<Edit> {
     discards.collect()
 }
 
-fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<Edit> {
+fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
     let catalog = &cluster.catalog;
     let is_old =
         |evacuation: &EvacuationEntry| evacuation.ended_at.is_some_and(|at| clock::age(at) > keep);
@@ -151,7 +151,7 @@ fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<Edit> {
     edits
 }
 
-fn deletions<T: Entry>(cluster: &Cluster, ids: Vec<&T::Id>) -> Vec<Edit> {
+fn deletions<T: Entry>(cluster: &Cluster, ids: Vec<&T::Id>) -> Vec<RegistryUpdate> {
     let batches = ids.chunks(Transaction::OPERATIONS_MAX - 1);
     batches
         .map(|ids| {

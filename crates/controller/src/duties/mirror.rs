@@ -6,8 +6,8 @@ use tidewater_registry::{Changes, Watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::controller::Controller;
-use crate::failure::Answer;
-use crate::store::{Catalog, News};
+use crate::failure::ApiResult;
+use crate::store::{Catalog, CatalogChange};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -34,7 +34,7 @@ pub(super) async fn run(controller: &Controller) {
     }
 }
 
-async fn load(controller: &Controller) -> Answer<Watch> {
+async fn load(controller: &Controller) -> ApiResult<Watch> {
     controller.store.check_generation().await?;
     let listing = controller.store.registry.list("").await?;
     let mut catalog = Catalog::default();
@@ -77,7 +77,10 @@ fn apply(controller: &Controller, changes: Changes) {
                 .apply(&change.key, change.value.as_deref(), change.revision)
         });
         let news: Vec<_> = news.collect();
-        if news.iter().any(|news| matches!(news, News::Revocations)) {
+        if news
+            .iter()
+            .any(|news| matches!(news, CatalogChange::Revocations))
+        {
             revoke(controller, &cluster.catalog);
         }
         if cluster.leading {

@@ -9,10 +9,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{adoption, upkeep};
 use crate::controller::Controller;
-use crate::failure::{Answer, Failure};
+use crate::failure::{ApiError, ApiResult};
 use crate::fleet::FRESH_SECONDS;
 use crate::planner::{self, Decision, Disk, Sites, Step};
-use crate::store::Edit;
+use crate::store::RegistryUpdate;
 use crate::view::{Cluster, new_copy_on, new_move};
 
 const ROUND_INTERVAL_MAX: Duration = Duration::from_millis(250);
@@ -33,7 +33,7 @@ pub(super) async fn run(controller: &Controller) {
     }
 }
 
-pub(crate) async fn plan_once(controller: &Controller) -> Answer<()> {
+pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
     let _turn = controller.planning.lock().await;
     let restore_evidence: Vec<_> = controller
         .cluster
@@ -89,15 +89,20 @@ fn snapshot(cluster: &Cluster) -> Option<(Revision, (Sites, Vec<Disk>))> {
     knows_hosts.then(|| (cluster.catalog.revision, cluster.snapshot(None)))
 }
 
-fn carry_out(cluster: &Cluster, as_of: Revision, edit: Edit, decision: &Decision) -> Answer<Edit> {
-    let outdated = || Failure::conflict("it has just changed, and is being planned again");
+fn carry_out(
+    cluster: &Cluster,
+    as_of: Revision,
+    edit: RegistryUpdate,
+    decision: &Decision,
+) -> ApiResult<RegistryUpdate> {
+    let outdated = || ApiError::conflict("it has just changed, and is being planned again");
     let record = cluster.catalog.disks.get(&decision.disk);
     let record = record
         .filter(|record| record.version <= as_of)
         .ok_or_else(outdated)?;
     // Replacing the replica that an owner waits for would end that wait without an operator's word.
     if let Some(wait) = cluster.reported_wait(record) {
-        return Err(Failure::conflict(format!("its owner waits {wait}")));
+        return Err(ApiError::conflict(format!("its owner waits {wait}")));
     }
     let evacuation = cluster
         .catalog

@@ -3,9 +3,9 @@
 
 use jiff::Timestamp;
 use tidewater_api::EvacuationState;
-use tidewater_ownership::{Change, DiskId, Holder, KeepReason, Move, Record, Role};
+use tidewater_ownership::{Change, CopyLocation, DiskId, DiskRecord, KeepReason, Move, Role};
 
-use crate::store::{Edit, EvacuationEntry, HostEntry, Versioned};
+use crate::store::{EvacuationEntry, HostEntry, RegistryUpdate, Versioned};
 use crate::view::{Cluster, keep, new_copy_on};
 
 const PROMOTION_STALL_SECONDS: f64 = 30.0;
@@ -32,7 +32,7 @@ pub(super) fn stillborn(cluster: &Cluster) -> Vec<(DiskId, String)> {
     doomed.collect()
 }
 
-pub(super) fn edits(cluster: &Cluster, stillborn: &[(DiskId, String)]) -> Vec<Edit> {
+pub(super) fn edits(cluster: &Cluster, stillborn: &[(DiskId, String)]) -> Vec<RegistryUpdate> {
     let catalog = &cluster.catalog;
     let mut edits = Vec::new();
     // A refusal, as for a frozen disk, only means "not in this round".
@@ -86,7 +86,7 @@ pub(super) fn edits(cluster: &Cluster, stillborn: &[(DiskId, String)]) -> Vec<Ed
 
 /// Sets aside each replica that is ahead of an owner which an operator forced to start, so that a new
 /// replica can take its part. If nobody forced it, the owner stops instead, and the replica stays.
-fn keep_replicas_ahead(cluster: &Cluster) -> Vec<Edit> {
+fn keep_replicas_ahead(cluster: &Cluster) -> Vec<RegistryUpdate> {
     let mut edits = Vec::new();
     for (host, presence) in &cluster.fleet.hosts {
         for report in presence
@@ -100,7 +100,7 @@ fn keep_replicas_ahead(cluster: &Cluster) -> Vec<Edit> {
             let Some(record) = cluster.catalog.disks.get(&report.disk) else {
                 continue;
             };
-            let location = Holder {
+            let location = CopyLocation {
                 host: host.clone(),
                 copy: report.copy,
             };
@@ -117,7 +117,7 @@ fn keep_replicas_ahead(cluster: &Cluster) -> Vec<Edit> {
 }
 
 /// The disks whose owner is up and has lost its copy, while a standby has every write.
-fn to_rebuild(cluster: &Cluster) -> impl Iterator<Item = &Versioned<Record>> {
+fn to_rebuild(cluster: &Cluster) -> impl Iterator<Item = &Versioned<DiskRecord>> {
     let hosts = cluster.fleet.hosts.values();
     let troubled = hosts.flat_map(|host| host.troubled.iter().filter_map(|it| host.copies.get(it)));
     troubled.filter_map(|copy| {
@@ -131,7 +131,7 @@ fn to_rebuild(cluster: &Cluster) -> impl Iterator<Item = &Versioned<Record>> {
     })
 }
 
-fn why_abort(cluster: &Cluster, record: &Record, job: &Move) -> Option<String> {
+fn why_abort(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String> {
     if job.may_fail_over {
         return why_promotion_fails(cluster, record, job);
     }
@@ -152,7 +152,7 @@ fn why_abort(cluster: &Cluster, record: &Record, job: &Move) -> Option<String> {
     ))
 }
 
-fn why_promotion_fails(cluster: &Cluster, record: &Record, job: &Move) -> Option<String> {
+fn why_promotion_fails(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String> {
     let advanced = cluster
         .fleet
         .progress
@@ -175,7 +175,7 @@ fn why_promotion_fails(cluster: &Cluster, record: &Record, job: &Move) -> Option
     }
 }
 
-fn why_fail(cluster: &Cluster, record: &Record, job: &Move) -> Option<String> {
+fn why_fail(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String> {
     // Without its destination the owner would stop waiting, and only an operator may decide that.
     if cluster.reported_wait(record).is_some() {
         return None;
@@ -195,7 +195,7 @@ fn why_fail(cluster: &Cluster, record: &Record, job: &Move) -> Option<String> {
 }
 
 /// The cordons outlast the evacuation, since its hosts are about to be powered off.
-fn cordons(cluster: &Cluster, evacuation: &Versioned<EvacuationEntry>) -> Vec<Edit> {
+fn cordons(cluster: &Cluster, evacuation: &Versioned<EvacuationEntry>) -> Vec<RegistryUpdate> {
     let cordon = |host| {
         let entry = cluster
             .catalog
@@ -217,11 +217,15 @@ fn cordons(cluster: &Cluster, evacuation: &Versioned<EvacuationEntry>) -> Vec<Ed
     evacuation.hosts.iter().filter_map(cordon).collect()
 }
 
-fn conclusion(cluster: &Cluster, evacuation: &Versioned<EvacuationEntry>) -> Option<Edit> {
+fn conclusion(
+    cluster: &Cluster,
+    evacuation: &Versioned<EvacuationEntry>,
+) -> Option<RegistryUpdate> {
     let id = evacuation.id.as_str();
     let remains = cluster.remains(evacuation);
-    let stays =
-        |record: &&Versioned<Record>| record.moving.is_none() && cluster.is_spared(id, record.id);
+    let stays = |record: &&Versioned<DiskRecord>| {
+        record.moving.is_none() && cluster.is_spared(id, record.id)
+    };
     let is_certain = evacuation
         .hosts
         .iter()

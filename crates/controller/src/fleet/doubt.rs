@@ -9,7 +9,7 @@ use tidewater_ownership::{CopyId, DiskId, Epoch, HostName, Role};
 use crate::store::Catalog;
 
 #[derive(Debug)]
-pub(crate) struct Doubt {
+pub(crate) struct RestoreEvidence {
     pub host: HostName,
     pub seen: RegistryMark,
     /// The host's copies that have won an epoch which their records do not give them.
@@ -48,7 +48,7 @@ impl Win {
     }
 }
 
-impl Doubt {
+impl RestoreEvidence {
     pub(crate) fn raised_by(catalog: &Catalog, host: &HostName, report: &Report) -> Option<Self> {
         let wins = report.copies.iter();
         let wins = wins.map(|copy| Win {

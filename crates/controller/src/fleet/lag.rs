@@ -18,7 +18,7 @@ pub(crate) const LAG_SECONDS_MAX: Seconds = 5.0;
 
 /// Where a standby has said that it stands, to its owner or to the leader.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Footing {
+pub(crate) struct ReportedPosition {
     pub open_id: u64,
     pub durable: Position,
 }
@@ -26,7 +26,7 @@ pub(crate) struct Footing {
 #[derive(Clone, Copy, Debug)]
 struct Figure {
     complete_until: Seconds,
-    of: Footing,
+    of: ReportedPosition,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,7 +36,7 @@ pub(crate) struct Lag {
     /// What an earlier leader knew, as the standby's host has kept it.
     relayed: Option<Figure>,
     /// Where the standby last told its owner that it stands.
-    told_owner: Option<Footing>,
+    told_owner: Option<ReportedPosition>,
     /// When the standby was added, or else when this leader took office.
     pub since: Seconds,
     /// When this leader first heard that the standby has finished seeding.
@@ -49,7 +49,7 @@ pub(crate) struct Lag {
     pub inherited_at: Option<Seconds>,
 }
 
-impl Footing {
+impl ReportedPosition {
     /// Within one opening a copy loses nothing, so a lower position is only older news.
     fn bears_out(self, measured: Self) -> bool {
         self.open_id == measured.open_id || self.durable >= measured.durable
@@ -76,7 +76,7 @@ impl Lag {
     }
 
     /// The owner reports that the standby has a point, and stands at `footing`.
-    pub(super) fn observe_footing(&mut self, footing: Footing, now: Seconds) {
+    pub(super) fn observe_footing(&mut self, footing: ReportedPosition, now: Seconds) {
         self.told_owner = Some(footing);
         if self.had_point == Some(false) {
             self.seeded_at.get_or_insert(now);
@@ -85,7 +85,7 @@ impl Lag {
 
     /// The standby's host repeats `bound` in a report that was measured at `measured` or later.
     pub(super) fn observe_relayed(&mut self, measured: Seconds, bound: LagBound) {
-        let of = Footing {
+        let of = ReportedPosition {
             open_id: bound.open_id,
             durable: bound.durable,
         };
@@ -106,7 +106,7 @@ impl Lag {
     }
 
     /// The owner measured `lag_seconds` at `measured` or later.
-    pub(super) fn observe(&mut self, measured: Seconds, lag_seconds: f64, of: Footing) {
+    pub(super) fn observe(&mut self, measured: Seconds, lag_seconds: f64, of: ReportedPosition) {
         let complete_until = measured - lag_seconds.max(0.0);
         let is_better =
             |known: Figure| known.complete_until > complete_until && of.bears_out(known.of);
@@ -117,7 +117,7 @@ impl Lag {
 
     /// The lag at `now`, or `None` if no measurement holds for the standby as it is now. `own` is
     /// the standby's latest word to the leader, if there is any.
-    pub(crate) fn seconds(&self, now: Seconds, own: Option<Footing>) -> Option<f64> {
+    pub(crate) fn seconds(&self, now: Seconds, own: Option<ReportedPosition>) -> Option<f64> {
         let holds = |figure: &Figure| {
             own.iter()
                 .chain(&self.told_owner)
@@ -132,8 +132,8 @@ impl Lag {
 mod tests {
     use super::*;
 
-    fn at(opening: u64, sequence: u64) -> Footing {
-        Footing {
+    fn at(opening: u64, sequence: u64) -> ReportedPosition {
+        ReportedPosition {
             open_id: opening,
             durable: Position {
                 sequence,

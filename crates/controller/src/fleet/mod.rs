@@ -8,17 +8,17 @@ mod presence;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
-pub(crate) use doubt::Doubt;
+pub(crate) use doubt::RestoreEvidence;
 pub(crate) use events::{EventLog, event};
 use jiff::SignedDuration;
-pub(crate) use lag::{Footing, LAG_SECONDS_MAX, Lag};
-pub(crate) use presence::{FRESH_SECONDS, Presence, Seconds, UP_SECONDS};
+pub(crate) use lag::{LAG_SECONDS_MAX, Lag, ReportedPosition};
+pub(crate) use presence::{FRESH_SECONDS, HostStatus, Seconds, UP_SECONDS};
 use tidewater_api::agent::{
-    CopyReport, CopyState, Errand, LagBound, Phase, Report, Stamp, Verified,
+    CopyReport, CopyState, HostTask, LagBound, MonotonicTimestamp, Phase, Report, Verified,
 };
 use tidewater_api::{Alert, AlertKind, MoveState};
 use tidewater_ownership::{
-    CopyId, DiskId, DiskName, HostName, MoveId, Position, Record, Role, Tally,
+    CopyId, DiskId, DiskName, DiskRecord, HostName, MoveId, MoveStats, Position, Role,
 };
 
 use crate::clock;
@@ -37,17 +37,17 @@ pub(crate) struct Fleet {
     last_awake: Seconds,
     /// When this leader learnt of the registry's generation.
     pub generation_since: Seconds,
-    pub hosts: HashMap<HostName, Presence>,
+    pub hosts: HashMap<HostName, HostStatus>,
     /// For the next round of planning to settle, so that no heartbeat waits for the registry.
-    pub restore_evidence: HashMap<HostName, Doubt>,
-    pub progress: HashMap<MoveId, Progress>,
+    pub restore_evidence: HashMap<HostName, RestoreEvidence>,
+    pub progress: HashMap<MoveId, MoveProgress>,
     pub lags: HashMap<CopyId, Lag>,
     /// The standbys that have yet to get a point, and their disks.
     pub seeding: HashMap<CopyId, DiskId>,
     pub high_water_marks: HashMap<CopyId, Position>,
     /// A time at which each copy was at work, as an owner that serves or as a replica.
     at_work: HashMap<CopyId, Seconds>,
-    pub host_tasks: HashMap<HostName, BTreeMap<u64, PendingErrand>>,
+    pub host_tasks: HashMap<HostName, BTreeMap<u64, PendingHostTask>>,
     /// Why the latest disks that could not be made were deleted.
     creation_failures: VecDeque<(DiskId, String)>,
 
@@ -66,11 +66,11 @@ pub(crate) type AlertKey = (AlertKind, Option<DiskName>, Option<HostName>);
 
 /// What outlasts a single report of a move.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Progress {
+pub(crate) struct MoveProgress {
     /// Whether this leader admitted it, or has been told of it by its source.
     pub is_heard: bool,
     /// The highest figures that either end has reported. The move's ending stores them.
-    pub move_stats: Tally,
+    pub move_stats: MoveStats,
     pub handed_over: bool,
     /// When it was admitted, or this leader first saw it.
     pub since: Seconds,
@@ -84,8 +84,8 @@ pub(crate) struct Progress {
 }
 
 #[derive(Debug)]
-pub(crate) struct PendingErrand {
-    pub host_task: Errand,
+pub(crate) struct PendingHostTask {
+    pub host_task: HostTask,
     pub outcome: Option<Result<Verified, String>>,
 }
 
@@ -109,15 +109,15 @@ impl Fleet {
         let moving = catalog.records(&catalog.index.moving);
         let mut progress = HashMap::new();
         for job in moving.filter_map(|record| record.moving.as_ref()) {
-            progress.insert(job.id, Progress::new(0.0));
+            progress.insert(job.id, MoveProgress::new(0.0));
         }
         for entry in catalog.moves.values() {
             if entry.ending.as_ref().is_some_and(is_recent) {
                 progress.insert(
                     entry.job.id,
-                    Progress {
+                    MoveProgress {
                         ended: Some(0.0),
-                        ..Progress::new(0.0)
+                        ..MoveProgress::new(0.0)
                     },
                 );
             }
@@ -193,14 +193,14 @@ impl Fleet {
                 .is_none_or(|presence| !presence.is_up(now))
     }
 
-    pub(crate) fn stamp(&self) -> Stamp {
+    pub(crate) fn stamp(&self) -> MonotonicTimestamp {
         let micros = self
             .started
             .elapsed()
             .as_micros()
             .try_into()
             .unwrap_or(u64::MAX);
-        Stamp {
+        MonotonicTimestamp {
             clock: self.clock,
             micros,
         }
@@ -227,8 +227,9 @@ impl Fleet {
         if previous.is_some_and(|previous| previous.overtook(&report, measured)) {
             return false;
         }
-        self.restore_evidence
-            .extend(Doubt::raised_by(catalog, host, &report).map(|it| (host.clone(), it)));
+        self.restore_evidence.extend(
+            RestoreEvidence::raised_by(catalog, host, &report).map(|it| (host.clone(), it)),
+        );
         for (id, outcome) in report.host_tasks.drain(..) {
             if let Some(pending) = self
                 .host_tasks
@@ -244,7 +245,7 @@ impl Fleet {
         });
         self.hear_copies(catalog, host, &report.copies);
         let lag_bounds = std::mem::take(&mut report.lag_bounds);
-        let presence = Presence::new(report, now, measured, self.hosts.remove(host));
+        let presence = HostStatus::new(report, now, measured, self.hosts.remove(host));
         let stillborn = presence.troubled.iter().any(|copy| {
             presence
                 .copies
@@ -292,7 +293,7 @@ impl Fleet {
     }
 
     /// An owner that has yet to serve does not count, since it may have just been rolled back.
-    fn note_copies_at_work(&mut self, catalog: &Catalog, host: &HostName, presence: &Presence) {
+    fn note_copies_at_work(&mut self, catalog: &Catalog, host: &HostName, presence: &HostStatus) {
         let Some(measured) = presence.measured else {
             return;
         };
@@ -337,13 +338,13 @@ impl Fleet {
     }
 
     /// The destination's count stands in for that of a source which is out of reach.
-    fn hear_destination(&mut self, record: &Record, bytes_sent: u64) {
+    fn hear_destination(&mut self, record: &DiskRecord, bytes_sent: u64) {
         let progress = record
             .moving
             .as_ref()
             .and_then(|job| self.progress.get_mut(&job.id));
         if let Some(progress) = progress {
-            let seen = Tally {
+            let seen = MoveStats {
                 passes: u64::from(bytes_sent > 0),
                 bytes_sent,
                 pause_micros: 0,
@@ -352,7 +353,7 @@ impl Fleet {
         }
     }
 
-    fn hear_standbys(&mut self, catalog: &Catalog, host: &HostName, presence: &Presence) {
+    fn hear_standbys(&mut self, catalog: &Catalog, host: &HostName, presence: &HostStatus) {
         for report in presence.standbys.values() {
             let speaks_for_it = catalog.disks.get(&report.disk).is_some_and(|record| {
                 record.owner.host == *host
@@ -364,7 +365,7 @@ impl Fleet {
             }
             self.raise_high_water_mark(report.copy, report.durable);
             let lag = self.lags.entry(report.copy).or_default();
-            let footing = Footing {
+            let footing = ReportedPosition {
                 open_id: report.open_id,
                 durable: report.durable,
             };
@@ -386,7 +387,7 @@ impl Fleet {
         &mut self,
         catalog: &Catalog,
         host: &HostName,
-        presence: &Presence,
+        presence: &HostStatus,
         bounds: BTreeMap<CopyId, LagBound>,
     ) {
         let Some(measured) = presence.measured else {
@@ -422,7 +423,7 @@ impl Fleet {
             .collect()
     }
 
-    fn hear_moves(&mut self, catalog: &Catalog, host: &HostName, presence: &Presence) {
+    fn hear_moves(&mut self, catalog: &Catalog, host: &HostName, presence: &HostStatus) {
         for report in presence.moves.values() {
             let is_source = catalog
                 .moves
@@ -449,7 +450,7 @@ impl Fleet {
     }
 
     /// Starts and ends the soft state of the copies and the move in a record that has changed.
-    pub(crate) fn follow(&mut self, before: Option<&Record>, after: Option<&Record>) {
+    pub(crate) fn follow(&mut self, before: Option<&DiskRecord>, after: Option<&DiskRecord>) {
         let now = self.now();
         let old_job = before.and_then(|record| record.moving.as_ref());
         let new_id = after.and_then(|record| Some(record.moving.as_ref()?.id));
@@ -459,10 +460,13 @@ impl Fleet {
         }
         if let Some(job) = after.and_then(|record| record.moving.as_ref()) {
             let old_job = old_job.filter(|old| old.id == job.id);
-            let progress = self.progress.entry(job.id).or_insert(Progress::new(now));
+            let progress = self
+                .progress
+                .entry(job.id)
+                .or_insert(MoveProgress::new(now));
             if old_job.is_none_or(|old| (old.admitted, &old.to) != (job.admitted, &job.to)) {
                 progress.is_heard |= old_job.is_none_or(|old| !old.admitted);
-                *progress = Progress {
+                *progress = MoveProgress {
                     since: now,
                     contact: now,
                     advanced: now,
@@ -470,7 +474,7 @@ impl Fleet {
                 };
             }
         }
-        for location in after.into_iter().flat_map(Record::standby_locations) {
+        for location in after.into_iter().flat_map(DiskRecord::standby_locations) {
             if before.is_none_or(|before| before.role(location.copy).is_none()) {
                 self.seeding
                     .extend(after.map(|record| (location.copy, record.id)));
@@ -482,7 +486,7 @@ impl Fleet {
                 );
             }
         }
-        for (location, _) in before.into_iter().flat_map(Record::copies) {
+        for (location, _) in before.into_iter().flat_map(DiskRecord::copies) {
             let role = after.and_then(|after| after.role(location.copy));
             if role != Some(Role::Standby) {
                 self.lags.remove(&location.copy);
@@ -508,11 +512,11 @@ impl Fleet {
     }
 }
 
-impl Progress {
+impl MoveProgress {
     fn new(now: Seconds) -> Self {
         Self {
             is_heard: false,
-            move_stats: Tally::default(),
+            move_stats: MoveStats::default(),
             handed_over: false,
             since: now,
             contact: now,

@@ -15,7 +15,7 @@ pub(crate) const UP_SECONDS: Seconds = 5.0;
 pub(crate) const FRESH_SECONDS: Seconds = 3.0;
 
 #[derive(Debug)]
-pub(crate) struct Presence {
+pub(crate) struct HostStatus {
     pub received: Seconds,
     /// The report was measured no earlier than this, however long it was delayed.
     pub measured: Option<Seconds>,
@@ -38,7 +38,7 @@ pub(crate) struct Presence {
     pub standbys: HashMap<CopyId, StandbyReport>,
 }
 
-impl Presence {
+impl HostStatus {
     pub(super) fn new(
         report: Report,
         received: Seconds,

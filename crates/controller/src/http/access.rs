@@ -4,7 +4,7 @@ use axum::http::Method;
 use tidewater_transport::Role;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Venue {
+pub(super) enum RouteTo {
     /// It needs only the registry, or is about this process.
     Here,
     /// The leader knows more, but what was decided can be told without one.
@@ -17,14 +17,14 @@ fn segments(path: &str) -> Vec<&str> {
     path.split('/').skip(1).take(6).collect()
 }
 
-pub(super) fn venue(method: &Method, path: &str) -> Venue {
+pub(super) fn venue(method: &Method, path: &str) -> RouteTo {
     match segments(path)[..] {
         ["v1", "agents", _, "swap"]
         | ["v1", "disks", _, "location"]
-        | ["v1", "registry", "backup"] => Venue::Here,
-        ["v1", "disks", ..] if method == Method::GET => Venue::LeaderIfAny,
-        ["v1", ..] => Venue::Leader,
-        _ => Venue::Here,
+        | ["v1", "registry", "backup"] => RouteTo::Here,
+        ["v1", "disks", ..] if method == Method::GET => RouteTo::LeaderIfAny,
+        ["v1", ..] => RouteTo::Leader,
+        _ => RouteTo::Here,
     }
 }
 

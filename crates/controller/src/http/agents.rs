@@ -14,10 +14,10 @@ use utoipa_axum::routes;
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::{CONFLICTS_MAX, Caller};
 use crate::duties::check_restore_evidence;
-use crate::failure::{Answer, Failure};
-use crate::fleet::Doubt;
-use crate::inbox::Reception;
-use crate::store::{Edit, Heard, HostEntry};
+use crate::failure::{ApiError, ApiResult};
+use crate::fleet::RestoreEvidence;
+use crate::inbox::IngestResult;
+use crate::store::{Heard, HostEntry, RegistryUpdate};
 use crate::view::Cluster;
 
 const POLL_SECONDS: std::ops::Range<u64> = 18..22;
@@ -41,23 +41,23 @@ async fn report(
     let mut report = parse(&host, &body)?;
     for _ in 0..CONFLICTS_MAX {
         report = match controller.inbox.hand_in(&host, report).await? {
-            Reception::Answered(receipt) => return Ok(Json(receipt)),
-            Reception::Returned(report) => *report,
+            IngestResult::Answered(receipt) => return Ok(Json(receipt)),
+            IngestResult::Returned(report) => *report,
         };
         // Before it can get orders from a registry that has lost its disks.
-        let doubt = controller.read(|it| Doubt::raised_by(&it.catalog, &host, &report));
+        let doubt = controller.read(|it| RestoreEvidence::raised_by(&it.catalog, &host, &report));
         check_restore_evidence(&controller, doubt.as_slice()).await?;
         let register = |cluster: &Cluster| Ok((register(cluster, &host, &report)?, ()));
         controller
             .decide(&caller.without_request(), register)
             .await?;
     }
-    Err(Failure::unavailable(format!(
+    Err(ApiError::unavailable(format!(
         "another agent keeps registering as {host}"
     )))
 }
 
-fn parse(host: &HostName, body: &[u8]) -> Answer<Report> {
+fn parse(host: &HostName, body: &[u8]) -> ApiResult<Report> {
     #[derive(Deserialize)]
     struct Versioned {
         protocol_version: u32,
@@ -67,25 +67,25 @@ fn parse(host: &HostName, body: &[u8]) -> Answer<Report> {
         Ok(report) => report.protocol_version,
         Err(_) => {
             serde_json::from_slice::<Versioned>(body)
-                .map_err(Failure::invalid)?
+                .map_err(ApiError::invalid)?
                 .protocol_version
         }
     };
     if version != PROTOCOL_VERSION {
-        return Err(Failure::conflict(format!(
+        return Err(ApiError::conflict(format!(
             "{host} speaks protocol {version}, and this controller {PROTOCOL_VERSION}. Upgrade the older"
         )));
     }
-    report.map_err(Failure::invalid)
+    report.map_err(ApiError::invalid)
 }
 
-fn register(cluster: &Cluster, host: &HostName, report: &Report) -> Answer<Edit> {
+fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<RegistryUpdate> {
     let new = &report.registration;
     let texts = [&new.rack, &new.peer_address, &new.nbd_address];
     let bytes =
         texts.iter().map(|text| text.len()).sum::<usize>() + new.data_directory.as_os_str().len();
     if bytes > REGISTRATION_BYTES_MAX || texts.iter().any(|text| text.is_empty()) {
-        return Err(Failure::invalid(
+        return Err(ApiError::invalid(
             "a host's rack or address is empty, or far too long",
         ));
     }
@@ -96,12 +96,12 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> Answer<Edit>
     {
         let at = &old.peer_address;
         if cluster.is_up(host) {
-            return Err(Failure::conflict(format!(
+            return Err(ApiError::conflict(format!(
                 "another agent is running as {host}, at {at}. Give this one another --name, or \
                  stop the other and wait 5 seconds"
             )));
         } else if !cluster.is_known_down(host) {
-            return Err(Failure::unavailable(format!(
+            return Err(ApiError::unavailable(format!(
                 "the agent at {at} may still be {host}"
             )));
         }
@@ -162,7 +162,7 @@ async fn orders(
     controller.catch_up().await?;
     // A restored registry's orders would be out of date, and a stranger has yet to report.
     let is_ready = |it: &Cluster| it.catalog.hosts.contains_key(&host) && !it.catalog.awaits(&host);
-    let unheard = || Failure::unavailable(format!("it waits for a report from {host}"));
+    let unheard = || ApiError::unavailable(format!("it waits for a report from {host}"));
     if !controller
         .briefly(deadline - Instant::now(), is_ready)
         .await

@@ -3,12 +3,12 @@
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use tidewater_api::{AttachOptions, Attachment, Disk, ProblemKind};
-use tidewater_ownership::{Change, DiskName, HostName, Record};
+use tidewater_ownership::{Change, DiskName, DiskRecord, HostName};
 use utoipa_axum::routes;
 
 use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::controller::Caller;
-use crate::failure::{Answer, Failure};
+use crate::failure::{ApiError, ApiResult};
 use crate::view::Cluster;
 
 pub(super) fn routes() -> Routes {
@@ -47,14 +47,14 @@ async fn attach_disk(
 }
 
 /// The attachment to `host`, once a guest can rely on it. Until then the failure is "unavailable".
-fn ready_attachment(cluster: &Cluster, disk: &DiskName, host: &HostName) -> Answer<Attachment> {
+fn ready_attachment(cluster: &Cluster, disk: &DiskName, host: &HostName) -> ApiResult<Attachment> {
     let record = cluster.record(disk)?;
     let attachments = record.attachments();
     let number = attachments
         .on(host)
         .map(|attachment| attachment.number)
         .ok_or_else(|| {
-            Failure::conflict(format!(
+            ApiError::conflict(format!(
                 "the attachment to {host} was fenced or detached meanwhile"
             ))
         })?;
@@ -62,10 +62,10 @@ fn ready_attachment(cluster: &Cluster, disk: &DiskName, host: &HostName) -> Answ
         .presence(host)
         .filter(|presence| presence.attachments.get(disk) == Some(&number))
         .and_then(|presence| presence.sockets.get(disk).cloned())
-        .ok_or_else(|| Failure::unavailable(format!("{host} has yet to make the socket")))?
+        .ok_or_else(|| ApiError::unavailable(format!("{host} has yet to make the socket")))?
         .map_err(|why| {
             // This is no refusal: the attachment is in the record, and may have fenced a guest.
-            Failure::unavailable(format!(
+            ApiError::unavailable(format!(
                 "{disk} is attached to {host}, but {host} {why}. It keeps trying; check its \
                  --vhost-dir, and run this command again"
             ))
@@ -79,7 +79,7 @@ fn ready_attachment(cluster: &Cluster, disk: &DiskName, host: &HostName) -> Answ
     };
     if !is_confirmed {
         let owner = &record.owner.host;
-        return Err(Failure::unavailable(format!(
+        return Err(ApiError::unavailable(format!(
             "{disk} is attached to {host}, but its owner {owner} has not confirmed that, so another \
              guest may still write. Start the agent on {owner} or promote the standby, and run \
              this command again"
@@ -99,7 +99,7 @@ fn ready_attachment(cluster: &Cluster, disk: &DiskName, host: &HostName) -> Answ
 
 /// Whether the owner has reported that it enforces every fence in the record. The report's age
 /// does not matter, because the owner reports only what it has stored.
-fn is_enforced(cluster: &Cluster, record: &Record) -> bool {
+fn is_enforced(cluster: &Cluster, record: &DiskRecord) -> bool {
     let owner = cluster.copy_report(&record.owner);
     owner.is_some_and(|copy| copy.attachments.includes(&record.attachments()))
 }
@@ -127,7 +127,7 @@ async fn detach_disk(
     // The refusal is part of the decision, so that a retry gets the verdict of an earlier try.
     let decision = controller.decide(&caller, |cluster| {
         if !is_vacant {
-            return Err(Failure::conflict(format!(
+            return Err(ApiError::conflict(format!(
                 "a guest on {host} is using {disk}, or may be reconnecting. Stop or migrate it first"
             )));
         }

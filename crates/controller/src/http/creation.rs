@@ -6,13 +6,13 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use tidewater_api::{CreateDisk, Disk, ImportDisk};
 use tidewater_device::DISK_BYTES_MAX;
-use tidewater_ownership::{DiskId, DiskName, Epoch, Holder, Origin, Record};
+use tidewater_ownership::{CopyLocation, DiskId, DiskName, DiskRecord, Epoch, Origin};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::{Caller, Controller};
-use crate::failure::{Answer, Failure};
-use crate::store::Edit;
+use crate::failure::{ApiError, ApiResult};
+use crate::store::RegistryUpdate;
 use crate::view::{Cluster, new_copy_on};
 
 const SECTOR_BYTES: u64 = 512;
@@ -60,7 +60,7 @@ async fn import_disk(
         is_declared_raw,
     } = request;
     if !path.is_absolute() || path.as_os_str().len() > PATH_BYTES_MAX {
-        return Err(Failure::invalid(format!(
+        return Err(ApiError::invalid(format!(
             "give the image's absolute path on {host}"
         )));
     }
@@ -76,9 +76,9 @@ async fn import_disk(
         .map(Json)
 }
 
-pub(super) fn check_size(size_bytes: u64) -> Answer<()> {
+pub(super) fn check_size(size_bytes: u64) -> ApiResult<()> {
     if size_bytes == 0 || size_bytes > DISK_BYTES_MAX || !size_bytes.is_multiple_of(SECTOR_BYTES) {
-        return Err(Failure::invalid(format!(
+        return Err(ApiError::invalid(format!(
             "a disk cannot have {size_bytes} bytes: give a multiple of 512, from 512 up to 64T"
         )));
     }
@@ -89,25 +89,25 @@ pub(super) fn new_record(
     name: DiskName,
     size_bytes: u64,
     origin: Origin,
-    owner: Holder,
+    owner: CopyLocation,
     vm: Option<String>,
-) -> Answer<Record> {
+) -> ApiResult<DiskRecord> {
     vm.as_deref()
         .map(str::parse::<DiskName>)
         .transpose()
-        .map_err(Failure::invalid)?;
+        .map_err(ApiError::invalid)?;
     // The time in the id is the disk's age.
-    Ok(Record {
+    Ok(DiskRecord {
         vm,
-        ..Record::new(DiskId::now_v7(), name, size_bytes, origin, owner)
+        ..DiskRecord::new(DiskId::now_v7(), name, size_bytes, origin, owner)
     })
 }
 
 async fn create_and_wait(
     controller: &Controller,
     caller: &Caller,
-    record: &Record,
-) -> Answer<Disk> {
+    record: &DiskRecord,
+) -> ApiResult<Disk> {
     controller.await_hosts().await;
     let id = controller.decide(caller, |cluster| {
         cluster.expect_usable(&record.owner.host)?;
@@ -116,15 +116,15 @@ async fn create_and_wait(
     await_created(controller, id.await?, &record.name).await
 }
 
-pub(super) fn insertion(cluster: &Cluster, record: &Record) -> Answer<Edit> {
+pub(super) fn insertion(cluster: &Cluster, record: &DiskRecord) -> ApiResult<RegistryUpdate> {
     let (name, host) = (&record.name, &record.owner.host);
     if cluster.catalog.names.contains_key(name) {
-        return Err(Failure::conflict(format!(
+        return Err(ApiError::conflict(format!(
             "disk {name} already exists. Choose another name, or delete that disk first"
         )));
     }
     if let Some(path) = record.imported_path(record.owner.copy) {
-        let uses_it = |other: &Record| {
+        let uses_it = |other: &DiskRecord| {
             other
                 .copies()
                 .any(|(it, _)| it.host == *host && other.imported_path(it.copy) == Some(path))
@@ -135,7 +135,7 @@ pub(super) fn insertion(cluster: &Cluster, record: &Record) -> Answer<Edit> {
             .find(|it| !it.deleted && uses_it(it))
         {
             let (path, other) = (path.display(), &other.name);
-            return Err(Failure::conflict(format!(
+            return Err(ApiError::conflict(format!(
                 "{path} is a copy of disk {other}. Import another file"
             )));
         }
@@ -152,7 +152,7 @@ pub(super) async fn await_created(
     controller: &Controller,
     id: DiskId,
     name: &DiskName,
-) -> Answer<Disk> {
+) -> ApiResult<Disk> {
     let outcome = controller.until(|cluster| match cluster.catalog.disks.get(&id) {
         Some(record) if record.epoch > Epoch::UNINITIALIZED => Some(Ok(())),
         Some(record) if !record.deleted => None,
@@ -161,7 +161,7 @@ pub(super) async fn await_created(
                 .fleet
                 .creation_failure(id)
                 .unwrap_or("it was deleted. See its host's log");
-            Some(Err(Failure::conflict(format!(
+            Some(Err(ApiError::conflict(format!(
                 "cannot make disk {name}: {why}"
             ))))
         }
@@ -171,7 +171,7 @@ pub(super) async fn await_created(
 }
 
 /// A disk that has just got an owner, which is given a moment to report that it serves.
-pub(super) async fn once_serving(controller: &Controller, name: &DiskName) -> Answer<Disk> {
+pub(super) async fn once_serving(controller: &Controller, name: &DiskName) -> ApiResult<Disk> {
     let is_serving = |it: &Cluster| {
         it.catalog
             .named(name)

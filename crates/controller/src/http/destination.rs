@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tidewater_ownership::{DiskName, HostName, Record};
+use tidewater_ownership::{DiskName, DiskRecord, HostName};
 
 use crate::controller::Controller;
-use crate::failure::{Answer, Failure};
+use crate::failure::{ApiError, ApiResult};
 use crate::planner::{self, Purpose};
 use crate::view::Cluster;
 
@@ -36,17 +36,17 @@ pub(super) async fn await_sizes(controller: &Controller, disk: &DiskName, to: Op
 
 pub(super) fn choose(
     cluster: &Cluster,
-    record: &Record,
+    record: &DiskRecord,
     to: Option<&HostName>,
     purpose: Purpose,
-) -> Answer<HostName> {
+) -> ApiResult<HostName> {
     let (name, disk) = (&record.name, cluster.planner_disk(record));
     let Some(to) = to else {
         let place = planner::place(&cluster.sites(cluster.catalog.hosts.keys()), &disk, purpose);
-        return place.map_err(|why| Failure::conflict(format!("no host can take {name}: {why}")));
+        return place.map_err(|why| ApiError::conflict(format!("no host can take {name}: {why}")));
     };
     if *to == record.owner.host {
-        return Err(Failure::conflict(format!(
+        return Err(ApiError::conflict(format!(
             "{name} is already on {to}. Choose another host"
         )));
     }
@@ -57,7 +57,7 @@ pub(super) fn choose(
         .get(to)
         .map_or(0, planner::Site::room_bytes);
     match disk.bytes_needed_on(to) {
-        needed if needed > room => Err(Failure::conflict(format!(
+        needed if needed > room => Err(ApiError::conflict(format!(
             "{to} has no room for {name}: it needs {needed} bytes, and {room} are free and not \
              promised. Free some space, or choose another host"
         ))),

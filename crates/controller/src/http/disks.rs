@@ -2,17 +2,17 @@
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use tidewater_api::agent::Errand;
+use tidewater_api::agent::HostTask;
 use tidewater_api::{DeleteOptions, Disk, DiskFilter, Page, Paging, Verification};
-use tidewater_ownership::{DiskName, HostName, Record, Role};
+use tidewater_ownership::{DiskName, DiskRecord, HostName, Role};
 use utoipa_axum::routes;
 
-use super::errands::{Commission, Progress};
+use super::errands::{HostTaskHandle, HostTaskState};
 use super::in_use::{await_guest_counts, expect_unused};
 use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared, after, page};
 use crate::controller::Caller;
 use crate::duties::plan_once;
-use crate::failure::Failure;
+use crate::failure::ApiError;
 use crate::view::Cluster;
 
 pub(super) fn routes() -> Routes {
@@ -46,7 +46,7 @@ async fn list_disks(
     disks.await.map(Json)
 }
 
-fn matches(record: &Record, filter: &DiskFilter) -> bool {
+fn matches(record: &DiskRecord, filter: &DiskFilter) -> bool {
     let is_on = |host: &HostName| {
         record
             .copies()
@@ -129,8 +129,8 @@ async fn verify_disk(State(controller): Shared, Path(disk): Path<DiskName>) -> R
     let (id, owner) = controller
         .read_current(|it| it.record(&disk).map(|it| (it.id, it.owner.clone())))
         .await?;
-    let refuse = |why: &str| Failure::conflict(format!("cannot verify {disk}: {why}"));
-    let host_task = Commission::new(&controller, &owner.host, Errand::Verify(id))
+    let refuse = |why: &str| ApiError::conflict(format!("cannot verify {disk}: {why}"));
+    let host_task = HostTaskHandle::new(&controller, &owner.host, HostTask::Verify(id))
         .ok_or_else(|| refuse("its owner is busy with too many others. Try again later"))?;
     let outcome = controller.until(|cluster| {
         let record = cluster
@@ -139,11 +139,11 @@ async fn verify_disk(State(controller): Shared, Path(disk): Path<DiskName>) -> R
             .get(&id)
             .filter(|it| it.owner == owner && !it.deleted);
         match (host_task.progress(cluster), record) {
-            (Progress::Done(outcome), _) => Some(outcome.map_err(|why| refuse(&why))),
-            (Progress::Running, Some(record)) => cluster
+            (HostTaskState::Done(outcome), _) => Some(outcome.map_err(|why| refuse(&why))),
+            (HostTaskState::Running, Some(record)) => cluster
                 .is_owner_lost(record)
                 .then(|| Err(refuse(&format!("{} does not serve it", owner.host)))),
-            _ => Some(Err(Failure::unavailable(
+            _ => Some(Err(ApiError::unavailable(
                 "the disk changed hands while it was verified",
             ))),
         }

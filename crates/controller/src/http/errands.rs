@@ -1,33 +1,33 @@
 //! Asking a host to do something once, on behalf of a request.
 
-use tidewater_api::agent::{Errand, Verified};
+use tidewater_api::agent::{HostTask, Verified};
 use tidewater_ownership::HostName;
 
 use crate::controller::Controller;
-use crate::fleet::PendingErrand;
+use crate::fleet::PendingHostTask;
 use crate::view::Cluster;
 
 const TASKS_PER_HOST_MAX: usize = 64;
 
 /// An errand that stays in a host's orders for as long as someone waits for it.
-pub(super) struct Commission<'a> {
+pub(super) struct HostTaskHandle<'a> {
     controller: &'a Controller,
     host: &'a HostName,
     id: u64,
 }
 
-pub(super) enum Progress {
+pub(super) enum HostTaskState {
     Running,
     Done(Result<Verified, String>),
     /// With the rest of the soft state.
     Forgotten,
 }
 
-impl<'a> Commission<'a> {
+impl<'a> HostTaskHandle<'a> {
     pub(super) fn new(
         controller: &'a Controller,
         host: &'a HostName,
-        host_task: Errand,
+        host_task: HostTask,
     ) -> Option<Self> {
         let id = fastrand::u64(..);
         let mut cluster = controller.cluster.write();
@@ -35,7 +35,7 @@ impl<'a> Commission<'a> {
         (host_tasks.len() < TASKS_PER_HOST_MAX).then(|| {
             host_tasks.insert(
                 id,
-                PendingErrand {
+                PendingHostTask {
                     host_task,
                     outcome: None,
                 },
@@ -49,7 +49,7 @@ impl<'a> Commission<'a> {
         })
     }
 
-    pub(super) fn progress(&self, cluster: &Cluster) -> Progress {
+    pub(super) fn progress(&self, cluster: &Cluster) -> HostTaskState {
         match cluster
             .fleet
             .host_tasks
@@ -59,13 +59,13 @@ impl<'a> Commission<'a> {
             Some(pending) => pending
                 .outcome
                 .clone()
-                .map_or(Progress::Running, Progress::Done),
-            None => Progress::Forgotten,
+                .map_or(HostTaskState::Running, HostTaskState::Done),
+            None => HostTaskState::Forgotten,
         }
     }
 }
 
-impl Drop for Commission<'_> {
+impl Drop for HostTaskHandle<'_> {
     fn drop(&mut self) {
         if let Some(host_tasks) = self
             .controller

@@ -12,7 +12,7 @@ use utoipa_axum::routes;
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::{Caller, Controller};
 use crate::duties::plan_once;
-use crate::failure::{Answer, Failure};
+use crate::failure::{ApiError, ApiResult};
 use crate::store::EvacuationEntry;
 use crate::view::{Cluster, GIVE_UP_SECONDS};
 
@@ -82,12 +82,12 @@ async fn evacuate(
                 return Ok((cluster.edit(), other.id.clone()));
             }
             let id = &other.id;
-            return Err(Failure::conflict(format!(
+            return Err(ApiError::conflict(format!(
                 "{host} is already part of evacuation {id}. Leave it out"
             )));
         }
         if let Some(Blocked { disk, reason }) = cluster.rehearse(&entry).blocked.first() {
-            return Err(Failure::conflict(format!(
+            return Err(ApiError::conflict(format!(
                 "cannot evacuate {disk}, since {reason}"
             )));
         }
@@ -111,7 +111,7 @@ async fn planned(controller: &Controller, id: &str) -> Reply<Evacuation> {
     controller.read_moves(None, show).await
 }
 
-fn propose(cluster: &Cluster, request: &StartEvacuation) -> Answer<EvacuationEntry> {
+fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<EvacuationEntry> {
     let mut hosts = BTreeSet::new();
     for host in &request.hosts {
         cluster.host_entry(host)?;
@@ -127,7 +127,7 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> Answer<EvacuationEnt
         hosts.extend(members.map(|(host, _)| host));
     }
     if hosts.is_empty() {
-        return Err(Failure::invalid("name the hosts or racks to evacuate"));
+        return Err(ApiError::invalid("name the hosts or racks to evacuate"));
     }
     Ok(EvacuationEntry {
         id: format!(
@@ -193,7 +193,7 @@ async fn cancel_evacuation(
         };
         let staying = standbys.filter(|record| record.standby.as_ref().is_some_and(may_stay));
         let edits = staying.flat_map(|it| cluster.revise(it, &[Change::RehomeStandby(None)]));
-        Answer::Ok(edits.collect())
+        ApiResult::Ok(edits.collect())
     });
     controller.commit_all(edits?, &caller.name).await?;
     planned(&controller, &id).await
@@ -204,12 +204,12 @@ async fn set_state(
     caller: &Caller,
     id: &str,
     state: EvacuationState,
-) -> Answer<()> {
+) -> ApiResult<()> {
     let decision = controller.decide(caller, |cluster| {
         let entry = cluster.evacuation_entry(id)?;
         if entry.state.is_final() && entry.state != state {
             let ended = entry.state;
-            return Err(Failure::conflict(format!(
+            return Err(ApiError::conflict(format!(
                 "evacuation {id} has ended as {ended}. Start a new one"
             )));
         }

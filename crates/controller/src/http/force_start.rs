@@ -3,15 +3,15 @@
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::Disk;
-use tidewater_api::agent::Errand;
+use tidewater_api::agent::HostTask;
 use tidewater_ownership::DiskName;
 use utoipa_axum::routes;
 
-use super::errands::{Commission, Progress};
+use super::errands::{HostTaskHandle, HostTaskState};
 use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::controller::Caller;
 use crate::duties::overrule_wait;
-use crate::failure::Failure;
+use crate::failure::ApiError;
 use crate::view::Cluster;
 
 pub(super) fn routes() -> Routes {
@@ -28,7 +28,7 @@ async fn force_start_disk(
     Path(disk): Path<DiskName>,
 ) -> Reply<Disk> {
     controller.await_hosts().await;
-    let refuse = |why: &str| Failure::conflict(format!("cannot force {disk} to start: {why}"));
+    let refuse = |why: &str| ApiError::conflict(format!("cannot force {disk} to start: {why}"));
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
         if cluster.owner_wait(record).is_none() {
@@ -53,15 +53,14 @@ async fn force_start_disk(
     let (owner, is_agent_waiting) = decision.await?;
     if is_agent_waiting {
         let host_task =
-            Commission::new(&controller, &owner.host, Errand::ForceStart(owner.copy))
+            HostTaskHandle::new(&controller, &owner.host, HostTask::ForceStart(owner.copy))
                 .ok_or_else(|| refuse("its owner is busy with too many others. Try again later"))?;
         let outcome = controller.until(|cluster| match host_task.progress(cluster) {
-            Progress::Done(outcome) => Some(outcome.map_err(|why| refuse(&why))),
-            Progress::Running if cluster.is_up(&owner.host) => None,
-            Progress::Running | Progress::Forgotten => Some(Err(Failure::unavailable(format!(
-                "{} did not answer",
-                owner.host
-            )))),
+            HostTaskState::Done(outcome) => Some(outcome.map_err(|why| refuse(&why))),
+            HostTaskState::Running if cluster.is_up(&owner.host) => None,
+            HostTaskState::Running | HostTaskState::Forgotten => Some(Err(ApiError::unavailable(
+                format!("{} did not answer", owner.host),
+            ))),
         });
         outcome.await?;
     }

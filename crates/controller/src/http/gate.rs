@@ -14,11 +14,11 @@ use tidewater_api::wire::{REQUEST_ID_HEADER, RETRY_HEADER, base_url};
 use tidewater_transport::{Identity, Role};
 use tokio::time::{Instant, timeout};
 
-use super::access::{self, Venue};
+use super::access::{self, RouteTo};
 use super::reply::Shared;
 use super::server::Peer;
 use crate::controller::{Caller, Controller, Leader};
-use crate::failure::{Answer, Failure};
+use crate::failure::{ApiError, ApiResult};
 
 /// `ROLE NAME` of whoever a controller passes a request on for. Only controllers are believed.
 const CALLER_HEADER: &str = "tidewater-caller";
@@ -37,7 +37,7 @@ pub(super) async fn admit(
     State(controller): Shared,
     request: Request,
     next: Next,
-) -> Answer<Response> {
+) -> ApiResult<Response> {
     let (mut parts, body) = request.into_parts();
     let mut caller = authorize(&parts)?;
     let limit = if parts.uri.path().ends_with("/report") {
@@ -49,7 +49,7 @@ pub(super) async fn admit(
         let why = format!(
             "a request's body must be at most {limit} bytes, and arrive in {BODY_TIMEOUT:?}"
         );
-        return Err(Failure::invalid(why));
+        return Err(ApiError::invalid(why));
     };
 
     let venue = access::venue(&parts.method, parts.uri.path());
@@ -59,7 +59,7 @@ pub(super) async fn admit(
         let known = leader.borrow_and_update().clone();
         match known {
             Leader::This => break,
-            _ if venue == Venue::Here => break,
+            _ if venue == RouteTo::Here => break,
             // Two controllers that each take the other for the leader must not play ball.
             _ if parts.headers.contains_key(CALLER_HEADER) => {
                 return Ok(NOT_LEADER.into_response());
@@ -77,15 +77,15 @@ pub(super) async fn admit(
             Leader::Unknown => {}
         }
         // No election can be held without the registry, so patience counts from when it answers.
-        if deadline.is_none() && venue == Venue::LeaderIfAny {
+        if deadline.is_none() && venue == RouteTo::LeaderIfAny {
             controller.catch_up().await?;
         }
         let deadline = *deadline.get_or_insert_with(|| Instant::now() + LEADER_TIMEOUT);
         let _ = timeout(FORWARD_RETRY_DELAY, leader.clone().changed()).await;
         if Instant::now() > deadline && *leader.borrow() != Leader::This {
             match venue {
-                Venue::LeaderIfAny => break,
-                _ => return Err(Failure::unavailable("it cannot reach a leader")),
+                RouteTo::LeaderIfAny => break,
+                _ => return Err(ApiError::unavailable("it cannot reach a leader")),
             }
         }
     }
@@ -93,9 +93,9 @@ pub(super) async fn admit(
     refuse_if_revoked(&controller, &parts, &caller).await?;
     parts.extensions.insert(caller);
     // Soft state is dropped with the office, so an answer counts only if the term outlasts it.
-    let leads = venue != Venue::Here && *leader.borrow_and_update() == Leader::This;
-    let deposed = || Err(Failure::unavailable("it no longer leads"));
-    if venue == Venue::Leader && !leads {
+    let leads = venue != RouteTo::Here && *leader.borrow_and_update() == Leader::This;
+    let deposed = || Err(ApiError::unavailable("it no longer leads"));
+    if venue == RouteTo::Leader && !leads {
         return deposed();
     }
     let mut term = leader.clone();
@@ -109,7 +109,11 @@ pub(super) async fn admit(
 
 /// The handshake is not enough. It may have come before this controller had read the registry, or
 /// have been made with another controller that has fallen behind.
-async fn refuse_if_revoked(controller: &Controller, parts: &Parts, caller: &Caller) -> Answer<()> {
+async fn refuse_if_revoked(
+    controller: &Controller,
+    parts: &Parts,
+    caller: &Caller,
+) -> ApiResult<()> {
     let Some(certificate) = &caller.certificate else {
         return Ok(());
     };
@@ -118,7 +122,7 @@ async fn refuse_if_revoked(controller: &Controller, parts: &Parts, caller: &Call
         controller.reach(Default::default()).await?;
     }
     if controller.security.is_revoked(certificate) {
-        return Err(Failure::forbidden(format!(
+        return Err(ApiError::forbidden(format!(
             "the certificate of {certificate} is revoked"
         )));
     }
@@ -141,7 +145,7 @@ fn header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
     headers.get(name)?.to_str().ok()
 }
 
-fn authorize(parts: &Parts) -> Answer<Caller> {
+fn authorize(parts: &Parts) -> ApiResult<Caller> {
     let peer = parts
         .extensions
         .get::<Peer>()
@@ -149,7 +153,7 @@ fn authorize(parts: &Parts) -> Answer<Caller> {
     let (method, path) = (&parts.method, parts.uri.path());
     // A browser shows its certificate on behalf of any site that it visits.
     if !method.is_safe() && parts.headers.contains_key(ORIGIN) {
-        return Err(Failure::forbidden(
+        return Err(ApiError::forbidden(
             "a web page may change nothing. Use the command line",
         ));
     }
@@ -161,7 +165,7 @@ fn authorize(parts: &Parts) -> Answer<Caller> {
                 header(&parts.headers, CALLER_HEADER).filter(|_| peer.role == Role::Controller);
             let (role, name) = match passed_on.and_then(|caller| caller.split_once(' ')) {
                 Some((role, name)) => {
-                    let role = role.parse().map_err(Failure::invalid)?;
+                    let role = role.parse().map_err(ApiError::invalid)?;
                     certificate = forwarded_certificate(&parts.headers, role, name);
                     (role, name)
                 }
@@ -169,7 +173,7 @@ fn authorize(parts: &Parts) -> Answer<Caller> {
             };
             if !access::allows(role, name, method, path) {
                 tracing::warn!(by = format!("{role} {name}"), %method, path, "refused");
-                return Err(Failure::forbidden(format!(
+                return Err(ApiError::forbidden(format!(
                     "{role} {name} may not {method} {path}. Use a certificate with another role"
                 )));
             }
@@ -179,7 +183,7 @@ fn authorize(parts: &Parts) -> Answer<Caller> {
     let request = match header(&parts.headers, REQUEST_ID_HEADER) {
         Some(id) => id
             .parse()
-            .map_err(|_| Failure::invalid("an idempotency key must be a UUID"))?,
+            .map_err(|_| ApiError::invalid("an idempotency key must be a UUID"))?,
         // Passing a request on may take more than one try.
         None => uuid::Uuid::new_v4(),
     };
@@ -236,7 +240,7 @@ async fn forward(
 }
 
 /// The router turns requests down in plain text, which clients could not tell from a stranger's.
-async fn as_problem(answer: Response) -> Answer<Response> {
+async fn as_problem(answer: Response) -> ApiResult<Response> {
     let is_json = header(answer.headers(), CONTENT_TYPE.as_str()) == Some("application/json");
     if is_json || !answer.status().is_client_error() {
         return Ok(answer);
@@ -244,8 +248,8 @@ async fn as_problem(answer: Response) -> Answer<Response> {
     let text = to_bytes(answer.into_body(), 4096).await.unwrap_or_default();
     Err(match String::from_utf8_lossy(&text) {
         text if text.is_empty() => {
-            Failure::not_found("there is no such call. /openapi.json lists them")
+            ApiError::not_found("there is no such call. /openapi.json lists them")
         }
-        text => Failure::invalid(text),
+        text => ApiError::invalid(text),
     })
 }

@@ -8,7 +8,7 @@ use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared, after, page};
 use crate::controller::{Caller, Controller};
-use crate::failure::Failure;
+use crate::failure::ApiError;
 use crate::store::HostEntry;
 
 pub(super) fn routes() -> Routes {
@@ -80,7 +80,7 @@ async fn set_cordon(
         let entry = cluster.host_entry(host)?;
         if let Some(evacuation) = cluster.catalog.evacuation_of(host).filter(|_| !cordoned) {
             let id = &evacuation.id;
-            return Err(Failure::conflict(format!(
+            return Err(ApiError::conflict(format!(
                 "{host} is being evacuated. Cancel evacuation {id} first"
             )));
         }

@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
-use tidewater_ownership::{DiskName, HostName, Record};
+use tidewater_ownership::{DiskName, DiskRecord, HostName};
 
 use crate::controller::Controller;
-use crate::failure::{Answer, Failure};
+use crate::failure::{ApiError, ApiResult};
 use crate::view::Cluster;
 
 /// Hosts report every second. One that has fallen silent counts as down after five.
@@ -18,7 +18,7 @@ const FRESH_REPORTS_TIMEOUT: Duration = Duration::from_secs(7);
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Waits until every host that is up has counted its guests since the call.
-pub(super) async fn await_guest_counts(controller: &Controller, disk: &DiskName) -> Answer<()> {
+pub(super) async fn await_guest_counts(controller: &Controller, disk: &DiskName) -> ApiResult<()> {
     controller
         .read_current(|cluster| expect_detached(cluster.record(disk)?))
         .await?;
@@ -37,7 +37,7 @@ pub(super) async fn await_guest_counts(controller: &Controller, disk: &DiskName)
         })
         .await;
     if let Some(host) = controller.read(late_host) {
-        return Err(Failure::conflict(format!(
+        return Err(ApiError::conflict(format!(
             "{host} has not said whether a guest is using {disk}. Try again, or pass --force"
         )));
     }
@@ -50,22 +50,22 @@ pub(super) async fn await_guest_counts(controller: &Controller, disk: &DiskName)
 }
 
 /// Refuses a disk that is attached, or that a guest is known to be connected to.
-pub(super) fn expect_unused(cluster: &Cluster, record: &Record) -> Answer<()> {
+pub(super) fn expect_unused(cluster: &Cluster, record: &DiskRecord) -> ApiResult<()> {
     expect_detached(record)?;
     let disk = &record.name;
     guest_host(cluster, disk).map_or(Ok(()), |host| {
-        Err(Failure::conflict(format!(
+        Err(ApiError::conflict(format!(
             "a guest on {host} is using {disk}, or may be reconnecting. Stop it first, or pass \
              --force to delete the disk under it"
         )))
     })
 }
 
-fn expect_detached(record: &Record) -> Answer<()> {
+fn expect_detached(record: &DiskRecord) -> ApiResult<()> {
     let disk = &record.name;
     record.attachments().live().first().map_or(Ok(()), |attachment| {
         let host = &attachment.host;
-        Err(Failure::conflict(format!(
+        Err(ApiError::conflict(format!(
             "{disk} is attached to {host}. Run `tidewater disk detach {disk} --host {host}` first, \
              or pass --force to delete it anyway"
         )))

@@ -11,7 +11,7 @@ use utoipa_axum::routes;
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::Caller;
 use crate::duties::refresh_alerts;
-use crate::failure::{Answer, Failure};
+use crate::failure::{ApiError, ApiResult};
 use crate::fleet::EventLog;
 use crate::store::Backup;
 
@@ -31,14 +31,14 @@ pub(super) fn routes() -> Routes {
 
 /// Whether this controller has loaded the registry, and can still reach it.
 #[utoipa::path(get, path = "/healthz", tag = "monitoring", responses((status = OK, body = String)))]
-async fn health(State(controller): Shared) -> Answer<&'static str> {
+async fn health(State(controller): Shared) -> ApiResult<&'static str> {
     let is_recent = controller
         .confirmed_at
         .lock()
         .is_some_and(|at| at.elapsed() < REGISTRY_SILENCE_MAX);
     is_recent
         .then_some("ok\n")
-        .ok_or_else(|| Failure::unavailable("the registry is out of reach"))
+        .ok_or_else(|| ApiError::unavailable("the registry is out of reach"))
 }
 
 /// This controller's metrics. Only the leader's cover the cluster.
@@ -78,7 +78,7 @@ async fn events(
     Query(EventCursor { after }): Query<EventCursor>,
 ) -> Reply<Events> {
     if let Some(cursor) = after.as_ref().filter(|cursor| !EventLog::is_cursor(cursor)) {
-        return Err(Failure::invalid(format!(
+        return Err(ApiError::invalid(format!(
             "{cursor:?} is not a cursor. `tidewater events --once` gives one"
         )));
     }

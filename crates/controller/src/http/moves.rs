@@ -9,7 +9,7 @@ use utoipa_axum::routes;
 use super::destination;
 use super::reply::{Reply, Routes, Shared, after, page};
 use crate::controller::{Caller, Controller};
-use crate::failure::{Answer, Failure};
+use crate::failure::{ApiError, ApiResult};
 use crate::planner::Purpose;
 use crate::view::{GIVE_UP_SECONDS, new_move};
 
@@ -107,7 +107,7 @@ async fn start_move(
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(disk)?;
         if let Some(job) = &record.moving {
-            return Err(Failure::conflict(format!(
+            return Err(ApiError::conflict(format!(
                 "cannot move {disk}: {}",
                 Refusal::Moving(job.id)
             )));
@@ -125,9 +125,9 @@ async fn start_move(
     shown(&controller, decision.await?).await
 }
 
-fn check_limit(bytes_per_second: Option<u64>) -> Answer<()> {
+fn check_limit(bytes_per_second: Option<u64>) -> ApiResult<()> {
     match bytes_per_second {
-        Some(0) => Err(Failure::invalid(
+        Some(0) => Err(ApiError::invalid(
             "a limit of 0 would stop the guest. Give a higher one, or none",
         )),
         _ => Ok(()),
@@ -212,11 +212,11 @@ async fn steer(
         }
         match cluster.show_move(entry).state {
             state if wanted.contains(&state) => Ok((cluster.edit(), ())),
-            MoveState::Completed => Err(Failure::conflict(format!(
+            MoveState::Completed => Err(ApiError::conflict(format!(
                 "move {id} has already handed {} over to {}. To undo that, start a move back",
                 entry.name, entry.job.to.host
             ))),
-            state => Err(Failure::conflict(format!(
+            state => Err(ApiError::conflict(format!(
                 "move {id} has ended as {state}. Start a new one"
             ))),
         }

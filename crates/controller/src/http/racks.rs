@@ -8,7 +8,7 @@ use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::Caller;
-use crate::failure::Failure;
+use crate::failure::ApiError;
 use crate::store::RackEntry;
 
 pub(super) fn routes() -> Routes {
@@ -42,7 +42,7 @@ async fn set_rack_uplink(
         }
         let edit = match bytes_per_second {
             Some(0) => {
-                return Err(Failure::invalid(
+                return Err(ApiError::invalid(
                     "an uplink of 0 would stop every move. Give a higher one",
                 ));
             }

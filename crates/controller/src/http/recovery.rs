@@ -5,14 +5,14 @@ use axum::{Extension, Json};
 use jiff::Timestamp;
 use tidewater_api::agent::CopyState;
 use tidewater_api::{CopyRole, Disk, RecoverDisk, RecoveredFrom};
-use tidewater_ownership::{Change, DiskName, Holder, HostName, Origin, Record, Retired};
+use tidewater_ownership::{Change, CopyLocation, DiskName, DiskRecord, HostName, Origin, Retired};
 use utoipa_axum::routes;
 
 use super::creation::{await_created, insertion, new_record};
 use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::clock;
 use crate::controller::Caller;
-use crate::failure::{Answer, Failure};
+use crate::failure::{ApiError, ApiResult};
 use crate::store::Versioned;
 use crate::view::{Cluster, new_copy_on};
 
@@ -102,7 +102,7 @@ fn choose_discard<'a>(
     cluster: &'a Cluster,
     disk: &DiskName,
     host: &HostName,
-) -> Answer<(&'a Versioned<Record>, Change)> {
+) -> ApiResult<(&'a Versioned<DiskRecord>, Change)> {
     let is_stale_here = |retired: &&Retired| {
         retired.location.host == *host
             && retired.is_expendable()
@@ -112,7 +112,7 @@ fn choose_discard<'a>(
         && let Some(stale) = record.retired.iter().find(is_stale_here)
     {
         if !cluster.is_serving(record) {
-            return Err(Failure::conflict(format!(
+            return Err(ApiError::conflict(format!(
                 "the owner of {disk} is not serving, so the copy on {host} may be all that is left \
                  of it. Try again when {} serves it",
                 record.owner.host
@@ -126,7 +126,7 @@ fn choose_discard<'a>(
         ));
     }
     let (record, kept) = cluster.kept_copy(disk, host).ok_or_else(|| {
-        Failure::not_found(format!(
+        ApiError::not_found(format!(
             "no copy of {disk} is kept on {host}. `tidewater disk show {disk}` lists its copies"
         ))
     })?;
@@ -141,9 +141,9 @@ fn choose_discard<'a>(
 /// The standby's point comes first. Any other copy must be asked for, by its host.
 fn choose_source<'a>(
     cluster: &Cluster,
-    record: &'a Record,
+    record: &'a DiskRecord,
     from: Option<&HostName>,
-) -> Answer<(&'a Holder, RecoveredFrom)> {
+) -> ApiResult<(&'a CopyLocation, RecoveredFrom)> {
     let standby = record.standby.as_ref().map(|it| &it.location);
     let standby = standby.filter(|it| from.is_none_or(|from| it.host == *from));
     if let Some(standby) = standby.filter(|it| cluster.is_seeded(record, it)) {
@@ -192,17 +192,17 @@ fn choose_source<'a>(
         [] => "No host has a stale copy for --from".to_owned(),
         _ => format!("--from can name a stale copy, on {}", hosts.join(" or ")),
     };
-    Err(Failure::conflict(format!(
+    Err(ApiError::conflict(format!(
         "cannot recover {}: {why}. {advice}",
         record.name
     )))
 }
 
 fn described(
-    source: &Holder,
+    source: &CopyLocation,
     role: CopyRole,
     point_taken_at: Option<Timestamp>,
-) -> (&Holder, RecoveredFrom) {
+) -> (&CopyLocation, RecoveredFrom) {
     (
         source,
         RecoveredFrom {

@@ -9,8 +9,8 @@ use utoipa_axum::routes;
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::{CONFLICTS_MAX, Caller};
 use crate::duties::invalidate_restored;
-use crate::failure::{Answer, Failure};
-use crate::store::{Edit, Heard, HostEntry, WitnessEntry};
+use crate::failure::{ApiError, ApiResult};
+use crate::store::{Heard, HighWaterMarksEntry, HostEntry, RegistryUpdate};
 use crate::view::Cluster;
 
 pub(super) fn routes() -> Routes {
@@ -40,7 +40,7 @@ async fn remove_host(
     let decision = controller.decide(&caller, |cluster| {
         let entry = cluster.host_entry(&host)?;
         if !clearance(cluster, &host)?.is_empty() {
-            return Err(Failure::unavailable(format!(
+            return Err(ApiError::unavailable(format!(
                 "copies keep being placed on {host}"
             )));
         }
@@ -57,7 +57,7 @@ async fn remove_host(
         }
         let edit = edit
             .delete::<HostEntry>(&host)
-            .delete::<WitnessEntry>(&host);
+            .delete::<HighWaterMarksEntry>(&host);
         Ok((
             edit.note(format!("{host} is removed")),
             cluster.host(&host, entry),
@@ -67,10 +67,10 @@ async fn remove_host(
 }
 
 /// The next steps that must be taken before `host` can be forgotten.
-fn clearance(cluster: &Cluster, host: &HostName) -> Answer<Vec<Edit>> {
+fn clearance(cluster: &Cluster, host: &HostName) -> ApiResult<Vec<RegistryUpdate>> {
     cluster.host_entry(host)?;
     if cluster.is_up(host) {
-        return Err(Failure::conflict(format!(
+        return Err(ApiError::conflict(format!(
             "{host} is up. Evacuate it and stop its agent first"
         )));
     }
@@ -90,7 +90,7 @@ fn clearance(cluster: &Cluster, host: &HostName) -> Answer<Vec<Edit>> {
         .on_host(host)
         .filter(|record| record.owner.host == *host);
     if let Some(record) = owned.find(|record| record.in_sync().is_some()) {
-        return Err(Failure::conflict(format!(
+        return Err(ApiError::conflict(format!(
             "{host} still owns disks whose standbys have every write, such as {0}. Promote each \
              first, with `tidewater standby promote {0}`",
             record.name

@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use tidewater_api::{Page, Paging, ProblemKind};
 
 use crate::controller::Controller;
-use crate::failure::{Answer, Failure};
+use crate::failure::{ApiError, ApiResult};
 
 /// How long an answer waits for a host to report that it has done what the record says.
 pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -19,9 +19,9 @@ const PAGE_ITEMS_MAX: usize = 1000;
 
 pub(super) type Shared = State<Arc<Controller>>;
 pub(super) type Routes = utoipa_axum::router::OpenApiRouter<Arc<Controller>>;
-pub(super) type Reply<T> = Answer<Json<T>>;
+pub(super) type Reply<T> = ApiResult<Json<T>>;
 
-impl IntoResponse for Failure {
+impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let status = match self.0.kind {
             ProblemKind::Invalid => StatusCode::BAD_REQUEST,
@@ -38,11 +38,11 @@ impl IntoResponse for Failure {
 pub(super) fn after<K>(
     paging: &Paging,
     parse: impl FnOnce(&str) -> Option<K>,
-) -> Answer<(Bound<K>, Bound<K>)> {
+) -> ApiResult<(Bound<K>, Bound<K>)> {
     let Some(cursor) = &paging.after else {
         return Ok((Unbounded, Unbounded));
     };
-    let key = parse(cursor).ok_or_else(|| Failure::invalid("`after` must be a page's `next`"))?;
+    let key = parse(cursor).ok_or_else(|| ApiError::invalid("`after` must be a page's `next`"))?;
     Ok((Excluded(key), Unbounded))
 }
 

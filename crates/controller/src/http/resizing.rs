@@ -2,16 +2,16 @@
 
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
-use tidewater_api::agent::Errand;
+use tidewater_api::agent::HostTask;
 use tidewater_api::{Disk, ResizeDisk, StandbyState};
-use tidewater_ownership::{Change, DiskName, Holder, Record};
+use tidewater_ownership::{Change, CopyLocation, DiskName, DiskRecord};
 use utoipa_axum::routes;
 
 use super::creation::check_size;
-use super::errands::{Commission, Progress};
+use super::errands::{HostTaskHandle, HostTaskState};
 use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::controller::{Caller, Controller};
-use crate::failure::{Answer, Failure};
+use crate::failure::{ApiError, ApiResult};
 use crate::view::Cluster;
 
 pub(super) fn routes() -> Routes {
@@ -44,7 +44,7 @@ async fn resize_disk(
     };
     controller.decide(&caller, grow).await?;
 
-    let has_grown = |cluster: &Cluster, location: &Holder| {
+    let has_grown = |cluster: &Cluster, location: &CopyLocation| {
         cluster
             .copy_report(location)
             .is_some_and(|copy| copy.size_bytes >= size_bytes)
@@ -57,7 +57,7 @@ async fn resize_disk(
         match report.and_then(|copy| copy.error.as_ref()) {
             // An owner that comes back grows before it serves.
             _ if has_grown(cluster, &record.owner) || cluster.is_owner_lost(record) => Some(Ok(())),
-            Some(error) => Some(Err(Failure::unavailable(format!(
+            Some(error) => Some(Err(ApiError::unavailable(format!(
                 "{disk} will grow once {host} is over this: {error}"
             )))),
             None => None,
@@ -80,35 +80,39 @@ async fn resize_disk(
     controller.read(|cluster| Ok(Json(cluster.disk(cluster.record(&disk)?))))
 }
 
-fn has_current_standby(cluster: &Cluster, record: &Record) -> bool {
+fn has_current_standby(cluster: &Cluster, record: &DiskRecord) -> bool {
     cluster
         .standby(record)
         .is_some_and(|standby| standby.state == StandbyState::Current)
 }
 
 /// A standby that is down is not waited for.
-async fn expect_fit(controller: &Controller, record: &Record, size_bytes: u64) -> Answer<()> {
-    for Holder { host, copy } in [&record.owner]
+async fn expect_fit(
+    controller: &Controller,
+    record: &DiskRecord,
+    size_bytes: u64,
+) -> ApiResult<()> {
+    for CopyLocation { host, copy } in [&record.owner]
         .into_iter()
         .chain(record.standby_locations())
     {
         let refuse =
-            |why: &str| Failure::conflict(format!("cannot grow {} on {host}: {why}", record.name));
-        let host_task = Commission::new(
+            |why: &str| ApiError::conflict(format!("cannot grow {} on {host}: {why}", record.name));
+        let host_task = HostTaskHandle::new(
             controller,
             host,
-            Errand::Fit {
+            HostTask::Fit {
                 copy: *copy,
                 size_bytes,
             },
         )
         .ok_or_else(|| refuse("it is busy with too many others. Try again later"))?;
         let outcome = controller.until(|cluster| match host_task.progress(cluster) {
-            Progress::Done(outcome) => Some(outcome.map(drop).map_err(|why| refuse(&why))),
-            Progress::Running if cluster.is_up(host) => None,
-            Progress::Running if *copy != record.owner.copy => Some(Ok(())),
-            Progress::Running => Some(Err(refuse("it is down. Bring it back first"))),
-            Progress::Forgotten => Some(Err(Failure::unavailable("the leader has changed"))),
+            HostTaskState::Done(outcome) => Some(outcome.map(drop).map_err(|why| refuse(&why))),
+            HostTaskState::Running if cluster.is_up(host) => None,
+            HostTaskState::Running if *copy != record.owner.copy => Some(Ok(())),
+            HostTaskState::Running => Some(Err(refuse("it is down. Bring it back first"))),
+            HostTaskState::Forgotten => Some(Err(ApiError::unavailable("the leader has changed"))),
         });
         outcome.await?;
     }

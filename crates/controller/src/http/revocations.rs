@@ -12,8 +12,8 @@ use utoipa_axum::routes;
 use super::reply::{Reply, Routes, Shared, after, page};
 use crate::clock;
 use crate::controller::{Caller, Controller};
-use crate::failure::{Answer, Failure};
-use crate::store::{Catalog, Edit};
+use crate::failure::{ApiError, ApiResult};
+use crate::store::{Catalog, RegistryUpdate};
 use crate::view::Cluster;
 
 /// X.509 allows a common name 64 characters, and a disk's name may be longer than that.
@@ -75,14 +75,18 @@ async fn revoke_host(
     Ok(Json(()))
 }
 
-async fn commit(controller: &Controller, caller: &Caller, request: &Revoke) -> Answer<Revocation> {
+async fn commit(
+    controller: &Controller,
+    caller: &Caller,
+    request: &Revoke,
+) -> ApiResult<Revocation> {
     if request.name.is_empty() || request.name.len() > NAME_BYTES_MAX {
-        return Err(Failure::invalid(format!(
+        return Err(ApiError::invalid(format!(
             "give a name of 1 to {NAME_BYTES_MAX} bytes"
         )));
     }
     if request.serials.is_empty() && !request.every_certificate {
-        return Err(Failure::invalid(
+        return Err(ApiError::invalid(
             "give serial numbers, or ask for every certificate",
         ));
     }
@@ -116,7 +120,7 @@ fn decide(
     now_unix_seconds: u64,
     caller: Option<&Identity>,
     leader: Option<&Identity>,
-) -> Answer<(Edit, Revocation)> {
+) -> ApiResult<(RegistryUpdate, Revocation)> {
     let Revoke { role, name, .. } = request;
     let id = entry_id(*role, name);
     let earlier = cluster.catalog.revocations.get(&id);
@@ -126,7 +130,7 @@ fn decide(
         .flatten()
         .any(|known| known.is(*role, name));
     if !is_vouched_for && !is_in_use && earlier.is_none() && !knows(&cluster.catalog, *role, name) {
-        return Err(Failure::not_found(format!(
+        return Err(ApiError::not_found(format!(
             "the cluster knows of no {role} {name}, so nothing was revoked. `tidewater tls list \
              CA_DIR` shows what was issued, and `tidewater tls revoke --help` how to revoke it"
         )));
@@ -146,7 +150,7 @@ fn decide(
         revocation.at_unix_seconds = revocation.at_unix_seconds.max(now_unix_seconds);
     }
     if revocation.serials.len() > SERIALS_PER_NAME_MAX {
-        return Err(Failure::conflict(format!(
+        return Err(ApiError::conflict(format!(
             "at most {SERIALS_PER_NAME_MAX} serial numbers can be revoked for {role} {name}. Revoke \
              it by its role and name alone"
         )));
@@ -156,7 +160,7 @@ fn decide(
         (leader, "of the leading controller"),
     ] {
         if holder.is_some_and(|holder| covers(&revocation, holder)) {
-            return Err(Failure::conflict(format!(
+            return Err(ApiError::conflict(format!(
                 "that would revoke the certificate {whose}, and could lock everyone out. Replace \
                  that certificate first, and then revoke the old one with --certificate or --serial"
             )));
@@ -169,7 +173,7 @@ fn decide(
         let caller_id = entry_id(caller.role, &caller.name);
         let about_caller = cluster.catalog.revocations.get(&caller_id);
         if about_caller.is_some_and(|entry| covers(entry, caller)) {
-            return Err(Failure::forbidden(format!(
+            return Err(ApiError::forbidden(format!(
                 "the certificate of {caller} is revoked"
             )));
         }

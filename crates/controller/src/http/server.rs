@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::{Extension, Router};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tidewater_transport::{Connection, Identity, Listener, Lobby, Role, Security};
+use tidewater_transport::{Connection, HandshakeLimiter, Identity, Listener, Role, Security};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
@@ -27,7 +27,7 @@ pub(super) struct Peer(pub Option<Arc<Identity>>);
 /// Dropping this ends every connection.
 pub(super) async fn serve(listener: TcpListener, router: Router, security: Security) {
     let listener = Listener::from(listener);
-    let lobby = Lobby::new(HANDSHAKES_MAX, HANDSHAKE_TIMEOUT);
+    let lobby = HandshakeLimiter::new(HANDSHAKES_MAX, HANDSHAKE_TIMEOUT);
     let mut connections = JoinSet::new();
     loop {
         let connection = tokio::select! {
@@ -49,7 +49,12 @@ pub(super) async fn serve(listener: TcpListener, router: Router, security: Secur
     }
 }
 
-async fn attend(connection: Connection, router: Router, security: &Security, lobby: &Lobby) {
+async fn attend(
+    connection: Connection,
+    router: Router,
+    security: &Security,
+    lobby: &HandshakeLimiter,
+) {
     let origin = connection.origin();
     match lobby.admit(origin, security.accept(connection)).await {
         // A guest will only be refused, so it never gets a place that an agent may need.

@@ -5,16 +5,16 @@ use std::time::Duration;
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::{AddStandby, Disk, MoveState, Standbys};
-use tidewater_ownership::{Change, DiskName, Mode, Move, MoveId, Record, Refusal};
+use tidewater_ownership::{Change, DiskName, DiskRecord, Mode, Move, MoveId, Refusal};
 use utoipa_axum::routes;
 
 use super::creation::once_serving;
 use super::destination;
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::Caller;
-use crate::failure::{Answer, Failure};
+use crate::failure::{ApiError, ApiResult};
 use crate::planner::Purpose;
-use crate::store::{Edit, LostStandby, Versioned};
+use crate::store::{LostStandby, RegistryUpdate, Versioned};
 use crate::view::{Cluster, PromotionObstacle, new_copy_on, new_move};
 
 /// How long an owner that is up gets to show that it is alive and serving.
@@ -55,7 +55,7 @@ async fn add_standby(
         let record = cluster.record(&disk)?;
         if let Some(standby) = &record.standby {
             let why = Refusal::HasStandby(standby.location.host.clone());
-            return Err(Failure::conflict(format!(
+            return Err(ApiError::conflict(format!(
                 "cannot add a standby to {disk}: {why}"
             )));
         }
@@ -117,7 +117,7 @@ async fn promote_standby(
         ))
     };
     let (asked_at, heir) = controller.read_current(as_asked).await?;
-    let is_alive = |cluster: &Cluster, record: &Record| {
+    let is_alive = |cluster: &Cluster, record: &DiskRecord| {
         let has_reported = cluster
             .presence(&record.owner.host)
             .is_some_and(|it| it.measured_since(asked_at));
@@ -156,9 +156,9 @@ async fn promote_standby(
 
 fn promotion(
     cluster: &Cluster,
-    record: &Versioned<Record>,
+    record: &Versioned<DiskRecord>,
     is_owner_alive: bool,
-) -> Answer<(Edit, MoveId)> {
+) -> ApiResult<(RegistryUpdate, MoveId)> {
     let standby = cluster.check_promotion(record, is_owner_alive).map_err(|obstacle| {
         let disk = &record.name;
         let advice = match &obstacle {
@@ -171,7 +171,7 @@ fn promotion(
             ),
             _ => return refusal(disk, &obstacle.to_string()),
         };
-        Failure::conflict(format!("cannot promote {disk}: {obstacle}{advice}"))
+        ApiError::conflict(format!("cannot promote {disk}: {obstacle}{advice}"))
     })?;
     if let Some(job) = record.moving.as_ref().filter(|job| job.may_fail_over) {
         return Ok((cluster.edit(), job.id));
@@ -194,8 +194,8 @@ fn promotion(
     ))
 }
 
-fn refusal(disk: &DiskName, why: &str) -> Failure {
-    Failure::conflict(format!(
+fn refusal(disk: &DiskName, why: &str) -> ApiError {
+    ApiError::conflict(format!(
         "cannot promote {disk}: {why}. Bring its hosts back, or make a new disk from the standby's \
          point with `tidewater disk recover {disk} --as NEW`"
     ))

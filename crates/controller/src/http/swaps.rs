@@ -5,16 +5,16 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use tidewater_api::agent::{Located, RegistryMark, SwapAnswer, SwapRequest};
-use tidewater_ownership::{Change, DiskName, HostName, Record};
+use tidewater_api::agent::{CasRequest, CasResponse, LocatedRecord, RegistryMark};
+use tidewater_ownership::{Change, DiskName, DiskRecord, HostName};
 use tidewater_registry::Revision;
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::{CONFLICTS_MAX, Controller};
-use crate::failure::{Answer, Failure};
-use crate::store::{Edit, Generation, NameEntry, Versioned};
+use crate::failure::{ApiError, ApiResult};
+use crate::store::{Generation, NameEntry, RegistryUpdate, Versioned};
 use crate::view::{Cluster, no_such_disk};
 
 /// Less than an agent waits before it asks another controller too, which would double the work.
@@ -30,11 +30,11 @@ pub(super) fn routes() -> Routes {
 async fn swap(
     State(controller): Shared,
     Path(host): Path<HostName>,
-    Json(request): Json<SwapRequest>,
-) -> Reply<SwapAnswer> {
-    let not_its_own = || Failure::forbidden(format!("{host} may ask only for its own copies"));
+    Json(request): Json<CasRequest>,
+) -> Reply<CasResponse> {
+    let not_its_own = || ApiError::forbidden(format!("{host} may ask only for its own copies"));
     let asker = request.change.requesting_copy().ok_or_else(not_its_own)?;
-    let busy = |_| Failure::unavailable("it is busy with other hosts' claims");
+    let busy = |_| ApiError::unavailable("it is busy with other hosts' claims");
     let _turn = match request.change {
         Change::Claim { .. } => Some(
             timeout(PERMIT_TIMEOUT, controller.claim_permits.acquire())
@@ -46,7 +46,7 @@ async fn swap(
     let store = &controller.store;
     for _ in 0..CONFLICTS_MAX {
         let ((generation, head), record) =
-            tokio::try_join!(present(&controller), store.get::<Record>(&request.disk))?;
+            tokio::try_join!(present(&controller), store.get::<DiskRecord>(&request.disk))?;
         let has_gone_back = request.noted.generation == generation.number
             && record
                 .as_ref()
@@ -57,7 +57,7 @@ async fn swap(
             continue;
         }
         expect_heard(&controller, &host, &request, record.as_deref())?;
-        let gone = || Failure::not_found(format!("disk {} has been deleted", request.disk));
+        let gone = || ApiError::not_found(format!("disk {} has been deleted", request.disk));
         let record = record.ok_or_else(gone)?;
         if record
             .copies()
@@ -66,8 +66,14 @@ async fn swap(
             return Err(not_its_own());
         }
         let changes = std::slice::from_ref(&request.change);
-        let applied =
-            controller.read(|it| it.change(Edit::new(Some(&generation)), &record, changes, None));
+        let applied = controller.read(|it| {
+            it.change(
+                RegistryUpdate::new(Some(&generation)),
+                &record,
+                changes,
+                None,
+            )
+        });
         let (won, record, revision) = match applied {
             Err(_) => (false, record.value, head.max(record.version)),
             Ok((edit, after)) => match store.commit(edit, &format!("host {host}")).await? {
@@ -75,12 +81,12 @@ async fn swap(
                 None => continue,
             },
         };
-        return Ok(Json(SwapAnswer {
+        return Ok(Json(CasResponse {
             won,
             located: located(&controller, record, &generation, revision),
         }));
     }
-    Err(Failure::unavailable(
+    Err(ApiError::unavailable(
         "too many other changes came in between",
     ))
 }
@@ -89,9 +95,9 @@ async fn swap(
 fn expect_heard(
     controller: &Controller,
     host: &HostName,
-    request: &SwapRequest,
-    record: Option<&Record>,
-) -> Answer<()> {
+    request: &CasRequest,
+    record: Option<&DiskRecord>,
+) -> ApiResult<()> {
     let awaited = controller.read(|Cluster { catalog, .. }| {
         if catalog.awaits(host) {
             return Some(host);
@@ -112,8 +118,8 @@ fn expect_heard(
     awaited.map_or(Ok(()), |awaited| Err(unheard(awaited)))
 }
 
-fn unheard(host: &HostName) -> Failure {
-    Failure::unavailable(format!(
+fn unheard(host: &HostName) -> ApiError {
+    ApiError::unavailable(format!(
         "the registry was restored, and what happened on {host} before that is not yet known"
     ))
 }
@@ -121,12 +127,12 @@ fn unheard(host: &HostName) -> Failure {
 /// A disk's record as it is now, and the addresses of the hosts in it.
 #[utoipa::path(get, path = "/v1/disks/{disk}/location", tag = "agents", params(("disk" = String, Path)),
     responses((status = OK, body = Object)))]
-async fn locate(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<Located> {
+async fn locate(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<LocatedRecord> {
     let store = &controller.store;
     let ((generation, head), name) =
         tokio::try_join!(present(&controller), store.get::<NameEntry>(&disk))?;
     let record = match name {
-        Some(name) => store.get::<Record>(&name.0).await?,
+        Some(name) => store.get::<DiskRecord>(&name.0).await?,
         None => None,
     };
     // A guest is dropped if its disk is said not to exist, and an awaited host may have it.
@@ -146,12 +152,12 @@ async fn locate(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<
 
 /// The generation and the head as they are now. The mirror is of that generation afterwards, so
 /// that it can tell which hosts are awaited; if it lags, that errs on the side of waiting.
-async fn present(controller: &Controller) -> Answer<(Versioned<Generation>, Revision)> {
+async fn present(controller: &Controller) -> ApiResult<(Versioned<Generation>, Revision)> {
     let store = &controller.store;
     let known = *controller.cached_revision.borrow();
     let (generation, head) =
         tokio::try_join!(store.get::<Generation>(Generation::ID), store.head())?;
-    let unready = || Failure::unavailable("it has not loaded the registry yet");
+    let unready = || ApiError::unavailable("it has not loaded the registry yet");
     let generation = generation.ok_or_else(unready)?;
     if known > Some(head) {
         controller.suspect_restore.notify_one();
@@ -166,12 +172,12 @@ async fn present(controller: &Controller) -> Answer<(Versioned<Generation>, Revi
 
 fn located(
     controller: &Controller,
-    record: Record,
+    record: DiskRecord,
     generation: &Generation,
     at: Revision,
-) -> Located {
+) -> LocatedRecord {
     let peers = controller.read(|cluster| cluster.catalog.peers([&record]));
-    Located {
+    LocatedRecord {
         mark: RegistryMark {
             generation: generation.number,
             revision: at.0,

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_ownership::HostName;
 
-use super::model::{Disk, Job, Sites, Stage, Wait};
+use super::model::{Disk, Job, MoveStage, Sites, Wait};
 use super::placement::Traffic;
 
 /// The one that copies, and the one that is next.
@@ -67,7 +67,7 @@ impl Load {
         let is_limited = job
             .limit_bytes_per_second
             .is_some_and(|limit| link.is_none_or(|link| (limit as f64) < link as f64 * FULL_SHARE));
-        if job.stage != Stage::Copying || is_limited {
+        if job.stage != MoveStage::Copying || is_limited {
             return;
         }
         let is_settled = job.seconds_admitted >= SETTLE_SECONDS;
@@ -118,7 +118,11 @@ fn link(sites: &Sites, host: &HostName) -> Option<u64> {
 
 impl Links {
     pub(super) fn count(&mut self, sites: &Sites, disk: &Disk) {
-        let Some(job) = disk.job.as_ref().filter(|job| job.stage != Stage::Queued) else {
+        let Some(job) = disk
+            .job
+            .as_ref()
+            .filter(|job| job.stage != MoveStage::Queued)
+        else {
             return;
         };
         if job.waits_for_space {
@@ -142,7 +146,7 @@ impl Links {
             if sites.hosts.get(&disk.owner).is_some_and(|source| source.up) {
                 self.silent.insert(job.to.clone());
             }
-        } else if job.stage == Stage::Copying {
+        } else if job.stage == MoveStage::Copying {
             self.senders
                 .entry(job.to.clone())
                 .or_default()

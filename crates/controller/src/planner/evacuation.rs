@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use tidewater_ownership::{DiskId, HostName};
 
 use super::admission::Links;
-use super::model::{Decision, Disk, Job, Order, Plan, Sites, Stage, Step, Wait};
+use super::model::{Decision, Disk, Job, MoveStage, Order, Plan, Sites, Step, Wait};
 use super::placement::{NoPlace, Purpose, place_together};
 
 /// Ranks from here on are the planner's, so an operator's own moves go first.
@@ -136,7 +136,11 @@ impl Round {
     /// Gives a destination up once waiting for it has cost as much as starting over would.
     fn turn_away(&mut self, group: &Group) {
         let is_lost = |disk: &Disk| {
-            let Some(job) = disk.job.as_ref().filter(|job| job.stage != Stage::Queued) else {
+            let Some(job) = disk
+                .job
+                .as_ref()
+                .filter(|job| job.stage != MoveStage::Queued)
+            else {
                 return false;
             };
             let Some(source) = self.sites.hosts.get(&disk.owner).filter(|it| it.up) else {
@@ -167,14 +171,14 @@ impl Round {
         }
         let ready = self
             .jobs(group)
-            .filter(|job| job.stage == Stage::Ready)
+            .filter(|job| job.stage == MoveStage::Ready)
             .count();
         for &index in group {
             let disk = &self.disks[index];
             if disk
                 .job
                 .as_ref()
-                .is_some_and(|job| job.held && job.stage == Stage::Ready)
+                .is_some_and(|job| job.held && job.stage == MoveStage::Ready)
             {
                 if ready == group.len() {
                     self.apply(index, Step::ReleaseHold);
@@ -189,7 +193,7 @@ impl Round {
     /// they end together rather than leave the last one to a link too narrow to fill it.
     fn admit(&mut self, groups: &[Group]) {
         let mut queued: Vec<&Group> = groups.iter().collect();
-        queued.retain(|group| self.jobs(group).any(|job| job.stage == Stage::Queued));
+        queued.retain(|group| self.jobs(group).any(|job| job.stage == MoveStage::Queued));
         queued.sort_by_key(|group| self.jobs(group).map(|job| job.rank).min());
         let mut queues = BTreeMap::<HostName, VecDeque<&Group>>::new();
         for group in queued {
@@ -244,7 +248,7 @@ impl Round {
             self.links.check_source(&self.sites, source)?;
         }
         // The queue's destinations are only a plan: which links are free is known only now.
-        let under_way = self.jobs(group).find(|job| job.stage != Stage::Queued);
+        let under_way = self.jobs(group).find(|job| job.stage != MoveStage::Queued);
         let to = match under_way.map(|job| job.to.clone()) {
             Some(to) => to,
             None => self
@@ -260,7 +264,7 @@ impl Round {
             if self.disks[index]
                 .job
                 .as_ref()
-                .is_some_and(|job| job.stage == Stage::Queued)
+                .is_some_and(|job| job.stage == MoveStage::Queued)
             {
                 self.apply(index, Step::Admit);
             }
@@ -357,7 +361,7 @@ impl Round {
         let queued = |to: &HostName, rank, held| Job {
             to: to.clone(),
             planned: true,
-            stage: Stage::Queued,
+            stage: MoveStage::Queued,
             held,
             rank,
             limit_bytes_per_second: None,
@@ -372,7 +376,7 @@ impl Round {
             (Step::Redirect(to), Some(job)) => *job = queued(to, job.rank, job.held),
             (Step::ReleaseHold, Some(job)) => job.held = false,
             (Step::Admit, Some(job)) => {
-                job.stage = Stage::Copying;
+                job.stage = MoveStage::Copying;
                 self.links.count(&self.sites, disk);
             }
             (Step::RehomeStandby(to), _) => {

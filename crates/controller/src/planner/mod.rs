@@ -11,5 +11,5 @@ mod placement;
 pub use estimate::seconds_left;
 pub use evacuation::plan;
 pub use grants::{Demand, share_uplink};
-pub use model::{Decision, Disk, Job, Order, Plan, Site, Sites, Stage, Step, Wait};
+pub use model::{Decision, Disk, Job, MoveStage, Order, Plan, Site, Sites, Step, Wait};
 pub use placement::{NoPlace, Purpose, place};

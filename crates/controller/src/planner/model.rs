@@ -70,7 +70,7 @@ pub struct Job {
     pub to: HostName,
     /// Whether it is the planner's to steer. An operator's own move only takes up room.
     pub planned: bool,
-    pub stage: Stage,
+    pub stage: MoveStage,
     pub held: bool,
     pub rank: u64,
     pub limit_bytes_per_second: Option<u64>,
@@ -83,7 +83,7 @@ pub struct Job {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stage {
+pub enum MoveStage {
     Queued,
     Copying,
     Ready,

@@ -90,7 +90,7 @@ pub(super) fn place_together(
     let mut best: Option<(Cost, &HostName)> = None;
     let wishes: Vec<_> = disks
         .iter()
-        .map(|disk| Wish::new(sites, disk, purpose))
+        .map(|disk| Constraints::new(sites, disk, purpose))
         .collect();
     let mut faultless = 0;
     for (number, (host, site)) in (0..).zip(candidates(sites, disks)) {
@@ -159,7 +159,7 @@ fn is_occupied(disk: &Disk, host: &HostName, purpose: Purpose) -> bool {
 }
 
 /// All that a cost depends on besides the candidate, looked up once for the whole fleet.
-struct Wish<'a> {
+struct Constraints<'a> {
     disk: &'a Disk,
     planned: Option<&'a HostName>,
     siblings: Option<&'a HostName>,
@@ -168,7 +168,7 @@ struct Wish<'a> {
     capped_rack: Option<&'a String>,
 }
 
-impl<'a> Wish<'a> {
+impl<'a> Constraints<'a> {
     fn new(sites: &'a Sites, disk: &'a Disk, purpose: Purpose) -> Self {
         let is_move = purpose == Purpose::Move;
         let rack = |host| sites.hosts.get(host).map(|site| &site.rack);

@@ -8,7 +8,8 @@ use jiff::Timestamp;
 use tidewater_api::Revocation;
 use tidewater_api::agent::RegistryMark;
 use tidewater_ownership::{
-    CopyId, DiskId, DiskName, Epoch, Holder, HostName, MoveId, Origin, Record, Retired, Role,
+    CopyId, CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, MoveId, Origin, Retired,
+    Role,
 };
 use tidewater_registry::Revision;
 
@@ -19,7 +20,7 @@ pub(crate) struct Catalog {
     /// The version of the head key: this is the registry as it was then.
     pub revision: Revision,
     pub generation: Option<Versioned<Generation>>,
-    pub disks: HashMap<DiskId, Versioned<Record>>,
+    pub disks: HashMap<DiskId, Versioned<DiskRecord>>,
     pub names: BTreeMap<DiskName, Versioned<NameEntry>>,
     pub tombstones: BTreeMap<DiskId, Versioned<Tombstone>>,
     pub lost_standbys: BTreeMap<DiskId, Versioned<LostStandby>>,
@@ -27,7 +28,7 @@ pub(crate) struct Catalog {
     pub evacuations: BTreeMap<String, Versioned<EvacuationEntry>>,
     pub hosts: BTreeMap<HostName, Versioned<HostEntry>>,
     pub racks: BTreeMap<String, Versioned<RackEntry>>,
-    pub stored_high_water_marks: BTreeMap<HostName, Versioned<WitnessEntry>>,
+    pub stored_high_water_marks: BTreeMap<HostName, Versioned<HighWaterMarksEntry>>,
     pub revocations: BTreeMap<String, Versioned<Revocation>>,
     pub requests: BTreeMap<uuid::Uuid, Versioned<RequestEntry>>,
     pub heard: BTreeMap<HostName, Versioned<Heard>>,
@@ -57,10 +58,10 @@ pub(crate) struct Index {
 
 /// A change that soft state or a waiting agent has to learn of.
 #[derive(Debug)]
-pub(crate) enum News {
+pub(crate) enum CatalogChange {
     Disk {
         id: DiskId,
-        before: Option<Box<Record>>,
+        before: Option<Box<DiskRecord>>,
     },
     Host {
         name: HostName,
@@ -78,7 +79,12 @@ type Unreadable = Box<dyn std::error::Error>;
 
 impl Catalog {
     /// Takes in one key's new value, or its deletion.
-    pub(crate) fn apply(&mut self, key: &str, value: Option<&[u8]>, at: Revision) -> Option<News> {
+    pub(crate) fn apply(
+        &mut self,
+        key: &str,
+        value: Option<&[u8]>,
+        at: Revision,
+    ) -> Option<CatalogChange> {
         self.try_apply(key, value, at).unwrap_or_else(|error| {
             tracing::error!(key, %error, "ignoring an entry of the registry that cannot be read");
             None
@@ -90,51 +96,53 @@ impl Catalog {
         key: &str,
         value: Option<&[u8]>,
         version: Revision,
-    ) -> Result<Option<News>, Unreadable> {
+    ) -> Result<Option<CatalogChange>, Unreadable> {
         let (prefix, id) = key.split_once('/').unwrap_or((key, ""));
         let change = (id, value, version);
         match prefix {
             HEAD => self.revision = version,
-            Record::PREFIX => return Ok(Some(self.set_disk(id.parse()?, decode(value, version)?))),
+            DiskRecord::PREFIX => {
+                return Ok(Some(self.set_disk(id.parse()?, decode(value, version)?)));
+            }
             MoveEntry::PREFIX => return Ok(self.set_move(id.parse()?, decode(value, version)?)),
             HostEntry::PREFIX => {
                 let before = set(&mut self.hosts, change)?.map(Box::new);
-                return Ok(Some(News::Host {
+                return Ok(Some(CatalogChange::Host {
                     name: id.parse()?,
                     before,
                 }));
             }
             EvacuationEntry::PREFIX => {
                 set(&mut self.evacuations, change)?;
-                return Ok(Some(News::Evacuation(id.to_owned())));
+                return Ok(Some(CatalogChange::Evacuation(id.to_owned())));
             }
             RackEntry::PREFIX => {
                 set(&mut self.racks, change)?;
-                return Ok(Some(News::Racks));
+                return Ok(Some(CatalogChange::Racks));
             }
             Revocation::PREFIX => {
                 set(&mut self.revocations, change)?;
-                return Ok(Some(News::Revocations));
+                return Ok(Some(CatalogChange::Revocations));
             }
             Generation::PREFIX => {
                 self.generation = decode(value, version)?;
-                return Ok(Some(News::Generation));
+                return Ok(Some(CatalogChange::Generation));
             }
             Heard::PREFIX => {
                 set(&mut self.heard, change)?;
-                return Ok(Some(News::Heard(id.parse()?)));
+                return Ok(Some(CatalogChange::Heard(id.parse()?)));
             }
             NameEntry::PREFIX => _ = set(&mut self.names, change)?,
             Tombstone::PREFIX => _ = set(&mut self.tombstones, change)?,
             LostStandby::PREFIX => _ = set(&mut self.lost_standbys, change)?,
-            WitnessEntry::PREFIX => _ = set(&mut self.stored_high_water_marks, change)?,
+            HighWaterMarksEntry::PREFIX => _ = set(&mut self.stored_high_water_marks, change)?,
             RequestEntry::PREFIX => _ = set(&mut self.requests, change)?,
             _ => {}
         }
         Ok(None)
     }
 
-    fn set_disk(&mut self, id: DiskId, after: Option<Versioned<Record>>) -> News {
+    fn set_disk(&mut self, id: DiskId, after: Option<Versioned<DiskRecord>>) -> CatalogChange {
         let before = self.disks.remove(&id).map(|stored| Box::new(stored.value));
         if let Some(before) = &before {
             self.index.enter(before, false);
@@ -143,10 +151,14 @@ impl Catalog {
             self.index.enter(&after, true);
             self.disks.insert(id, after);
         }
-        News::Disk { id, before }
+        CatalogChange::Disk { id, before }
     }
 
-    fn set_move(&mut self, id: MoveId, after: Option<Versioned<MoveEntry>>) -> Option<News> {
+    fn set_move(
+        &mut self,
+        id: MoveId,
+        after: Option<Versioned<MoveEntry>>,
+    ) -> Option<CatalogChange> {
         let before = self.moves.remove(&id);
         if let Some(before) = &before {
             self.index.history.remove(&(before.started_at, id));
@@ -164,7 +176,7 @@ impl Catalog {
         }
         let ended_now = after.ending.is_some() && before.is_none_or(|it| it.ending.is_none());
         self.moves.insert(id, after);
-        ended_now.then_some(News::MoveEnded(id))
+        ended_now.then_some(CatalogChange::MoveEnded(id))
     }
 
     pub(crate) fn mark(&self) -> RegistryMark {
@@ -178,24 +190,27 @@ impl Catalog {
         }
     }
 
-    pub(crate) fn named(&self, name: &DiskName) -> Option<&Versioned<Record>> {
+    pub(crate) fn named(&self, name: &DiskName) -> Option<&Versioned<DiskRecord>> {
         self.disks.get(&self.names.get(name)?.0)
     }
 
     pub(crate) fn records<'a>(
         &'a self,
         ids: impl IntoIterator<Item = &'a DiskId>,
-    ) -> impl Iterator<Item = &'a Versioned<Record>> {
+    ) -> impl Iterator<Item = &'a Versioned<DiskRecord>> {
         ids.into_iter().filter_map(|id| self.disks.get(id))
     }
 
     /// Every record that names a copy on `host`, or is attached to it.
-    pub(crate) fn on_host(&self, host: &HostName) -> impl Iterator<Item = &Versioned<Record>> {
+    pub(crate) fn on_host(&self, host: &HostName) -> impl Iterator<Item = &Versioned<DiskRecord>> {
         self.records(self.index.by_host.get(host).into_iter().flatten())
     }
 
     /// The owners, standbys and incoming copies on `host`.
-    pub(crate) fn live_copies_on(&self, host: &HostName) -> impl Iterator<Item = (&Holder, Role)> {
+    pub(crate) fn live_copies_on(
+        &self,
+        host: &HostName,
+    ) -> impl Iterator<Item = (&CopyLocation, Role)> {
         let copies = self.on_host(host).flat_map(|record| record.copies());
         copies.filter(move |(location, role)| {
             location.host == *host && !matches!(role, Role::Retired | Role::Discarded)
@@ -206,7 +221,7 @@ impl Catalog {
         self.index.by_host.get(host).map_or(0, BTreeSet::len)
     }
 
-    pub(crate) fn of_vm(&self, vm: &str) -> impl Iterator<Item = &Versioned<Record>> {
+    pub(crate) fn of_vm(&self, vm: &str) -> impl Iterator<Item = &Versioned<DiskRecord>> {
         self.records(self.index.by_vm.get(vm).into_iter().flatten())
     }
 
@@ -229,7 +244,7 @@ impl Catalog {
 
     pub(crate) fn peers<'a>(
         &self,
-        records: impl IntoIterator<Item = &'a Record>,
+        records: impl IntoIterator<Item = &'a DiskRecord>,
     ) -> BTreeMap<HostName, String> {
         let hosts = records.into_iter().flat_map(|record| {
             let queued = record.moving.iter().map(|job| &job.to.host);
@@ -256,7 +271,7 @@ impl Catalog {
     }
 
     /// The disk that is being made from `copy` right now.
-    pub(crate) fn recovery_from(&self, copy: CopyId) -> Option<&Versioned<Record>> {
+    pub(crate) fn recovery_from(&self, copy: CopyId) -> Option<&Versioned<DiskRecord>> {
         self.records(&self.index.uninitialized)
             .find(|it| it.origin == Origin::Recovery { from: copy })
     }
@@ -285,7 +300,7 @@ impl Catalog {
     }
 
     /// A host that keeps `record` frozen.
-    pub(crate) fn freezing<'a>(&self, record: &'a Record) -> Option<&'a HostName> {
+    pub(crate) fn freezing<'a>(&self, record: &'a DiskRecord) -> Option<&'a HostName> {
         let awaited = record
             .copies()
             .map(|(location, _)| &location.host)
@@ -296,7 +311,7 @@ impl Catalog {
 
 impl Index {
     /// Enters `record` in every index that it belongs in, or takes it out of them.
-    fn enter(&mut self, record: &Record, present: bool) {
+    fn enter(&mut self, record: &DiskRecord, present: bool) {
         for host in record.hosts() {
             enter_under(&mut self.by_host, host, record.id, present);
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use tidewater_api::MoveState;
-use tidewater_ownership::{Applied, Change, MoveId, Outcome, Record, Refusal, Tally};
+use tidewater_ownership::{Applied, Change, DiskRecord, MoveId, MoveStats, Outcome, Refusal};
 use tidewater_registry::Transaction;
 
 use super::catalog::Catalog;
@@ -14,7 +14,7 @@ use crate::clock;
 /// Writes that take effect only if what they were decided from is unchanged.
 #[must_use]
 #[derive(Debug)]
-pub(crate) struct Edit {
+pub(crate) struct RegistryUpdate {
     transaction: Transaction,
     /// For the log, once it is committed.
     notes: Vec<Note>,
@@ -27,7 +27,7 @@ pub(crate) struct Note {
     pub move_id: Option<String>,
 }
 
-impl Edit {
+impl RegistryUpdate {
     /// Nothing that was decided before a restore was noticed may land after it.
     pub(crate) fn new(generation: Option<&Versioned<Generation>>) -> Self {
         let edit = Self {
@@ -74,7 +74,7 @@ impl Edit {
         self
     }
 
-    fn note_about(mut self, record: &Record, job: Option<MoveId>, text: String) -> Self {
+    fn note_about(mut self, record: &DiskRecord, job: Option<MoveId>, text: String) -> Self {
         let (disk, move_id) = (Some(record.name.to_string()), job.map(|id| id.to_string()));
         self.notes.push(Note {
             text,
@@ -85,7 +85,7 @@ impl Edit {
     }
 
     /// A new record under a name that is free.
-    pub(crate) fn create(self, record: &Record) -> Self {
+    pub(crate) fn create(self, record: &DiskRecord) -> Self {
         self.replace(&record.id, None, record)
             .replace(&record.name, None, &NameEntry(record.id))
             .note_about(record, None, format!("created on {}", record.owner.host))
@@ -96,11 +96,11 @@ impl Edit {
     pub(crate) fn change(
         mut self,
         catalog: &Catalog,
-        read: &Versioned<Record>,
+        read: &Versioned<DiskRecord>,
         changes: &[Change],
         reason: Option<&str>,
         heard: impl Fn(MoveId) -> ReportedFigures,
-    ) -> Result<(Self, Record), Refusal> {
+    ) -> Result<(Self, DiskRecord), Refusal> {
         let mut record = read.value.clone();
         for change in changes {
             let restored = catalog
@@ -152,7 +152,7 @@ impl Edit {
         self = self.expect(&record.id, Some(read));
         let edit = match record.is_gone() {
             true => self
-                .delete::<Record>(&record.id)
+                .delete::<DiskRecord>(&record.id)
                 .put(&record.id, &Tombstone::of(&record)),
             false => self.put(&record.id, &record),
         };
@@ -166,7 +166,7 @@ impl Edit {
 
 fn ending(outcome: Outcome, reason: Option<&str>, heard: ReportedFigures) -> Ending {
     let has_sources_tally =
-        matches!(outcome, Outcome::Completed(move_stats) if move_stats != Tally::default());
+        matches!(outcome, Outcome::Completed(move_stats) if move_stats != MoveStats::default());
     let is_unheard = !heard.is_from_source && !has_sources_tally;
     let heard = heard.move_stats;
     let (state, error, move_stats) = match outcome {
@@ -191,7 +191,7 @@ fn ending(outcome: Outcome, reason: Option<&str>, heard: ReportedFigures) -> End
 /// What the leader knows of a move's figures when the move ends.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ReportedFigures {
-    pub move_stats: Tally,
+    pub move_stats: MoveStats,
     /// False if the move began under an earlier leader, and its source has not reported since.
     pub is_from_source: bool,
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_api::agent::{CopyReport, Registration, RegistryMark};
 use tidewater_api::{EvacuationState, Problem, Revocation};
 use tidewater_ownership::{
-    CopyId, DiskId, DiskName, Epoch, HostName, Move, MoveId, Position, Record, Tally,
+    CopyId, DiskId, DiskName, DiskRecord, Epoch, HostName, Move, MoveId, MoveStats, Position,
 };
 use tidewater_registry::Revision;
 
@@ -36,7 +36,7 @@ macro_rules! entries {
 }
 
 entries! {
-    "disk" / DiskId => Record,
+    "disk" / DiskId => DiskRecord,
     "name" / DiskName => NameEntry,
     "deleted" / DiskId => Tombstone,
     "lost-standby" / DiskId => LostStandby,
@@ -44,7 +44,7 @@ entries! {
     "evacuation" / str => EvacuationEntry,
     "host" / HostName => HostEntry,
     "rack" / str => RackEntry,
-    "witness" / HostName => WitnessEntry,
+    "witness" / HostName => HighWaterMarksEntry,
     "revoked" / str => Revocation,
     "request" / uuid::Uuid => RequestEntry,
     "generation" / str => Generation,
@@ -80,7 +80,7 @@ pub(crate) struct Tombstone {
 }
 
 impl Tombstone {
-    pub(crate) fn of(record: &Record) -> Self {
+    pub(crate) fn of(record: &DiskRecord) -> Self {
         let last_owner = Some((record.owner.copy, record.first_epoch_of_owner()));
         Self {
             at: Timestamp::now(),
@@ -119,7 +119,7 @@ pub(crate) struct MoveEntry {
 }
 
 impl MoveEntry {
-    pub(crate) fn new(record: &Record, job: Move, ending: Option<Ending>) -> Self {
+    pub(crate) fn new(record: &DiskRecord, job: Move, ending: Option<Ending>) -> Self {
         Self {
             disk: record.id,
             name: record.name.clone(),
@@ -137,7 +137,7 @@ pub(crate) struct Ending {
     pub state: tidewater_api::MoveState,
     pub error: Option<String>,
     #[serde(rename = "tally")]
-    pub move_stats: Tally,
+    pub move_stats: MoveStats,
     /// Whether `move_stats` may have been shown to an operator, after which it never changes.
     #[serde(default)]
     #[serde(rename = "is_tally_final")]
@@ -174,7 +174,7 @@ pub(crate) struct RackEntry {
 
 /// The highest positions at which one host's copies have been seen.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct WitnessEntry(pub BTreeMap<CopyId, Position>);
+pub(crate) struct HighWaterMarksEntry(pub BTreeMap<CopyId, Position>);
 
 /// What became of an operator's request, for when it arrives again.
 #[derive(Clone, Debug, Serialize, Deserialize)]

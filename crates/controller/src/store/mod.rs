@@ -9,15 +9,15 @@ use std::sync::Arc;
 
 pub(crate) use backup::Backup;
 pub use backup::{RestoreError, restore};
-pub(crate) use catalog::{Catalog, News};
+pub(crate) use catalog::{Catalog, CatalogChange};
 use edit::Note;
-pub(crate) use edit::{Edit, ReportedFigures};
+pub(crate) use edit::{RegistryUpdate, ReportedFigures};
 pub(crate) use entries::*;
 use tidewater_ownership::HostName;
 use tidewater_registry::{Outcome, Registry, Revision};
 
 use crate::clock;
-use crate::failure::{Answer, Failure};
+use crate::failure::{ApiError, ApiResult};
 
 /// Generations are numbered by a clock. One that is further ahead than this is a lie, which would
 /// use up the numbers.
@@ -29,13 +29,13 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    pub(crate) async fn get<T: Entry>(&self, id: &T::Id) -> Answer<Option<Versioned<T>>> {
+    pub(crate) async fn get<T: Entry>(&self, id: &T::Id) -> ApiResult<Option<Versioned<T>>> {
         let Some(entry) = self.registry.get(&T::key(id)).await? else {
             return Ok(None);
         };
         let value = serde_json::from_slice(&entry.value).map_err(|error| {
             let advice = "Restore the registry from a backup";
-            Failure::unavailable(format!(
+            ApiError::unavailable(format!(
                 "cannot read the entry {} ({error}). {advice}",
                 entry.key
             ))
@@ -47,7 +47,7 @@ impl Store {
     }
 
     /// The revision of the latest transaction.
-    pub(crate) async fn head(&self) -> Answer<Revision> {
+    pub(crate) async fn head(&self) -> ApiResult<Revision> {
         Ok(self
             .registry
             .get(HEAD)
@@ -57,7 +57,11 @@ impl Store {
     }
 
     /// Returns `None` on a conflict. Every change is logged here, with who asked for it.
-    pub(crate) async fn commit(&self, edit: Edit, by: &str) -> Answer<Option<Revision>> {
+    pub(crate) async fn commit(
+        &self,
+        edit: RegistryUpdate,
+        by: &str,
+    ) -> ApiResult<Option<Revision>> {
         let (transaction, notes) = edit.finish();
         match self.registry.commit(transaction).await {
             Ok(Outcome::Committed(revision)) => {
@@ -89,7 +93,7 @@ impl Store {
     }
 
     /// Makes sure that there is a generation, and that it belongs to this store.
-    pub(crate) async fn check_generation(&self) -> Answer<()> {
+    pub(crate) async fn check_generation(&self) -> ApiResult<()> {
         loop {
             let identity = self.registry.status().await?.identity;
             let is_used = self.head().await? != Revision::default();
@@ -101,7 +105,7 @@ impl Store {
                         .await;
                 }
                 None if is_used => {
-                    return Err(Failure::conflict(
+                    return Err(ApiError::conflict(
                         "the registry was only partly restored. Restore it into an empty store",
                     ));
                 }
@@ -111,8 +115,11 @@ impl Store {
                         identity,
                         ..Generation::default()
                     };
-                    self.commit(Edit::new(None).put(Generation::ID, &first), "controller")
-                        .await?;
+                    self.commit(
+                        RegistryUpdate::new(None).put(Generation::ID, &first),
+                        "controller",
+                    )
+                    .await?;
                 }
             }
         }
@@ -123,17 +130,21 @@ impl Store {
     ///
     /// A restored store forgets which numbers came after its backup, so the clock helps to find
     /// an unused one. If that fails, the first host to have seen a higher one gets here again.
-    pub(crate) async fn begin_generation(&self, spoiled: u64, why: &str) -> Answer<()> {
+    pub(crate) async fn begin_generation(&self, spoiled: u64, why: &str) -> ApiResult<()> {
         self.begin(spoiled, why, false).await
     }
 
     /// As [`Store::begin_generation`], on the word of a host.
-    pub(crate) async fn begin_generation_for(&self, host: &HostName, spoiled: u64) -> Answer<()> {
+    pub(crate) async fn begin_generation_for(
+        &self,
+        host: &HostName,
+        spoiled: u64,
+    ) -> ApiResult<()> {
         self.begin(spoiled, &format!("{host} knows more than it"), true)
             .await
     }
 
-    async fn begin(&self, spoiled: u64, why: &str, is_unconfirmed: bool) -> Answer<()> {
+    async fn begin(&self, spoiled: u64, why: &str, is_unconfirmed: bool) -> ApiResult<()> {
         loop {
             let identity = self.registry.status().await?.identity;
             let current = self.get::<Generation>(Generation::ID).await?;
@@ -148,12 +159,12 @@ impl Store {
                 clock::unix_seconds(),
             );
             if is_unconfirmed && spoiled.saturating_sub(last.max(now)) > GENERATION_LEAP_MAX {
-                return Err(Failure::invalid(format!(
+                return Err(ApiError::invalid(format!(
                     "no registry has had generation {spoiled}. Check the controllers' clocks"
                 )));
             }
             let number = last.max(spoiled).saturating_add(1).max(now);
-            let edit = Edit::new(current.as_ref())
+            let edit = RegistryUpdate::new(current.as_ref())
                 .put(
                     Generation::ID,
                     &Generation {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_api::{Alert, AlertKind, Event, EventKind, MoveState};
-use tidewater_ownership::{DiskId, Holder, HostName, Record, Role};
+use tidewater_ownership::{CopyLocation, DiskId, DiskRecord, HostName, Role};
 
 use super::Cluster;
 use crate::clock;
@@ -19,7 +19,13 @@ const STUCK_SECONDS: f64 = 60.0;
 pub(crate) struct Firing(BTreeMap<AlertKey, String>);
 
 impl Firing {
-    fn about_disk(&mut self, kind: AlertKind, record: &Record, host: &HostName, message: String) {
+    fn about_disk(
+        &mut self,
+        kind: AlertKind,
+        record: &DiskRecord,
+        host: &HostName,
+        message: String,
+    ) {
         self.0.insert(
             (kind, Some(record.name.clone()), Some(host.clone())),
             message,
@@ -41,7 +47,7 @@ impl Firing {
     }
 }
 
-fn advice_for_lost_owner(record: &Record, state: CopyState) -> String {
+fn advice_for_lost_owner(record: &DiskRecord, state: CopyState) -> String {
     let (disk, host) = (&record.name, &record.owner.host);
     if let Some(standby) = record.in_sync() {
         return format!(
@@ -127,7 +133,7 @@ impl Cluster {
         }
     }
 
-    fn check_standby_rack(&self, record: &Record, standby: &Holder, firing: &mut Firing) {
+    fn check_standby_rack(&self, record: &DiskRecord, standby: &CopyLocation, firing: &mut Firing) {
         let (disk, owner, host) = (&record.name, &record.owner.host, &standby.host);
         let owners_rack = self.catalog.rack_of(owner);
         if let Some(rack) = self
@@ -285,7 +291,7 @@ impl Cluster {
         firing.about_disk(kind, record, host, message);
     }
 
-    fn check_standby(&self, record: &Record, standby: &Holder, firing: &mut Firing) {
+    fn check_standby(&self, record: &DiskRecord, standby: &CopyLocation, firing: &mut Firing) {
         let (disk, owner, host) = (&record.name, &record.owner.host, &standby.host);
         let is_seeded = !self.is_seeding(record, standby);
         let has_lost_point = self.has_lost_point(record, standby);

@@ -5,7 +5,7 @@
 //! owner's own list of its predecessors tells the two cases apart.
 
 use tidewater_api::agent::{CopyReport, CopyState};
-use tidewater_ownership::{Epoch, Record, Standing};
+use tidewater_ownership::{DiskRecord, Epoch, Validity};
 
 use super::Cluster;
 
@@ -14,7 +14,7 @@ impl Cluster {
     /// `winner` has a higher epoch than the record, and is about to take the owner's place.
     pub(crate) fn branch_of_displaced_owner(
         &self,
-        record: &Record,
+        record: &DiskRecord,
         winner: &CopyReport,
     ) -> Option<Epoch> {
         let owner = &record.owner;
@@ -37,7 +37,7 @@ impl Cluster {
     }
 
     /// Whether `copy` is a former owner whose last writes the recorded owner cannot be shown to have.
-    pub(crate) fn is_stranded_owner(&self, record: &Record, copy: &CopyReport) -> bool {
+    pub(crate) fn is_stranded_owner(&self, record: &DiskRecord, copy: &CopyReport) -> bool {
         let won = copy.epochs.won;
         if !has_last_writes(copy)
             || copy.copy == record.owner.copy
@@ -65,5 +65,5 @@ impl Cluster {
 
 /// Whether the copy has owned the disk, and has never heard of a successor.
 fn has_last_writes(copy: &CopyReport) -> bool {
-    copy.epochs.won > Epoch::UNINITIALIZED && copy.epochs.validity == Standing::Live
+    copy.epochs.won > Epoch::UNINITIALIZED && copy.epochs.validity == Validity::Live
 }

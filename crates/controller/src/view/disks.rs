@@ -2,12 +2,12 @@
 
 use tidewater_api::agent::{CopyState, IMAGE_FILE, copy_directory};
 use tidewater_api::{CopyRole, Disk, DiskCopy};
-use tidewater_ownership::{Holder, HostName, Record, Role};
+use tidewater_ownership::{CopyLocation, DiskRecord, HostName, Role};
 
 use super::Cluster;
 
 impl Cluster {
-    pub(crate) fn disk(&self, record: &Record) -> Disk {
+    pub(crate) fn disk(&self, record: &DiskRecord) -> Disk {
         let owner = self.copy_report(&record.owner);
         let attachments = record.attachments();
         let fenced = record
@@ -44,7 +44,11 @@ impl Cluster {
         }
     }
 
-    fn copy(&self, record: &Record, (location, role): (&Holder, Role)) -> Option<DiskCopy> {
+    fn copy(
+        &self,
+        record: &DiskRecord,
+        (location, role): (&CopyLocation, Role),
+    ) -> Option<DiskCopy> {
         let (role, epoch) = match role {
             Role::Owner => (CopyRole::Owner, record.epoch),
             Role::Incoming => (CopyRole::Incoming, record.epoch),

@@ -3,24 +3,24 @@
 use std::collections::{BTreeMap, HashSet};
 
 use tidewater_api::{Blocked, Evacuation, EvacuationState, Move, MoveState};
-use tidewater_ownership::{DiskId, HostName, Record};
+use tidewater_ownership::{DiskId, DiskRecord, HostName};
 
 use super::Cluster;
 use super::revise::new_move;
-use crate::failure::{Answer, Failure};
+use crate::failure::{ApiError, ApiResult};
 use crate::planner::{self, Wait};
 use crate::store::{EvacuationEntry, MoveEntry, Versioned};
 
 #[derive(Debug, Default)]
-pub(crate) struct Remains<'a> {
+pub(crate) struct RemainingWork<'a> {
     /// Owned by its hosts, or on their way to one.
-    pub disks: BTreeMap<DiskId, &'a Versioned<Record>>,
-    pub standbys: BTreeMap<DiskId, &'a Versioned<Record>>,
+    pub disks: BTreeMap<DiskId, &'a Versioned<DiskRecord>>,
+    pub standbys: BTreeMap<DiskId, &'a Versioned<DiskRecord>>,
 }
 
-impl Remains<'_> {
+impl RemainingWork<'_> {
     /// Each once, even if both the disk and its standby have to leave.
-    fn records(&self) -> impl Iterator<Item = &Versioned<Record>> {
+    fn records(&self) -> impl Iterator<Item = &Versioned<DiskRecord>> {
         let standbys = self
             .standbys
             .iter()
@@ -30,17 +30,17 @@ impl Remains<'_> {
 }
 
 impl Cluster {
-    pub(crate) fn evacuation_entry(&self, id: &str) -> Answer<&Versioned<EvacuationEntry>> {
+    pub(crate) fn evacuation_entry(&self, id: &str) -> ApiResult<&Versioned<EvacuationEntry>> {
         let missing = || {
-            Failure::not_found(format!(
+            ApiError::not_found(format!(
                 "there is no evacuation {id}. `tidewater evacuation list` shows them all"
             ))
         };
         self.catalog.evacuations.get(id).ok_or_else(missing)
     }
 
-    pub(crate) fn remains(&self, evacuation: &EvacuationEntry) -> Remains<'_> {
-        let mut remains = Remains::default();
+    pub(crate) fn remains(&self, evacuation: &EvacuationEntry) -> RemainingWork<'_> {
+        let mut remains = RemainingWork::default();
         for host in &evacuation.hosts {
             for record in self.catalog.on_host(host).filter(|record| !record.deleted) {
                 let is_coming = record
@@ -88,7 +88,7 @@ impl Cluster {
         let is_active = !entry.state.is_final();
         // One that was cancelled or has failed must not pass for having emptied its hosts.
         let remains = match entry.state {
-            EvacuationState::Completed => Remains::default(),
+            EvacuationState::Completed => RemainingWork::default(),
             _ => self.remains(entry),
         };
         let moves = self.moves_of(entry, &remains);
@@ -164,7 +164,7 @@ impl Cluster {
     /// The move that the plan has for `disk`. A destination that holds a stale copy or the standby
     /// is sent only what differs. That is not known beforehand, so the move is counted as what the
     /// copy there lacks in size, and the plan's own figure is lowered to match.
-    fn rehearse_move(&self, record: &Record, disk: &mut planner::Disk) -> Option<Move> {
+    fn rehearse_move(&self, record: &DiskRecord, disk: &mut planner::Disk) -> Option<Move> {
         let to = disk.job.as_ref()?.to.clone();
         let bytes_remaining = disk.bytes_needed_on(&to);
         disk.job.as_mut()?.bytes_remaining = bytes_remaining;
@@ -180,7 +180,7 @@ impl Cluster {
     }
 
     /// Until it ends, these include the moves that operators have started themselves.
-    fn moves_of(&self, entry: &EvacuationEntry, remains: &Remains) -> Vec<Move> {
+    fn moves_of(&self, entry: &EvacuationEntry, remains: &RemainingWork) -> Vec<Move> {
         let mut moves: BTreeMap<_, _> = self
             .latest_moves(&entry.id)
             .map(|it| (it.disk, it))
@@ -201,7 +201,7 @@ impl Cluster {
             .collect()
     }
 
-    fn blocked(&self, evacuation: &str, remains: &Remains) -> Vec<Blocked> {
+    fn blocked(&self, evacuation: &str, remains: &RemainingWork) -> Vec<Blocked> {
         let unmoved = remains.records().filter(|record| record.moving.is_none());
         let blocked = unmoved.filter_map(|record| {
             let reason = match self.is_spared(evacuation, record.id) {

@@ -7,12 +7,12 @@ use tidewater_api::{DiskFilter, MoveFilter};
 use tidewater_ownership::HostName;
 
 use super::Cluster;
-use crate::failure::{Answer, Failure};
+use crate::failure::{ApiError, ApiResult};
 
 impl Cluster {
     /// Fails unless `host` has joined. A host that was removed still counts while a disk keeps a
     /// copy on it.
-    pub(crate) fn expect_host(&self, host: &HostName) -> Answer<()> {
+    pub(crate) fn expect_host(&self, host: &HostName) -> ApiResult<()> {
         if self.catalog.count_on(host) == 0 {
             self.host_entry(host)?;
         }
@@ -20,7 +20,7 @@ impl Cluster {
     }
 
     /// Fails unless some host is in `rack`.
-    pub(crate) fn expect_rack(&self, rack: &str) -> Answer<()> {
+    pub(crate) fn expect_rack(&self, rack: &str) -> ApiResult<()> {
         if self
             .catalog
             .hosts
@@ -29,23 +29,23 @@ impl Cluster {
         {
             return Ok(());
         }
-        Err(Failure::not_found(format!(
+        Err(ApiError::not_found(format!(
             "no host is in rack {rack}. `tidewater host list` shows the racks"
         )))
     }
 
     /// Fails unless some disk has the label `vm`.
-    pub(crate) fn expect_vm(&self, vm: &str) -> Answer<()> {
+    pub(crate) fn expect_vm(&self, vm: &str) -> ApiResult<()> {
         if self.catalog.of_vm(vm).next().is_some() {
             return Ok(());
         }
-        Err(Failure::not_found(format!(
+        Err(ApiError::not_found(format!(
             "no disk belongs to a VM {vm}. `tidewater disk list` shows each disk's VM"
         )))
     }
 
     /// Fails if `filter` names a host or a VM that does not exist.
-    pub(crate) fn check_disk_filter(&self, filter: &DiskFilter) -> Answer<()> {
+    pub(crate) fn check_disk_filter(&self, filter: &DiskFilter) -> ApiResult<()> {
         if let Some(host) = &filter.host {
             self.expect_host(host)?;
         }
@@ -54,7 +54,7 @@ impl Cluster {
 
     /// Fails if `filter` names a disk, a host or an evacuation that does not exist. A disk that was
     /// deleted or a host that was removed still counts while the history has a move of it.
-    pub(crate) fn check_move_filter(&self, filter: &MoveFilter) -> Answer<()> {
+    pub(crate) fn check_move_filter(&self, filter: &MoveFilter) -> ApiResult<()> {
         let history = || self.catalog.moves.values();
         if let Some(disk) = &filter.disk
             && let Err(unknown) = self.record(disk)

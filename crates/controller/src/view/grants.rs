@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tidewater_api::MoveState;
 use tidewater_api::agent::RackGrant;
-use tidewater_ownership::{Holder, HostName, Move, Record};
+use tidewater_ownership::{CopyLocation, DiskRecord, HostName, Move};
 
 use super::Cluster;
 use crate::planner::{Demand, share_uplink};
@@ -128,7 +128,7 @@ impl Cluster {
         Some((rack, self.catalog.racks.get(rack)?.uplink_bytes_per_second))
     }
 
-    fn move_demand(&self, record: &Record, job: &Move) -> Demand {
+    fn move_demand(&self, record: &DiskRecord, job: &Move) -> Demand {
         let moves = match self.move_report(record, job) {
             Some(report) if report.peer_silent_seconds >= 1.0 => steady(0),
             Some(report) if self.move_state(record, job) == MoveState::Ready => steady(
@@ -142,7 +142,7 @@ impl Cluster {
     }
 
     /// A first seeding is bulk copy, and so counts as a move.
-    fn standby_demand(&self, record: &Record, standby: &Holder) -> Demand {
+    fn standby_demand(&self, record: &DiskRecord, standby: &CopyLocation) -> Demand {
         let (standbys, moves) = match self.standby_report(record, standby) {
             _ if !self.is_up(&standby.host) => (steady(0), 0),
             Some(report) if report.caught_up => (steady(report.bytes_per_second), 0),

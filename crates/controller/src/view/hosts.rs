@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_api::{Host, Rack, Status};
-use tidewater_ownership::{HostName, Record, Role};
+use tidewater_ownership::{DiskRecord, HostName, Role};
 
 use super::Cluster;
 use crate::clock;
@@ -26,7 +26,7 @@ impl Cluster {
             .sum();
         // An agent that has just started doesn't know yet whether its guests will be back.
         let is_listening =
-            |record: &Record| presence.is_some_and(|it| it.sockets.contains_key(&record.name));
+            |record: &DiskRecord| presence.is_some_and(|it| it.sockets.contains_key(&record.name));
         let knows_guests = self
             .catalog
             .on_host(name)

@@ -4,13 +4,15 @@
 //! only on an operator's order. Its disk's record lists it, even after the disk has been deleted.
 
 use tidewater_api::agent::CopyState;
-use tidewater_ownership::{Change, DiskName, Epoch, Holder, HostName, KeepReason, Record, Retired};
+use tidewater_ownership::{
+    Change, CopyLocation, DiskName, DiskRecord, Epoch, HostName, KeepReason, Retired,
+};
 
 use super::{Cluster, new_copy_on};
 use crate::store::Versioned;
 
 /// The change that keeps `location`'s copy, whose newest writes are of the epoch `owned`.
-pub(crate) fn keep(location: &Holder, owned: Epoch, reason: KeepReason) -> Change {
+pub(crate) fn keep(location: &CopyLocation, owned: Epoch, reason: KeepReason) -> Change {
     let replacement = new_copy_on(&location.host).copy;
     Change::Keep {
         location: location.clone(),
@@ -33,7 +35,7 @@ pub(super) fn explain(reason: KeepReason) -> &'static str {
 impl Cluster {
     /// Whether the owner's copy is out of reach or unusable, so that any other copy of the disk may
     /// be the best that is left.
-    pub(crate) fn may_lack_owner(&self, record: &Record) -> bool {
+    pub(crate) fn may_lack_owner(&self, record: &DiskRecord) -> bool {
         let state = self.copy_report(&record.owner).map(|copy| copy.state);
         self.is_owner_lost(record)
             || state == Some(CopyState::Stale)
@@ -42,7 +44,11 @@ impl Cluster {
 
     /// The changes that keep each replica which `after` no longer has, if the owner is waiting to
     /// learn whether that replica is newer.
-    pub(super) fn keep_awaited_replicas(&self, before: &Record, after: &Record) -> Vec<Change> {
+    pub(super) fn keep_awaited_replicas(
+        &self,
+        before: &DiskRecord,
+        after: &DiskRecord,
+    ) -> Vec<Change> {
         let Some(wait) = self.reported_wait(before) else {
             return Vec::new();
         };
@@ -59,7 +65,7 @@ impl Cluster {
     /// The changes that delete a disk. An operator who deletes a disk on a dead host has given it
     /// up for lost, and may want it if that host returns. So the newest copies on hosts that are
     /// down are kept.
-    pub(crate) fn deletion(&self, record: &Record) -> Vec<Change> {
+    pub(crate) fn deletion(&self, record: &DiskRecord) -> Vec<Change> {
         let standbys = record
             .standby_locations()
             .filter(|_| self.may_lack_owner(record));
@@ -76,7 +82,7 @@ impl Cluster {
 
     /// The change that keeps a deleted disk's last copy, if its host turns out to have been down.
     /// A host that has just died still counts as up when the disk is deleted.
-    pub(crate) fn keep_unreached_copy(&self, record: &Record) -> Option<Change> {
+    pub(crate) fn keep_unreached_copy(&self, record: &DiskRecord) -> Option<Change> {
         let host = &record.owner.host;
         let is_unreached = record.deleted
             && record.epoch > Epoch::UNINITIALIZED
@@ -92,7 +98,7 @@ impl Cluster {
     /// Every kept copy, with its disk's record and the reason why it is kept.
     pub(crate) fn kept_copies(
         &self,
-    ) -> impl Iterator<Item = (&Versioned<Record>, &Retired, KeepReason)> {
+    ) -> impl Iterator<Item = (&Versioned<DiskRecord>, &Retired, KeepReason)> {
         self.catalog
             .records(&self.catalog.index.keeping)
             .flat_map(|record| {
@@ -108,7 +114,7 @@ impl Cluster {
         &self,
         disk: &DiskName,
         host: &HostName,
-    ) -> Option<(&Versioned<Record>, &Retired)> {
+    ) -> Option<(&Versioned<DiskRecord>, &Retired)> {
         self.kept_copies()
             .filter(|(record, retired, _)| record.name == *disk && retired.location.host == *host)
             .map(|(record, retired, _)| (record, retired))
@@ -123,7 +129,7 @@ impl Cluster {
 
     /// Whether the host of a kept copy still has it, as far as this leader can tell. A host that
     /// was removed has none until it returns.
-    pub(super) fn has_kept_copy(&self, location: &Holder) -> bool {
+    pub(super) fn has_kept_copy(&self, location: &CopyLocation) -> bool {
         match self.presence(&location.host) {
             Some(_) => self.copy_report(location).is_some() && !self.is_missing(location),
             None => self.catalog.hosts.contains_key(&location.host),

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use tidewater_api::agent::{MoveReport, Phase};
 use tidewater_api::{Move, MoveState};
-use tidewater_ownership::{self as ownership, MoveId, Record, Tally};
+use tidewater_ownership::{self as ownership, DiskRecord, MoveId, MoveStats};
 
 use super::Cluster;
-use crate::failure::{Answer, Failure};
-use crate::fleet::{FRESH_SECONDS, Progress, Seconds};
-use crate::store::{Edit, Ending, MoveEntry, Versioned};
+use crate::failure::{ApiError, ApiResult};
+use crate::fleet::{FRESH_SECONDS, MoveProgress, Seconds};
+use crate::store::{Ending, MoveEntry, RegistryUpdate, Versioned};
 
 /// A shorter silence is not shown. A new stream that waits for the link counts as silent for its
 /// first 1.5 s, so this must be longer than that.
@@ -20,9 +20,9 @@ const NO_CONTACT_SECONDS: Seconds = 2.0;
 pub(crate) const LAST_REPORT_TIMEOUT: Duration = Duration::from_millis(300);
 
 impl Cluster {
-    pub(crate) fn move_entry(&self, id: MoveId) -> Answer<&Versioned<MoveEntry>> {
+    pub(crate) fn move_entry(&self, id: MoveId) -> ApiResult<&Versioned<MoveEntry>> {
         self.catalog.moves.get(&id).ok_or_else(|| {
-            Failure::not_found(format!(
+            ApiError::not_found(format!(
                 "there is no move {id}. `tidewater move list` shows them all"
             ))
         })
@@ -32,7 +32,7 @@ impl Cluster {
     pub(crate) fn under_way(
         &self,
         entry: &MoveEntry,
-    ) -> Option<(&Versioned<Record>, &ownership::Move)> {
+    ) -> Option<(&Versioned<DiskRecord>, &ownership::Move)> {
         let record = self.catalog.disks.get(&entry.disk)?;
         Some((
             record,
@@ -45,7 +45,7 @@ impl Cluster {
 
     pub(crate) fn moves_under_way(
         &self,
-    ) -> impl Iterator<Item = (&Versioned<Record>, &ownership::Move)> {
+    ) -> impl Iterator<Item = (&Versioned<DiskRecord>, &ownership::Move)> {
         let records = self.catalog.records(&self.catalog.index.moving);
         records.filter_map(|record| Some((record, record.moving.as_ref()?)))
     }
@@ -53,7 +53,7 @@ impl Cluster {
     /// The source's latest word on this try of the move, if it is up.
     pub(crate) fn move_report(
         &self,
-        record: &Record,
+        record: &DiskRecord,
         job: &ownership::Move,
     ) -> Option<&MoveReport> {
         let report = self.presence(&record.owner.host)?.moves.get(&job.id)?;
@@ -63,7 +63,7 @@ impl Cluster {
 
     /// Whether this leader admitted the record's move, or has been told of it by its source. One that
     /// has just restarted says nothing of it.
-    pub(crate) fn has_heard_of_move(&self, record: &Record) -> bool {
+    pub(crate) fn has_heard_of_move(&self, record: &DiskRecord) -> bool {
         record
             .moving
             .as_ref()
@@ -76,7 +76,7 @@ impl Cluster {
             })
     }
 
-    pub(crate) fn move_state(&self, record: &Record, job: &ownership::Move) -> MoveState {
+    pub(crate) fn move_state(&self, record: &DiskRecord, job: &ownership::Move) -> MoveState {
         if !job.admitted {
             return MoveState::Queued;
         }
@@ -100,7 +100,7 @@ impl Cluster {
     }
 
     /// For how long the move has been without one of its ends.
-    pub(crate) fn silent_seconds(&self, record: &Record, job: &ownership::Move) -> Seconds {
+    pub(crate) fn silent_seconds(&self, record: &DiskRecord, job: &ownership::Move) -> Seconds {
         let Some(progress) = self.fleet.progress.get(&job.id).filter(|_| job.admitted) else {
             return 0.0;
         };
@@ -120,7 +120,7 @@ impl Cluster {
     }
 
     /// The highest figures that are known of a move, unless its figures are final.
-    fn move_stats(&self, entry: &MoveEntry) -> Tally {
+    fn move_stats(&self, entry: &MoveEntry) -> MoveStats {
         let progress = self.fleet.progress.get(&entry.job.id);
         let heard = progress
             .map(|progress| progress.move_stats)
@@ -166,7 +166,12 @@ impl Cluster {
         })
     }
 
-    fn store_tally(&self, entry: &Versioned<MoveEntry>, ending: &Ending, is_final: bool) -> Edit {
+    fn store_tally(
+        &self,
+        entry: &Versioned<MoveEntry>,
+        ending: &Ending,
+        is_final: bool,
+    ) -> RegistryUpdate {
         let ending = Ending {
             move_stats: self.move_stats(entry),
             are_stats_final: is_final,
@@ -180,7 +185,7 @@ impl Cluster {
     }
 
     /// Stores what has been heard of moves since they ended: only the source knows the pause.
-    pub(crate) fn late_tallies(&self) -> Vec<Edit> {
+    pub(crate) fn late_tallies(&self) -> Vec<RegistryUpdate> {
         let raised = self
             .unsettled_moves()
             .filter(|(entry, end)| self.move_stats(entry) != end.move_stats);
@@ -190,7 +195,7 @@ impl Cluster {
     }
 
     /// Fixes the figures of the ended moves for good, or only those of the move `only`.
-    pub(crate) fn final_tallies(&self, only: Option<MoveId>) -> Vec<Edit> {
+    pub(crate) fn final_tallies(&self, only: Option<MoveId>) -> Vec<RegistryUpdate> {
         let moves = self.unsettled_moves();
         let wanted = moves.filter(|(entry, _)| only.is_none_or(|id| id == entry.job.id));
         wanted
@@ -200,7 +205,7 @@ impl Cluster {
 
     /// Whether any move, or the move `only`, has just completed and its source has yet to report.
     pub(crate) fn awaits_last_report(&self, only: Option<MoveId>) -> bool {
-        let is_awaited = |progress: &Progress| {
+        let is_awaited = |progress: &MoveProgress| {
             let deadline = progress
                 .ended
                 .map(|ended| ended + LAST_REPORT_TIMEOUT.as_secs_f64());
@@ -266,7 +271,7 @@ impl Cluster {
         shown
     }
 
-    pub(super) fn bytes_remaining(&self, record: &Record, job: &ownership::Move) -> u64 {
+    pub(super) fn bytes_remaining(&self, record: &DiskRecord, job: &ownership::Move) -> u64 {
         // Until it has sent anything, a source may not have counted what there is to send.
         let has_begun = |it: &&MoveReport| it.bytes_remaining > 0 || it.move_stats.bytes_sent > 0;
         let report = self.move_report(record, job).filter(has_begun);
@@ -277,7 +282,7 @@ impl Cluster {
     }
 
     /// An agent gives its link to one move after another, so that each is over sooner.
-    fn is_crowded_out(&self, record: &Record, job: &ownership::Move) -> bool {
+    fn is_crowded_out(&self, record: &DiskRecord, job: &ownership::Move) -> bool {
         let own = self
             .move_report(record, job)
             .filter(|_| job.limit_bytes_per_second.is_none());
@@ -292,7 +297,7 @@ impl Cluster {
 
     fn why_waiting(
         &self,
-        record: &Record,
+        record: &DiskRecord,
         job: &ownership::Move,
         state: MoveState,
     ) -> Option<String> {

@@ -3,27 +3,29 @@
 use std::collections::BTreeSet;
 
 use tidewater_api::{Event, EventKind, MoveState};
-use tidewater_ownership::{DiskId, Epoch, HostName, MoveId, Record};
+use tidewater_ownership::{DiskId, DiskRecord, Epoch, HostName, MoveId};
 
 use super::Cluster;
 use crate::fleet::event;
-use crate::store::News;
+use crate::store::CatalogChange;
 
 /// Who has to look again.
 #[derive(Debug, Default)]
-pub(crate) struct Stir {
+pub(crate) struct Wakeups {
     pub hosts: BTreeSet<HostName>,
     pub every_host: bool,
     pub planner: bool,
 }
 
 impl Cluster {
-    pub(crate) fn apply_changes(&mut self, all_news: Vec<News>) -> Stir {
-        let mut stir = Stir::default();
+    pub(crate) fn apply_changes(&mut self, all_news: Vec<CatalogChange>) -> Wakeups {
+        let mut stir = Wakeups::default();
         for news in all_news {
             match news {
-                News::Disk { id, before } => self.digest_disk(id, before.as_deref(), &mut stir),
-                News::Host { name, before } => {
+                CatalogChange::Disk { id, before } => {
+                    self.digest_disk(id, before.as_deref(), &mut stir)
+                }
+                CatalogChange::Host { name, before } => {
                     let after = self.catalog.hosts.get(&name).map(|it| &it.registration);
                     if before.as_ref().map(|it| &it.registration) != after {
                         let neighbours = self.catalog.on_host(&name).flat_map(|it| it.hosts());
@@ -35,7 +37,7 @@ impl Cluster {
                     }
                     stir.hosts.insert(name);
                 }
-                News::MoveEnded(id) => {
+                CatalogChange::MoveEnded(id) => {
                     let ending = self
                         .catalog
                         .moves
@@ -45,7 +47,7 @@ impl Cluster {
                         self.announce_move(id, state);
                     }
                 }
-                News::Evacuation(id) => {
+                CatalogChange::Evacuation(id) => {
                     stir.planner = true;
                     if let Some(state) = self.catalog.evacuations.get(&id).map(|it| it.state) {
                         let event = event(
@@ -59,18 +61,18 @@ impl Cluster {
                         });
                     }
                 }
-                News::Generation => {
+                CatalogChange::Generation => {
                     self.fleet.generation_since = self.fleet.now();
                     stir.every_host = true;
                 }
-                News::Racks | News::Revocations => stir.every_host = true,
-                News::Heard(host) => _ = stir.hosts.insert(host),
+                CatalogChange::Racks | CatalogChange::Revocations => stir.every_host = true,
+                CatalogChange::Heard(host) => _ = stir.hosts.insert(host),
             }
         }
         stir
     }
 
-    fn digest_disk(&mut self, id: DiskId, before: Option<&Record>, stir: &mut Stir) {
+    fn digest_disk(&mut self, id: DiskId, before: Option<&DiskRecord>, stir: &mut Wakeups) {
         let after = self.catalog.disks.get(&id).map(|it| &it.value);
         self.fleet.follow(before, after);
         for record in before.into_iter().chain(after) {

@@ -3,7 +3,7 @@
 //! `standby promote` and the `can_promote` field of a standby both come from
 //! [`Cluster::check_promotion`], so what an operator is shown is what the command will do.
 
-use tidewater_ownership::{Holder, HostName, Mode, Record, Refusal};
+use tidewater_ownership::{CopyLocation, DiskRecord, HostName, Mode, Refusal};
 
 use super::Cluster;
 
@@ -43,9 +43,9 @@ impl Cluster {
     /// Without the owner, the standby must already have every flushed write.
     pub(crate) fn check_promotion<'a>(
         &self,
-        record: &'a Record,
+        record: &'a DiskRecord,
         is_owner_alive: bool,
-    ) -> Result<&'a Holder, PromotionObstacle> {
+    ) -> Result<&'a CopyLocation, PromotionObstacle> {
         let standby = record.standby.as_ref();
         let standby = standby.ok_or(PromotionObstacle::Refused(Refusal::NoStandby))?;
         let location = &standby.location;
@@ -85,7 +85,7 @@ impl Cluster {
 
     /// Whether the standby reports a lower position than it has been seen at. The owner's reports
     /// run ahead of the standby's own, so this can be told only from one made after the owner's last.
-    fn is_rolled_back(&self, record: &Record, standby: &Holder) -> bool {
+    fn is_rolled_back(&self, record: &DiskRecord, standby: &CopyLocation) -> bool {
         let owner_heard_at = self
             .presence(&record.owner.host)
             .map_or(0.0, |owner| owner.received);

@@ -1,23 +1,23 @@
 //! Taking a removed host out of the records that name it, without losing what only it may hold.
 
-use tidewater_ownership::{Change, Epoch, HostName, KeepReason, Record};
+use tidewater_ownership::{Change, DiskRecord, Epoch, HostName, KeepReason};
 
 use super::{Cluster, keep};
-use crate::failure::{Answer, Failure};
-use crate::store::{Edit, LostStandby};
+use crate::failure::{ApiError, ApiResult};
+use crate::store::{LostStandby, RegistryUpdate};
 
 impl Cluster {
     /// The next step for each record that `host`, which is gone for good, must still leave.
     ///
     /// The host stays named for its kept copies, as the missing owner of the disks that were written
     /// off, and as the destination of moves until these give up.
-    pub(crate) fn removal_steps(&self, host: &HostName) -> Answer<Vec<Edit>> {
+    pub(crate) fn removal_steps(&self, host: &HostName) -> ApiResult<Vec<RegistryUpdate>> {
         let mut edits = Vec::new();
         for record in self.catalog.on_host(host) {
             let changes = self.next_removal_changes(record, host);
             if !changes.is_empty() {
                 let changed = self.change(self.edit(), record, &changes, None);
-                let (mut edit, after) = changed.map_err(Failure::conflict)?;
+                let (mut edit, after) = changed.map_err(ApiError::conflict)?;
                 if record.standby.is_some() && after.standby.is_none() && !after.deleted {
                     edit = edit.put(&record.id, &LostStandby { host: host.clone() });
                 }
@@ -36,7 +36,7 @@ impl Cluster {
         })
     }
 
-    fn next_removal_changes(&self, record: &Record, host: &HostName) -> Vec<Change> {
+    fn next_removal_changes(&self, record: &DiskRecord, host: &HostName) -> Vec<Change> {
         if record.attached.contains(host) {
             return vec![Change::Detach(host.clone())];
         }

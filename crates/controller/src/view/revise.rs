@@ -1,11 +1,13 @@
 //! The rules that every change by a controller keeps to, beyond those of the record itself.
 
-use tidewater_ownership::{Change, CopyId, Holder, HostName, Move, MoveId, Record, Refusal, Role};
+use tidewater_ownership::{
+    Change, CopyId, CopyLocation, DiskRecord, HostName, Move, MoveId, Refusal, Role,
+};
 
 use super::Cluster;
 use crate::clock;
-use crate::failure::{Answer, Failure};
-use crate::store::{Edit, ReportedFigures, Versioned};
+use crate::failure::{ApiError, ApiResult};
+use crate::store::{RegistryUpdate, ReportedFigures, Versioned};
 
 pub(crate) const GIVE_UP_SECONDS: u64 = 600;
 
@@ -15,15 +17,15 @@ fn random_id() -> u64 {
     high ^ low.rotate_left(32)
 }
 
-pub(crate) fn new_copy_on(host: &HostName) -> Holder {
-    Holder {
+pub(crate) fn new_copy_on(host: &HostName) -> CopyLocation {
+    CopyLocation {
         host: host.clone(),
         copy: CopyId(random_id()),
     }
 }
 
 /// An admitted move that ranks by its time of arrival. One to the standby's host uses that copy.
-pub(crate) fn new_move(record: &Record, to: &HostName) -> Move {
+pub(crate) fn new_move(record: &DiskRecord, to: &HostName) -> Move {
     let standby = record
         .standby
         .as_ref()
@@ -45,18 +47,18 @@ pub(crate) fn new_move(record: &Record, to: &HostName) -> Move {
 }
 
 impl Cluster {
-    pub(crate) fn edit(&self) -> Edit {
-        Edit::new(self.catalog.generation.as_ref())
+    pub(crate) fn edit(&self) -> RegistryUpdate {
+        RegistryUpdate::new(self.catalog.generation.as_ref())
     }
 
-    /// [`Edit::change`], with what this controller has heard of the moves.
+    /// [`RegistryUpdate::change`], with what this controller has heard of the moves.
     pub(crate) fn change(
         &self,
-        edit: Edit,
-        record: &Versioned<Record>,
+        edit: RegistryUpdate,
+        record: &Versioned<DiskRecord>,
         changes: &[Change],
         reason: Option<&str>,
-    ) -> Result<(Edit, Record), Refusal> {
+    ) -> Result<(RegistryUpdate, DiskRecord), Refusal> {
         let heard = |id| ReportedFigures {
             move_stats: self
                 .fleet
@@ -74,22 +76,27 @@ impl Cluster {
         edit.change(&self.catalog, record, changes, reason, heard)
     }
 
-    pub(crate) fn revise(&self, record: &Versioned<Record>, changes: &[Change]) -> Answer<Edit> {
+    pub(crate) fn revise(
+        &self,
+        record: &Versioned<DiskRecord>,
+        changes: &[Change],
+    ) -> ApiResult<RegistryUpdate> {
         self.revise_within(self.edit(), record, changes, None)
     }
 
     /// Adds `changes` to `edit`. A move that they abort is given `reason`.
     pub(crate) fn revise_within(
         &self,
-        mut edit: Edit,
-        record: &Versioned<Record>,
+        mut edit: RegistryUpdate,
+        record: &Versioned<DiskRecord>,
         changes: &[Change],
         reason: Option<&str>,
-    ) -> Answer<Edit> {
+    ) -> ApiResult<RegistryUpdate> {
         self.expect_thawed(record)?;
-        let refuse = |why| Failure::conflict(format!("cannot change disk {}: {why}", record.name));
+        let refuse = |why| ApiError::conflict(format!("cannot change disk {}: {why}", record.name));
         let mut changes = changes.to_vec();
-        let apply = |record: Record, change| record.apply(change, 0).map(|applied| applied.record);
+        let apply =
+            |record: DiskRecord, change| record.apply(change, 0).map(|applied| applied.record);
         let after = changes
             .iter()
             .try_fold(record.value.clone(), apply)
@@ -97,7 +104,7 @@ impl Cluster {
 
         changes.extend(self.keep_awaited_replicas(record, &after));
 
-        let is_new = |(location, role): &(&Holder, Role)| {
+        let is_new = |(location, role): &(&CopyLocation, Role)| {
             matches!(role, Role::Incoming | Role::Standby)
                 && record.role(location.copy).is_none()
                 && !after.is_rebuilding(location.copy)
@@ -120,7 +127,7 @@ impl Cluster {
             .map_err(refuse)?;
         for (location, _) in after.copies().filter(|(_, role)| *role == Role::Discarded) {
             if let Some(recovery) = self.catalog.recovery_from(location.copy) {
-                return Err(Failure::conflict(format!(
+                return Err(ApiError::conflict(format!(
                     "disk {} is being recovered from the copy of {} on {}. Wait for that to end",
                     recovery.name, record.name, location.host
                 )));
@@ -129,10 +136,10 @@ impl Cluster {
         Ok(edit)
     }
 
-    pub(crate) fn expect_thawed(&self, record: &Record) -> Answer<()> {
+    pub(crate) fn expect_thawed(&self, record: &DiskRecord) -> ApiResult<()> {
         self.catalog.freezing(record).map_or(Ok(()), |host| {
             if !self.catalog.awaits(host) && self.is_up(host) {
-                return Err(Failure::conflict(format!(
+                return Err(ApiError::conflict(format!(
                     "disk {0} is frozen: the registry was restored, and although {host} has \
                      reported, the disk may have been passed on from there to another host. Start \
                      every agent that is down. If none is, or no other host took the disk over, \
@@ -140,7 +147,7 @@ impl Cluster {
                     record.name
                 )));
             }
-            Err(Failure::conflict(format!(
+            Err(ApiError::conflict(format!(
                 "disk {} is frozen: the registry was restored, and {host} has not reported since. \
                  Start its agent, or if it is gone for good, run `tidewater host remove {host}`",
                 record.name
@@ -149,10 +156,10 @@ impl Cluster {
     }
 
     /// For a host that an operator named. A cordon only steers placement, so it is no obstacle.
-    pub(crate) fn expect_usable(&self, host: &HostName) -> Answer<()> {
+    pub(crate) fn expect_usable(&self, host: &HostName) -> ApiResult<()> {
         self.host_entry(host)?;
         if let Some(evacuation) = self.catalog.evacuation_of(host) {
-            return Err(Failure::conflict(format!(
+            return Err(ApiError::conflict(format!(
                 "{host} is being evacuated. Choose another host, or cancel evacuation {}",
                 evacuation.id
             )));
@@ -160,11 +167,11 @@ impl Cluster {
         self.expect_up(host)
     }
 
-    pub(crate) fn expect_up(&self, host: &HostName) -> Answer<()> {
+    pub(crate) fn expect_up(&self, host: &HostName) -> ApiResult<()> {
         if self.is_up(host) {
             return Ok(());
         }
-        Err(Failure::conflict(format!(
+        Err(ApiError::conflict(format!(
             "{host} is down. Start its agent, and check that it can reach a controller"
         )))
     }

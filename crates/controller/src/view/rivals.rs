@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use tidewater_api::OwnerWait;
 use tidewater_api::agent::{CopyReport, CopyState};
-use tidewater_ownership::{Epoch, Holder, HostName, Record, Standing};
+use tidewater_ownership::{CopyLocation, DiskRecord, Epoch, HostName, Validity};
 
 use super::Cluster;
 use crate::fleet::UP_SECONDS;
@@ -19,7 +19,7 @@ pub(crate) const POSSIBLE_OWNERS_MAX: usize = 16;
 
 impl Cluster {
     /// The replicas that the owner reports as its rivals, and that cannot be ruled out yet.
-    pub(crate) fn reported_possible_owners(&self, record: &Record) -> Vec<Holder> {
+    pub(crate) fn reported_possible_owners(&self, record: &DiskRecord) -> Vec<CopyLocation> {
         let reported = self
             .copy_report(&record.owner)
             .into_iter()
@@ -33,7 +33,7 @@ impl Cluster {
 
     /// Whether `rival` may have taken the disk from the recorded owner. If it has done so and still
     /// has the copy, its host's report changes the owner before that host counts as heard.
-    pub(crate) fn may_have_won(&self, record: &Record, rival: &Holder) -> bool {
+    pub(crate) fn may_have_won(&self, record: &DiskRecord, rival: &CopyLocation) -> bool {
         // An owner that cannot serve needs no holding back, and its disk must be free to delete.
         let owner_state = self.copy_report(&record.owner).map(|copy| copy.state);
         let is_owner_unusable = matches!(
@@ -66,7 +66,7 @@ impl Cluster {
     }
 
     /// What the owner waits for, if it needs an epoch and the restored registry gives out none.
-    pub(crate) fn wait_after_restore(&self, record: &Record) -> Option<OwnerWait> {
+    pub(crate) fn wait_after_restore(&self, record: &DiskRecord) -> Option<OwnerWait> {
         let owner = self.copy_report(&record.owner)?;
         let is_blocked = (owner.is_claiming || owner.waiting.is_some())
             && self.is_up(&record.owner.host)
@@ -118,7 +118,7 @@ impl Cluster {
             .flat_map(|presence| presence.copies.values())
             .filter(|copy| {
                 let won = copy.epochs.won;
-                if won == Epoch::UNINITIALIZED || copy.epochs.validity != Standing::Live {
+                if won == Epoch::UNINITIALIZED || copy.epochs.validity != Validity::Live {
                     return false;
                 }
                 match self.catalog.disks.get(&copy.disk) {

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use tidewater_api::{EvacuationState, MoveState};
-use tidewater_ownership::{Epoch, HostName, Record};
+use tidewater_ownership::{DiskRecord, Epoch, HostName};
 
 use super::Cluster;
-use crate::planner::{Disk, Job, Order, Site, Sites, Stage};
+use crate::planner::{Disk, Job, MoveStage, Order, Site, Sites};
 use crate::store::EvacuationEntry;
 
 impl Cluster {
@@ -76,7 +76,7 @@ impl Cluster {
     }
 
     /// A disk by itself, with no evacuation's wishes.
-    pub(crate) fn planner_disk(&self, record: &Record) -> Disk {
+    pub(crate) fn planner_disk(&self, record: &DiskRecord) -> Disk {
         let reusable = || {
             record
                 .retired
@@ -92,9 +92,9 @@ impl Cluster {
             to: job.to.host.clone(),
             planned: job.evacuation.is_some(),
             stage: match self.move_state(record, job) {
-                MoveState::Queued => Stage::Queued,
-                MoveState::Ready | MoveState::Switching => Stage::Ready,
-                _ => Stage::Copying,
+                MoveState::Queued => MoveStage::Queued,
+                MoveState::Ready | MoveState::Switching => MoveStage::Ready,
+                _ => MoveStage::Copying,
             },
             held: job.held,
             rank: job.rank,
@@ -140,7 +140,7 @@ impl Cluster {
         }
     }
 
-    fn siblings_host(&self, record: &Record) -> Option<HostName> {
+    fn siblings_host(&self, record: &DiskRecord) -> Option<HostName> {
         let siblings = self
             .catalog
             .of_vm(record.vm.as_ref()?)

@@ -3,11 +3,11 @@
 use jiff::Timestamp;
 use tidewater_api::agent::StandbyReport;
 use tidewater_api::{DiskStandby, Standby, StandbyState, Standbys};
-use tidewater_ownership::{Holder, Mode, Position, Record};
+use tidewater_ownership::{CopyLocation, DiskRecord, Mode, Position};
 
 use super::Cluster;
 use crate::clock;
-use crate::fleet::{Footing, LAG_SECONDS_MAX, UP_SECONDS, has_point};
+use crate::fleet::{LAG_SECONDS_MAX, ReportedPosition, UP_SECONDS, has_point};
 
 const WORST_SHOWN: usize = 100;
 /// How long a former owner gets to report that it has become the standby.
@@ -48,7 +48,7 @@ impl Cluster {
         }
     }
 
-    pub(crate) fn standby(&self, record: &Record) -> Option<Standby> {
+    pub(crate) fn standby(&self, record: &DiskRecord) -> Option<Standby> {
         let standby = record.standby.as_ref()?;
         let location = &standby.location;
         let report = self.standby_report(record, location);
@@ -84,8 +84,8 @@ impl Cluster {
     /// What the present owner says, at the present epoch.
     pub(super) fn standby_report(
         &self,
-        record: &Record,
-        standby: &Holder,
+        record: &DiskRecord,
+        standby: &CopyLocation,
     ) -> Option<&StandbyReport> {
         let report = self
             .presence(&record.owner.host)?
@@ -94,7 +94,11 @@ impl Cluster {
         (report.epoch == record.epoch).then_some(report)
     }
 
-    pub(super) fn standby_error(&self, record: &Record, standby: &Holder) -> Option<&String> {
+    pub(super) fn standby_error(
+        &self,
+        record: &DiskRecord,
+        standby: &CopyLocation,
+    ) -> Option<&String> {
         let own = self
             .copy_report(standby)
             .and_then(|copy| copy.error.as_ref());
@@ -102,7 +106,7 @@ impl Cluster {
     }
 
     /// Whether it has a point. It knows best itself, unless its owner has later news.
-    pub(crate) fn is_seeded(&self, record: &Record, standby: &Holder) -> bool {
+    pub(crate) fn is_seeded(&self, record: &DiskRecord, standby: &CopyLocation) -> bool {
         let report = self.standby_report(record, standby);
         let says_owner = report.and_then(|report| report.seeded);
         match self.presence(&standby.host).zip(self.copy_report(standby)) {
@@ -125,7 +129,7 @@ impl Cluster {
 
     /// Whether the standby is shown as seeding. That includes the moment after it gets its point,
     /// until its owner has had time to report the lag.
-    pub(super) fn is_seeding(&self, record: &Record, standby: &Holder) -> bool {
+    pub(super) fn is_seeding(&self, record: &DiskRecord, standby: &CopyLocation) -> bool {
         let seeded_at = self
             .fleet
             .lags
@@ -137,13 +141,13 @@ impl Cluster {
     }
 
     /// Whether the standby had a point, and has none now.
-    pub(super) fn has_lost_point(&self, record: &Record, standby: &Holder) -> bool {
+    pub(super) fn has_lost_point(&self, record: &DiskRecord, standby: &CopyLocation) -> bool {
         !self.is_seeded(record, standby) && self.had_point(standby) == Some(true)
     }
 
     /// Whether the roles have just been swapped, and the former owner has yet to say if it has a
     /// point. It does unless it crashed, which only it can tell.
-    pub(crate) fn awaits_successor(&self, record: &Record) -> bool {
+    pub(crate) fn awaits_successor(&self, record: &DiskRecord) -> bool {
         record.standby.as_ref().is_some_and(|standby| {
             let since = self
                 .fleet
@@ -156,7 +160,7 @@ impl Cluster {
         })
     }
 
-    fn had_point(&self, standby: &Holder) -> Option<bool> {
+    fn had_point(&self, standby: &CopyLocation) -> Option<bool> {
         let known = self
             .fleet
             .lags
@@ -165,7 +169,7 @@ impl Cluster {
         known.or(self.stored_high_water_mark(standby).map(|_| true))
     }
 
-    pub(crate) fn is_caught_up(&self, record: &Record, standby: &Holder) -> bool {
+    pub(crate) fn is_caught_up(&self, record: &DiskRecord, standby: &CopyLocation) -> bool {
         self.presence(&record.owner.host)
             .is_some_and(|owner| owner.is_fresh(self.fleet.now()))
             && self
@@ -178,9 +182,9 @@ impl Cluster {
     }
 
     /// An upper bound on the standby's lag, if it has a point and a measurement holds for it.
-    pub(crate) fn measured_lag(&self, record: &Record, standby: &Holder) -> Option<f64> {
+    pub(crate) fn measured_lag(&self, record: &DiskRecord, standby: &CopyLocation) -> Option<f64> {
         let own = self.copy_report(standby);
-        let own = own.map(|copy| Footing {
+        let own = own.map(|copy| ReportedPosition {
             open_id: copy.open_id,
             durable: copy.durable,
         });
@@ -193,7 +197,7 @@ impl Cluster {
     }
 
     /// The number that is shown as [`Standby::lag_seconds`].
-    pub(super) fn lag_seconds(&self, record: &Record, standby: &Holder) -> f64 {
+    pub(super) fn lag_seconds(&self, record: &DiskRecord, standby: &CopyLocation) -> f64 {
         self.measured_lag(record, standby).unwrap_or_else(|| {
             let since = self
                 .fleet
@@ -207,8 +211,8 @@ impl Cluster {
 
     /// Whether a new leader has heard from the hosts that can tell it the lag of the record's
     /// standby: the owner, and the standby's host too if the owner has no figure.
-    pub(crate) fn has_heard_of_lag(&self, record: &Record) -> bool {
-        let has_reported = |location: &Holder| {
+    pub(crate) fn has_heard_of_lag(&self, record: &DiskRecord) -> bool {
+        let has_reported = |location: &CopyLocation| {
             let presence = self.presence(&location.host);
             presence.is_some_and(|presence| presence.measured_since(self.fleet.listening_since))
         };
@@ -220,13 +224,13 @@ impl Cluster {
     }
 
     /// Whether the standby is known to have a point, and the registry does not say so yet.
-    pub(crate) fn has_unrecorded_point(&self, standby: &Holder) -> bool {
+    pub(crate) fn has_unrecorded_point(&self, standby: &CopyLocation) -> bool {
         self.stored_high_water_mark(standby).is_none()
             && self.high_water_mark(standby) > Some(Position::default())
     }
 
     /// When the standby's point was taken, by its owner's wall clock.
-    pub(crate) fn point_taken_at(&self, standby: &Holder) -> Option<Timestamp> {
+    pub(crate) fn point_taken_at(&self, standby: &CopyLocation) -> Option<Timestamp> {
         self.copy_report(standby)?
             .point_taken_at
             .map(clock::from_unix_millis)

@@ -4,14 +4,14 @@
 //! record, the disk's owner or an operator to bear it out.
 
 use tidewater_api::agent::{CopyReport, CopyState};
-use tidewater_ownership::{HostName, Record};
+use tidewater_ownership::{DiskRecord, HostName};
 
 use super::Cluster;
-use crate::fleet::Presence;
+use crate::fleet::HostStatus;
 
 /// Whether a reported copy may change the record of its disk, or take the name of another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Credit {
+pub(crate) enum ReportTrust {
     Believed,
     Unfounded,
     /// The disk's owner has yet to report.
@@ -22,14 +22,14 @@ pub(crate) enum Credit {
 
 impl Cluster {
     /// An older report may predate an epoch that the lost registry gave out.
-    pub(crate) fn post_restore_report(&self, host: &HostName) -> Option<&Presence> {
+    pub(crate) fn post_restore_report(&self, host: &HostName) -> Option<&HostStatus> {
         self.presence(host)
             .filter(|it| it.measured_since(self.fleet.generation_since))
     }
 
-    pub(crate) fn credit(&self, host: &HostName, copy: &CopyReport) -> Credit {
+    pub(crate) fn credit(&self, host: &HostName, copy: &CopyReport) -> ReportTrust {
         let Some(record) = self.contested(host, copy) else {
-            return Credit::Believed;
+            return ReportTrust::Believed;
         };
         let is_same_disk = record.id == copy.disk;
         let is_newer = self.owner_epoch(copy).epoch > record.epoch && copy.kept.is_none();
@@ -37,14 +37,14 @@ impl Cluster {
         // No host can make another's record vanish, so this loss was real. The record names only
         // whoever reported first, and its owner can't vouch for the copies that it has left behind.
         if !is_a_claim && record.rebuilt_in == Some(self.catalog.mark().generation) {
-            return Credit::Believed;
+            return ReportTrust::Believed;
         }
         let Some(owner) = self.post_restore_report(&record.owner.host) else {
             let is_removed = self.catalog.is_removed(&record.owner.host);
             return if is_removed {
-                Credit::Believed
+                ReportTrust::Believed
             } else {
-                Credit::Pending
+                ReportTrust::Pending
             };
         };
         let named = record
@@ -66,30 +66,31 @@ impl Cluster {
                 .chain(&record.possible_owners)
                 .any(|rival| rival.copy == copy.copy && rival.host == *host);
         match owner.copies.get(&record.owner.copy).map(|it| it.state) {
-            None | Some(CopyState::Stale | CopyState::Missing) => Credit::Believed,
-            _ if is_standby || is_possible_owner => Credit::Believed,
-            _ if self.is_serving(record) => Credit::Unfounded,
-            _ if is_named => Credit::Believed,
-            _ if is_a_claim => Credit::Disputed,
-            _ => Credit::Unfounded,
+            None | Some(CopyState::Stale | CopyState::Missing) => ReportTrust::Believed,
+            _ if is_standby || is_possible_owner => ReportTrust::Believed,
+            _ if self.is_serving(record) => ReportTrust::Unfounded,
+            _ if is_named => ReportTrust::Believed,
+            _ if is_a_claim => ReportTrust::Disputed,
+            _ => ReportTrust::Unfounded,
         }
     }
 
     /// Each disk that is disputed, and the host that claims it. A claim from before this generation
     /// counts, or the owner would thaw whenever it was the first of the two to report again.
-    pub(crate) fn disputes(&self) -> impl Iterator<Item = (&Record, &HostName)> {
+    pub(crate) fn disputes(&self) -> impl Iterator<Item = (&DiskRecord, &HostName)> {
         self.awaited_hosts().flat_map(move |host| {
             let copies = self
                 .presence(host)
                 .into_iter()
                 .flat_map(|it| it.copies.values());
-            let disputed = copies.filter(move |copy| self.credit(host, copy) == Credit::Disputed);
+            let disputed =
+                copies.filter(move |copy| self.credit(host, copy) == ReportTrust::Disputed);
             disputed.filter_map(move |copy| Some((self.contested(host, copy)?, host)))
         })
     }
 
     /// The record of another host's disk that `copy` bears on, if the restore is hearsay.
-    fn contested(&self, host: &HostName, copy: &CopyReport) -> Option<&Record> {
+    fn contested(&self, host: &HostName, copy: &CopyReport) -> Option<&DiskRecord> {
         self.catalog
             .generation
             .as_ref()

@@ -5,16 +5,16 @@
 //! since a destination notes that before "go". Only a record that some host has seen does.
 
 use tidewater_api::agent::{CopyReport, CopyState};
-use tidewater_ownership::{Epoch, Reign, Role, Standing};
+use tidewater_ownership::{Epoch, OwnerEpoch, Role, Validity};
 
 use super::Cluster;
 use crate::fleet::UP_SECONDS;
 
 /// What became of a replica's bid for an epoch that the record does not have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Verdict {
+pub(crate) enum LostCasOutcome {
     /// The latest record that any host saw names it. It has never opened, so it has every write.
-    Won(Reign),
+    Won(OwnerEpoch),
     /// Its source can still serve, so it is not needed, whether or not it won.
     Moot,
     /// A host that may know has yet to report.
@@ -24,12 +24,12 @@ pub(crate) enum Verdict {
 
 impl Cluster {
     /// `None` unless `copy` has made such a bid.
-    pub(crate) fn verdict(&self, copy: &CopyReport) -> Option<Verdict> {
+    pub(crate) fn verdict(&self, copy: &CopyReport) -> Option<LostCasOutcome> {
         let (memory, record) = (copy.epochs, self.catalog.disks.get(&copy.disk));
         let recorded = record.map_or(Epoch::UNINITIALIZED, |record| record.epoch);
         if memory.won > Epoch::UNINITIALIZED
             || memory.asked <= recorded
-            || memory.validity == Standing::Stale
+            || memory.validity == Validity::Stale
             || record.is_some_and(|it| it.deleted || it.role(copy.copy) == Some(Role::Owner))
         {
             return None;
@@ -60,23 +60,23 @@ impl Cluster {
                 .all(|host| self.post_restore_report(host).is_some());
         Some(
             match heard.filter(|it| it.owner == copy.copy && it.epoch > last_won) {
-                Some(owner_epoch) => Verdict::Won(owner_epoch),
-                None if kin.iter().any(is_source) => Verdict::Moot,
-                None if has_heard_all => Verdict::Unknown,
-                None => Verdict::Pending,
+                Some(owner_epoch) => LostCasOutcome::Won(owner_epoch),
+                None if kin.iter().any(is_source) => LostCasOutcome::Moot,
+                None if has_heard_all => LostCasOutcome::Unknown,
+                None => LostCasOutcome::Pending,
             },
         )
     }
 
     /// The last epoch that `copy` has won, whether or not it knows.
-    pub(crate) fn owner_epoch(&self, copy: &CopyReport) -> Reign {
-        if let Some(Verdict::Won(owner_epoch)) = self.verdict(copy) {
+    pub(crate) fn owner_epoch(&self, copy: &CopyReport) -> OwnerEpoch {
+        if let Some(LostCasOutcome::Won(owner_epoch)) = self.verdict(copy) {
             return owner_epoch;
         }
         let epoch = copy.epochs.won;
         // A later epoch than the true one would drop guests that have lost nothing.
         let no_loss_since = copy.no_loss_since.unwrap_or(epoch).min(epoch);
-        Reign {
+        OwnerEpoch {
             owner: copy.copy,
             epoch,
             no_loss_since,

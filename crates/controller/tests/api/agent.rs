@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use tidewater_api::agent::*;
 use tidewater_api::{Client, ClientError};
 use tidewater_ownership::{
-    Change, CopyId, Epoch, HostName, Memory, Mode, Position, Predecessors, Record, Role, Standing,
-    Tally,
+    Change, CopyId, DiskRecord, DurableEpochs, Epoch, HostName, Mode, MoveStats, Position,
+    Predecessors, Role, Validity,
 };
 use tokio::task::JoinSet;
 
@@ -81,10 +81,10 @@ impl Agent {
 
     pub(crate) async fn swap(
         &self,
-        record: &Record,
+        record: &DiskRecord,
         change: Change,
         possible_owners: &[&str],
-    ) -> Result<SwapAnswer, ClientError> {
+    ) -> Result<CasResponse, ClientError> {
         let possible_owners = possible_owners
             .iter()
             .map(|host| host.parse().unwrap())
@@ -93,7 +93,7 @@ impl Agent {
         self.client
             .compare_and_swap(
                 &self.name,
-                &SwapRequest {
+                &CasRequest {
                     disk: record.id,
                     change,
                     seen,
@@ -105,7 +105,7 @@ impl Agent {
     }
 }
 
-pub(crate) fn claim(record: &Record) -> Change {
+pub(crate) fn claim(record: &DiskRecord) -> Change {
     let size_bytes = record.size_bytes.max(512);
     Change::Claim {
         copy: record.owner.copy,
@@ -158,7 +158,7 @@ async fn report(
     client: Client,
 ) {
     let incarnation = fastrand::u64(..);
-    let mut receipt: Option<(Stamp, Instant)> = None;
+    let mut receipt: Option<(MonotonicTimestamp, Instant)> = None;
     for number in 1.. {
         let echo = receipt.map(|(stamp, at)| (stamp, at.elapsed().as_micros().try_into().unwrap()));
         let report = state
@@ -199,7 +199,7 @@ impl State {
                 .any(|new| new.id == old.id && new.owner != old.owner);
             self.handed_over
                 .extend(move_report(old).filter(|_| has_left).map(|report| {
-                    let move_stats = Tally {
+                    let move_stats = MoveStats {
                         pause_micros: PAUSE_MICROS,
                         ..report.move_stats
                     };
@@ -236,7 +236,7 @@ impl State {
                     copy.predecessors = record.predecessors_of_next_owner();
                 }
                 if role == Role::Retired && record.epoch >= copy.epochs.won {
-                    (copy.state, copy.epochs.validity) = (CopyState::Stale, Standing::Stale);
+                    (copy.state, copy.epochs.validity) = (CopyState::Stale, Validity::Stale);
                 }
             }
         }
@@ -244,7 +244,7 @@ impl State {
         self.orders = orders;
     }
 
-    fn swaps(&self, name: &HostName) -> Vec<SwapRequest> {
+    fn swaps(&self, name: &HostName) -> Vec<CasRequest> {
         let mut swaps = Vec::new();
         for record in &self.orders.records {
             let from = record.epoch;
@@ -294,12 +294,12 @@ impl State {
                         copy,
                         from,
                         id: job.id,
-                        move_stats: Tally::default(),
+                        move_stats: MoveStats::default(),
                     },
                     _ => continue,
                 });
             }
-            let request = |change| SwapRequest {
+            let request = |change| CasRequest {
                 disk: record.id,
                 change,
                 seen: self.seen,
@@ -316,7 +316,7 @@ impl State {
         name: &HostName,
         registration: Registration,
         (incarnation, number): (u64, u64),
-        echo: Option<(Stamp, u64)>,
+        echo: Option<(MonotonicTimestamp, u64)>,
     ) -> Report {
         let owned = || {
             self.orders
@@ -384,7 +384,7 @@ impl State {
     }
 }
 
-fn new_copy(record: &Record, copy: CopyId, role: Role) -> CopyReport {
+fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
     CopyReport {
         disk: record.id,
         name: record.name.clone(),
@@ -396,7 +396,7 @@ fn new_copy(record: &Record, copy: CopyId, role: Role) -> CopyReport {
         } else {
             CopyState::Replica
         },
-        epochs: Memory::default(),
+        epochs: DurableEpochs::default(),
         durable: Position::default(),
         open_id: 0,
         allocated_bytes: ALLOCATED_BYTES,
@@ -422,7 +422,7 @@ fn new_copy(record: &Record, copy: CopyId, role: Role) -> CopyReport {
 }
 
 /// A held move is ready, and any other fills the link.
-fn move_report(record: &Record) -> Option<MoveReport> {
+fn move_report(record: &DiskRecord) -> Option<MoveReport> {
     let job = record.moving.as_ref().filter(|job| job.admitted)?;
     Some(MoveReport {
         disk: record.id,
@@ -433,7 +433,7 @@ fn move_report(record: &Record) -> Option<MoveReport> {
         } else {
             Phase::Copying
         },
-        move_stats: Tally {
+        move_stats: MoveStats {
             passes: 1,
             bytes_sent: 1000,
             pause_micros: 0,

@@ -11,7 +11,7 @@ use clap::{Args, FromArgMatches};
 use tempfile::TempDir;
 use tidewater_api::*;
 use tidewater_controller::Config;
-use tidewater_ownership::{MoveId, Record};
+use tidewater_ownership::{DiskRecord, MoveId};
 use tidewater_registry::Registry;
 use tidewater_rig::Etcd;
 use tidewater_transport::Security;
@@ -253,7 +253,7 @@ impl Cluster {
         completed
     }
 
-    pub(crate) async fn record(&self, disk: &str) -> Record {
+    pub(crate) async fn record(&self, disk: &str) -> DiskRecord {
         until(async || self.client.locate(&name(disk)).await.ok())
             .await
             .record

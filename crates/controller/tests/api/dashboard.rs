@@ -4,7 +4,7 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 use tidewater_api::*;
-use tidewater_ownership::{CopyId, DiskId, Holder, Mode, Record};
+use tidewater_ownership::{CopyId, CopyLocation, DiskId, DiskRecord, Mode};
 use tidewater_transport::{Role, Security, authority};
 
 use crate::browser::{Browser, HOST};
@@ -108,7 +108,7 @@ const DISKS: u64 = 40_000;
 const STANDBYS: u64 = 5000;
 
 /// Multiplies the one disk and its host in `backup`.
-fn enlarge(backup: &mut Value, model: &Record) {
+fn enlarge(backup: &mut Value, model: &DiskRecord) {
     let entries = backup["entries"].as_object_mut().unwrap();
     let host = |index: u64| format!("host-{:04}", index % HOSTS);
     for index in 0..HOSTS {
@@ -116,7 +116,7 @@ fn enlarge(backup: &mut Value, model: &Record) {
         entry["registration"]["rack"] = format!("rack-{}", index / 40).into();
         entries.insert(format!("host/{}", host(index)), entry);
     }
-    let location = |index| Holder {
+    let location = |index| CopyLocation {
         host: name(&host(index)),
         copy: CopyId(fastrand::u64(..)),
     };

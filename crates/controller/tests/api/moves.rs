@@ -1,6 +1,6 @@
 use tidewater_api::agent::Phase;
 use tidewater_api::*;
-use tidewater_ownership::{Change, Epoch, Tally};
+use tidewater_ownership::{Change, Epoch, MoveStats};
 
 use crate::agent::{ALLOCATED_BYTES, PAUSE_MICROS};
 use crate::cluster::{Cluster, assert_refused, move_to, name, until};
@@ -102,7 +102,7 @@ async fn an_abort_and_a_handoff_never_both_win(cluster: Cluster) {
             copy,
             from: record.epoch,
             id,
-            move_stats: Tally::default(),
+            move_stats: MoveStats::default(),
         };
         let (_, aborted) = tokio::join!(
             cluster.agents[to].swap(&record, commit, &[]),

@@ -1,5 +1,5 @@
 use tidewater_api::*;
-use tidewater_ownership::{CopyId, Epoch, Position, Record, Role};
+use tidewater_ownership::{CopyId, DiskRecord, Epoch, Position, Role};
 use tidewater_registry::Transaction;
 
 use crate::agent::claim;
@@ -256,7 +256,7 @@ async fn until_stale(cluster: &Cluster, host: &str, copy: CopyId) {
 }
 
 /// Moves `db` from `ash` to `birch`, which is left stopped, and as if it had heard no verdict.
-async fn hand_over_unheard(cluster: &mut Cluster) -> Record {
+async fn hand_over_unheard(cluster: &mut Cluster) -> DiskRecord {
     let source = cluster.record("db").await.owner.copy;
     cluster.relocate("db", "birch").await;
     until_stale(cluster, "ash", source).await;

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_controller::planner::{Disk, Sites, Stage, plan};
+use tidewater_controller::planner::{Disk, MoveStage, Sites, plan};
 use tidewater_ownership::HostName;
 
 use crate::{disks, sites};
@@ -198,7 +198,7 @@ impl Fleet {
                 (bulk, *room, sharers) = (bulk - sent, *room - sent, sharers - 1);
                 guest.copied_bytes += sent;
                 job.bytes_per_second = whole((sent + mirrored) / seconds);
-                job.seconds_admitted += if job.stage == Stage::Queued {
+                job.seconds_admitted += if job.stage == MoveStage::Queued {
                     0.0
                 } else {
                     seconds
@@ -213,7 +213,7 @@ impl Fleet {
 fn is_admitted(disk: &Disk) -> bool {
     disk.job
         .as_ref()
-        .is_some_and(|job| job.stage != Stage::Queued)
+        .is_some_and(|job| job.stage != MoveStage::Queued)
 }
 
 impl Guest {

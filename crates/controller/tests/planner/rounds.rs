@@ -1,6 +1,8 @@
 use std::collections::BTreeSet;
 
-use tidewater_controller::planner::{Disk, Job, NoPlace, Purpose, Sites, Stage, Wait, place, plan};
+use tidewater_controller::planner::{
+    Disk, Job, MoveStage, NoPlace, Purpose, Sites, Wait, place, plan,
+};
 
 use crate::{LINK, TERABYTE, disks, host, sites};
 
@@ -8,7 +10,7 @@ fn admitted(disks: &[Disk]) -> Vec<&Job> {
     disks
         .iter()
         .filter_map(|disk| disk.job.as_ref())
-        .filter(|job| job.stage != Stage::Queued)
+        .filter(|job| job.stage != MoveStage::Queued)
         .collect()
 }
 
@@ -16,7 +18,7 @@ fn admitted(disks: &[Disk]) -> Vec<&Job> {
 fn after(sites: &Sites, disks: Vec<Disk>, time_passes: impl Fn(&mut Job)) -> Vec<Disk> {
     let mut disks = plan(sites.clone(), disks).disks;
     let jobs = disks.iter_mut().filter_map(|disk| disk.job.as_mut());
-    for job in jobs.filter(|job| job.stage != Stage::Queued) {
+    for job in jobs.filter(|job| job.stage != MoveStage::Queued) {
         job.seconds_admitted = 60.0;
         time_passes(job);
     }
@@ -30,7 +32,7 @@ fn more_than_two_moves_are_admitted_only_if_the_link_has_room() {
         |time_passes: fn(&mut Job)| admitted(&after(&sites, disks("s", 0..20), time_passes)).len();
     assert_eq!(count(|job| job.bytes_per_second = LINK / 2), 2);
     assert_eq!(count(|job| job.bytes_per_second = LINK / 10), 3);
-    assert_eq!(count(|job| job.stage = Stage::Ready), 4);
+    assert_eq!(count(|job| job.stage = MoveStage::Ready), 4);
     assert_eq!(count(|job| job.silent_seconds = 2.0), 4);
     assert_eq!(count(|job| job.limit_bytes_per_second = Some(1000)), 4);
 }
@@ -104,7 +106,7 @@ fn sources_are_given_different_destinations() {
         .iter()
         .filter_map(|it| Some((&it.owner, it.job.as_ref()?)));
     let pairs: BTreeSet<_> = under_way
-        .filter(|(_, job)| job.stage == Stage::Copying)
+        .filter(|(_, job)| job.stage == MoveStage::Copying)
         .map(|(from, job)| (&job.to, from))
         .collect();
     assert_eq!(

@@ -5,18 +5,18 @@ use std::time::{Duration, Instant};
 
 use tidewater_ownership::Epoch;
 
-use crate::checkpoints::RunUp;
-use crate::flight::Meaning;
-use crate::message::{Go, Message};
+use crate::checkpoints::PreSync;
+use crate::flight::AckAction;
+use crate::message::{CutoverMessage, Message};
 use crate::mirror::Cutover;
 
-use super::{Outbound, Pace, Preparation};
+use super::{Outbound, Preparation, SendAllowance};
 
 impl Outbound {
     /// Starts on a handoff: the peer gets ready to ask for the next epoch, and syncs what it has.
     pub fn prepare(&mut self, epoch: Epoch) {
         self.preparation = Preparation::Asked;
-        self.plan(Message::Prepare(epoch).into(), Meaning::Prepared);
+        self.plan(Message::Prepare(epoch).into(), AckAction::Prepared);
     }
 
     pub fn is_prepared(&self) -> bool {
@@ -24,7 +24,7 @@ impl Outbound {
     }
 
     /// Advances the run-up to a handoff, and says whether its next round starts now.
-    pub(super) fn is_time_to_sync(&mut self, now: Instant, pace: &Pace) -> bool {
+    pub(super) fn is_time_to_sync(&mut self, now: Instant, pace: &SendAllowance) -> bool {
         if self.is_prepared() {
             return false;
         }
@@ -38,7 +38,7 @@ impl Outbound {
         let travel = self.flight.round_trip() + Duration::from_secs_f64(queued / rate);
         match &mut self.preparation {
             Preparation::Answered => {
-                self.preparation = Preparation::Syncing(RunUp::new(written, now))
+                self.preparation = Preparation::Syncing(PreSync::new(written, now))
             }
             Preparation::Syncing(pre_sync) if self.checkpoints.are_saved() => {
                 if !pre_sync.goes_on(written, travel, now) {
@@ -56,7 +56,7 @@ impl Outbound {
         &mut self,
         now: Instant,
         unix_millis: u64,
-        pace: &Pace,
+        pace: &SendAllowance,
         cutover: Cutover,
     ) -> io::Result<bool> {
         self.take_turn(now, unix_millis, pace, None, true)?;
@@ -76,14 +76,14 @@ impl Outbound {
             move_stats,
             standbys,
         } = cutover;
-        let go = Go {
+        let go = CutoverMessage {
             id: attempt.id,
             frames: self.flight.planned(),
             checkpoint,
             move_stats,
             standbys,
         };
-        self.plan(Message::Cutover(Box::new(go)).into(), Meaning::Nothing);
+        self.plan(Message::Cutover(Box::new(go)).into(), AckAction::Nothing);
         Ok(true)
     }
 }

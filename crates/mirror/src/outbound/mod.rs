@@ -17,16 +17,17 @@ use std::time::{Duration, Instant};
 
 use tidewater_ownership::{CopyId, ReplicaAhead};
 use tidewater_volume::{
-    Backlog, COUNT_MAX, Checkpoint, Claim, Ledger, Progress, Runs, Tracker, View, Volume,
+    Backlog, COUNT_MAX, Checkpoint, CopyBatch, PeerTracker, ResumeState, Runs, StandbyProgress,
+    Tracker, Volume,
 };
 
 use self::first_pass::{FirstPass, Measurement};
-pub use self::rest::Rest;
-use crate::checkpoints::{Checkpoints, RunUp, highest_used_number};
+pub use self::rest::IdleState;
+use crate::checkpoints::{Checkpoints, PreSync, highest_used_number};
 use crate::convergence::{Convergence, Mode};
-use crate::flight::{Flight, Meaning, bytes_in};
-use crate::message::{Frame, Key, Message, Welcome};
-use crate::packing::Packer;
+use crate::flight::{AckAction, InFlight, bytes_in};
+use crate::message::{Frame, Key, Message, ReceiverHello};
+use crate::packing::Compressor;
 use crate::reader::Reader;
 use crate::sync_wait::SyncWait;
 use crate::verify::Verification;
@@ -58,12 +59,12 @@ pub enum Error {
 pub enum Item {
     Ready(Frame),
     /// Becomes a frame through [`Reader::read`].
-    Unread(Claim),
+    Unread(CopyBatch),
 }
 
 /// What the link allows a turn.
 #[derive(Clone, Copy, Debug)]
-pub struct Pace {
+pub struct SendAllowance {
     pub frame_bytes: u64,
     pub may_copy: bool,
     /// The tightest limit on the guest's writes, if there is any.
@@ -76,10 +77,10 @@ pub struct Pace {
 pub struct Outbound {
     volume: Arc<Volume>,
     tracker: Arc<Tracker>,
-    view: Arc<View>,
+    view: Arc<PeerTracker>,
     reader: Arc<Reader>,
     items: VecDeque<Item>,
-    flight: Flight,
+    flight: InFlight,
     convergence: Convergence,
     /// `None` for a move's destination, which keeps no points.
     standby: Option<Points>,
@@ -87,7 +88,7 @@ pub struct Outbound {
     /// What copying may still claim as its share of the writes that have been mirrored.
     copy_share_bytes: u64,
     checkpoints: Checkpoints,
-    /// How much of `Brake::written` has been planned, and how much has arrived.
+    /// How much of `Backpressure::written` has been planned, and how much has arrived.
     planned_cost_bytes: u64,
     arrived_cost_bytes: u64,
     is_stalled: bool,
@@ -100,14 +101,14 @@ pub struct Outbound {
 enum Preparation {
     Asked,
     Answered,
-    Syncing(RunUp),
+    Syncing(PreSync),
     Done,
 }
 
 #[derive(Debug, Default)]
 struct Points {
     is_catching_up: bool,
-    sent: Progress,
+    sent: StandbyProgress,
     /// Whether any has been committed on this stream.
     has_committed: bool,
     /// The standby durably has all that was acknowledged before this.
@@ -121,7 +122,7 @@ impl Outbound {
         volume: &Arc<Volume>,
         peer: CopyId,
         is_standby: bool,
-        welcome: &Welcome,
+        welcome: &ReceiverHello,
         now: Instant,
     ) -> Result<Self, Error> {
         let known = volume
@@ -142,10 +143,10 @@ impl Outbound {
                 Some(view) => view,
                 None => {
                     let compare = welcome.has_data || welcome.point.is_some();
-                    let fresh = Ledger::new(peer, fastrand::u64(..), compare);
+                    let fresh = ResumeState::new(peer, fastrand::u64(..), compare);
                     let bytes_sent = ledger.map_or(0, |ledger| ledger.bytes_sent);
                     tracker.reset_peer_tracker(
-                        Ledger {
+                        ResumeState {
                             bytes_sent,
                             ..fresh
                         },
@@ -162,7 +163,7 @@ impl Outbound {
             .bytes_received
             .saturating_sub(backlog.resume_state().bytes_sent);
         backlog.count_sent(uncounted);
-        let Ledger {
+        let ResumeState {
             lineage,
             bytes_sent,
             ..
@@ -189,11 +190,11 @@ impl Outbound {
             reader: Arc::new(Reader {
                 view: Arc::clone(&view),
                 key,
-                packer: Packer::default(),
+                packer: Compressor::default(),
             }),
             view,
             items: VecDeque::new(),
-            flight: Flight::new(now),
+            flight: InFlight::new(now),
             convergence: Convergence::default(),
             standby: is_standby.then(Points::default),
             checkpoints: Checkpoints::after(number, now),
@@ -212,11 +213,11 @@ impl Outbound {
             bytes_sent,
             size_bytes,
         };
-        outbound.plan(start.into(), Meaning::Nothing);
+        outbound.plan(start.into(), AckAction::Nothing);
         Ok(outbound)
     }
 
-    pub fn peer_tracker(&self) -> &Arc<View> {
+    pub fn peer_tracker(&self) -> &Arc<PeerTracker> {
         &self.view
     }
 
@@ -234,7 +235,7 @@ impl Outbound {
 
     /// Call as each item, in order, goes to the socket.
     pub fn sending(&mut self, now: Instant) {
-        if let (Meaning::Checkpoint, Preparation::Syncing(pre_sync)) =
+        if let (AckAction::Checkpoint, Preparation::Syncing(pre_sync)) =
             (self.flight.sending(now), &mut self.preparation)
         {
             pre_sync.checkpoint_sent(now);
@@ -297,7 +298,7 @@ impl Outbound {
         self.standby.as_ref()?.as_of
     }
 
-    /// How much of `Brake::written` the peer has applied.
+    /// How much of `Backpressure::written` the peer has applied.
     pub fn arrived(&self) -> u64 {
         self.arrived_cost_bytes
     }
@@ -311,7 +312,7 @@ impl Outbound {
     }
 
     /// What the link carries in `time`, by the limit if there is one, or else by measurement.
-    pub fn bytes_in(&self, time: Duration, pace: &Pace) -> u64 {
+    pub fn bytes_in(&self, time: Duration, pace: &SendAllowance) -> u64 {
         bytes_in(
             time,
             pace.bytes_per_second
@@ -319,8 +320,8 @@ impl Outbound {
         )
     }
 
-    /// How far `Brake::written` may go, if this stream is to hold the guest back.
-    pub fn backpressure_limit(&self, now: Instant, pace: &Pace) -> Option<u64> {
+    /// How far `Backpressure::written` may go, if this stream is to hold the guest back.
+    pub fn backpressure_limit(&self, now: Instant, pace: &SendAllowance) -> Option<u64> {
         let pre_sync = match &self.preparation {
             Preparation::Syncing(pre_sync) => pre_sync.backpressure_limit(now),
             _ => None,
@@ -335,7 +336,7 @@ impl Outbound {
     }
 
     /// How far the guest may run ahead of the peer.
-    fn window(&self, pace: &Pace) -> u64 {
+    fn window(&self, pace: &SendAllowance) -> u64 {
         let by_limit = pace
             .bytes_per_second
             .map_or(u64::MAX, |rate| bytes_in(STALL / 4, rate));
@@ -360,23 +361,23 @@ impl Outbound {
         let mut backlog = self.view.backlog();
         differing.iter().for_each(|run| backlog.mark(run.clone()));
         match (meaning, &mut self.standby, &mut self.verification) {
-            (Meaning::Writes { cost_bytes }, ..) => {
+            (AckAction::Writes { cost_bytes }, ..) => {
                 self.arrived_cost_bytes = cost_bytes.max(self.arrived_cost_bytes)
             }
-            (Meaning::CopyBatch, ..) => backlog.close_copy_batch(),
-            (Meaning::Comparison, _, Some(verification)) => verification.answered(differing),
-            (Meaning::Point { progress, as_of }, Some(points), _) => {
+            (AckAction::CopyBatch, ..) => backlog.close_copy_batch(),
+            (AckAction::Comparison, _, Some(verification)) => verification.answered(differing),
+            (AckAction::Point { progress, as_of }, Some(points), _) => {
                 points.has_committed = true;
                 points.sync_wait.confirm(progress);
                 points.as_of = points.as_of.max(as_of);
                 self.volume.sync_acks().confirm(self.view.peer(), progress);
             }
-            (Meaning::Prepared, ..) => self.preparation = Preparation::Answered,
+            (AckAction::Prepared, ..) => self.preparation = Preparation::Answered,
             (
-                Meaning::Nothing
-                | Meaning::Checkpoint
-                | Meaning::Comparison
-                | Meaning::Point { .. },
+                AckAction::Nothing
+                | AckAction::Checkpoint
+                | AckAction::Comparison
+                | AckAction::Point { .. },
                 ..,
             ) => {}
         }
@@ -397,7 +398,7 @@ impl Outbound {
         }
     }
 
-    fn plan(&mut self, frame: Frame, meaning: Meaning) {
+    fn plan(&mut self, frame: Frame, meaning: AckAction) {
         self.flight.plan(frame.payload_bytes(), meaning);
         self.items.push_back(Item::Ready(frame));
     }

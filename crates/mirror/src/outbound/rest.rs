@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_volume::{Backlog, Tracker, View};
+use tidewater_volume::{Backlog, PeerTracker, Tracker};
 
 use super::{Outbound, Preparation};
 
@@ -15,14 +15,14 @@ const RESPITE: Duration = Duration::from_millis(800);
 
 /// The standby durably has the disk at `sequence`, and need not be heard from before `until`.
 #[derive(Clone, Debug)]
-pub struct Rest {
+pub struct IdleState {
     tracker: Arc<Tracker>,
-    view: Arc<View>,
+    view: Arc<PeerTracker>,
     sequence: u64,
     until: Instant,
 }
 
-impl Rest {
+impl IdleState {
     /// The standby durably has all that was acknowledged before this. `None` after any write.
     pub fn as_of(&self) -> Option<Instant> {
         // First, since a write that is acknowledged after this may not be in the backlog yet.
@@ -36,7 +36,7 @@ fn is_still_at(backlog: &Backlog, sequence: u64) -> bool {
 }
 
 impl Outbound {
-    pub fn idle_state(&self) -> Option<Rest> {
+    pub fn idle_state(&self) -> Option<IdleState> {
         let points = self
             .standby
             .as_ref()
@@ -48,7 +48,7 @@ impl Outbound {
             && !is_awaited
             && !backlog.needs_checkpoint()
             && is_still_at(&backlog, sequence))
-        .then(|| Rest {
+        .then(|| IdleState {
             tracker: Arc::clone(&self.tracker),
             view: Arc::clone(&self.view),
             sequence,

@@ -4,22 +4,27 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidewater_volume::{Backlog, Edit, Point, Progress};
+use tidewater_volume::{Backlog, RecoveryPoint, StandbyProgress, WriteOp};
 
 use crate::convergence::{Mode, Observation};
-use crate::flight::Meaning;
+use crate::flight::AckAction;
 use crate::link::BULK_GUARANTEE;
 use crate::message::{Blocks, Message};
 
 use super::first_pass::Measurement;
-use super::{HEARTBEAT, Item, Outbound, POINT_BYTES, Pace, Preparation, STALL};
+use super::{HEARTBEAT, Item, Outbound, POINT_BYTES, Preparation, STALL, SendAllowance};
 
 /// The most that copying saves up of its share. It is about the share of a full feed of 64 MiB.
 const COPY_SHARE_BYTES_MAX: u64 = 8 << 20;
 
 impl Outbound {
     /// Plans whatever is due. `unix_millis` only labels points.
-    pub fn plan_frames(&mut self, now: Instant, unix_millis: u64, pace: &Pace) -> io::Result<()> {
+    pub fn plan_frames(
+        &mut self,
+        now: Instant,
+        unix_millis: u64,
+        pace: &SendAllowance,
+    ) -> io::Result<()> {
         self.measure_first_pass(now);
         self.choose_mode(now, pace);
         if let Some(points) = &mut self.standby {
@@ -36,7 +41,7 @@ impl Outbound {
         }
         self.take_turn(now, unix_millis, pace, claim_bytes, false)?;
         if self.flight.is_empty() && now >= self.heartbeat_at {
-            self.plan(Message::Ping.into(), Meaning::Nothing);
+            self.plan(Message::Ping.into(), AckAction::Nothing);
         }
         if self
             .standby
@@ -62,7 +67,7 @@ impl Outbound {
         }
     }
 
-    fn choose_mode(&mut self, now: Instant, pace: &Pace) {
+    fn choose_mode(&mut self, now: Instant, pace: &SendAllowance) {
         self.is_stalled = self.flight.silence(now) >= STALL;
         let window = self.window(pace);
         let is_ahead = self.trailing_bytes() >= window;
@@ -120,7 +125,7 @@ impl Outbound {
         &mut self,
         now: Instant,
         unix_millis: u64,
-        pace: &Pace,
+        pace: &SendAllowance,
         claim_bytes: Option<u64>,
         is_forced: bool,
     ) -> io::Result<()> {
@@ -134,7 +139,7 @@ impl Outbound {
             .filter(|it| !is_whole && !it.is_catching_up)
         {
             points.is_catching_up = true;
-            self.plan(Message::CatchUp.into(), Meaning::Nothing);
+            self.plan(Message::CatchUp.into(), AckAction::Nothing);
         }
         let queued_write_bytes = self.plan_feed(backlog, pace.frame_bytes);
 
@@ -159,7 +164,7 @@ impl Outbound {
                 verification.note_sent(claim.runs());
             }
             self.checkpoints.count_copied(bytes);
-            self.flight.plan(bytes, Meaning::CopyBatch);
+            self.flight.plan(bytes, AckAction::CopyBatch);
             self.items.push_back(Item::Unread(claim));
         }
         if is_whole {
@@ -172,16 +177,16 @@ impl Outbound {
     fn plan_feed(&mut self, backlog: &mut Backlog, frame_bytes: u64) -> u64 {
         let edits = backlog.take_queued_writes();
         if let Some(verification) = &mut self.verification {
-            verification.note_sent(edits.iter().map(Edit::blocks));
+            verification.note_sent(edits.iter().map(WriteOp::blocks));
         }
-        let total: u64 = edits.iter().map(Edit::cost_bytes).sum();
+        let total: u64 = edits.iter().map(WriteOp::cost_bytes).sum();
         let applied = backlog.applied_cost_bytes();
         if edits.is_empty() && self.arrived_cost_bytes == self.planned_cost_bytes {
             self.arrived_cost_bytes = applied;
         } else if edits.is_empty() && applied > self.planned_cost_bytes {
             self.plan(
                 Message::Ping.into(),
-                Meaning::Writes {
+                AckAction::Writes {
                     cost_bytes: applied,
                 },
             );
@@ -199,7 +204,7 @@ impl Outbound {
                     let frame = std::mem::take(&mut blocks).into();
                     self.plan(
                         frame,
-                        Meaning::Writes {
+                        AckAction::Writes {
                             cost_bytes: applied - left,
                         },
                     );
@@ -214,7 +219,7 @@ impl Outbound {
         if bytes > 0 {
             self.plan(
                 blocks.into(),
-                Meaning::Writes {
+                AckAction::Writes {
                     cost_bytes: applied,
                 },
             );
@@ -242,7 +247,7 @@ impl Outbound {
         } else {
             points.sent.durable
         };
-        let progress = Progress {
+        let progress = StandbyProgress {
             received: sequence,
             durable,
             ticket: wanted.map_or(0, |it| it.ticket),
@@ -252,11 +257,11 @@ impl Outbound {
             self.heartbeat_at = now + HEARTBEAT;
         }
         let age = u64::try_from(now.saturating_duration_since(as_of).as_millis()).unwrap_or(0);
-        let point = Point {
+        let point = RecoveryPoint {
             position: self.tracker.position(sequence),
             taken_at: unix_millis.saturating_sub(age),
         };
-        let meaning = Meaning::Point {
+        let meaning = AckAction::Point {
             progress,
             as_of: durably.then_some(as_of),
         };
@@ -273,7 +278,7 @@ impl Outbound {
             backlog.begin_checkpoint(number);
             self.plan(
                 Message::Checkpoint(self.checkpoint(backlog, number)).into(),
-                Meaning::Checkpoint,
+                AckAction::Checkpoint,
             );
         }
     }

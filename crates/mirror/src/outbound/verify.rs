@@ -3,8 +3,8 @@
 use std::io;
 use std::time::Instant;
 
-use super::{Outbound, Pace};
-use crate::flight::Meaning;
+use super::{Outbound, SendAllowance};
+use crate::flight::AckAction;
 use crate::verify::{HashedStep, Verification, VerifyAction};
 
 /// Three steps keep the peer's disk busy across a round trip. A guest that waits for a sync standby
@@ -18,7 +18,7 @@ impl Outbound {
         &mut self,
         now: Instant,
         unix_millis: u64,
-        pace: &Pace,
+        pace: &SendAllowance,
     ) -> io::Result<VerifyAction> {
         if self.verification.is_none() {
             self.verification = Some(Verification::new(0..self.view.backlog().unscanned().start));
@@ -34,7 +34,7 @@ impl Outbound {
             let frame = (self.verification.as_mut())
                 .and_then(|verification| verification.close_step(&self.view.backlog(), size_bytes));
             if let Some(frame) = frame {
-                self.plan(frame.into(), Meaning::Comparison);
+                self.plan(frame.into(), AckAction::Comparison);
             }
         }
         if let Some(comparison) = self.verification.as_ref().and_then(Verification::result) {

@@ -4,12 +4,12 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crate::discovery::{Flow, Lookout};
+use crate::discovery::{SocketCounters, SocketSampler};
 use crate::flight::bytes_in;
-use crate::link::{Census, Class, Link, Rank};
-use crate::mirror::{Mirror, Purpose, Wishes};
-use crate::outbound::Pace;
-use crate::throttle::Throttle;
+use crate::link::{Class, MemberCount, PriorityTokenBucket, Rank};
+use crate::mirror::{Mirror, MirrorConfig, Purpose};
+use crate::outbound::SendAllowance;
+use crate::throttle::DeviceThrottle;
 
 /// A frame takes about this long on the link, so that nothing urgent waits longer behind one.
 const FRAME_TIME: Duration = Duration::from_millis(3);
@@ -24,19 +24,19 @@ pub trait Route {
     fn overhead(&self) -> f64;
 
     /// `None` if no link needs to be told, or the socket can't tell.
-    fn flow(&self) -> Option<Flow>;
+    fn flow(&self) -> Option<SocketCounters>;
 }
 
 pub(super) struct Budget<'a> {
     mirror: &'a Mirror,
     route: &'a dyn Route,
     /// The stream's own `--limit`.
-    limit: Link,
+    limit: PriorityTokenBucket,
     /// The device that it writes to.
-    pub(super) peer: Throttle,
-    lookout: RefCell<Lookout>,
+    pub(super) peer: DeviceThrottle,
+    lookout: RefCell<SocketSampler>,
     /// Where it stands in the order of bulk copies, while it has any to do.
-    queued_on: RefCell<Option<(Vec<Arc<Link>>, Rank)>>,
+    queued_on: RefCell<Option<(Vec<Arc<PriorityTokenBucket>>, Rank)>>,
     /// When copying last had to wait for a shared link.
     waited_at: Cell<Option<Instant>>,
     /// A move's membership of its host's link, which is the first.
@@ -59,7 +59,7 @@ impl<'a> Budget<'a> {
     }
 
     /// Takes in what has changed, and says what the next turn may do.
-    pub(super) fn pace(&self, now: Instant) -> Pace {
+    pub(super) fn pace(&self, now: Instant) -> SendAllowance {
         let class = self.copy_class();
         let mirror_config = self.mirror.mirror_config.borrow().clone();
         self.limit.set_rate(mirror_config.limit_bytes_per_second);
@@ -82,7 +82,7 @@ impl<'a> Budget<'a> {
             .first()
             .filter(|_| mirror_config.must_converge)
             .map(|link| &link.moves);
-        self.as_move.replace(moves.map(Census::join));
+        self.as_move.replace(moves.map(MemberCount::join));
         let links = || {
             mirror_config
                 .links
@@ -91,14 +91,14 @@ impl<'a> Budget<'a> {
                 .chain([&self.limit])
         };
         let bytes_per_second = links()
-            .filter_map(Link::rate)
+            .filter_map(PriorityTokenBucket::rate)
             .chain(self.device_rate())
             .min();
         let frame_bytes = bytes_per_second.map_or(u64::MAX, |rate| bytes_in(FRAME_TIME, rate));
-        Pace {
+        SendAllowance {
             frame_bytes: 1 << frame_bytes.clamp(16 << 10, 1 << 20).ilog2(),
             may_copy: self.copy_delay(now).is_zero(),
-            bytes_per_second: links().filter_map(Link::guest_share).min(),
+            bytes_per_second: links().filter_map(PriorityTokenBucket::guest_share).min(),
             other_moves: moves.map_or(0, |moves| moves.count() - 1),
         }
     }
@@ -128,7 +128,7 @@ impl<'a> Budget<'a> {
     }
 
     /// Asks the device at each end, unless this is a standby's catch-up, which yields to neither.
-    fn devices<T>(&self, ask: impl Fn(&Throttle) -> T) -> impl Iterator<Item = T> {
+    fn devices<T>(&self, ask: impl Fn(&DeviceThrottle) -> T) -> impl Iterator<Item = T> {
         let is_bulk = matches!(self.copy_class(), Class::Bulk { .. });
         let own = Arc::clone(&self.mirror.mirror_config.borrow().device);
         is_bulk
@@ -187,7 +187,7 @@ impl<'a> Budget<'a> {
             Class::Bulk { rank } if has_blocks_to_copy => Some(rank),
             _ => None,
         };
-        let Wishes { links, device, .. } = &*self.mirror.mirror_config.borrow();
+        let MirrorConfig { links, device, .. } = &*self.mirror.mirror_config.borrow();
         let queued_on = &mut *self.queued_on.borrow_mut();
         if queued_on.as_ref().map(|(links, rank)| (links.len(), *rank))
             == rank.map(|rank| (links.len(), rank))

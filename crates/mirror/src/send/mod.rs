@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use tidewater_ownership::{Position, Record};
+use tidewater_ownership::{DiskRecord, Position};
 use tidewater_volume::{crash, unblock};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -22,7 +22,7 @@ use tokio::task::JoinHandle;
 use self::budget::Budget;
 pub use self::budget::Route;
 use self::plan::Planner;
-use crate::message::{Frame, Message, Reply, Welcome};
+use crate::message::{Frame, Message, ReceiverHello, Reply};
 use crate::mirror::{Mirror, Purpose};
 use crate::outbound::{Error, Outbound};
 use crate::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
@@ -47,7 +47,7 @@ struct Stream<'a> {
     busy_at: Cell<Instant>,
     /// A reply has come.
     replied: Notify,
-    verdict: RefCell<Option<oneshot::Sender<Record>>>,
+    verdict: RefCell<Option<oneshot::Sender<DiskRecord>>>,
 }
 
 impl Mirror {
@@ -98,7 +98,7 @@ impl Mirror {
         }
     }
 
-    fn welcomed(&self, welcome: &Welcome) {
+    fn welcomed(&self, welcome: &ReceiverHello) {
         let mut stats = self.stats.lock();
         if welcome.durable < stats.durable {
             // The standby has been rolled back, and nothing measures the age of its older point.

@@ -12,7 +12,7 @@ use super::budget::NAP_MAX;
 use super::{Queued, SILENCE_MAX, Stream};
 use crate::checkpoints::{BUSY_SYNC, TIMEOUT};
 use crate::mirror::{Command, Purpose, Status, unix_millis};
-use crate::outbound::{Error, Item, Outbound, Pace};
+use crate::outbound::{Error, Item, Outbound, SendAllowance};
 use crate::verify::{Comparison, VerifyAction};
 
 /// Guests stop waiting for a sync standby that is silent for this long.
@@ -27,21 +27,21 @@ pub(super) struct Planner<'a> {
     is_braking: bool,
     // The commands that are under way.
     prepared: Option<(oneshot::Sender<()>, Instant)>,
-    final_throttle: Option<Squeeze>,
+    final_throttle: Option<FinalThrottle>,
     verified: Vec<oneshot::Sender<Comparison>>,
     has_sent_cutover: bool,
 }
 
 /// Shortens what trails the guest before the gate closes. Stopping the guest for that would add all
 /// of it to the pause, so the guest may go on, at half the pace at which its writes arrive.
-struct Squeeze {
+struct FinalThrottle {
     is_little: watch::Sender<bool>,
-    /// `Brake::written`, and how much of it had arrived, at the start.
+    /// `Backpressure::written`, and how much of it had arrived, at the start.
     written: u64,
     arrived: u64,
 }
 
-impl Squeeze {
+impl FinalThrottle {
     fn backpressure_limit(&self, arrived: u64) -> u64 {
         if *self.is_little.borrow() {
             0
@@ -140,7 +140,7 @@ impl<'a> Planner<'a> {
             Some(Command::FinalThrottle(is_little)) => {
                 crash::point("stream-before-throttle");
                 let written = self.stream.mirror.volume.backpressure().written();
-                self.final_throttle = Some(Squeeze {
+                self.final_throttle = Some(FinalThrottle {
                     is_little,
                     written,
                     arrived: outbound.arrived(),
@@ -209,7 +209,12 @@ impl<'a> Planner<'a> {
     }
 
     /// Queues what was planned for the writer, and starts reading what was claimed.
-    fn hand_on(&self, outbound: &mut Outbound, pace: &Pace, now: Instant) -> io::Result<()> {
+    fn hand_on(
+        &self,
+        outbound: &mut Outbound,
+        pace: &SendAllowance,
+        now: Instant,
+    ) -> io::Result<()> {
         let budget = &self.stream.budget;
         // A turn may claim more than the link has tokens for. The rest is paced as it is sent.
         let mut may_prepay = pace.may_copy;
@@ -236,7 +241,7 @@ impl<'a> Planner<'a> {
         Ok(())
     }
 
-    fn backpressure(&mut self, outbound: &Outbound, pace: &Pace) {
+    fn backpressure(&mut self, outbound: &Outbound, pace: &SendAllowance) {
         let mirror = self.stream.mirror;
         let must_converge = mirror.mirror_config.borrow().must_converge;
         let mut ceiling = outbound

@@ -19,24 +19,24 @@ use crate::protocol::{
 /// The longest range of whole blocks that a command can name.
 const RANGE_BYTES_MAX: u64 = (1 << 32) - 4096;
 
-type Answer = oneshot::Sender<Result<Reply, Error>>;
+type ReplySender = oneshot::Sender<Result<Reply, Error>>;
 
 #[derive(Debug)]
 pub(super) struct Call {
     command: Command,
     payload: Bytes,
-    answer: Answer,
+    answer: ReplySender,
 }
 
 /// The calls that have been sent, by cookie.
 struct InFlight {
-    calls: Mutex<HashMap<u64, (Command, Answer)>>,
+    calls: Mutex<HashMap<u64, (Command, ReplySender)>>,
     places: Semaphore,
 }
 
 impl Call {
     /// Refuses only what the protocol cannot carry. The rest is for the server to judge.
-    pub(super) fn new(request: Request, answer: Answer) -> Result<Self, Error> {
+    pub(super) fn new(request: Request, answer: ReplySender) -> Result<Self, Error> {
         let fua_flag = |fua| if fua { command_flag::FUA } else { 0 };
         let mut payload = Bytes::new();
         let (kind, flags, offset, length) = match request {

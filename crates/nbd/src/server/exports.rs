@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_device::BlockDevice;
-use tidewater_transport::{Identity, Role, Voucher};
+use tidewater_transport::{ClientCertProof, Identity, Role};
 
 /// For each identity, so that one guest cannot take the places of the others.
 pub const CONNECTIONS_PER_EXPORT_MAX: usize = 128;
@@ -44,7 +44,7 @@ pub enum Peer {
     Unix,
     /// It came over TCP, to a server that runs without TLS.
     Anonymous,
-    Authenticated(Identity, Voucher),
+    Authenticated(Identity, ClientCertProof),
 }
 
 impl Peer {
@@ -70,11 +70,11 @@ pub enum Refusal {
 /// The exports behind one listener, and the connections open to them.
 pub(super) struct Catalogue<E> {
     exports: Arc<E>,
-    census: Arc<Mutex<Census>>,
+    census: Arc<Mutex<ConnectionCounts>>,
 }
 
 #[derive(Default)]
-struct Census {
+struct ConnectionCounts {
     total: usize,
     by_user: HashMap<User, usize>,
 }
@@ -94,7 +94,7 @@ pub(super) struct Opened<Device> {
 /// One connection's entry in the census.
 struct Place {
     user: User,
-    census: Arc<Mutex<Census>>,
+    census: Arc<Mutex<ConnectionCounts>>,
 }
 
 impl<E: Exports> Catalogue<E> {

@@ -80,7 +80,7 @@ pub(super) async fn haggle<E: Exports>(
     };
     loop {
         let (option, payload) = read_option(stream).await?;
-        let mut answer = Answer {
+        let mut answer = OptionReplies {
             option,
             bytes: Vec::new(),
         };
@@ -127,7 +127,7 @@ struct Haggling<'a, E> {
 }
 
 /// All the replies to one option.
-struct Answer {
+struct OptionReplies {
     option: u32,
     bytes: Vec<u8>,
 }
@@ -139,7 +139,7 @@ impl<E: Exports> Haggling<'_, E> {
     async fn consider(
         &mut self,
         payload: &[u8],
-        answer: &mut Answer,
+        answer: &mut OptionReplies,
     ) -> Result<Option<Outcome<E::Device>>, Denial> {
         let outcome = match answer.option {
             option::ABORT => Some(Outcome::Aborted),
@@ -223,7 +223,7 @@ impl<E: Exports> Haggling<'_, E> {
     async fn describe(
         &self,
         mut payload: &[u8],
-        answer: &mut Answer,
+        answer: &mut OptionReplies,
     ) -> Result<Agreement<E::Device>, Denial> {
         let name = take_string(&mut payload)?;
         let questions = usize::from(payload.try_get_u16().map_err(|_| malformed())?);
@@ -242,7 +242,11 @@ impl<E: Exports> Haggling<'_, E> {
         Ok(agreement)
     }
 
-    fn match_contexts(&mut self, mut payload: &[u8], answer: &mut Answer) -> Result<(), Denial> {
+    fn match_contexts(
+        &mut self,
+        mut payload: &[u8],
+        answer: &mut OptionReplies,
+    ) -> Result<(), Denial> {
         let selecting = answer.option == option::SET_META_CONTEXT;
         if selecting {
             self.allocation_for = None;
@@ -292,7 +296,7 @@ fn size_and_flags(agreement: &Agreement<impl BlockDevice>) -> Vec<u8> {
     bytes
 }
 
-impl Answer {
+impl OptionReplies {
     fn reply(&mut self, kind: u32, payload: &[u8]) {
         self.bytes.put_u64(magic::OPTION_REPLY);
         self.bytes.put_u32(self.option);

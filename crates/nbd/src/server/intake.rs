@@ -37,7 +37,7 @@ pub(super) struct Load {
     pub bytes: usize,
 }
 
-pub(super) struct Intake<'a, Device> {
+pub(super) struct RequestReader<'a, Device> {
     device: &'a Device,
     dialect: Dialect,
     budget: Budget,
@@ -110,7 +110,7 @@ impl Piece {
     }
 }
 
-impl<'a, Device: BlockDevice> Intake<'a, Device> {
+impl<'a, Device: BlockDevice> RequestReader<'a, Device> {
     pub(super) fn new(device: &'a Device, dialect: Dialect) -> Self {
         let header = Vec::with_capacity(Command::BYTES);
         Self {

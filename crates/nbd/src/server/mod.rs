@@ -13,7 +13,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_transport::{Connection, Listener, Lobby, Security, on_own_thread};
+use tidewater_transport::{Connection, HandshakeLimiter, Listener, Security, on_own_thread};
 use tracing::Instrument;
 
 pub use self::budget::SHARED_BUFFER_BYTES;
@@ -33,7 +33,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 pub async fn serve(listener: impl Into<Listener>, security: Security, exports: Arc<impl Exports>) {
     let listener = listener.into();
     let catalogue = Catalogue::new(exports);
-    let lobby = Lobby::new(HANDSHAKES_MAX, HANDSHAKE_TIMEOUT);
+    let lobby = HandshakeLimiter::new(HANDSHAKES_MAX, HANDSHAKE_TIMEOUT);
     loop {
         let connection = listener.accept().await;
         let origin = connection.origin();

@@ -15,7 +15,7 @@ use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tokio::io::BufReader;
 
 use super::hang_up::{ClientStream, HangUpWatch};
-use super::intake::{Arrival, Intake, Load, Piece};
+use super::intake::{Arrival, Load, Piece, RequestReader};
 use super::reply::{self, Dialect};
 use crate::outbox::{Frame, Outbox};
 use crate::protocol::{Command, RECEIVE_BUFFER_BYTES, command};
@@ -61,7 +61,7 @@ pub(super) async fn run(
         device,
         stream: Ok(BufReader::with_capacity(RECEIVE_BUFFER_BYTES, stream)),
         dialect,
-        intake: Intake::new(device, dialect),
+        intake: RequestReader::new(device, dialect),
         hang_up: HangUpWatch::default(),
         client_finished: false,
         running: FuturesUnordered::new(),
@@ -77,7 +77,7 @@ struct Session<'a, Stream, Device, Running> {
     /// Closed at the first failure, which takes its place.
     stream: io::Result<BufReader<Stream>>,
     dialect: Dialect,
-    intake: Intake<'a, Device>,
+    intake: RequestReader<'a, Device>,
     hang_up: HangUpWatch,
     client_finished: bool,
     running: FuturesUnordered<Running>,

@@ -17,9 +17,9 @@ use std::time::Duration;
 
 use super::{Context, Effect, Situation, StreamState};
 use crate::change::Change;
-use crate::custody::{Event, Gate};
+use crate::custody::{Event, GateState};
 use crate::ids::{CopyId, Epoch, MoveId};
-use crate::record::{Move, Record, Tally};
+use crate::record::{DiskRecord, Move, MoveStats};
 
 /// One attempt to hand the disk over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -43,7 +43,7 @@ impl Attempt {
     }
 
     /// Returns the attempt's move, for as long as `record` still has it under way.
-    pub fn move_in<'a>(&self, record: &'a Record) -> Option<&'a Move> {
+    pub fn move_in<'a>(&self, record: &'a DiskRecord) -> Option<&'a Move> {
         record
             .moving
             .as_ref()
@@ -84,9 +84,9 @@ pub enum HandoffEvent {
     /// The destination has tried its compare-and-swap, and has answered the cutover.
     Answered {
         /// The record as the destination claims that it was afterwards.
-        claimed: Box<Record>,
+        claimed: Box<DiskRecord>,
         /// The newest record that the source has from a controller.
-        known: Box<Record>,
+        known: Box<DiskRecord>,
     },
     /// The operation has failed or timed out.
     Failed(HandoffAbort),
@@ -205,7 +205,7 @@ impl Handoff {
 
     /// A new move, or a new destination, starts at once and with the first timeouts. Otherwise a
     /// destination that dies could pause the guest for as long as a slow one needed before it.
-    fn forget_failures_of_other_move(&mut self, record: &Record, context: &mut Context) {
+    fn forget_failures_of_other_move(&mut self, record: &DiskRecord, context: &mut Context) {
         if self
             .failures
             .last
@@ -287,7 +287,7 @@ impl Handoff {
             "a new epoch ends an attempt"
         );
         context.raise(Event::StartHandoff);
-        if context.ownership.gate() != Gate::Draining {
+        if context.ownership.gate() != GateState::Draining {
             // The copy is waiting for the answer to some other compare-and-swap.
             return self.back_off(attempt, HandoffAbort::Superseded, context);
         }
@@ -303,7 +303,7 @@ impl Handoff {
         context.raise(Event::Drained);
         assert_eq!(
             context.ownership.gate(),
-            Gate::CutoverSent,
+            GateState::CutoverSent,
             "only a drained gate is handed over"
         );
         let timeout = context
@@ -367,7 +367,11 @@ impl Handoff {
 /// The destination could have won whenever it liked, so its word is taken for that and for nothing
 /// else. The rest of the record is worked out from the `known` one. A forged record could otherwise
 /// make this host delete its copy, send data to a stranger, or ignore the registry from then on.
-fn validate_commit(attempt: Attempt, claimed: &Record, known: Record) -> Option<Record> {
+fn validate_commit(
+    attempt: Attempt,
+    claimed: &DiskRecord,
+    known: DiskRecord,
+) -> Option<DiskRecord> {
     if known.epoch > attempt.from {
         return Some(known);
     }
@@ -379,7 +383,7 @@ fn validate_commit(attempt: Attempt, claimed: &Record, known: Record) -> Option<
         copy: attempt.to,
         from: attempt.from,
         id: attempt.id,
-        move_stats: Tally::default(),
+        move_stats: MoveStats::default(),
     };
     Some(known.apply(&commit, job.started_at).ok()?.record)
 }

@@ -2,7 +2,7 @@
 //!
 //! [`CopyMachine`] joins four smaller machines:
 //!
-//! - [`Custody`] decides when the write gate may be open. Safety rests on it alone.
+//! - [`OwnershipMachine`] decides when the write gate may be open. Safety rests on it alone.
 //! - [`handoff`] runs the source's side of a handoff, with its timeouts and retries.
 //! - [`enrollment`] lists a sync standby as in sync, and drops it when it is lost.
 //! - [`failover`] lets an in-sync standby take the disk from an owner that is silent.
@@ -19,9 +19,9 @@ use self::enrollment::{Enrollment, EnrollmentEvent, EnrollmentOperation};
 use self::failover::{Failover, FailoverEvent, FailoverOperation};
 use self::handoff::{Handoff, HandoffAbort, HandoffEvent, HandoffOperation};
 use self::timing::Timing;
-use crate::custody::{Action, Custody, Event};
+use crate::custody::{Action, Event, OwnershipMachine};
 use crate::ids::{CopyId, MoveId};
-use crate::record::Record;
+use crate::record::DiskRecord;
 
 /// The state of one copy, from the moment that it is opened until it is closed.
 ///
@@ -42,7 +42,7 @@ use crate::record::Record;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct CopyMachine {
     timing: &'static Timing,
-    ownership: Custody,
+    ownership: OwnershipMachine,
     handoff: Handoff,
     enrollment: Enrollment,
     failover: Failover,
@@ -68,7 +68,7 @@ pub enum Input {
 /// Something that the driver of a [`CopyMachine`] must do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Effect {
-    /// Carry out an action of the [`Custody`].
+    /// Carry out an action of the [`OwnershipMachine`].
     Ownership(Action),
     /// Cancel the handoff's operation, and start this one if there is one.
     Handoff(Option<HandoffOperation>),
@@ -80,7 +80,7 @@ pub enum Effect {
     /// [`Action::Open`].
     WaitForStandby(CopyId),
     /// Tell the rest of the host of this record, which was worked out from a peer's answer.
-    Announce(Box<Record>),
+    Announce(Box<DiskRecord>),
     /// Report how an attempt at a handoff has ended.
     HandoffEnded {
         /// The move that the attempt was for.
@@ -94,7 +94,7 @@ pub enum Effect {
 #[derive(Clone, Copy, Debug)]
 pub struct Situation<'a> {
     /// The disk's record.
-    pub record: &'a Record,
+    pub record: &'a DiskRecord,
     /// The streams from this copy to its replicas. A replica that is not listed counts as lost.
     pub streams: &'a [(CopyId, StreamState)],
     /// Whether a controller has answered this host lately.
@@ -125,7 +125,7 @@ impl Situation<'_> {
 /// What the three smaller machines work with during one step.
 struct Context<'a> {
     timing: &'a Timing,
-    ownership: &'a mut Custody,
+    ownership: &'a mut OwnershipMachine,
     effects: Vec<Effect>,
 }
 
@@ -140,7 +140,7 @@ impl Context<'_> {
 
 impl CopyMachine {
     /// Makes the machine of a copy that has just been opened.
-    pub fn new(ownership: Custody, timing: &'static Timing) -> Self {
+    pub fn new(ownership: OwnershipMachine, timing: &'static Timing) -> Self {
         Self {
             timing,
             ownership,
@@ -151,7 +151,7 @@ impl CopyMachine {
     }
 
     /// Returns the part that knows the copy's epochs and the state of its gate.
-    pub fn ownership(&self) -> &Custody {
+    pub fn ownership(&self) -> &OwnershipMachine {
         &self.ownership
     }
 

@@ -1,13 +1,13 @@
 //! Attaching a disk to hosts, and fencing their guests.
 //!
-//! Every host with a live attachment is also listed in [`Record::attached`], and so keeps a socket.
+//! Every host with a live attachment is also listed in [`DiskRecord::attached`], and so keeps a socket.
 
 use crate::attachments::{ATTACHED_MAX, AttachMode, AttachmentNumber, Attachments};
 use crate::ids::{CopyId, HostName};
-use crate::record::Record;
+use crate::record::DiskRecord;
 use crate::refusal::{Refusal, require};
 
-impl Record {
+impl DiskRecord {
     pub(super) fn attach(&mut self, host: &HostName, mode: AttachMode) -> Result<(), Refusal> {
         self.expect_initialized()?;
         self.attachments = self.attachments();

@@ -4,13 +4,13 @@
 //! operator's [`crate::Change::DiscardKept`] discards it, not even the deletion of its disk.
 
 use crate::ids::{CopyId, Epoch};
-use crate::record::{Holder, KeepReason, Record, Retired, UnixSeconds};
+use crate::record::{CopyLocation, DiskRecord, KeepReason, Retired, UnixSeconds};
 use crate::refusal::{Refusal, require};
 
-impl Record {
+impl DiskRecord {
     /// A host has at most one live copy of a disk, and a retired copy never lives again: its
     /// tombstone would fall on live data.
-    pub(super) fn expect_room_for(&self, new: &Holder) -> Result<(), Refusal> {
+    pub(super) fn expect_room_for(&self, new: &CopyLocation) -> Result<(), Refusal> {
         let mut live = std::iter::once(&self.owner)
             .chain(self.standby_locations())
             .chain(self.moving.iter().map(|job| &job.to));
@@ -23,7 +23,7 @@ impl Record {
 
     pub(super) fn retire(
         &mut self,
-        location: Holder,
+        location: CopyLocation,
         owned: Option<Epoch>,
         since: UnixSeconds,
     ) -> &mut Retired {
@@ -54,7 +54,7 @@ impl Record {
     /// already, and then reports the copy as missing.
     pub(super) fn keep(
         &mut self,
-        location: &Holder,
+        location: &CopyLocation,
         owned: Epoch,
         reason: KeepReason,
         replacement: CopyId,
@@ -72,7 +72,7 @@ impl Record {
 
     pub(super) fn reseed(
         &mut self,
-        location: &Holder,
+        location: &CopyLocation,
         replacement: CopyId,
         now: UnixSeconds,
     ) -> Result<(), Refusal> {
@@ -86,7 +86,7 @@ impl Record {
     }
 
     /// Gives every part that `old` has in the disk to a new copy on the same host.
-    fn replace_copy(&mut self, old: &Holder, new: CopyId) -> Result<(), Refusal> {
+    fn replace_copy(&mut self, old: &CopyLocation, new: CopyId) -> Result<(), Refusal> {
         require(self.role(new).is_none(), Refusal::Copy(new))?;
         if self.owner == *old && !self.deleted {
             // An agent would make the missing owner of an unborn disk, and serve it empty.

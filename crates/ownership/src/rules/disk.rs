@@ -1,10 +1,10 @@
 //! The disk as a whole: its size and its end.
 
 use crate::ids::Epoch;
-use crate::record::{Move, Outcome, Record, UnixSeconds};
+use crate::record::{DiskRecord, Move, Outcome, UnixSeconds};
 use crate::refusal::{Refusal, require};
 
-impl Record {
+impl DiskRecord {
     pub(super) fn grow(&mut self, size_bytes: u64) -> Result<(), Refusal> {
         self.expect_at_rest()?;
         require(

@@ -1,10 +1,10 @@
 //! Winning the next epoch. Of all who ask from one epoch, the first wins and the rest are refused.
 
 use crate::ids::{CopyId, Epoch, MoveId};
-use crate::record::{Holder, Move, Outcome, Record, Tally, UnixSeconds};
+use crate::record::{CopyLocation, DiskRecord, Move, MoveStats, Outcome, UnixSeconds};
 use crate::refusal::{Refusal, require};
 
-impl Record {
+impl DiskRecord {
     pub(super) fn claim(
         &mut self,
         copy: CopyId,
@@ -24,7 +24,7 @@ impl Record {
         copy: CopyId,
         from: Epoch,
         id: MoveId,
-        move_stats: Tally,
+        move_stats: MoveStats,
         now: UnixSeconds,
     ) -> Result<(Move, Outcome), Refusal> {
         self.advance(from, false)?;
@@ -44,7 +44,7 @@ impl Record {
         require(standby.in_sync_from.is_some(), Refusal::OutOfSync)?;
         require(self.job(id)?.may_fail_over, Refusal::Held(id))?;
         self.advance(from, lost_writes)?;
-        self.hand_over(id, copy, from, Tally::default(), now)
+        self.hand_over(id, copy, from, MoveStats::default(), now)
     }
 
     pub(super) fn promote_rebuilt(
@@ -64,7 +64,7 @@ impl Record {
 
     pub(super) fn adopt(
         &mut self,
-        owner: &Holder,
+        owner: &CopyLocation,
         epoch: Epoch,
         no_loss_since: Epoch,
         size_bytes: u64,
@@ -84,7 +84,7 @@ impl Record {
         let mut ended = None;
         if self.owner != *owner {
             ended = match self.moving.take_if(|job| job.to == *owner) {
-                Some(job) => Some((job, Outcome::Completed(Tally::default()))),
+                Some(job) => Some((job, Outcome::Completed(MoveStats::default()))),
                 None => {
                     let cause = "it had ended before the registry was restored from a backup";
                     self.end_any_move(Outcome::Aborted(Some(cause.to_owned())), now)
@@ -141,7 +141,7 @@ impl Record {
         id: MoveId,
         copy: CopyId,
         from: Epoch,
-        move_stats: Tally,
+        move_stats: MoveStats,
         now: UnixSeconds,
     ) -> Result<(Move, Outcome), Refusal> {
         let job = self.job(id)?.clone();
@@ -149,7 +149,7 @@ impl Record {
         require(job.admitted && !job.held, Refusal::Held(id))?;
         let old = std::mem::replace(&mut self.owner, job.to.clone());
         if self.is_promotion(&job) {
-            self.standby_mut()?.location = Holder {
+            self.standby_mut()?.location = CopyLocation {
                 host: old.host.clone(),
                 copy: job.successor,
             };

@@ -10,17 +10,17 @@ mod moves;
 mod standbys;
 
 use crate::change::Change;
-use crate::record::{Move, Outcome, Record, UnixSeconds};
+use crate::record::{DiskRecord, Move, Outcome, UnixSeconds};
 use crate::refusal::{Refusal, require};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Applied {
-    pub record: Record,
+    pub record: DiskRecord,
     /// To be stored in the same transaction as the record.
     pub ended: Option<(Move, Outcome)>,
 }
 
-impl Record {
+impl DiskRecord {
     pub fn apply(&self, change: &Change, now: UnixSeconds) -> Result<Applied, Refusal> {
         let concerns_retired_copy = matches!(
             change,

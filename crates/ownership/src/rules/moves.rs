@@ -1,10 +1,10 @@
 //! A move's start, and its ends other than a handoff.
 
 use crate::ids::MoveId;
-use crate::record::{Holder, Move, Outcome, Record, UnixSeconds};
+use crate::record::{CopyLocation, DiskRecord, Move, Outcome, UnixSeconds};
 use crate::refusal::Refusal;
 
-impl Record {
+impl DiskRecord {
     pub(super) fn start_move(&mut self, job: &Move) -> Result<(), Refusal> {
         self.expect_at_rest()?;
         if !self.is_promotion(job) {
@@ -17,7 +17,7 @@ impl Record {
     pub(super) fn redirect(
         &mut self,
         id: MoveId,
-        to: &Holder,
+        to: &CopyLocation,
         now: UnixSeconds,
     ) -> Result<(), Refusal> {
         let (job, _) = self.end_move(id, Outcome::Aborted(None), now)?;

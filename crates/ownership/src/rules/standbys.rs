@@ -1,11 +1,15 @@
 //! A disk's standby: listing it, moving it, and rebuilding an owner from it.
 
 use crate::ids::{CopyId, Position};
-use crate::record::{Holder, Mode, Record, Standby, UnixSeconds};
+use crate::record::{CopyLocation, DiskRecord, Mode, Standby, UnixSeconds};
 use crate::refusal::{Refusal, require};
 
-impl Record {
-    pub(super) fn add_standby(&mut self, location: &Holder, mode: Mode) -> Result<(), Refusal> {
+impl DiskRecord {
+    pub(super) fn add_standby(
+        &mut self,
+        location: &CopyLocation,
+        mode: Mode,
+    ) -> Result<(), Refusal> {
         self.expect_initialized()?;
         if let Some(standby) = &self.standby {
             return Err(Refusal::HasStandby(standby.location.host.clone()));
@@ -45,7 +49,7 @@ impl Record {
 
     pub(super) fn rehome_standby(
         &mut self,
-        to: Option<&Holder>,
+        to: Option<&CopyLocation>,
         now: UnixSeconds,
     ) -> Result<(), Refusal> {
         if let Some(old) = self.standby_mut()?.replacement.take() {
@@ -79,7 +83,7 @@ impl Record {
         let host = self.owner.host.clone();
         let is_new = self.rebuilding.is_none() && self.role(copy).is_none();
         require(is_new, Refusal::Occupied(host.clone()))?;
-        self.rebuilding = Some(Holder { host, copy });
+        self.rebuilding = Some(CopyLocation { host, copy });
         Ok(())
     }
 

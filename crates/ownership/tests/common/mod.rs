@@ -1,6 +1,8 @@
 //! A disk on ash, and the orders that the tests give about it.
 
-use tidewater_ownership::{Change, CopyId, DiskId, Holder, Mode, Move, MoveId, Origin, Record};
+use tidewater_ownership::{
+    Change, CopyId, CopyLocation, DiskId, DiskRecord, Mode, Move, MoveId, Origin,
+};
 
 pub(crate) const SIZE_BYTES: u64 = 1 << 30;
 
@@ -18,16 +20,16 @@ pub(crate) fn index(copy: CopyId) -> usize {
     usize::try_from(copy.0).expect("a small id")
 }
 
-pub(crate) fn location(copy: CopyId) -> Holder {
-    Holder {
+pub(crate) fn location(copy: CopyId) -> CopyLocation {
+    CopyLocation {
         host: HOSTS[index(copy)].parse().expect("a valid name"),
         copy,
     }
 }
 
-pub(crate) fn unborn_disk() -> Record {
+pub(crate) fn unborn_disk() -> DiskRecord {
     let name = "db".parse().expect("a valid name");
-    Record::new(
+    DiskRecord::new(
         DiskId::nil(),
         name,
         SIZE_BYTES,

@@ -1,7 +1,8 @@
 //! One copy: the [`CopyMachine`] that ships, and the state of the threads and queues around it.
 
 use tidewater_ownership::{
-    Attempt, Change, CopyId, CopyMachine, Custody, Epoch, HandoffOperation, Memory, MoveId,
+    Attempt, Change, CopyId, CopyMachine, DurableEpochs, Epoch, HandoffOperation, MoveId,
+    OwnershipMachine,
 };
 
 use crate::common::SIZE_BYTES;
@@ -10,7 +11,7 @@ use crate::driver::TIMING;
 /// All that survives a crash, and what a rollback replaces.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Directory {
-    pub(crate) memory: Memory,
+    pub(crate) memory: DurableEpochs,
     /// The data, reduced to what the promises ask of it: has it every acknowledged write? A write
     /// clears this wherever it does not land, so the number of writes needs no bound.
     pub(crate) is_current: bool,
@@ -64,7 +65,7 @@ impl Agent {
         Self {
             directory,
             machine: CopyMachine::new(
-                Custody::new(copy, SIZE_BYTES, directory.memory, false),
+                OwnershipMachine::new(copy, SIZE_BYTES, directory.memory, false),
                 &TIMING,
             ),
             call: None,

@@ -12,8 +12,8 @@
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use tidewater_ownership::{
-    Admission, AttachMode, AttachmentNumber, Attachments, Change, CopyId, GuestFence, Mode,
-    Position, Record, Requester, Tally,
+    Admission, AttachMode, AttachmentNumber, Attachments, Change, CopyId, DiskRecord, GuestFence,
+    Mode, MoveStats, Position, Requester,
 };
 
 use crate::common::{
@@ -64,7 +64,7 @@ enum Flaw {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct World {
-    record: Shared<Record>,
+    record: Shared<DiskRecord>,
     /// Every list of attachments that the record has held.
     lists: Shared<Vec<Attachments>>,
     /// The owner's copy.
@@ -135,7 +135,7 @@ impl World {
         let Ok(applied) = self.record.apply(change, 0) else {
             return false;
         };
-        self.record = Shared::new(Record {
+        self.record = Shared::new(DiskRecord {
             version: 0,
             ..applied.record
         });
@@ -171,7 +171,7 @@ impl World {
                     copy: BIRCH,
                     from,
                     id: FIRST,
-                    move_stats: Tally::default(),
+                    move_stats: MoveStats::default(),
                 },
             ),
             Succession::Promotion => {

@@ -1,7 +1,7 @@
 //! What must hold in every state, and the search that checks it.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
-use tidewater_ownership::{CopyId, Standing};
+use tidewater_ownership::{CopyId, Validity};
 
 use crate::common::index;
 use crate::scenario::Scenario;
@@ -117,7 +117,7 @@ fn recovers(scenario: &Scenario, world: &World) -> bool {
         }
     }
     world.rolled_back == Some(owner)
-        && world[owner].directory.memory.validity == Standing::Quarantined
+        && world[owner].directory.memory.validity == Validity::Quarantined
 }
 
 struct Search {

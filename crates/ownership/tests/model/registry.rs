@@ -1,27 +1,27 @@
 //! The real record, and every version that it has had.
 
-use tidewater_ownership::{Change, Epoch, Record};
+use tidewater_ownership::{Change, DiskRecord, Epoch};
 
 use crate::shared::Shared;
 
 /// News may be any age, so any copy may act on any version at any time.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Registry {
-    versions: Shared<Vec<Shared<Record>>>,
+    versions: Shared<Vec<Shared<DiskRecord>>>,
 }
 
 impl Registry {
-    pub(crate) fn new(record: Record) -> Self {
+    pub(crate) fn new(record: DiskRecord) -> Self {
         Self {
             versions: Shared::new(vec![Shared::new(record)]),
         }
     }
 
-    pub(crate) fn versions(&self) -> impl Iterator<Item = &Record> {
+    pub(crate) fn versions(&self) -> impl Iterator<Item = &DiskRecord> {
         self.versions.iter().map(|record| &**record)
     }
 
-    pub(crate) fn version(&self, version: usize) -> &Record {
+    pub(crate) fn version(&self, version: usize) -> &DiskRecord {
         &self.versions[version]
     }
 
@@ -29,7 +29,7 @@ impl Registry {
         self.versions.len() - 1
     }
 
-    pub(crate) fn record(&self) -> &Record {
+    pub(crate) fn record(&self) -> &DiskRecord {
         self.version(self.newest())
     }
 
@@ -38,7 +38,7 @@ impl Registry {
         let Ok(applied) = self.record().apply(change, 0) else {
             return false;
         };
-        let record = Record {
+        let record = DiskRecord {
             version: 0,
             ..applied.record
         };

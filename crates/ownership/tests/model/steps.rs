@@ -7,7 +7,8 @@ use std::cell::RefCell;
 use ahash::AHashMap;
 use tidewater_ownership::{
     Attempt, Change, CopyId, CopyMachine, Effect, EnrollmentEvent, Epoch, Event, HandoffAbort,
-    HandoffEvent, HandoffOperation, Input, MoveId, Position, Role, Situation, StreamState, Tally,
+    HandoffEvent, HandoffOperation, Input, MoveId, MoveStats, Position, Role, Situation,
+    StreamState,
 };
 
 use crate::common::index;
@@ -140,7 +141,7 @@ impl World {
             News::Go(from, id) => Input::Ownership(Event::Cutover {
                 from,
                 id,
-                move_stats: Tally::default(),
+                move_stats: MoveStats::default(),
             }),
             News::Fenced => Input::Ownership(Event::StandbyLost),
             News::Rebuilt(from) => Input::Ownership(Event::Rebuilt(from)),

@@ -6,7 +6,7 @@
 use std::ops::{Index, IndexMut};
 
 use tidewater_ownership::{
-    Action, Change, CopyId, CopyMachine, Effect, Epoch, Event, HandoffOperation, Input, Standing,
+    Action, Change, CopyId, CopyMachine, Effect, Epoch, Event, HandoffOperation, Input, Validity,
 };
 
 use crate::agent::{Agent, Call, Directory, Stream};
@@ -281,7 +281,7 @@ impl World {
             Action::Refuse => {
                 // A copy that has stood down ignores all else, so only its epochs are kept.
                 let machine = CopyMachine::new(agent.machine.ownership().clone(), &driver::TIMING);
-                let is_stale = machine.ownership().epochs().validity == Standing::Stale;
+                let is_stale = machine.ownership().epochs().validity == Validity::Stale;
                 self.restart(copy, self[copy].directory);
                 self[copy].machine = machine;
                 self.was_stale[index(copy)] |= is_stale;

@@ -13,7 +13,7 @@ use tidewater_api::{Client, ClientError, Evacuation, Event, EventKind, Move, Mov
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::progress::{Line, Progress};
+use self::progress::{Line, ProgressDisplay};
 use crate::present::evacuation_left;
 
 const REFRESH: Duration = Duration::from_millis(250);
@@ -43,7 +43,7 @@ pub(crate) async fn until_ended<J: Job>(
 ) -> anyhow::Result<()> {
     let (news, subject) = (Notify::new(), job.clone());
     let look = async {
-        let mut progress = Progress::new(format!("Waiting for {} {}.", J::NOUN, job.id()));
+        let mut progress = ProgressDisplay::new(format!("Waiting for {} {}.", J::NOUN, job.id()));
         let mut heard_at = Instant::now();
         while !job.has_ended() {
             observe(job);

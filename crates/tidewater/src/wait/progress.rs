@@ -41,7 +41,7 @@ impl From<&Move> for Line {
 }
 
 #[derive(Debug)]
-pub(super) struct Progress {
+pub(super) struct ProgressDisplay {
     screen: MultiProgress,
     bars: Vec<ProgressBar>,
     /// Each subject's phase, and when it was last written to a log.
@@ -49,7 +49,7 @@ pub(super) struct Progress {
     last_remark: Option<&'static str>,
 }
 
-impl Progress {
+impl ProgressDisplay {
     pub(super) fn new(heading: String) -> Self {
         remark(heading);
         let screen = MultiProgress::new();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
-use tidewater_vhost::{Disk, Stamp};
+use tidewater_vhost::{Disk, WriteSessionId};
 use tokio::sync::watch;
 
 pub(crate) const SIZE_BYTES: usize = 1 << 20;
@@ -14,7 +14,7 @@ pub(crate) const SLOW_OFFSET: u64 = 64 << 10;
 #[derive(Default)]
 pub(crate) struct State {
     pub bytes: Vec<u8>,
-    pub stamp: Stamp,
+    pub stamp: WriteSessionId,
     pub executed: Vec<Request>,
 }
 
@@ -30,7 +30,7 @@ pub(crate) struct Ram {
     pub state: Arc<Mutex<State>>,
     pub slow: watch::Sender<Slow>,
     /// The stamp that it was opened with.
-    opened_with: Stamp,
+    opened_with: WriteSessionId,
 }
 
 impl Ram {
@@ -43,7 +43,7 @@ impl Ram {
         Self {
             state,
             slow: watch::Sender::new(Slow::Passes),
-            opened_with: Stamp::default(),
+            opened_with: WriteSessionId::default(),
         }
     }
 
@@ -63,11 +63,11 @@ impl Disk for Ram {
         SIZE_BYTES as u64
     }
 
-    async fn current_stamp(&self) -> Stamp {
+    async fn current_stamp(&self) -> WriteSessionId {
         self.state.lock().stamp
     }
 
-    fn open(&self, stamp: Stamp) -> Self {
+    fn open(&self, stamp: WriteSessionId) -> Self {
         Self {
             opened_with: stamp,
             ..self.clone()

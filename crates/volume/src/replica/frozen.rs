@@ -9,15 +9,15 @@ use std::sync::{Arc, Weak};
 use tidewater_bitmap::Bitmap;
 use tidewater_device::{Error, Extent};
 
-use crate::edit::{BLOCK_BYTES, Edit, blocks_of, bytes_of, overlap, pieces, within};
+use crate::edit::{BLOCK_BYTES, WriteOp, blocks_of, bytes_of, overlap, pieces, within};
 use crate::extents::extents;
 use crate::image::Image;
-use crate::state::Point;
+use crate::state::RecoveryPoint;
 use crate::storage::{Directory, File};
 
 #[derive(Debug)]
-pub struct Frozen {
-    point: Point,
+pub struct SnapshotReader {
+    point: RecoveryPoint,
     image: Arc<Image>,
     /// The image may grow past this.
     size_bytes: u64,
@@ -30,12 +30,12 @@ pub struct Frozen {
 
 /// The image, and the readers that must be spared when it changes.
 #[derive(Debug)]
-pub(super) struct Watched {
+pub(super) struct CopyOnWriteImage {
     pub image: Arc<Image>,
-    readers: Vec<Weak<Frozen>>,
+    readers: Vec<Weak<SnapshotReader>>,
 }
 
-impl Watched {
+impl CopyOnWriteImage {
     pub(super) fn new(image: &Arc<Image>) -> Self {
         Self {
             image: Arc::clone(image),
@@ -47,13 +47,13 @@ impl Watched {
     pub(super) fn open_snapshot(
         &mut self,
         directory: &dyn Directory,
-        point: Point,
+        point: RecoveryPoint,
         pinned_bytes_max: u64,
-    ) -> io::Result<Arc<Frozen>> {
+    ) -> io::Result<Arc<SnapshotReader>> {
         let name = Path::new("frozen");
         let file = directory.create(name)?;
         directory.remove(name)?;
-        let reader = Arc::new(Frozen {
+        let reader = Arc::new(SnapshotReader {
             point,
             image: Arc::clone(&self.image),
             size_bytes: self.image.size_bytes(),
@@ -68,7 +68,7 @@ impl Watched {
     }
 
     /// A reader that can't be spared is cut off. The standby never waits or fails for one.
-    pub(super) fn apply(&mut self, edit: &Edit) -> io::Result<()> {
+    pub(super) fn apply(&mut self, edit: &WriteOp) -> io::Result<()> {
         self.readers.retain(|reader| {
             let Some(reader) = reader.upgrade() else {
                 return false;
@@ -89,8 +89,8 @@ impl Watched {
     }
 }
 
-impl Frozen {
-    pub fn point(&self) -> Point {
+impl SnapshotReader {
+    pub fn point(&self) -> RecoveryPoint {
         self.point
     }
 

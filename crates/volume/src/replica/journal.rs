@@ -10,10 +10,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::frozen::Watched;
+use super::frozen::CopyOnWriteImage;
 use crate::crash;
-use crate::edit::Edit;
-use crate::state::Point;
+use crate::edit::WriteOp;
+use crate::state::RecoveryPoint;
 use crate::storage::{Directory, File, Reader, Writer, corrupt, match_device};
 
 pub(super) const JOURNAL_FILES: [&str; 2] = ["journal.0", "journal.1"];
@@ -24,7 +24,7 @@ const POINT_BYTES_MAX: u64 = 256 << 20;
 #[derive(Debug, Serialize, Deserialize)]
 enum Entry {
     Write(Range<u64>),
-    Point(Point),
+    Point(RecoveryPoint),
 }
 
 #[derive(Debug)]
@@ -34,10 +34,10 @@ pub(super) struct Journal {
     segment: u64,
     writer: Writer,
     /// Edits that are not in the image yet, oldest first.
-    edits: Vec<Edit>,
+    edits: Vec<WriteOp>,
     cost_bytes: u64,
     /// The newest point that is not in the image yet, and how many of `edits` it is made of.
-    committed: Option<(Point, usize)>,
+    committed: Option<(RecoveryPoint, usize)>,
 }
 
 fn half(segment: u64) -> usize {
@@ -66,8 +66,8 @@ impl Journal {
         directory: &dyn Directory,
         salt: u64,
         first: u64,
-        image: &mut Watched,
-    ) -> io::Result<Option<Point>> {
+        image: &mut CopyOnWriteImage,
+    ) -> io::Result<Option<RecoveryPoint>> {
         let mut last = None;
         for segment in [first, first.saturating_add(1)] {
             let file = directory.open(Path::new(JOURNAL_FILES[half(segment)]))?;
@@ -83,7 +83,7 @@ impl Journal {
                     Entry::Write(bytes) => {
                         let impossible = || corrupt("a standby's journal has an impossible edit");
                         let edit = edits
-                            .push_mut(Edit::from_record(bytes, payload).ok_or_else(impossible)?);
+                            .push_mut(WriteOp::from_record(bytes, payload).ok_or_else(impossible)?);
                         cost_bytes += edit.cost_bytes();
                         if edit.bytes().end > image.image.size_bytes()
                             || cost_bytes > POINT_BYTES_MAX
@@ -122,7 +122,7 @@ impl Journal {
         self.edits.len() > self.committed.map_or(0, |(_, count)| count)
     }
 
-    pub(super) fn push(&mut self, edit: Edit) -> io::Result<()> {
+    pub(super) fn push(&mut self, edit: WriteOp) -> io::Result<()> {
         if self.cost_bytes + edit.cost_bytes() > POINT_BYTES_MAX {
             return Err(io::Error::other(
                 "the sender made a point too large to stage",
@@ -136,14 +136,17 @@ impl Journal {
     }
 
     /// From here on, the point survives a crash of the agent.
-    pub(super) fn seal_point(&mut self, point: Point) -> io::Result<()> {
+    pub(super) fn seal_point(&mut self, point: RecoveryPoint) -> io::Result<()> {
         self.writer.append(&Entry::Point(point), &[])?;
         self.committed = Some((point, self.edits.len()));
         Ok(())
     }
 
     /// Makes the committed points durable, folds them into the image, and returns the last.
-    pub(super) fn apply_to_image(&mut self, image: &mut Watched) -> io::Result<Option<Point>> {
+    pub(super) fn apply_to_image(
+        &mut self,
+        image: &mut CopyOnWriteImage,
+    ) -> io::Result<Option<RecoveryPoint>> {
         let Some((point, count)) = self.committed else {
             return Ok(None);
         };

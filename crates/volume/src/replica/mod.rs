@@ -13,5 +13,5 @@ mod journal;
 mod spill;
 mod standby;
 
-pub use frozen::Frozen;
+pub use frozen::SnapshotReader;
 pub use standby::Replica;

@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use tidewater_bitmap::{Bitmap, RangeSet};
 
-use super::frozen::Watched;
+use super::frozen::CopyOnWriteImage;
 use crate::crash;
-use crate::edit::{BLOCK_BYTES, Edit, Runs, blocks_of, bytes_of, overlap, pieces, within};
+use crate::edit::{BLOCK_BYTES, Runs, WriteOp, blocks_of, bytes_of, overlap, pieces, within};
 use crate::image::Image;
 use crate::storage::{Directory, Reader, Writer, corrupt, match_device};
 
@@ -99,7 +99,7 @@ impl Spill {
         self.salt
     }
 
-    pub(super) fn push(&mut self, edit: &Edit, image: &Image) -> io::Result<()> {
+    pub(super) fn push(&mut self, edit: &WriteOp, image: &Image) -> io::Result<()> {
         let blocks = edit.blocks();
         for edge in [blocks.start, blocks.end - 1] {
             let bytes = self.bytes(edge..edge + 1);
@@ -108,14 +108,14 @@ impl Spill {
                 self.data.apply(&image.read_edit(bytes)?)?;
                 self.add(edge..edge + 1);
             } else if !is_covered && !self.present.contains(edge) {
-                self.data.apply(&Edit::zero(bytes))?;
+                self.data.apply(&WriteOp::zero(bytes))?;
             }
         }
         self.data.apply(edit)?;
         match edit {
-            Edit::Data { .. } => self.add(blocks),
+            WriteOp::Data { .. } => self.add(blocks),
             // Where the image has a hole too, there is nothing to remember.
-            Edit::Zero { .. } => {
+            WriteOp::Zero { .. } => {
                 for data in image.data_in(edit.bytes()) {
                     self.add(blocks_of(data?));
                 }
@@ -157,14 +157,14 @@ impl Spill {
             .min(image.size_bytes() - image.allocated_bytes())
     }
 
-    pub(super) fn apply_to_image(&self, image: &mut Watched) -> io::Result<()> {
+    pub(super) fn apply_to_image(&self, image: &mut CopyOnWriteImage) -> io::Result<()> {
         for run in self.present.runs(0..self.present.len()) {
             for piece in pieces(self.bytes(run), 1 << 20) {
                 if self.data.is_hole(&piece)? {
-                    image.apply(&Edit::zero(piece))?;
+                    image.apply(&WriteOp::zero(piece))?;
                 } else {
                     let data = self.data.read(piece.clone())?.into();
-                    Edit::sparse(piece.start, &data).try_for_each(|edit| image.apply(&edit))?;
+                    WriteOp::sparse(piece.start, &data).try_for_each(|edit| image.apply(&edit))?;
                 }
                 crash::point("spill-while-folding");
             }

@@ -20,7 +20,7 @@ use tidewater_ownership::CopyId;
 pub use limits::Limits;
 pub use local::{ImportedFile, LocalDirectory, OtherUsers};
 pub use records::{Reader, Writer};
-pub(crate) use reserve::Pledge;
+pub(crate) use reserve::Reservation;
 pub use reserve::{RESERVE_FILE, Reserve, WithReserve};
 pub use slot::Slot;
 

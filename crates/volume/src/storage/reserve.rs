@@ -40,19 +40,19 @@ pub struct Reserve {
     resizing: ReentrantMutex<()>,
     wanted_bytes: AtomicU64,
     held_bytes: AtomicU64,
-    /// The sum of all live [`Pledge`]s.
+    /// The sum of all live [`Reservation`]s.
     pledged_bytes: AtomicU64,
 }
 
 /// A claim on part of a [`Reserve`], for a write that is acknowledged before it reaches the image.
 /// Dropping it gives the claim up.
 #[derive(Debug)]
-pub(crate) struct Pledge {
+pub(crate) struct Reservation {
     reserve: Arc<Reserve>,
     bytes: u64,
 }
 
-impl Drop for Pledge {
+impl Drop for Reservation {
     fn drop(&mut self) {
         self.reserve
             .pledged_bytes
@@ -139,9 +139,9 @@ impl Reserve {
 
     /// Claims `bytes` for a write that is about to be acknowledged, if the reserve is whole. Claims
     /// may add up to half of it, which leaves the other half for the logs.
-    pub(crate) fn pledge(self: &Arc<Self>, bytes: u64) -> Option<Pledge> {
+    pub(crate) fn pledge(self: &Arc<Self>, bytes: u64) -> Option<Reservation> {
         let pledged_bytes = self.pledged_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes;
-        let pledge = Pledge {
+        let pledge = Reservation {
             reserve: Arc::clone(self),
             bytes,
         };

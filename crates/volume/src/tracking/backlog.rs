@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 use tidewater_bitmap::{Bitmap, RangeSet};
 use tidewater_ownership::{CopyId, Position};
 
-use super::feed::Feed;
+use super::feed::MirrorQueue;
 use super::rewrites::Rewrites;
-use crate::edit::{BLOCK_BYTES, Edit, Runs, overlap, pieces};
+use crate::edit::{BLOCK_BYTES, Runs, WriteOp, overlap, pieces};
 use crate::storage::Limits;
 
 /// A guest that writes nothing during this many claims is taken to be idle.
@@ -24,7 +24,7 @@ const QUIET_CLAIMS: u32 = 32;
 
 /// The part of a backlog that is kept on disk, apart from its blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ledger {
+pub struct ResumeState {
     pub peer: CopyId,
     pub lineage: u64,
     /// The number of the last checkpoint that the peer made durable.
@@ -39,7 +39,7 @@ pub struct Ledger {
     pub unused: Option<Position>,
 }
 
-impl Ledger {
+impl ResumeState {
     /// For a peer of which nothing is known.
     pub fn new(peer: CopyId, lineage: u64, compare: bool) -> Self {
         let (settled, durable_cursor, passes, bytes_sent) = (0, 0, 1, 0);
@@ -58,7 +58,7 @@ impl Ledger {
 
 /// What was sent between two checkpoints.
 #[derive(Debug)]
-struct Cut {
+struct PendingCheckpoint {
     number: u64,
     blocks: RangeSet,
     scan_cursor: u64,
@@ -66,15 +66,15 @@ struct Cut {
 
 /// What a checkpoint changes on disk: `forget` is cleared, then `keep` is set.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Settlement {
-    pub resume_state: Ledger,
+pub(crate) struct CheckpointDelta {
+    pub resume_state: ResumeState,
     pub forget: Runs,
     pub keep: Runs,
 }
 
 #[derive(Debug)]
 pub struct Backlog {
-    resume_state: Ledger,
+    resume_state: ResumeState,
     blocks: u64,
     /// The first pass has yet to reach these blocks, so writes to them need no record.
     scan_cursor: u64,
@@ -83,20 +83,20 @@ pub struct Backlog {
     dirty: Bitmap,
     /// Taken or fed since the last cut.
     sent: RangeSet,
-    cuts: VecDeque<Cut>,
+    cuts: VecDeque<PendingCheckpoint>,
     /// The number of the newest checkpoint that has been cut, on any stream since this was made.
     last_checkpoint_number: u64,
     /// An empty batch has moved the position on since the last cut. Only a checkpoint tells a move's
     /// destination of that.
     has_uncut_position: bool,
     /// Present while writes are mirrored instead of marked.
-    mirror_queue: Option<Feed>,
+    mirror_queue: Option<MirrorQueue>,
     mirror_queue_bytes_max: u64,
     /// See [`Limits::slice_blocks`].
     slice_blocks: u64,
     /// Claims that have been taken, and not yet read, or not yet compared by the peer.
     open_copy_batches: usize,
-    /// The last batch that is wholly in the image, and [`super::Brake::written`] up to it.
+    /// The last batch that is wholly in the image, and [`super::Backpressure::written`] up to it.
     applied: (u64, u64),
     /// The last batch of which anything may be in the image.
     begun: u64,
@@ -109,7 +109,12 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    pub(crate) fn new(ledger: Ledger, dirty: Bitmap, applied: (u64, u64), limits: Limits) -> Self {
+    pub(crate) fn new(
+        ledger: ResumeState,
+        dirty: Bitmap,
+        applied: (u64, u64),
+        limits: Limits,
+    ) -> Self {
         let blocks = dirty.len();
         dirty.clear(ledger.durable_cursor..blocks);
         Self {
@@ -135,7 +140,7 @@ impl Backlog {
         }
     }
 
-    pub fn resume_state(&self) -> Ledger {
+    pub fn resume_state(&self) -> ResumeState {
         self.resume_state
     }
 
@@ -149,7 +154,9 @@ impl Backlog {
     }
 
     pub fn queued_write_bytes(&self) -> u64 {
-        self.mirror_queue.as_ref().map_or(0, Feed::cost_bytes)
+        self.mirror_queue
+            .as_ref()
+            .map_or(0, MirrorQueue::cost_bytes)
     }
 
     /// Whether any block has yet to be read from the image and sent.
@@ -199,7 +206,7 @@ impl Backlog {
         self.begun
     }
 
-    /// How much of [`super::Brake::written`] has been applied.
+    /// How much of [`super::Backpressure::written`] has been applied.
     pub fn applied_cost_bytes(&self) -> u64 {
         self.applied.1
     }
@@ -235,15 +242,20 @@ impl Backlog {
 
     /// Goes back to marking writes. Those that were fed and not taken become dirty.
     pub fn stop_mirroring(&mut self) {
-        for edit in self.mirror_queue.take().iter_mut().flat_map(Feed::take) {
+        for edit in self
+            .mirror_queue
+            .take()
+            .iter_mut()
+            .flat_map(MirrorQueue::take)
+        {
             self.mark(edit.blocks());
         }
     }
 
-    pub fn take_queued_writes(&mut self) -> Vec<Edit> {
+    pub fn take_queued_writes(&mut self) -> Vec<WriteOp> {
         self.mirror_queue
             .as_mut()
-            .map(Feed::take)
+            .map(MirrorQueue::take)
             .unwrap_or_default()
     }
 
@@ -311,7 +323,7 @@ impl Backlog {
         self.last_checkpoint_number = number;
         self.has_uncut_position = false;
         let blocks = std::mem::take(&mut self.sent);
-        self.cuts.push_back(Cut {
+        self.cuts.push_back(PendingCheckpoint {
             number,
             blocks,
             scan_cursor: self.scan_cursor,
@@ -346,7 +358,7 @@ impl Backlog {
     }
 
     /// Call once the batch is in the image.
-    pub(crate) fn record(&mut self, edits: &[Edit], applied: (u64, u64)) {
+    pub(crate) fn record(&mut self, edits: &[WriteOp], applied: (u64, u64)) {
         (self.applied, self.quiet_copy_batches) = (applied, 0);
         self.has_uncut_position |= edits.is_empty();
         for edit in edits {
@@ -389,7 +401,7 @@ impl Backlog {
     /// One checkpoint can leave more runs owed than fit in a record, so they are returned in parts,
     /// in the order of their blocks. A power cut may keep only the first few parts. Each part
     /// therefore moves the horizon only over the blocks that it and those before it account for.
-    pub(crate) fn complete_checkpoint(&mut self, number: u64) -> Vec<Settlement> {
+    pub(crate) fn complete_checkpoint(&mut self, number: u64) -> Vec<CheckpointDelta> {
         let old_horizon = self.resume_state.durable_cursor;
         let mut forget = RangeSet::default();
         while let Some(cut) = self.cuts.pop_front_if(|cut| cut.number <= number) {
@@ -400,7 +412,7 @@ impl Backlog {
         if self.resume_state.durable_checkpoint != number {
             return Vec::new();
         }
-        let new_part = || Settlement {
+        let new_part = || CheckpointDelta {
             resume_state: self.resume_state,
             forget: Runs::new(),
             keep: Runs::new(),

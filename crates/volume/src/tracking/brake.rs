@@ -9,9 +9,9 @@ use tokio::sync::{Mutex, MutexGuard, Notify};
 /// size add up to 16 MiB, which is a quarter of what a mirror's queue may hold.
 const LARGE_WRITE_BYTES: u64 = 64 << 10;
 
-/// Counts in [`crate::Edit::cost_bytes`], from the opening of the volume.
+/// Counts in [`crate::WriteOp::cost_bytes`], from the opening of the volume.
 #[derive(Debug)]
-pub struct Brake {
+pub struct Backpressure {
     written: AtomicU64,
     limit: AtomicU64,
     raised: Notify,
@@ -20,7 +20,7 @@ pub struct Brake {
     held_micros: AtomicU64,
 }
 
-impl Default for Brake {
+impl Default for Backpressure {
     fn default() -> Self {
         Self {
             written: 0.into(),
@@ -32,7 +32,7 @@ impl Default for Brake {
     }
 }
 
-impl Brake {
+impl Backpressure {
     /// How much has been staged.
     pub fn written(&self) -> u64 {
         self.written.load(Ordering::SeqCst)
@@ -94,7 +94,7 @@ mod tests {
 
     #[test]
     fn two_large_writes_cannot_pass_on_the_same_room() {
-        let backpressure = Brake::default();
+        let backpressure = Backpressure::default();
         backpressure.set_limit(1);
         let context = &mut Context::from_waker(Waker::noop());
         let first = pin!(backpressure.admit(32 << 20, || {})).poll(context);

@@ -3,19 +3,19 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use crate::edit::Edit;
+use crate::edit::WriteOp;
 
 /// Edits in the order they were applied, less those that a later one replaced.
 #[derive(Debug, Default)]
-pub(crate) struct Feed {
-    edits: Vec<Option<Edit>>,
+pub(crate) struct MirrorQueue {
+    edits: Vec<Option<WriteOp>>,
     /// Where the newest edit of exactly these bytes is.
     newest: HashMap<Range<u64>, usize>,
     cost_bytes: u64,
 }
 
-impl Feed {
-    pub(crate) fn push(&mut self, edit: Edit) {
+impl MirrorQueue {
+    pub(crate) fn push(&mut self, edit: WriteOp) {
         self.cost_bytes += edit.cost_bytes();
         let replaced = self.newest.insert(edit.bytes(), self.edits.len());
         if let Some(old) = replaced.and_then(|index| self.edits[index].take()) {
@@ -29,7 +29,7 @@ impl Feed {
         self.cost_bytes
     }
 
-    pub(crate) fn take(&mut self) -> Vec<Edit> {
+    pub(crate) fn take(&mut self) -> Vec<WriteOp> {
         std::mem::take(self).edits.into_iter().flatten().collect()
     }
 }

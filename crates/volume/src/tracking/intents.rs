@@ -10,8 +10,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::CopyId;
 
-use super::backlog::{Ledger, Settlement};
-use super::view::View;
+use super::backlog::{CheckpointDelta, ResumeState};
+use super::view::PeerTracker;
 use crate::crash;
 use crate::edit::Runs;
 use crate::state::StateFile;
@@ -35,14 +35,14 @@ pub(crate) enum Entry {
     },
     /// Starts a peer's view over.
     PeerTracker {
-        resume_state: Ledger,
+        resume_state: ResumeState,
         unreplicated: Runs,
     },
     Unreplicated {
         peer: CopyId,
         runs: Runs,
     },
-    CheckpointCompleted(Settlement),
+    CheckpointCompleted(CheckpointDelta),
 
     Dropped {
         peer: CopyId,
@@ -55,7 +55,7 @@ pub(crate) fn file_name(salt: u64) -> PathBuf {
 }
 
 #[derive(Debug)]
-pub(crate) struct Intents {
+pub(crate) struct IntentLog {
     directory: Arc<dyn Directory>,
     state: Arc<StateFile>,
     stage_salt: u64,
@@ -73,11 +73,11 @@ struct Successor {
     /// It lacks the batches up to this one, so it must wait until the image has them durably.
     sequence: u64,
     /// The views that are still to be copied, and the block to go on from.
-    left: Vec<(Arc<View>, u64)>,
+    left: Vec<(Arc<PeerTracker>, u64)>,
 }
 
-impl Intents {
-    /// There is no file until the first [`Intents::rewrite`].
+impl IntentLog {
+    /// There is no file until the first [`IntentLog::rewrite`].
     pub(crate) fn new(
         directory: &Arc<dyn Directory>,
         state: &Arc<StateFile>,
@@ -121,7 +121,7 @@ impl Intents {
     /// Replaces the log in one go. Call between batches. If `synced`, the image is durable.
     pub(crate) fn rewrite(
         &mut self,
-        views: &[Arc<View>],
+        views: &[Arc<PeerTracker>],
         sequence: u64,
         synced: bool,
     ) -> io::Result<()> {
@@ -136,7 +136,7 @@ impl Intents {
     /// Does a little towards a shorter log, if one is due. Call between batches.
     pub(crate) fn compact(
         &mut self,
-        views: &[Arc<View>],
+        views: &[Arc<PeerTracker>],
         sequence: u64,
         synced: Option<u64>,
     ) -> io::Result<()> {
@@ -178,7 +178,7 @@ impl Intents {
         }
     }
 
-    fn begin(&self, views: &[Arc<View>], sequence: u64) -> io::Result<Successor> {
+    fn begin(&self, views: &[Arc<PeerTracker>], sequence: u64) -> io::Result<Successor> {
         let odd = self.state.get().intents.is_some_and(|salt| salt % 2 == 0);
         let salt = self.directory.salt()? << 1 | u64::from(odd);
         let mut writer = Writer::new(reuse_or_create(&*self.directory, &file_name(salt))?, salt);

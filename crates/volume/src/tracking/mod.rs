@@ -26,9 +26,9 @@ mod stage;
 mod tracker;
 mod view;
 
-pub use backlog::{Backlog, Ledger};
-pub use brake::Brake;
+pub use backlog::{Backlog, ResumeState};
+pub use brake::Backpressure;
 pub(crate) use stage::PIECE_BYTES_MAX;
 pub use stage::Staged;
 pub use tracker::Tracker;
-pub use view::{Claim, View};
+pub use view::{CopyBatch, PeerTracker};

@@ -7,10 +7,10 @@ use std::ops::Range;
 use tidewater_bitmap::Bitmap;
 use tidewater_ownership::CopyId;
 
-use super::backlog::Ledger;
+use super::backlog::ResumeState;
 use super::intents::{Entry, file_name};
 use super::stage::Batch;
-use crate::edit::{BLOCK_BYTES, Edit, Runs, net_effect, overlap};
+use crate::edit::{BLOCK_BYTES, Runs, WriteOp, net_effect, overlap};
 use crate::image::Image;
 use crate::state::COUNT_MAX;
 use crate::storage::{Directory, Reader, corrupt, match_device};
@@ -19,7 +19,7 @@ use crate::storage::{Directory, Reader, corrupt, match_device};
 #[derive(Debug)]
 pub(crate) struct Recovered {
     pub sequence: u64,
-    pub peer_trackers: BTreeMap<CopyId, (Ledger, Bitmap)>,
+    pub peer_trackers: BTreeMap<CopyId, (ResumeState, Bitmap)>,
 }
 
 #[derive(Debug)]
@@ -28,7 +28,7 @@ struct Replay {
     sequence: u64,
     /// The runs of batch `sequence`, unless it is known to have been applied.
     last_batch: Option<Runs>,
-    peer_trackers: BTreeMap<CopyId, (Ledger, Bitmap)>,
+    peer_trackers: BTreeMap<CopyId, (ResumeState, Bitmap)>,
     /// Batches that the image may have lost to a power cut, though a peer has them.
     unsynced: VecDeque<(u64, Runs)>,
     ever_synced: bool,
@@ -79,7 +79,7 @@ pub(crate) fn recover(
         {
             return Err(corrupt("a staged write lies outside the disk"));
         }
-        let runs: Runs = batch.writes.iter().map(Edit::blocks).collect();
+        let runs: Runs = batch.writes.iter().map(WriteOp::blocks).collect();
         if sequence == last {
             // Nothing newer has reached the image, so applying all of it again is harmless. Part
             // of it could undo the rest, and if any is missing it was applied, or never flushed.
@@ -166,7 +166,7 @@ impl Replay {
 
             if !self.ever_synced {
                 // Writes from before tracking began may have been sent and then lost, unrecorded.
-                view.0 = Ledger {
+                view.0 = ResumeState {
                     durable_checkpoint: 0,
                     durable_cursor: 0,
                     ..view.0
@@ -181,7 +181,7 @@ impl Replay {
 }
 
 /// Blocks past the horizon are owed anyway. The checkpoint that passes them lists those to keep.
-fn owe((ledger, unreplicated): &(Ledger, Bitmap), runs: &Runs) {
+fn owe((ledger, unreplicated): &(ResumeState, Bitmap), runs: &Runs) {
     clip(runs, ledger.durable_cursor).for_each(|run| unreplicated.set(run));
 }
 

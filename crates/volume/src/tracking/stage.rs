@@ -10,9 +10,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use crate::edit::{BLOCK_BYTES, Edit, overlap};
+use crate::edit::{BLOCK_BYTES, WriteOp, overlap};
 use crate::storage::{
-    Directory, File, Pledge, Reader, Reserve, Writer, corrupt, is_out_of_space, reuse_or_create,
+    Directory, File, Reader, Reservation, Reserve, Writer, corrupt, is_out_of_space,
+    reuse_or_create,
 };
 
 pub(crate) const STAGE_FILES: [&str; 2] = ["stage.0", "stage.1"];
@@ -39,7 +40,7 @@ pub enum Staged {
 #[derive(Debug)]
 pub(crate) struct Batch {
     pub sequence: u64,
-    pub writes: Vec<Edit>,
+    pub writes: Vec<WriteOp>,
     /// When the first edit came.
     pub since: Instant,
     /// That of its edits, which is its part of `HELD_BYTES`.
@@ -47,7 +48,7 @@ pub(crate) struct Batch {
     /// The bytes that its trims cover.
     trims: Vec<Range<u64>>,
     /// The claims on the reserve for those of its writes whose blocks may not be allocated.
-    pledges: Vec<Pledge>,
+    pledges: Vec<Reservation>,
     /// It must be committed even if it gets no edit, so that the sequence rises.
     is_required: bool,
 }
@@ -60,7 +61,7 @@ impl Drop for Batch {
 
 /// The batches that are not in the image yet, as they are held in memory. It does no I/O.
 #[derive(Debug)]
-pub(crate) struct Stage {
+pub(crate) struct StagingLog {
     batch_bytes_max: u64,
     open: Batch,
     /// How much of its file the open batch takes.
@@ -69,9 +70,9 @@ pub(crate) struct Stage {
     sealed: Option<Arc<Batch>>,
 }
 
-/// The two files that hold the same batches as a [`Stage`], for recovery after a crash.
+/// The two files that hold the same batches as a [`StagingLog`], for recovery after a crash.
 #[derive(Debug)]
-pub(crate) struct StageFiles {
+pub(crate) struct StagingFiles {
     files: [Arc<dyn File>; 2],
     salt: u64,
     /// The batch that `writer` appends to.
@@ -104,7 +105,7 @@ impl Batch {
         if let Some(file) = directory.open(Path::new(STAGE_FILES[half(sequence)]))? {
             let mut reader = Reader::new(file, salt.wrapping_add(sequence));
             while let Some((bytes, payload)) = reader.read()? {
-                let edit = Edit::from_record(bytes, payload);
+                let edit = WriteOp::from_record(bytes, payload);
                 let edit = edit
                     .filter(|edit| batch.cost_bytes + edit.cost_bytes() <= BATCH_COST_BYTES_MAX);
                 batch.push(edit.ok_or_else(|| corrupt("the stage has an impossible edit"))?);
@@ -117,13 +118,13 @@ impl Batch {
         self.cost_bytes
     }
 
-    fn push(&mut self, edit: Edit) {
+    fn push(&mut self, edit: WriteOp) {
         if self.writes.is_empty() {
             self.since = Instant::now();
         }
         self.cost_bytes += edit.cost_bytes();
         HELD_BYTES.fetch_add(edit.cost_bytes(), Ordering::Relaxed);
-        if matches!(edit, Edit::Zero { .. }) {
+        if matches!(edit, WriteOp::Zero { .. }) {
             self.trims.push(edit.bytes());
         }
         self.writes.push(edit);
@@ -141,7 +142,7 @@ fn writer(files: &[Arc<dyn File>; 2], salt: u64, sequence: u64) -> Writer {
     )
 }
 
-impl StageFiles {
+impl StagingFiles {
     /// Starts the files over. Their first batch follows `applied`.
     pub(crate) fn create(directory: &dyn Directory, salt: u64, applied: u64) -> io::Result<Self> {
         let reserve = directory.reserve();
@@ -161,7 +162,7 @@ impl StageFiles {
     ///
     /// On a full file system only a batch's first edit may draw on the reserve, which bounds what
     /// a disk takes from it. If a later edit does not fit, this returns `None`: it needs a new batch.
-    pub(crate) fn append(&mut self, sequence: u64, edit: &Edit) -> io::Result<Option<u64>> {
+    pub(crate) fn append(&mut self, sequence: u64, edit: &WriteOp) -> io::Result<Option<u64>> {
         if sequence != self.sequence {
             self.writer = writer(&self.files, self.salt, sequence);
             self.sequence = sequence;
@@ -185,7 +186,7 @@ impl StageFiles {
     }
 }
 
-impl Stage {
+impl StagingLog {
     /// An empty stage, whose first batch follows `applied`.
     pub(crate) fn new(applied: u64, batch_bytes_max: u64) -> Self {
         Self {
@@ -207,8 +208,8 @@ impl Stage {
         self.open_bytes >= self.batch_bytes_max || (is_memory_short && self.is_filling())
     }
 
-    /// Adds an edit to the open batch. `open_bytes` is what [`StageFiles::append`] returned for it.
-    pub(crate) fn push(&mut self, edit: Edit, pledge: Option<Pledge>, open_bytes: u64) {
+    /// Adds an edit to the open batch. `open_bytes` is what [`StagingFiles::append`] returned for it.
+    pub(crate) fn push(&mut self, edit: WriteOp, pledge: Option<Reservation>, open_bytes: u64) {
         self.open.pledges.extend(pledge);
         self.open.push(edit);
         self.open_bytes = open_bytes;
@@ -264,7 +265,7 @@ impl Stage {
     }
 
     /// The edits that touch `bytes`, oldest first.
-    pub(crate) fn edits_in(&self, bytes: &Range<u64>) -> Vec<Edit> {
+    pub(crate) fn edits_in(&self, bytes: &Range<u64>) -> Vec<WriteOp> {
         let edits = self.batches().flat_map(|batch| &batch.writes);
         edits
             .filter(|edit| overlap(&edit.bytes(), bytes).is_some())

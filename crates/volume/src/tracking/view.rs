@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 
 use super::backlog::Backlog;
 use crate::buffer::Buffer;
-use crate::edit::{BLOCK_BYTES, Edit, blocks_of, bytes_of, in_memory};
+use crate::edit::{BLOCK_BYTES, WriteOp, blocks_of, bytes_of, in_memory};
 use crate::image::Image;
 
 /// The most separate reads in one claim, so that scattered blocks don't make a claim slow.
@@ -20,20 +20,20 @@ const TRIM_BLOCKS_MIN: u64 = 16;
 const SCATTERED_BYTES_MAX: u64 = 64 << 10;
 
 #[derive(Debug)]
-pub struct View {
+pub struct PeerTracker {
     peer: CopyId,
     image: Arc<Image>,
     backlog: Mutex<Backlog>,
     /// The last extent of data that the first pass found, in blocks. Only a hint.
     extent: Mutex<Range<u64>>,
-    /// What [`View::map`] last returned.
+    /// What [`PeerTracker::map`] last returned.
     last_map: Mutex<Vec<u8>>,
     changed: Notify,
 }
 
-/// Blocks that have been taken from a backlog, and must be read with [`View::read`].
+/// Blocks that have been taken from a backlog, and must be read with [`PeerTracker::read`].
 #[derive(Debug, Default)]
-pub struct Claim {
+pub struct CopyBatch {
     holes: Vec<Range<u64>>,
     data: Vec<Range<u64>>,
     /// How much data the first pass has passed over, to leave it for a later one.
@@ -53,7 +53,7 @@ enum Next {
     Deferred(Range<u64>),
 }
 
-impl Claim {
+impl CopyBatch {
     /// All the blocks that the claim's frame will carry, as data or as holes.
     pub fn runs(&self) -> impl Iterator<Item = Range<u64>> {
         self.holes.iter().chain(&self.data).cloned()
@@ -67,7 +67,7 @@ impl Claim {
     }
 }
 
-impl View {
+impl PeerTracker {
     pub(crate) fn new(backlog: Backlog, image: &Arc<Image>) -> Arc<Self> {
         Arc::new(Self {
             peer: backlog.resume_state().peer,
@@ -120,12 +120,12 @@ impl View {
     }
 
     /// Takes about `bytes_max` of the backlog, whose feed must have been taken under this lock.
-    pub fn take_copy_batch(&self, backlog: &mut Backlog, bytes_max: u64) -> io::Result<Claim> {
+    pub fn take_copy_batch(&self, backlog: &mut Backlog, bytes_max: u64) -> io::Result<CopyBatch> {
         let first_pass = !backlog.unscanned().is_empty();
-        let mut claim = Claim {
+        let mut claim = CopyBatch {
             compare: first_pass && backlog.resume_state().compare,
             is_quiet: backlog.is_quiet(),
-            ..Claim::default()
+            ..CopyBatch::default()
         };
         let mut blocks_left = bytes_max.div_ceil(BLOCK_BYTES);
         backlog.open_copy_batch();
@@ -204,21 +204,21 @@ impl View {
     }
 
     /// Reads a claim. The caller closes it, with [`Backlog::close_copy_batch`].
-    pub fn read(&self, claim: &Claim) -> io::Result<Vec<Edit>> {
+    pub fn read(&self, claim: &CopyBatch) -> io::Result<Vec<WriteOp>> {
         let mut edits = Vec::with_capacity(claim.holes.len() + claim.data.len());
         for hole in &claim.holes {
             // A write that landed here just before the claim left no mark, so look again.
             for data in self.image.data_in(self.bytes(hole.clone())) {
                 self.backlog().mark(blocks_of(data?));
             }
-            edits.push(Edit::zero(self.bytes(hole.clone())));
+            edits.push(WriteOp::zero(self.bytes(hole.clone())));
         }
         edits.extend(self.read_data(claim)?);
         // After a failed write-back, what was read may be older than what was written.
         self.image.check_with_device().map(|()| edits)
     }
 
-    fn read_data(&self, claim: &Claim) -> io::Result<Vec<Edit>> {
+    fn read_data(&self, claim: &CopyBatch) -> io::Result<Vec<WriteOp>> {
         let file = self.image.file();
         let mut buffer = Buffer::new(in_memory(claim.data_bytes()));
         let mut used = 0;
@@ -243,7 +243,7 @@ impl View {
             file.read_at(&mut buffer[place.clone()], bytes.start)?;
         }
         let data = buffer.freeze();
-        let edit = |(bytes, place): (Range<u64>, _)| Edit::Data {
+        let edit = |(bytes, place): (Range<u64>, _)| WriteOp::Data {
             offset: bytes.start,
             data: data.slice(place),
         };

@@ -2,7 +2,7 @@
 
 use tidewater_mirror::{Cutover, export_standby_state};
 use tidewater_ownership::{
-    Attempt, CopyId, Event, HandoffAbort, HandoffEvent, HandoffOperation, Tally,
+    Attempt, CopyId, Event, HandoffAbort, HandoffEvent, HandoffOperation, MoveStats,
 };
 
 use super::{PEERS, Peer, World, new_copy};
@@ -206,7 +206,7 @@ impl World {
         self.owner.agent.standby_seed = standby_seed;
         let cutover = Cutover {
             attempt,
-            move_stats: Tally::default(),
+            move_stats: MoveStats::default(),
             standbys,
         };
         self.queue_command(attempt, Command::CutOver { operation, cutover })

@@ -13,10 +13,10 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use tidewater_device::{Reply, Request, SECTOR_BYTES};
-use tidewater_mirror::{Error, Pace, VerifyAction};
-use tidewater_ownership::{Change, CopyId, Event, Mode, Position, Record, Requester};
+use tidewater_mirror::{Error, SendAllowance, VerifyAction};
+use tidewater_ownership::{Change, CopyId, DiskRecord, Event, Mode, Position, Requester};
 use tidewater_volume::storage::{Directory, Limits};
-use tidewater_volume::{BLOCK_BYTES, Edit, Runs, Staged, Volume};
+use tidewater_volume::{BLOCK_BYTES, Runs, Staged, Volume, WriteOp};
 
 pub use self::rollback::Snapshot;
 use crate::agent::Agent;
@@ -43,12 +43,12 @@ pub struct World {
     pub(crate) streams: [Option<Stream>; 2],
     pub(crate) guest: Guest,
     pub(crate) now: Instant,
-    pub(crate) pace: Pace,
+    pub(crate) pace: SendAllowance,
     /// Whether faults strike recovery too.
     pub(crate) is_stormy: bool,
     pub(crate) registry: Registry,
     /// The newest record that the owner has heard of.
-    known_record: Record,
+    known_record: DiskRecord,
 }
 
 fn new_copy() -> CopyId {
@@ -76,7 +76,7 @@ impl World {
             streams: [None, None],
             guest: Guest::new(index(sectors)),
             now: Instant::now(),
-            pace: Pace {
+            pace: SendAllowance {
                 frame_bytes: 4 * BLOCK_BYTES,
                 may_copy: true,
                 bytes_per_second: None,
@@ -113,7 +113,7 @@ impl World {
     }
 
     /// Says whether the guest was told that it worked.
-    pub fn edit(&mut self, edit: &Edit) -> bool {
+    pub fn edit(&mut self, edit: &WriteOp) -> bool {
         // This is asked first, because part of a write that fails may land and fill a hole.
         let needs_no_space = self.guest.needs_no_space(edit);
         let result = self.edit_with(edit, |volume| {
@@ -128,14 +128,14 @@ impl World {
     }
 
     /// Makes an edit in the middle of a commit, unless it would have to wait for that commit.
-    pub(crate) fn try_edit(&mut self, edit: &Edit) {
+    pub(crate) fn try_edit(&mut self, edit: &WriteOp) {
         self.edit_with(edit, |volume| volume.try_write(edit));
     }
 
     /// Returns the answer that the guest got, if it got any.
     fn edit_with(
         &mut self,
-        edit: &Edit,
+        edit: &WriteOp,
         make: impl FnOnce(&Volume) -> io::Result<Staged>,
     ) -> Option<io::Result<Staged>> {
         if self.is_guest_paused() || self.owner.disk.is_down() {

@@ -1,6 +1,6 @@
 //! Devices that are reverted to a snapshot, and who must notice when that device is the owner's.
 
-use tidewater_ownership::{CopyId, Memory, Position, StartGrounds};
+use tidewater_ownership::{CopyId, DurableEpochs, Position, StartGrounds};
 
 use super::{PEERS, Peer, World};
 use crate::agent::open;
@@ -66,7 +66,7 @@ impl World {
             epoch = epoch.next();
             let volume = &self.owner.volume;
             volume.begin_restart(StartGrounds::Presumed);
-            let memory = Memory {
+            let memory = DurableEpochs {
                 won: epoch,
                 asked: epoch,
                 ..volume.epochs()

@@ -1,6 +1,6 @@
 //! Which host plays the owner's part: how that changes after a handoff, and the owner's restart.
 
-use tidewater_mirror::Heir;
+use tidewater_mirror::StandbySeed;
 use tidewater_ownership::{Event, StartGrounds};
 
 use super::{Peer, World, new_copy};
@@ -64,7 +64,7 @@ impl World {
             .standby_seed
             .filter(|_| old.volume.close().is_ok() && !old.disk.is_down());
         *old = Host::install(old.disk.clone(), successor, old.volume.size_bytes(), false);
-        if let Some(Heir { checkpoint, point }) = standby_seed {
+        if let Some(StandbySeed { checkpoint, point }) = standby_seed {
             old.volume
                 .replica()
                 .become_standby(checkpoint, point)

@@ -2,8 +2,8 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 
 use tidewater_api::Client;
-use tidewater_api::agent::SwapAnswer;
-use tidewater_ownership::{CopyId, Epoch, Holder, Origin, Record};
+use tidewater_api::agent::CasResponse;
+use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, Epoch, Origin};
 use tidewater_transport::Security;
 use tidewater_volume::storage::Reserve;
 
@@ -11,7 +11,7 @@ use super::*;
 use crate::config::Config;
 
 /// Gives the next request `answer`.
-fn respond(controller: &TcpListener, answer: &SwapAnswer) {
+fn respond(controller: &TcpListener, answer: &CasResponse) {
     let mut connection = BufReader::new(controller.accept().unwrap().0);
     let head = connection
         .by_ref()
@@ -38,11 +38,11 @@ async fn a_verdict_of_the_lost_registry_is_void_once_the_restored_one_has_taken_
     let config: Config =
         clap::FromArgMatches::from_arg_matches(&command.get_matches_from(flags.split(' ')))
             .unwrap();
-    let owner = Holder {
+    let owner = CopyLocation {
         host: config.name.clone(),
         copy: CopyId(1),
     };
-    let record = Record::new(
+    let record = DiskRecord::new(
         DiskId::nil(),
         "db".parse().unwrap(),
         512,
@@ -65,12 +65,12 @@ async fn a_verdict_of_the_lost_registry_is_void_once_the_restored_one_has_taken_
                 generation,
                 revision: 1,
             };
-            let located = Located {
+            let located = LocatedRecord {
                 mark,
                 record: record.clone(),
                 peers: BTreeMap::new(),
             };
-            respond(&controller, &SwapAnswer { won, located });
+            respond(&controller, &CasResponse { won, located });
         }
     });
     let change = Change::PromoteRebuilt {

@@ -11,13 +11,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_ownership::Position;
 
-use super::frozen::{Frozen, Watched};
+use super::frozen::{CopyOnWriteImage, SnapshotReader};
 use super::journal::Journal;
 use super::spill::{SPILL_FILES, Spill};
 use crate::crash;
-use crate::edit::Edit;
+use crate::edit::WriteOp;
 use crate::image::Image;
-use crate::state::{Checkpoint, Point, Staging, State, StateFile};
+use crate::state::{Checkpoint, RecoveryPoint, Staging, State, StateFile};
 use crate::storage::Directory;
 
 /// A replica stops at least this far short of a full file system, so that a fold can finish.
@@ -39,16 +39,16 @@ pub struct Replica {
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Points {
-    newest: Option<Point>,
-    durable: Option<Point>,
+    newest: Option<RecoveryPoint>,
+    durable: Option<RecoveryPoint>,
 }
 
 #[derive(Debug)]
 struct Inner {
-    image: Watched,
-    stage: Stage,
+    image: CopyOnWriteImage,
+    stage: StagingArea,
     /// The point at which the journal's previous segment ended, until that is retired.
-    retiring: Option<Point>,
+    retiring: Option<RecoveryPoint>,
     /// The image has passed to a guest or to another copy, so it has no point to offer.
     is_resigned: bool,
     /// How much more data may be written before the free space is looked up again.
@@ -56,7 +56,7 @@ struct Inner {
 }
 
 #[derive(Debug)]
-enum Stage {
+enum StagingArea {
     /// There is nothing outside the image.
     Empty,
     Journal(Journal),
@@ -76,8 +76,8 @@ impl Replica {
             state: Arc::clone(state),
             image: Arc::clone(image),
             inner: Mutex::new(Inner {
-                image: Watched::new(image),
-                stage: Stage::Unknown,
+                image: CopyOnWriteImage::new(image),
+                stage: StagingArea::Unknown,
                 retiring: None,
                 is_resigned: false,
                 unchecked_bytes_left: 0,
@@ -95,7 +95,7 @@ impl Replica {
     }
 
     /// The newest committed point.
-    pub fn point(&self) -> Option<Point> {
+    pub fn point(&self) -> Option<RecoveryPoint> {
         self.points.lock().newest
     }
 
@@ -112,7 +112,7 @@ impl Replica {
     pub fn reset_to_last_point(&self) -> io::Result<()> {
         let inner = &mut *self.inner.lock();
         self.image.check()?;
-        if matches!(inner.stage, Stage::Journal(_) | Stage::Unknown) {
+        if matches!(inner.stage, StagingArea::Journal(_) | StagingArea::Unknown) {
             self.reload(inner)?;
         }
         Ok(())
@@ -126,7 +126,7 @@ impl Replica {
     ) -> io::Result<()> {
         self.reset_to_last_point()?;
         self.with(|inner| {
-            let Stage::Spill(spill) = &inner.stage else {
+            let StagingArea::Spill(spill) = &inner.stage else {
                 return enlarge();
             };
             spill.lengthen(size_bytes)?;
@@ -146,7 +146,7 @@ impl Replica {
     /// What follows, until the next point, may be of any length.
     pub fn begin_catch_up(&self) -> io::Result<()> {
         self.with(|inner| {
-            if self.point().is_none() || matches!(inner.stage, Stage::Spill(_)) {
+            if self.point().is_none() || matches!(inner.stage, StagingArea::Spill(_)) {
                 return Ok(());
             }
             self.reload(inner)?;
@@ -157,16 +157,16 @@ impl Replica {
                 committed: false,
             };
             self.state.update(|state| state.staging = staging)?;
-            inner.stage = Stage::Spill(spill);
+            inner.stage = StagingArea::Spill(spill);
             Ok(())
         })
     }
 
-    pub fn apply(&self, edit: Edit) -> io::Result<()> {
+    pub fn apply(&self, edit: WriteOp) -> io::Result<()> {
         self.with(|inner| {
             self.take_room(inner, edit.cost_bytes())?;
             match &mut inner.stage {
-                Stage::Spill(spill) => spill.push(&edit, &self.image),
+                StagingArea::Spill(spill) => spill.push(&edit, &self.image),
                 _ if self.point().is_none() => self.image.apply(&edit),
                 _ => self.journal(inner)?.push(edit),
             }
@@ -182,7 +182,7 @@ impl Replica {
             });
         }
         parts.into_iter().try_for_each(|data| {
-            let edit = Edit::Data { offset, data };
+            let edit = WriteOp::Data { offset, data };
             offset = edit.bytes().end;
             self.apply(edit)
         })
@@ -200,7 +200,7 @@ impl Replica {
         self.with(|inner| {
             self.apply_to_image(inner)?;
             let mut buffer = self.image.read(bytes.clone())?;
-            if let Stage::Spill(spill) = &inner.stage {
+            if let StagingArea::Spill(spill) = &inner.stage {
                 spill.overlay(&mut buffer, bytes.start)?;
             }
             Ok(buffer.into())
@@ -226,12 +226,12 @@ impl Replica {
 
     /// The stream so far equals the disk at `point`. Unless `durably`, a power cut may take the
     /// standby back to an earlier point.
-    pub fn seal_point(&self, point: Point, durably: bool) -> io::Result<()> {
+    pub fn seal_point(&self, point: RecoveryPoint, durably: bool) -> io::Result<()> {
         self.with(|inner| {
             let newest = self.point();
             let is_news = newest.is_none_or(|newest| newest.position != point.position);
             match &mut inner.stage {
-                Stage::Spill(spill) => {
+                StagingArea::Spill(spill) => {
                     self.expect_room(spill.apply_bytes_max(&self.image))?;
                     let (salt, index_bytes) = (spill.salt(), spill.sync()?);
                     self.store_point(
@@ -248,16 +248,16 @@ impl Replica {
                     self.image.sync()?;
                     self.store_point(point, Staging::Nothing)?;
                 }
-                Stage::Journal(journal) if is_news || journal.has_uncommitted() => {
+                StagingArea::Journal(journal) if is_news || journal.has_uncommitted() => {
                     self.seal_point_in(journal, point)?;
                 }
-                Stage::Empty if is_news => self.seal_point_in(self.journal(inner)?, point)?,
+                StagingArea::Empty if is_news => self.seal_point_in(self.journal(inner)?, point)?,
                 _ => {}
             }
             self.points.lock().newest = Some(point);
             let bytes_max = self.directory.limits().unapplied_bytes;
             let is_heavy =
-                matches!(&inner.stage, Stage::Journal(it) if it.unapplied_bytes() > bytes_max);
+                matches!(&inner.stage, StagingArea::Journal(it) if it.unapplied_bytes() > bytes_max);
             if durably || is_heavy {
                 self.apply_to_image(inner)
             } else {
@@ -277,7 +277,7 @@ impl Replica {
             return self.state.update(store);
         }
         self.with(|inner| match &mut inner.stage {
-            Stage::Spill(spill) => {
+            StagingArea::Spill(spill) => {
                 let (salt, index_bytes) = (spill.salt(), spill.sync()?);
                 crash::point("checkpoint-after-sync");
                 self.state.update(|state| {
@@ -289,7 +289,7 @@ impl Replica {
                     store(state);
                 })
             }
-            Stage::Journal(journal) if journal.has_uncommitted() => Err(io::Error::other(
+            StagingArea::Journal(journal) if journal.has_uncommitted() => Err(io::Error::other(
                 "the sender cut a checkpoint in the middle of a point",
             )),
             _ => self
@@ -321,16 +321,16 @@ impl Replica {
     }
 
     /// A reader of the newest point. It is cut off once it pins more than `pinned_bytes_max`.
-    pub fn open_snapshot(&self, pinned_bytes_max: u64) -> io::Result<Option<Arc<Frozen>>> {
+    pub fn open_snapshot(&self, pinned_bytes_max: u64) -> io::Result<Option<Arc<SnapshotReader>>> {
         let inner = &mut *self.inner.lock();
         self.image.check()?;
-        if matches!(inner.stage, Stage::Unknown) {
+        if matches!(inner.stage, StagingArea::Unknown) {
             self.reload(inner)?;
             // A stream that was under way has lost its place.
-            inner.stage = Stage::Unknown;
+            inner.stage = StagingArea::Unknown;
         }
         self.apply_to_image(inner)
-            .inspect_err(|_| inner.stage = Stage::Unknown)?;
+            .inspect_err(|_| inner.stage = StagingArea::Unknown)?;
         let Some(point) = self.point().filter(|_| !inner.is_resigned) else {
             return Ok(None);
         };
@@ -352,10 +352,10 @@ impl Replica {
     pub fn become_owner(&self) -> io::Result<()> {
         self.sever_readers();
         let inner = &mut *self.inner.lock();
-        if matches!(inner.stage, Stage::Spill(_)) {
+        if matches!(inner.stage, StagingArea::Spill(_)) {
             self.state
                 .update(|state| (state.checkpoint, state.staging) = (None, Staging::Nothing))?;
-            inner.stage = Stage::Empty;
+            inner.stage = StagingArea::Empty;
             SPILL_FILES
                 .iter()
                 .try_for_each(|name| self.directory.remove(Path::new(name)))?;
@@ -364,7 +364,7 @@ impl Replica {
     }
 
     /// Starts out as the standby that this image is known to be.
-    pub fn become_standby(&self, checkpoint: Checkpoint, point: Point) -> io::Result<()> {
+    pub fn become_standby(&self, checkpoint: Checkpoint, point: RecoveryPoint) -> io::Result<()> {
         self.state
             .update(|state| state.checkpoint = Some(checkpoint))?;
         self.store_point(point, Staging::Nothing)
@@ -374,37 +374,37 @@ impl Replica {
     fn with<T>(&self, step: impl FnOnce(&mut Inner) -> io::Result<T>) -> io::Result<T> {
         let inner = &mut *self.inner.lock();
         self.image.check()?;
-        if matches!(inner.stage, Stage::Unknown) {
+        if matches!(inner.stage, StagingArea::Unknown) {
             return Err(io::Error::other(
                 "the copy is recovering from an earlier error",
             ));
         }
-        step(inner).inspect_err(|_| inner.stage = Stage::Unknown)
+        step(inner).inspect_err(|_| inner.stage = StagingArea::Unknown)
     }
 
     fn journal<'a>(&self, inner: &'a mut Inner) -> io::Result<&'a mut Journal> {
-        if matches!(inner.stage, Stage::Empty) {
+        if matches!(inner.stage, StagingArea::Empty) {
             let journal = Journal::create(&*self.directory, self.directory.salt()?)?;
             let staging = Staging::Journal {
                 salt: journal.salt(),
                 first: 0,
             };
             self.state.update(|state| state.staging = staging)?;
-            inner.stage = Stage::Journal(journal);
+            inner.stage = StagingArea::Journal(journal);
         }
-        let Stage::Journal(journal) = &mut inner.stage else {
+        let StagingArea::Journal(journal) = &mut inner.stage else {
             unreachable!("a catch-up has no journal")
         };
         Ok(journal)
     }
 
-    fn seal_point_in(&self, journal: &mut Journal, point: Point) -> io::Result<()> {
+    fn seal_point_in(&self, journal: &mut Journal, point: RecoveryPoint) -> io::Result<()> {
         self.expect_room(journal.unapplied_bytes())?;
         journal.seal_point(point)
     }
 
     fn apply_to_image(&self, inner: &mut Inner) -> io::Result<()> {
-        let Stage::Journal(journal) = &mut inner.stage else {
+        let StagingArea::Journal(journal) = &mut inner.stage else {
             return Ok(());
         };
         let Some(point) = journal.apply_to_image(&mut inner.image)? else {
@@ -425,7 +425,8 @@ impl Replica {
     }
 
     fn finish_retiring(&self, inner: &mut Inner) -> io::Result<()> {
-        let (Some(point), Stage::Journal(journal)) = (inner.retiring.take(), &inner.stage) else {
+        let (Some(point), StagingArea::Journal(journal)) = (inner.retiring.take(), &inner.stage)
+        else {
             return Ok(());
         };
         let staging = Staging::Journal {
@@ -436,7 +437,7 @@ impl Replica {
             .update(|state| (state.point, state.staging) = (Some(point), staging))
     }
 
-    fn store_point(&self, point: Point, staging: Staging) -> io::Result<()> {
+    fn store_point(&self, point: RecoveryPoint, staging: Staging) -> io::Result<()> {
         self.state
             .update(|state| (state.point, state.staging) = (Some(point), staging))?;
         *self.seed.lock() = None;

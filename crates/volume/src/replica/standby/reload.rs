@@ -3,11 +3,11 @@
 use std::io;
 use std::path::Path;
 
-use super::{Inner, Points, Replica, Stage};
-use crate::replica::frozen::Watched;
+use super::{Inner, Points, Replica, StagingArea};
+use crate::replica::frozen::CopyOnWriteImage;
 use crate::replica::journal::{JOURNAL_FILES, Journal};
 use crate::replica::spill::{SPILL_FILES, Spill};
-use crate::state::{Cache, Point, Staging, State};
+use crate::state::{Cache, RecoveryPoint, Staging, State};
 use crate::storage::is_corrupt;
 
 impl Replica {
@@ -16,10 +16,10 @@ impl Replica {
     pub(super) fn reload(&self, inner: &mut Inner) -> io::Result<()> {
         inner.retiring = None;
         let State { staging, point, .. } = self.state.get();
-        let folded = match std::mem::replace(&mut inner.stage, Stage::Unknown) {
-            Stage::Journal(mut journal) => {
+        let folded = match std::mem::replace(&mut inner.stage, StagingArea::Unknown) {
+            StagingArea::Journal(mut journal) => {
                 let folded = journal.apply_to_image(&mut inner.image)?;
-                Ok((folded.or(self.points.lock().durable), Stage::Empty))
+                Ok((folded.or(self.points.lock().durable), StagingArea::Empty))
             }
             _ => self.apply_files_to_image(staging, &mut inner.image),
         };
@@ -41,11 +41,11 @@ impl Replica {
                 self.state.update(|state| {
                     (state.checkpoint, state.point, state.cache) = (None, point, Cache::Lost);
                 })?;
-                (point, Stage::Empty)
+                (point, StagingArea::Empty)
             }
             Err(error) => return Err(error),
         };
-        if staging != Staging::Nothing && matches!(stage, Stage::Empty) {
+        if staging != Staging::Nothing && matches!(stage, StagingArea::Empty) {
             self.image.sync()?;
             self.state
                 .update(|state| (state.point, state.staging) = (point, Staging::Nothing))?;
@@ -73,13 +73,13 @@ impl Replica {
     fn apply_files_to_image(
         &self,
         staging: Staging,
-        image: &mut Watched,
-    ) -> io::Result<(Option<Point>, Stage)> {
+        image: &mut CopyOnWriteImage,
+    ) -> io::Result<(Option<RecoveryPoint>, StagingArea)> {
         match staging {
-            Staging::Nothing => Ok((None, Stage::Empty)),
+            Staging::Nothing => Ok((None, StagingArea::Empty)),
             Staging::Journal { salt, first } => Ok((
                 Journal::replay(&*self.directory, salt, first, image)?,
-                Stage::Empty,
+                StagingArea::Empty,
             )),
             Staging::Spill {
                 salt,
@@ -89,9 +89,11 @@ impl Replica {
                 let spill =
                     Spill::open(&*self.directory, self.image.size_bytes(), salt, index_bytes)?;
                 if !committed {
-                    return Ok((None, Stage::Spill(spill)));
+                    return Ok((None, StagingArea::Spill(spill)));
                 }
-                spill.apply_to_image(image).map(|()| (None, Stage::Empty))
+                spill
+                    .apply_to_image(image)
+                    .map(|()| (None, StagingArea::Empty))
             }
         }
     }

@@ -3,13 +3,13 @@
 use std::io;
 
 use super::Tracker;
-use crate::edit::Edit;
-use crate::tracking::stage::{StageFiles, Staged};
+use crate::edit::WriteOp;
+use crate::tracking::stage::{Staged, StagingFiles};
 
 /// What only the thread that is staging an edit may use.
 #[derive(Debug)]
 pub(super) struct Admission {
-    files: StageFiles,
+    files: StagingFiles,
     /// The last batch for which the free space was looked up, and whether there was plenty.
     space: Option<(u64, bool)>,
     /// The last batch whose file may hold an edit that was then not staged.
@@ -17,7 +17,7 @@ pub(super) struct Admission {
 }
 
 impl Admission {
-    pub(super) fn new(files: StageFiles) -> Self {
+    pub(super) fn new(files: StagingFiles) -> Self {
         Self {
             files,
             space: None,
@@ -28,7 +28,7 @@ impl Admission {
 
 impl Tracker {
     /// Stages `edit`. A write that needs new blocks on a full file system is refused.
-    pub(crate) fn stage(&self, edit: &Edit) -> io::Result<Staged> {
+    pub(crate) fn stage(&self, edit: &WriteOp) -> io::Result<Staged> {
         self.image.check()?;
         let mut admission = self.admission.lock();
         let front = self.front.lock();
@@ -42,7 +42,7 @@ impl Tracker {
         drop(front);
 
         let mut pledge = None;
-        if matches!(edit, Edit::Data { .. }) {
+        if matches!(edit, WriteOp::Data { .. }) {
             if self.has_plenty_of_space(&mut admission, sequence)? {
                 pledge = self.image.pledge(edit.bytes());
             }

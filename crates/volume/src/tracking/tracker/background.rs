@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use super::{Front, Tracker};
-use crate::tracking::view::View;
+use crate::tracking::view::PeerTracker;
 
 /// How long a write that nobody waits for stays in the stage, gathering company for its sync.
 const LINGER: Duration = Duration::from_millis(5);
@@ -78,7 +78,7 @@ impl Tracker {
     /// Until the first sync, a crash starts every copy over. That costs nothing while they wait
     /// their turn on the link, and the copy whose turn it is has a better use for the device.
     fn has_little_at_stake(&self) -> bool {
-        let is_waiting = |view: &Arc<View>| {
+        let is_waiting = |view: &Arc<PeerTracker>| {
             let backlog = view.backlog();
             backlog.has_blocks_to_copy() && backlog.resume_state().bytes_sent < LITTLE_BYTES
         };

@@ -14,14 +14,14 @@ use tidewater_bitmap::Bitmap;
 use tidewater_ownership::{CopyId, FileEvidence, Position};
 
 use self::admission::Admission;
-use super::backlog::{Backlog, Ledger};
-use super::brake::Brake;
-use super::intents::{Entry, Intents, file_name};
+use super::backlog::{Backlog, ResumeState};
+use super::brake::Backpressure;
+use super::intents::{Entry, IntentLog, file_name};
 use super::recovery::{Recovered, recover};
-use super::stage::{Batch, STAGE_FILES, Stage, StageFiles};
-use super::view::View;
+use super::stage::{Batch, STAGE_FILES, StagingFiles, StagingLog};
+use super::view::PeerTracker;
 use crate::crash;
-use crate::edit::{BLOCK_BYTES, Edit, Runs};
+use crate::edit::{BLOCK_BYTES, Runs, WriteOp};
 use crate::image::Image;
 use crate::state::{Cache, StateFile};
 use crate::storage::{Directory, is_corrupt, is_out_of_space};
@@ -35,7 +35,7 @@ pub struct Tracker {
     directory: Arc<dyn Directory>,
     state: Arc<StateFile>,
     image: Arc<Image>,
-    backpressure: Arc<Brake>,
+    backpressure: Arc<Backpressure>,
     /// Held while an edit is staged, and while a batch is sealed, so that the two never overlap.
     admission: Mutex<Admission>,
     /// Never held over I/O, because guests' reads and the agent's deciding thread take it.
@@ -49,8 +49,8 @@ pub struct Tracker {
 
 #[derive(Debug)]
 struct Front {
-    stage: Stage,
-    peer_trackers: Vec<Arc<View>>,
+    stage: StagingLog,
+    peer_trackers: Vec<Arc<PeerTracker>>,
     applied: u64,
     /// The last batch that the image has durably. `None` until the first sync.
     synced: Option<u64>,
@@ -65,12 +65,12 @@ struct Front {
 
 #[derive(Debug)]
 struct Log {
-    intents: Intents,
+    intents: IntentLog,
     /// The last batch in the log. It is ahead of the image while a commit is being retried.
     logged: u64,
     /// The last `Synced` in the log.
     synced: Option<u64>,
-    /// [`Brake::written`], up to the last batch applied.
+    /// [`Backpressure::written`], up to the last batch applied.
     cost_bytes: u64,
 }
 
@@ -79,7 +79,7 @@ impl Tracker {
         directory: &Arc<dyn Directory>,
         state: &Arc<StateFile>,
         image: &Arc<Image>,
-        backpressure: &Arc<Brake>,
+        backpressure: &Arc<Backpressure>,
     ) -> io::Result<Arc<Self>> {
         let fresh = Recovered {
             sequence: state.get().sequence,
@@ -93,7 +93,7 @@ impl Tracker {
         directory: &Arc<dyn Directory>,
         state: &Arc<StateFile>,
         image: &Arc<Image>,
-        backpressure: &Arc<Brake>,
+        backpressure: &Arc<Backpressure>,
         files: FileEvidence,
     ) -> io::Result<Option<Arc<Self>>> {
         let Some(salt) = state.get().intents else {
@@ -137,7 +137,7 @@ impl Tracker {
         directory: &Arc<dyn Directory>,
         state: &Arc<StateFile>,
         image: &Arc<Image>,
-        backpressure: &Arc<Brake>,
+        backpressure: &Arc<Backpressure>,
         Recovered {
             sequence,
             peer_trackers: views,
@@ -154,15 +154,15 @@ impl Tracker {
                     directory.limits(),
                 )
             })
-            .map(|backlog| View::new(backlog, image))
+            .map(|backlog| PeerTracker::new(backlog, image))
             .collect();
         let stage_salt = directory.salt()?;
-        let stage_files = StageFiles::create(&**directory, stage_salt, sequence)?;
-        let mut intents = Intents::new(directory, state, stage_salt);
+        let stage_files = StagingFiles::create(&**directory, stage_salt, sequence)?;
+        let mut intents = IntentLog::new(directory, state, stage_salt);
         intents.rewrite(&views, sequence, is_synced)?;
         let synced = is_synced.then_some(sequence);
         let front = Front {
-            stage: Stage::new(sequence, directory.limits().batch_bytes),
+            stage: StagingLog::new(sequence, directory.limits().batch_bytes),
             peer_trackers: views,
             applied: sequence,
             synced,
@@ -190,11 +190,11 @@ impl Tracker {
         }))
     }
 
-    pub fn peer_trackers(&self) -> Vec<Arc<View>> {
+    pub fn peer_trackers(&self) -> Vec<Arc<PeerTracker>> {
         self.front.lock().peer_trackers.clone()
     }
 
-    pub fn peer_tracker(&self, peer: CopyId) -> Option<Arc<View>> {
+    pub fn peer_tracker(&self, peer: CopyId) -> Option<Arc<PeerTracker>> {
         self.front
             .lock()
             .peer_trackers
@@ -204,7 +204,11 @@ impl Tracker {
     }
 
     /// Starts the view of `ledger.peer` over. It is owed `unreplicated`, and all past the horizon.
-    pub fn reset_peer_tracker(&self, ledger: Ledger, unreplicated: Runs) -> io::Result<Arc<View>> {
+    pub fn reset_peer_tracker(
+        &self,
+        ledger: ResumeState,
+        unreplicated: Runs,
+    ) -> io::Result<Arc<PeerTracker>> {
         let dirty = Bitmap::new(self.image.size_bytes().div_ceil(BLOCK_BYTES));
         unreplicated.iter().for_each(|run| dirty.set(run.clone()));
         let mut log = self.log.lock();
@@ -222,7 +226,7 @@ impl Tracker {
             (log.logged, log.cost_bytes),
             self.directory.limits(),
         );
-        let view = View::new(backlog, &self.image);
+        let view = PeerTracker::new(backlog, &self.image);
         let views = &mut self.front.lock().peer_trackers;
         views.retain(|old| old.peer() != ledger.peer);
         views.push(Arc::clone(&view));
@@ -248,7 +252,7 @@ impl Tracker {
     }
 
     /// The peer has made checkpoint `number` durable, so what it covers can be forgotten.
-    pub fn complete_checkpoint(&self, view: &Arc<View>, number: u64) -> io::Result<()> {
+    pub fn complete_checkpoint(&self, view: &Arc<PeerTracker>, number: u64) -> io::Result<()> {
         let mut log = self.log.lock();
         // A batch that is logged but not in the backlog would be forgotten with the rest.
         self.finish_batch(&mut log)?;
@@ -300,7 +304,7 @@ impl Tracker {
     }
 
     /// The last batch applied, unless tracking has ended, and the edits since that touch `bytes`.
-    pub(crate) fn staged_in(&self, bytes: &Range<u64>) -> (Option<u64>, Vec<Edit>) {
+    pub(crate) fn staged_in(&self, bytes: &Range<u64>) -> (Option<u64>, Vec<WriteOp>) {
         let front = self.front.lock();
         (
             (!front.halted).then_some(front.applied),
@@ -388,7 +392,7 @@ impl Tracker {
         } = *batch;
         if log.logged < sequence {
             crash::point("batch-before-intent");
-            let runs = edits.iter().map(Edit::blocks).collect();
+            let runs = edits.iter().map(WriteOp::blocks).collect();
             self.record(log, Entry::Batch { sequence, runs })?;
             log.logged = sequence;
             crash::point("batch-after-intent");
@@ -415,7 +419,7 @@ impl Tracker {
     }
 
     /// Does a little towards a shorter intent log. Call when batch `applied` has just been applied.
-    fn compact(&self, log: &mut Log, views: &[Arc<View>], applied: u64) -> io::Result<()> {
+    fn compact(&self, log: &mut Log, views: &[Arc<PeerTracker>], applied: u64) -> io::Result<()> {
         let synced = || self.front.lock().synced;
         if log.intents.is_sync_urgent(synced()) {
             self.sync_image()?;

@@ -1,13 +1,13 @@
 //! A host that has been taken over gets no disk but those that it has a part in.
 
 use anyhow::{Context, Result, bail, ensure};
-use tidewater_agent::greeting::{Answer, Session, Wish, read_hello, send_response};
+use tidewater_agent::greeting::{PeerRequest, PeerResponse, Session, read_hello, send_response};
 use tidewater_device::Request;
 use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
-use tidewater_mirror::{Message, Reply, Welcome};
-use tidewater_ownership::{Change, Epoch, Position, Record, Requester, Tally};
+use tidewater_mirror::{Message, ReceiverHello, Reply};
+use tidewater_ownership::{Change, DiskRecord, Epoch, MoveStats, Position, Requester};
 use tidewater_rig::{MoveState, StandbyState, TIMEOUT, wait_for, wait_until};
-use tidewater_transport::{Security, Voucher};
+use tidewater_transport::{ClientCertProof, Security};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 
@@ -37,7 +37,7 @@ fn a_host_is_served_a_disk_only_with_a_part_in_it_or_its_guests_voucher() -> Res
             }
 
             let (genuine, other) = (meet("guest", "db").await?, meet("guest", "web").await?);
-            let public_only = Voucher {
+            let public_only = ClientCertProof {
                 chain: genuine.chain.clone(),
                 ..other
             };
@@ -57,13 +57,13 @@ fn a_host_is_served_a_disk_only_with_a_part_in_it_or_its_guests_voucher() -> Res
                 id: 0,
                 requester: Requester::Plain,
             };
-            let as_another = Wish::Forward {
+            let as_another = PeerRequest::Forward {
                 session,
                 attempt: 0,
                 cert_proof: Some(genuine.clone()),
             };
             let (_, answer) = cedar.ask(&record, &record.owner, as_another).await?;
-            ensure!(matches!(answer, Answer::Forbidden(_)), "{answer:?}");
+            ensure!(matches!(answer, PeerResponse::Forbidden(_)), "{answer:?}");
             let guest = Rogue::new(cluster, "guest", "db")?;
             refused(guest.forward(&record, Some(genuine)).await, "is not a host")?;
 
@@ -165,16 +165,16 @@ fn only_the_owner_writes_to_a_replica_and_nobody_to_the_owner() -> Result<()> {
                 let (from, epoch) = (record.owner.copy, record.epoch);
                 for (location, _) in record.copies() {
                     for wish in [
-                        Wish::Mirror {
+                        PeerRequest::Mirror {
                             from,
                             epoch,
                             history: Default::default(),
                         },
-                        Wish::Probe { from },
+                        PeerRequest::Probe { from },
                     ] {
                         let (_, answer) = rogue.ask(&record, location, wish).await?;
                         ensure!(
-                            matches!(answer, Answer::Forbidden(_) | Answer::Fenced),
+                            matches!(answer, PeerResponse::Forbidden(_) | PeerResponse::Fenced),
                             "{answer:?}"
                         );
                     }
@@ -208,7 +208,7 @@ fn an_owner_that_overstates_its_epoch_is_fenced_all_the_same() -> Result<()> {
         })?;
         speak(async {
             let standby = record.standby_locations().next().context("no standby")?;
-            let wish = Wish::Mirror {
+            let wish = PeerRequest::Mirror {
                 from: record.owner.copy,
                 epoch: Epoch(u64::MAX),
                 history: Default::default(),
@@ -266,14 +266,14 @@ async fn take_and_lie(rogue: &Rogue<'_>, listener: &TcpListener) -> Result<()> {
         .accept(listener.accept().await?.0.into())
         .await?;
     read_hello(&mut stream).await?;
-    send_response(&mut stream, &Answer::Mirror).await?;
+    send_response(&mut stream, &PeerResponse::Mirror).await?;
     let (frames, replies) = tokio::io::split(stream);
     let (mut frames, mut replies) = (
         FrameReader::new(frames, FRAME_BYTES_MAX),
         FrameWriter::new(replies),
     );
     let durable = Position::default();
-    let welcome = Welcome {
+    let welcome = ReceiverHello {
         checkpoint: None,
         point: None,
         durable,
@@ -314,9 +314,9 @@ async fn take_and_lie(rogue: &Rogue<'_>, listener: &TcpListener) -> Result<()> {
         copy: job.to.copy,
         from: record.epoch,
         id: job.id,
-        move_stats: Tally::default(),
+        move_stats: MoveStats::default(),
     };
-    let mut forged = Record {
+    let mut forged = DiskRecord {
         version: u64::MAX,
         ..record.apply(&commit, 0)?.record
     };

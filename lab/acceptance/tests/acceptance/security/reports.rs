@@ -7,7 +7,9 @@ use tidewater_acceptance::Pattern;
 use tidewater_api::agent::{
     CopyReport, CopyState, PROTOCOL_VERSION, Registration, RegistryMark, Report,
 };
-use tidewater_ownership::{Change, CopyId, DiskId, Epoch, Memory, Position, Predecessors, Record};
+use tidewater_ownership::{
+    Change, CopyId, DiskId, DiskRecord, DurableEpochs, Epoch, Position, Predecessors,
+};
 
 use super::rogue::{Rogue, speak, swap};
 use super::{refused, tenant, under_tls};
@@ -47,7 +49,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
     }
 }
 
-fn pretended_copy(record: &Record, disk: DiskId, copy: CopyId) -> CopyReport {
+fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport {
     CopyReport {
         attachments: Default::default(),
         cannot_open: false,
@@ -65,10 +67,10 @@ fn pretended_copy(record: &Record, disk: DiskId, copy: CopyId) -> CopyReport {
         size_bytes: record.size_bytes,
         imported_path: None,
         state: CopyState::Serving,
-        epochs: Memory {
+        epochs: DurableEpochs {
             won: Epoch(99),
             asked: Epoch(99),
-            ..Memory::default()
+            ..DurableEpochs::default()
         },
         durable: Position {
             epoch: Epoch(u64::MAX),

@@ -3,12 +3,12 @@
 use std::io;
 
 use anyhow::{Context, Result};
-use tidewater_agent::greeting::{Answer, Greeting, Session, Wish, send_hello};
+use tidewater_agent::greeting::{PeerHello, PeerRequest, PeerResponse, Session, send_hello};
 use tidewater_api::Client;
-use tidewater_api::agent::{RegistryMark, SwapRequest};
-use tidewater_ownership::{Change, Holder, Record, Requester};
+use tidewater_api::agent::{CasRequest, RegistryMark};
+use tidewater_ownership::{Change, CopyLocation, DiskRecord, Requester};
 use tidewater_rig::{Cluster, TIMEOUT};
-use tidewater_transport::{Connection, Security, Voucher};
+use tidewater_transport::{ClientCertProof, Connection, Security};
 use tokio::net::UnixStream;
 
 pub(super) struct Rogue<'a> {
@@ -39,7 +39,7 @@ impl<'a> Rogue<'a> {
         })
     }
 
-    pub(super) async fn record(&self, disk: &str) -> Result<Record> {
+    pub(super) async fn record(&self, disk: &str) -> Result<DiskRecord> {
         Ok(self.api.locate(&disk.parse()?).await?.record)
     }
 
@@ -51,14 +51,14 @@ impl<'a> Rogue<'a> {
 
     pub(super) async fn ask(
         &self,
-        record: &Record,
-        of: &Holder,
-        wish: Wish,
-    ) -> io::Result<(Connection, Answer)> {
+        record: &DiskRecord,
+        of: &CopyLocation,
+        wish: PeerRequest,
+    ) -> io::Result<(Connection, PeerResponse)> {
         let mut connection = self.dial(of.host.as_str()).await?;
         let answer = send_hello(
             &mut connection,
-            &Greeting {
+            &PeerHello {
                 disk: record.id,
                 copy: of.copy,
                 request: wish,
@@ -71,8 +71,8 @@ impl<'a> Rogue<'a> {
     /// Asks the owner to serve it the disk.
     pub(super) async fn forward(
         &self,
-        record: &Record,
-        cert_proof: Option<Voucher>,
+        record: &DiskRecord,
+        cert_proof: Option<ClientCertProof>,
     ) -> Result<Connection, String> {
         let through = self.name.parse().expect("its name would do for a host");
         self.forward_in(
@@ -91,23 +91,23 @@ impl<'a> Rogue<'a> {
     pub(super) async fn forward_in(
         &self,
         session: Session,
-        record: &Record,
-        cert_proof: Option<Voucher>,
+        record: &DiskRecord,
+        cert_proof: Option<ClientCertProof>,
     ) -> Result<Connection, String> {
-        let wish = Wish::Forward {
+        let wish = PeerRequest::Forward {
             session,
             attempt: 0,
             cert_proof,
         };
         match self.ask(record, &record.owner, wish).await {
-            Ok((connection, Answer::Forward { .. })) => Ok(connection),
+            Ok((connection, PeerResponse::Forward { .. })) => Ok(connection),
             Ok((_, refusal)) => Err(format!("{refusal:?}")),
             Err(error) => Err(error.to_string()),
         }
     }
 
     /// What it learns when `client` connects to it.
-    pub(super) async fn meet(&self, client: &Security) -> Result<Voucher> {
+    pub(super) async fn meet(&self, client: &Security) -> Result<ClientCertProof> {
         let (near, far) = UnixStream::pair()?;
         let (accepted, _) = tokio::try_join!(
             self.security.accept(near.into()),
@@ -117,8 +117,8 @@ impl<'a> Rogue<'a> {
     }
 }
 
-pub(super) fn swap(record: &Record, change: Change) -> SwapRequest {
-    SwapRequest {
+pub(super) fn swap(record: &DiskRecord, change: Change) -> CasRequest {
+    CasRequest {
         disk: record.id,
         change,
         seen: RegistryMark::default(),
