@@ -8,8 +8,6 @@
 
 mod attachments;
 mod change;
-mod continuity;
-mod custody;
 mod guest_fence;
 mod history;
 mod ids;
@@ -19,11 +17,10 @@ mod record;
 mod refusal;
 mod rules;
 mod startup;
+mod write_session;
 
 pub use attachments::{ATTACHED_MAX, AttachMode, Attachment, AttachmentNumber, Attachments};
 pub use change::Change;
-pub use continuity::{InvalidWriteSession, WriteSession};
-pub use custody::{Action, DurableEpochs, Event, OwnershipMachine, Validity};
 pub use guest_fence::{Admission, GuestFence, Requester};
 pub use history::{HistoryTooLong, ReplicaAhead, Restart, RestartHistory, StartGrounds};
 pub use ids::{BadName, CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
@@ -31,6 +28,7 @@ pub use lineage::{Predecessors, Resumed};
 pub use machine::enrollment::{EnrollmentEvent, EnrollmentOperation};
 pub use machine::failover::{FailoverEvent, FailoverOperation};
 pub use machine::handoff::{Attempt, HandoffAbort, HandoffEvent, HandoffOperation};
+pub use machine::ownership::{Action, DurableEpochs, Event, OwnershipMachine, Validity};
 pub use machine::timing::{Doubling, Timing};
 pub use machine::{CopyMachine, Effect, Input, Situation, StreamState};
 pub use record::{
@@ -40,3 +38,4 @@ pub use record::{
 pub use refusal::Refusal;
 pub use rules::Applied;
 pub use startup::{FileEvidence, ReplicaWait, StartEvidence};
+pub use write_session::{InvalidWriteSession, WriteSession};

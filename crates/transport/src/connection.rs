@@ -8,9 +8,9 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio_rustls::TlsStream;
 
+use crate::cert_proof::ClientCertProof;
 use crate::identity::Identity;
 use crate::socket::{Socket, forward_io};
-use crate::voucher::ClientCertProof;
 
 /// How much is encrypted ahead of the socket, and so can leave in one system call.
 const TLS_WRITE_BUFFER_BYTES: usize = 256 << 10;

@@ -6,29 +6,29 @@
 
 pub mod authority;
 mod bulk;
+mod cert_proof;
 mod connection;
 mod credentials;
 mod error;
-mod gathering;
+mod handshake_limiter;
 mod identity;
-mod lobby;
+mod low_water;
 mod revocation;
 mod security;
 mod socket;
 mod tcp;
 mod thread;
 mod trust;
-mod voucher;
 
+pub use cert_proof::ClientCertProof;
 pub use connection::{Connection, Listener};
 pub use credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
 pub use error::Error;
-pub use gathering::LowWaterReader;
+pub use handshake_limiter::HandshakeLimiter;
 pub use identity::{Identity, InvalidSerial, Role, Serial, UnknownRole};
-pub use lobby::HandshakeLimiter;
+pub use low_water::LowWaterReader;
 pub use revocation::Revocation;
 pub use rustls;
 pub use security::Security;
 pub use tcp::TcpSendCounters;
 pub use thread::on_own_thread;
-pub use voucher::ClientCertProof;

@@ -14,13 +14,13 @@ use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::bulk;
+use crate::cert_proof::ClientCertProof;
 use crate::connection::Connection;
 use crate::credentials::{CERTIFICATE_FILE, Directory, read_certificates};
 use crate::error::Error;
 use crate::identity::{Identity, expiry};
 use crate::revocation::{Revocation, Revocations};
 use crate::trust::{Expected, Trust};
-use crate::voucher::ClientCertProof;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 

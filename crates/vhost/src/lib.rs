@@ -11,8 +11,8 @@
 mod block;
 mod disk;
 mod fault;
+mod inflight;
 mod memory;
-mod notes;
 mod outstanding;
 mod ring;
 mod session;

@@ -13,8 +13,8 @@ use virtio_bindings::virtio_ring::{
 };
 
 use crate::fault::{Fault, require};
+use crate::inflight::{InflightQueue, RING_SIZE_MAX, SessionState};
 use crate::memory::MappedMemory;
-use crate::notes::{InflightQueue, RING_SIZE_MAX, SessionState};
 use crate::outstanding::Outstanding;
 
 const DESCRIPTOR_BYTES: u32 = 16;

@@ -23,7 +23,7 @@ use vhost::vhost_user::{BackendReqHandler, Error as ProtocolError};
 use crate::block::{self, Command, Outcome};
 use crate::disk::{Disk, WriteSessionId};
 use crate::fault::Fault;
-use crate::notes::SessionState;
+use crate::inflight::SessionState;
 use crate::ring::{Buffer, WriteSessionCode};
 use crate::setup::{Setup, watch};
 

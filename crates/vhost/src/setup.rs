@@ -13,8 +13,8 @@ use virtio_bindings::virtio_config::VIRTIO_F_VERSION_1;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_INDIRECT_DESC;
 
 use crate::block;
+use crate::inflight::{InflightRegion, RING_SIZE_MAX, SessionState};
 use crate::memory::{self, MappedMemory};
-use crate::notes::{InflightRegion, RING_SIZE_MAX, SessionState};
 use crate::ring::{Layout, Ring};
 
 #[derive(Default)]

@@ -11,12 +11,12 @@ use tidewater_ownership::Requester;
 use tokio::sync::MutexGuard;
 
 use crate::buffer::Buffer;
-use crate::edit::{WriteOp, in_memory, pieces, within};
 use crate::extents::extents;
 use crate::gate::GatePermit;
 use crate::storage::{File, is_out_of_space};
 use crate::tracking::{PIECE_BYTES_MAX, Staged};
 use crate::volume::Volume;
+use crate::write_op::{WriteOp, in_memory, pieces, within};
 
 /// Runs work that waits for a device on another thread.
 pub async fn unblock<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

@@ -9,11 +9,11 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::buffer::Buffer;
-use crate::edit::{BLOCK_BYTES, WriteOp, blocks_of, in_memory, pieces};
-use crate::exclusion::{Access, RangeLock};
-use crate::heat::WriteHeatMap;
+use crate::heat_map::WriteHeatMap;
+use crate::range_lock::{Access, RangeLock};
 use crate::state::{Cache, StateFile};
 use crate::storage::{File, Reservation, Reserve, data_in};
+use crate::write_op::{BLOCK_BYTES, WriteOp, blocks_of, in_memory, pieces};
 
 const SLICE_BYTES_MIN: u64 = 2 << 20;
 /// How much is written back at once, where the kernel tells what is dirty.

@@ -14,17 +14,17 @@ use tidewater_ownership::{
 };
 
 use crate::attachments::AttachmentsFile;
-use crate::edit::{BLOCK_BYTES, WriteOp};
 use crate::gate::Gate;
 use crate::history::HistoryFile;
 use crate::image::Image;
-use crate::lockstep::SyncAckWaiter;
+use crate::io_wait::IoWaitTime;
 use crate::notes::NotesFile;
 use crate::replica::Replica;
 use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile};
 use crate::storage::{Directory, File, Slot};
+use crate::sync_ack::SyncAckWaiter;
 use crate::tracking::{Backpressure, Tracker};
-use crate::waits::IoWaitTime;
+use crate::write_op::{BLOCK_BYTES, WriteOp};
 
 const SEED_FILE: &str = "seed";
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidewater_ownership::Change;
 use tidewater_volume::unblock;
 
-use super::state::LocalCopy;
+use super::handle::LocalCopy;
 use crate::context::Backoff;
 
 /// The longest pause between two tries. A guest's write is waiting meanwhile.

@@ -13,7 +13,7 @@ use tidewater_ownership::{
 use tidewater_volume::{MoveBaseline, crash, unblock};
 use tokio::time::timeout;
 
-use super::state::{LocalCopy, OutgoingMove};
+use super::handle::{LocalCopy, OutgoingMove};
 use super::task::CopyTask;
 use crate::context::sleep_with_jitter;
 

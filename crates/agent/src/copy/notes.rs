@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tidewater_ownership::{CopyLocation, Epoch, Role, Validity};
 use tidewater_volume::{Notes, unblock};
 
-use super::state::LocalCopy;
+use super::handle::LocalCopy;
 use crate::context::CachedRecord;
 
 impl LocalCopy {

@@ -17,9 +17,9 @@ use tidewater_transport::{Connection, on_own_thread};
 use tidewater_volume::{SnapshotReader, Volume, WriteOp, crash, pieces, unblock};
 use tokio::time::timeout;
 
-use super::intake::{InboundStream, Refused};
+use super::handle::LocalCopy;
+use super::inbound::{InboundStream, Refused};
 use super::standby::is_current;
-use super::state::LocalCopy;
 use super::task::{Command, CopyTask};
 use crate::context::Backoff;
 use crate::frozen::SnapshotDevice;

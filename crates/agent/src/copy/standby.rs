@@ -13,7 +13,7 @@ use tidewater_ownership::{
 use tidewater_volume::unblock;
 use tokio::time::{sleep, timeout};
 
-use super::state::LocalCopy;
+use super::handle::LocalCopy;
 use super::task::CopyTask;
 use crate::context::CachedRecord;
 

@@ -13,7 +13,7 @@ use tidewater_ownership::{
 };
 use tokio::time::timeout;
 
-use super::state::LocalCopy;
+use super::handle::LocalCopy;
 use super::waiting::Overruled;
 use crate::context::{Backoff, CachedRecord};
 use crate::greeting::{PeerRequest, PeerResponse, dial};

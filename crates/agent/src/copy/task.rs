@@ -14,12 +14,12 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
+use super::handle::{LocalCopy, LocalRole};
 use super::handoff::{HandoffResult, ThrottleGuard};
-use super::intake::{InboundStream, Refused};
+use super::inbound::{InboundStream, Refused};
 use super::operation::Operation;
-use super::outgoing::Streams;
+use super::outbound::Streams;
 use super::startup::Finding;
-use super::state::{LocalCopy, LocalRole};
 use super::{attachments, rebuild, standby};
 use crate::context::{CachedRecord, Context, RecordCache};
 

@@ -7,7 +7,7 @@
 use tidewater_api::OwnerWait;
 use tokio_util::sync::CancellationToken;
 
-use super::state::LocalCopy;
+use super::handle::LocalCopy;
 
 /// The wait that is under way. A copy has at most one at a time.
 #[derive(Clone, Debug)]

@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
+use super::ownership::Event;
 use super::{Context, Effect, Situation, StreamState};
-use crate::custody::Event;
 use crate::ids::{CopyId, Epoch, Position};
 use crate::record::Mode;
 

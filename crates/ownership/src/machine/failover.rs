@@ -7,8 +7,8 @@
 
 use std::time::Duration;
 
+use super::ownership::Event;
 use super::{Context, Effect, Situation};
-use crate::custody::Event;
 use crate::ids::{Epoch, MoveId};
 
 /// Work that a failover waits for.

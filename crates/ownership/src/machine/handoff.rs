@@ -15,9 +15,9 @@
 
 use std::time::Duration;
 
+use super::ownership::{Event, GateState};
 use super::{Context, Effect, Situation, StreamState};
 use crate::change::Change;
-use crate::custody::{Event, GateState};
 use crate::ids::{CopyId, Epoch, MoveId};
 use crate::record::{DiskRecord, Move, MoveStats};
 

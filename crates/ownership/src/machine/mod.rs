@@ -13,13 +13,14 @@
 pub(crate) mod enrollment;
 pub(crate) mod failover;
 pub(crate) mod handoff;
+pub(crate) mod ownership;
 pub(crate) mod timing;
 
 use self::enrollment::{Enrollment, EnrollmentEvent, EnrollmentOperation};
 use self::failover::{Failover, FailoverEvent, FailoverOperation};
 use self::handoff::{Handoff, HandoffAbort, HandoffEvent, HandoffOperation};
+use self::ownership::{Action, Event, OwnershipMachine};
 use self::timing::Timing;
-use crate::custody::{Action, Event, OwnershipMachine};
 use crate::ids::{CopyId, MoveId};
 use crate::record::DiskRecord;
 

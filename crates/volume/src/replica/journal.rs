@@ -10,11 +10,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::frozen::CopyOnWriteImage;
+use super::snapshot::CopyOnWriteImage;
 use crate::crash;
-use crate::edit::WriteOp;
 use crate::state::RecoveryPoint;
 use crate::storage::{Directory, File, Reader, Writer, corrupt, match_device};
+use crate::write_op::WriteOp;
 
 pub(super) const JOURNAL_FILES: [&str; 2] = ["journal.0", "journal.1"];
 

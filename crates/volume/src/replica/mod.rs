@@ -8,10 +8,10 @@
 //!
 //! Invariant: the image, with all that is committed folded into it, equals the newest point.
 
-mod frozen;
 mod journal;
+mod snapshot;
 mod spill;
 mod standby;
 
-pub use frozen::SnapshotReader;
+pub use snapshot::SnapshotReader;
 pub use standby::Replica;

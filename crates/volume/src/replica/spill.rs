@@ -9,11 +9,11 @@ use std::sync::Arc;
 
 use tidewater_bitmap::{Bitmap, RangeSet};
 
-use super::frozen::CopyOnWriteImage;
+use super::snapshot::CopyOnWriteImage;
 use crate::crash;
-use crate::edit::{BLOCK_BYTES, Runs, WriteOp, blocks_of, bytes_of, overlap, pieces, within};
 use crate::image::Image;
 use crate::storage::{Directory, Reader, Writer, corrupt, match_device};
+use crate::write_op::{BLOCK_BYTES, Runs, WriteOp, blocks_of, bytes_of, overlap, pieces, within};
 
 pub(super) const SPILL_FILES: [&str; 2] = ["spill", "spill.index"];
 

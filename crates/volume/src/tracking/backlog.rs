@@ -14,10 +14,10 @@ use serde::{Deserialize, Serialize};
 use tidewater_bitmap::{Bitmap, RangeSet};
 use tidewater_ownership::{CopyId, Position};
 
-use super::feed::MirrorQueue;
+use super::mirror_queue::MirrorQueue;
 use super::rewrites::Rewrites;
-use crate::edit::{BLOCK_BYTES, Runs, WriteOp, overlap, pieces};
 use crate::storage::Limits;
+use crate::write_op::{BLOCK_BYTES, Runs, WriteOp, overlap, pieces};
 
 /// A guest that writes nothing during this many claims is taken to be idle.
 const QUIET_CLAIMS: u32 = 32;

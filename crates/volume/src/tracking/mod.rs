@@ -3,9 +3,9 @@
 //! A write must not reach the image, or a peer, before a durable record says that its blocks may
 //! have changed. Making the guest wait for that would cost it a sync for each write. Instead:
 //!
-//! 1. The write goes into the [`stage`], which is never synced, and is acknowledged. It now
+//! 1. The write goes into the [`staging_log`], which is never synced, and is acknowledged. It now
 //!    survives the agent's death, though not a power cut, like any unflushed write.
-//! 2. A moment later, or at a flush, the batch's block numbers go into the [`intents`] log, with
+//! 2. A moment later, or at a flush, the batch's block numbers go into the [`intent_log`] log, with
 //!    one sync for all of them.
 //! 3. The batch is applied to the image, and shown to each peer's [`backlog`].
 //!
@@ -17,18 +17,18 @@
 //! between two is an instant of the disk that respects flush order.
 
 mod backlog;
-mod brake;
-mod feed;
-mod intents;
+mod backpressure;
+mod intent_log;
+mod mirror_queue;
+mod peer_tracker;
 mod recovery;
 mod rewrites;
-mod stage;
+mod staging_log;
 mod tracker;
-mod view;
 
 pub use backlog::{Backlog, ResumeState};
-pub use brake::Backpressure;
-pub(crate) use stage::PIECE_BYTES_MAX;
-pub use stage::Staged;
+pub use backpressure::Backpressure;
+pub use peer_tracker::{CopyBatch, PeerTracker};
+pub(crate) use staging_log::PIECE_BYTES_MAX;
+pub use staging_log::Staged;
 pub use tracker::Tracker;
-pub use view::{CopyBatch, PeerTracker};

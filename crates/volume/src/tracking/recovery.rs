@@ -8,12 +8,12 @@ use tidewater_bitmap::Bitmap;
 use tidewater_ownership::CopyId;
 
 use super::backlog::ResumeState;
-use super::intents::{Entry, file_name};
-use super::stage::Batch;
-use crate::edit::{BLOCK_BYTES, Runs, WriteOp, net_effect, overlap};
+use super::intent_log::{Entry, file_name};
+use super::staging_log::Batch;
 use crate::image::Image;
 use crate::state::COUNT_MAX;
 use crate::storage::{Directory, Reader, corrupt, match_device};
+use crate::write_op::{BLOCK_BYTES, Runs, WriteOp, net_effect, overlap};
 
 /// The tracking as it was at the crash. The image is durable, and holds every batch.
 #[derive(Debug)]

@@ -11,14 +11,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_ownership::Position;
 
-use super::frozen::{CopyOnWriteImage, SnapshotReader};
 use super::journal::Journal;
+use super::snapshot::{CopyOnWriteImage, SnapshotReader};
 use super::spill::{SPILL_FILES, Spill};
 use crate::crash;
-use crate::edit::WriteOp;
 use crate::image::Image;
 use crate::state::{Checkpoint, RecoveryPoint, Staging, State, StateFile};
 use crate::storage::Directory;
+use crate::write_op::WriteOp;
 
 /// A replica stops at least this far short of a full file system, so that a fold can finish.
 const HEADROOM_BYTES_MIN: u64 = 8 << 20;

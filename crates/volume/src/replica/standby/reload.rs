@@ -4,8 +4,8 @@ use std::io;
 use std::path::Path;
 
 use super::{Inner, Points, Replica, StagingArea};
-use crate::replica::frozen::CopyOnWriteImage;
 use crate::replica::journal::{JOURNAL_FILES, Journal};
+use crate::replica::snapshot::CopyOnWriteImage;
 use crate::replica::spill::{SPILL_FILES, Spill};
 use crate::state::{Cache, RecoveryPoint, Staging, State};
 use crate::storage::is_corrupt;

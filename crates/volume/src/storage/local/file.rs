@@ -13,8 +13,8 @@ use tidewater_ownership::CopyId;
 
 use super::descriptors::Descriptors;
 use super::{cache, imported, ring};
-use crate::edit::{pieces, within};
 use crate::storage::{File, data_in};
+use crate::write_op::{pieces, within};
 
 /// `RWF_DONTCACHE`: drop the pages that this read brings in, and no others. Linux 6.14 has it.
 const UNCACHED: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);

@@ -3,8 +3,8 @@
 use std::io;
 
 use super::Tracker;
-use crate::edit::WriteOp;
-use crate::tracking::stage::{Staged, StagingFiles};
+use crate::tracking::staging_log::{Staged, StagingFiles};
+use crate::write_op::WriteOp;
 
 /// What only the thread that is staging an edit may use.
 #[derive(Debug)]

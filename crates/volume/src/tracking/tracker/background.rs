@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use super::{Front, Tracker};
-use crate::tracking::view::PeerTracker;
+use crate::tracking::peer_tracker::PeerTracker;
 
 /// How long a write that nobody waits for stays in the stage, gathering company for its sync.
 const LINGER: Duration = Duration::from_millis(5);

@@ -15,16 +15,16 @@ use tidewater_ownership::{CopyId, FileEvidence, Position};
 
 use self::admission::Admission;
 use super::backlog::{Backlog, ResumeState};
-use super::brake::Backpressure;
-use super::intents::{Entry, IntentLog, file_name};
+use super::backpressure::Backpressure;
+use super::intent_log::{Entry, IntentLog, file_name};
+use super::peer_tracker::PeerTracker;
 use super::recovery::{Recovered, recover};
-use super::stage::{Batch, STAGE_FILES, StagingFiles, StagingLog};
-use super::view::PeerTracker;
+use super::staging_log::{Batch, STAGE_FILES, StagingFiles, StagingLog};
 use crate::crash;
-use crate::edit::{BLOCK_BYTES, Runs, WriteOp};
 use crate::image::Image;
 use crate::state::{Cache, StateFile};
 use crate::storage::{Directory, is_corrupt, is_out_of_space};
+use crate::write_op::{BLOCK_BYTES, Runs, WriteOp};
 
 /// With its log damaged, a copy can't know its sequence. It goes on from well past any it reached.
 const SEQUENCE_LEAP: u64 = 1 << 32;

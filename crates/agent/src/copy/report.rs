@@ -10,7 +10,7 @@ use tidewater_api::agent::{
 use tidewater_mirror::{MirrorStats, Status};
 use tidewater_ownership::{CopyId, Epoch, FileEvidence, Role, Validity};
 
-use super::state::{LocalCopy, LocalRole, OutgoingMove};
+use super::handle::{LocalCopy, LocalRole, OutgoingMove};
 use crate::meter::Meter;
 
 /// How long a completed move's final tally is repeated for, so that it outlasts a change of leader.

@@ -15,7 +15,7 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
-use super::state::{LocalCopy, Received};
+use super::handle::{LocalCopy, Received};
 use super::task::{Command, CopyTask};
 use crate::greeting::{PeerResponse, send_response};
 

@@ -14,8 +14,8 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
+use super::handle::{LocalCopy, Outgoing};
 use super::operation::Operation;
-use super::state::{LocalCopy, Outgoing};
 use crate::context::Backoff;
 use crate::greeting::{PeerRequest, PeerResponse, dial};
 use crate::route::SocketRoute;

@@ -10,11 +10,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use crate::edit::{BLOCK_BYTES, WriteOp, overlap};
 use crate::storage::{
     Directory, File, Reader, Reservation, Reserve, Writer, corrupt, is_out_of_space,
     reuse_or_create,
 };
+use crate::write_op::{BLOCK_BYTES, WriteOp, overlap};
 
 pub(crate) const STAGE_FILES: [&str; 2] = ["stage.0", "stage.1"];
 

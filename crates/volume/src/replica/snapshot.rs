@@ -9,11 +9,11 @@ use std::sync::{Arc, Weak};
 use tidewater_bitmap::Bitmap;
 use tidewater_device::{Error, Extent};
 
-use crate::edit::{BLOCK_BYTES, WriteOp, blocks_of, bytes_of, overlap, pieces, within};
 use crate::extents::extents;
 use crate::image::Image;
 use crate::state::RecoveryPoint;
 use crate::storage::{Directory, File};
+use crate::write_op::{BLOCK_BYTES, WriteOp, blocks_of, bytes_of, overlap, pieces, within};
 
 #[derive(Debug)]
 pub struct SnapshotReader {

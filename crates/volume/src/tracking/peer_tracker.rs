@@ -10,8 +10,8 @@ use tokio::sync::Notify;
 
 use super::backlog::Backlog;
 use crate::buffer::Buffer;
-use crate::edit::{BLOCK_BYTES, WriteOp, blocks_of, bytes_of, in_memory};
 use crate::image::Image;
+use crate::write_op::{BLOCK_BYTES, WriteOp, blocks_of, bytes_of, in_memory};
 
 /// The most separate reads in one claim, so that scattered blocks don't make a claim slow.
 const RUNS_MAX: usize = 128;

@@ -8,7 +8,7 @@ use tidewater_api::agent::RecordMark;
 use tidewater_ownership::{Action, Change, DiskRecord, DurableEpochs, Epoch, Validity};
 use tidewater_volume::{Volume, crash, unblock};
 
-use super::state::LocalRole;
+use super::handle::LocalRole;
 use super::task::CopyTask;
 use crate::context::Backoff;
 

@@ -11,11 +11,11 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::CopyId;
 
 use super::backlog::{CheckpointDelta, ResumeState};
-use super::view::PeerTracker;
+use super::peer_tracker::PeerTracker;
 use crate::crash;
-use crate::edit::Runs;
 use crate::state::StateFile;
 use crate::storage::{Directory, Writer, reuse_or_create};
+use crate::write_op::Runs;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use crate::edit::WriteOp;
+use crate::write_op::WriteOp;
 
 /// Edits in the order they were applied, less those that a later one replaced.
 #[derive(Debug, Default)]

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use parking_lot::{Condvar, Mutex};
 
-use crate::edit::overlap;
+use crate::write_op::overlap;
 
 /// Users of the same bytes go in the order in which they came. Others never wait.
 #[derive(Debug, Default)]
