@@ -4,36 +4,23 @@
 //! applies what comes off it. Neither touches a socket or reads a clock, so a simulation can run
 //! them; [`Mirror`] and [`receive`] do that for them.
 
-mod checkpoints;
-mod compare;
-mod convergence;
-mod discovery;
-mod flight;
-mod inbound;
-mod link;
-mod message;
-mod mirror;
-mod outbound;
-mod packing;
-mod reader;
-mod receive;
-mod send;
-mod sync_wait;
-mod throttle;
-mod verify;
-pub mod wire;
+mod pacing;
+mod protocol;
+mod receiver;
+mod sender;
 
-pub use discovery::SocketCounters;
-pub use inbound::{Inbound, Step};
-pub use link::{Class, PriorityTokenBucket};
-pub use message::{Content, CutoverMessage, Frame, Message, ReceiverHello, Reply, Span};
-pub use mirror::{
+pub use pacing::bandwidth::SocketCounters;
+pub use pacing::device_throttle::DeviceThrottle;
+pub use pacing::token_bucket::{Class, PriorityTokenBucket};
+pub use protocol::message::{Content, CutoverMessage, Frame, Message, ReceiverHello, Reply, Span};
+pub use protocol::wire;
+pub use receiver::driver::{HandoffTarget, receive};
+pub use receiver::inbound::{Inbound, Step};
+pub use sender::driver::Route;
+pub use sender::handle::{
     Cutover, Mirror, MirrorConfig, MirrorStats, Purpose, StandbyBacklogs, StandbySeed, Status,
     export_standby_state,
 };
-pub use outbound::{Error, IdleState, Item, Outbound, SendAllowance};
-pub use reader::Reader;
-pub use receive::{HandoffTarget, receive};
-pub use send::Route;
-pub use throttle::DeviceThrottle;
-pub use verify::{Comparison, HashedStep, StepReader, VerifyAction};
+pub use sender::planner::{Error, IdleState, Item, Outbound, SendAllowance};
+pub use sender::reader::Reader;
+pub use sender::verification::{Comparison, HashedStep, StepReader, VerifyAction};

@@ -4,7 +4,7 @@
 //! settles checkpoints. The first to fail ends the stream.
 
 mod budget;
-mod plan;
+mod control;
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
@@ -21,11 +21,11 @@ use tokio::task::JoinHandle;
 
 use self::budget::Budget;
 pub use self::budget::Route;
-use self::plan::Planner;
-use crate::message::{Frame, Message, ReceiverHello, Reply};
-use crate::mirror::{Mirror, Purpose};
-use crate::outbound::{Error, Outbound};
-use crate::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
+use self::control::Planner;
+use crate::protocol::message::{Frame, Message, ReceiverHello, Reply};
+use crate::protocol::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
+use crate::sender::handle::{Mirror, Purpose};
+use crate::sender::planner::{Error, Outbound};
 
 /// A connection that is silent for this long is given up for a new one.
 const SILENCE_MAX: Duration = Duration::from_secs(10);

@@ -17,7 +17,7 @@ use tidewater_volume::{
     BLOCK_BYTES, Backlog, PeerTracker, Runs, Volume, blocks_of, bytes_of, crash,
 };
 
-use crate::message::{Blocks, HASH_BYTES, Key, hashes};
+use crate::protocol::message::{Blocks, HASH_BYTES, Key, hashes};
 
 /// The blocks of data in one step, which make 1 MiB. The peer applies nothing else while it reads
 /// them, and this much takes an SSD about a millisecond.

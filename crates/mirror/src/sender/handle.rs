@@ -10,10 +10,10 @@ use tidewater_ownership::{Attempt, CopyId, DiskRecord, Epoch, MoveStats, Positio
 use tidewater_volume::{BLOCK_BYTES, Checkpoint, RecoveryPoint, ResumeState, Runs, Volume};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::link::PriorityTokenBucket;
-use crate::outbound::IdleState;
-use crate::throttle::DeviceThrottle;
-use crate::verify::{Comparison, HashedStep};
+use crate::pacing::device_throttle::DeviceThrottle;
+use crate::pacing::token_bucket::PriorityTokenBucket;
+use crate::sender::planner::IdleState;
+use crate::sender::verification::{Comparison, HashedStep};
 
 /// A standby that is owed more runs than "go" can carry is compared by hash after the move.
 const INHERITED_RUNS_MAX: usize = 1 << 18;

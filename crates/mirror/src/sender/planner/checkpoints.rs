@@ -157,7 +157,7 @@ impl PreSync {
     pub(crate) fn backpressure_limit(&self, now: Instant) -> Option<u64> {
         let time = now.saturating_duration_since(self.started);
         let rate = self.bytes_per_second?.max(1 << 20);
-        Some(self.written.0 + (64 << 10) + crate::flight::bytes_in(time, rate))
+        Some(self.written.0 + (64 << 10) + crate::sender::planner::in_flight::bytes_in(time, rate))
     }
 }
 

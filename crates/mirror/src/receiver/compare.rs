@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use tidewater_volume::{Replica, Runs, Volume, WriteOp, blocks_of, pieces};
 
-use crate::message::{HASH_BYTES, Key, hashes};
+use crate::protocol::message::{HASH_BYTES, Key, hashes};
 
 const PIECE_BYTES: u64 = 1 << 20;
 const DIFFERING_RUNS_MAX: usize = 1 << 16;

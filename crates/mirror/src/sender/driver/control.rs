@@ -10,10 +10,10 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use super::budget::NAP_MAX;
 use super::{Queued, SILENCE_MAX, Stream};
-use crate::checkpoints::{BUSY_SYNC, TIMEOUT};
-use crate::mirror::{Command, Purpose, Status, unix_millis};
-use crate::outbound::{Error, Item, Outbound, SendAllowance};
-use crate::verify::{Comparison, VerifyAction};
+use crate::sender::handle::{Command, Purpose, Status, unix_millis};
+use crate::sender::planner::checkpoints::{BUSY_SYNC, TIMEOUT};
+use crate::sender::planner::{Error, Item, Outbound, SendAllowance};
+use crate::sender::verification::{Comparison, VerifyAction};
 
 /// Guests stop waiting for a sync standby that is silent for this long.
 const LOST_AFTER: Duration = Duration::from_millis(1500);

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::discovery::{BandwidthEstimator, DeliverySample};
+use crate::pacing::bandwidth::{BandwidthEstimator, DeliverySample};
 
 /// The distance between thresholds, in time on the link.
 const STEP: Duration = Duration::from_millis(4);

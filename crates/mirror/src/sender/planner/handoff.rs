@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 
 use tidewater_ownership::Epoch;
 
-use crate::checkpoints::PreSync;
-use crate::flight::AckAction;
-use crate::message::{CutoverMessage, Message};
-use crate::mirror::Cutover;
+use crate::protocol::message::{CutoverMessage, Message};
+use crate::sender::handle::Cutover;
+use crate::sender::planner::checkpoints::PreSync;
+use crate::sender::planner::in_flight::AckAction;
 
 use super::{Outbound, Preparation, SendAllowance};
 

@@ -11,11 +11,11 @@ use tidewater_volume::{
     BLOCK_BYTES, COUNT_MAX, Checkpoint, Replica, ResumeState, Runs, Volume, WriteOp, crash,
 };
 
-use crate::compare;
-use crate::message::{
+use crate::protocol::compression::unpack;
+use crate::protocol::message::{
     Content, CutoverMessage, HASH_BYTES, Key, Message, ReceiverHello, Reply, Span,
 };
-use crate::packing::unpack;
+use crate::receiver::compare;
 
 /// The most that one frame can make this end read and hash.
 const COMPARED_BYTES_MAX: u64 = 64 << 20;

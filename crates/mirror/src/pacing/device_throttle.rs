@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::link::{Class, PriorityTokenBucket, whole};
+use crate::pacing::token_bucket::{Class, PriorityTokenBucket, whole};
 
 const PERIOD: Duration = Duration::from_millis(100);
 /// After a pause this long, nothing that was learnt of the device is kept.

@@ -11,9 +11,9 @@ use tidewater_volume::{Buffer, Checkpoint, Runs, Volume, crash, unblock};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::sync::{Mutex, mpsc, watch};
 
-use crate::inbound::{Inbound, Step};
-use crate::message::{Content, Message, Reply, Span};
-use crate::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
+use crate::protocol::message::{Content, Message, Reply, Span};
+use crate::protocol::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
+use crate::receiver::inbound::{Inbound, Step};
 
 /// A sender shows signs of life at least once a second. Its limit may delay a frame, though.
 const SILENCE_MAX: Duration = Duration::from_secs(60);

@@ -6,10 +6,10 @@ use std::time::Instant;
 
 use tidewater_volume::{Backlog, RecoveryPoint, StandbyProgress, WriteOp};
 
-use crate::convergence::{Mode, Observation};
-use crate::flight::AckAction;
-use crate::link::BULK_GUARANTEE;
-use crate::message::{Blocks, Message};
+use crate::pacing::token_bucket::BULK_GUARANTEE;
+use crate::protocol::message::{Blocks, Message};
+use crate::sender::planner::convergence::{Mode, Observation};
+use crate::sender::planner::in_flight::AckAction;
 
 use super::first_pass::Measurement;
 use super::{HEARTBEAT, Item, Outbound, POINT_BYTES, Preparation, STALL, SendAllowance};

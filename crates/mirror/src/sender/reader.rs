@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tidewater_volume::{CopyBatch, PeerTracker, WriteOp, crash};
 
-use crate::message::{Blocks, Frame, Key};
-use crate::packing::Compressor;
+use crate::protocol::compression::Compressor;
+use crate::protocol::message::{Blocks, Frame, Key};
 
 /// One for each stream.
 #[derive(Debug)]

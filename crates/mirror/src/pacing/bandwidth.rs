@@ -130,7 +130,7 @@ impl BandwidthEstimator {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::link::whole;
+    use crate::pacing::token_bucket::whole;
 
     const TICK: Duration = Duration::from_millis(2);
     const LINK: u64 = 100_000_000;

@@ -4,8 +4,8 @@ use std::io;
 use std::time::Instant;
 
 use super::{Outbound, SendAllowance};
-use crate::flight::AckAction;
-use crate::verify::{HashedStep, Verification, VerifyAction};
+use crate::sender::planner::in_flight::AckAction;
+use crate::sender::verification::{HashedStep, Verification, VerifyAction};
 
 /// Three steps keep the peer's disk busy across a round trip. A guest that waits for a sync standby
 /// also waits for the steps ahead of its request, so then there is only one.

@@ -4,10 +4,14 @@
 //! copy, then perhaps marks a point or a checkpoint, all under one lock of the backlog. Frames must
 //! be sent in the order in which they were planned.
 
+pub(crate) mod checkpoints;
+mod convergence;
 mod first_pass;
 mod handoff;
-mod rest;
-mod turn;
+mod idle;
+pub(crate) mod in_flight;
+mod round;
+mod sync_wait;
 mod verify;
 
 use std::collections::VecDeque;
@@ -22,15 +26,15 @@ use tidewater_volume::{
 };
 
 use self::first_pass::{FirstPass, Measurement};
-pub use self::rest::IdleState;
-use crate::checkpoints::{Checkpoints, PreSync, highest_used_number};
-use crate::convergence::{Convergence, Mode};
-use crate::flight::{AckAction, InFlight, bytes_in};
-use crate::message::{Frame, Key, Message, ReceiverHello};
-use crate::packing::Compressor;
-use crate::reader::Reader;
-use crate::sync_wait::SyncWait;
-use crate::verify::Verification;
+pub use self::idle::IdleState;
+use crate::protocol::compression::Compressor;
+use crate::protocol::message::{Frame, Key, Message, ReceiverHello};
+use crate::sender::planner::checkpoints::{Checkpoints, PreSync, highest_used_number};
+use crate::sender::planner::convergence::{Convergence, Mode};
+use crate::sender::planner::in_flight::{AckAction, InFlight, bytes_in};
+use crate::sender::planner::sync_wait::SyncWait;
+use crate::sender::reader::Reader;
+use crate::sender::verification::Verification;
 
 /// A peer that is silent for this long no longer holds the guest back.
 const STALL: Duration = Duration::from_millis(600);

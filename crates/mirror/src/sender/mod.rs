@@ -1,0 +1,15 @@
+//! The owner's end of a stream.
+//!
+//! The sender has two halves. The [`planner`] decides which frames go on the stream and what the
+//! peer's replies mean. The [`driver`] runs a planner on a connection: it owns the socket, the
+//! timers and the threads. The rest of the agent talks to both through the [`handle`], which
+//! outlives any one connection.
+//!
+//! [`reader`] and [`verification`] hold the reads of the image, which run on other threads so that
+//! a slow device does not delay the guest's mirrored writes.
+
+pub(crate) mod driver;
+pub(crate) mod handle;
+pub(crate) mod planner;
+pub(crate) mod reader;
+pub(crate) mod verification;
