@@ -15,8 +15,8 @@ use tidewater_ownership::DiskId;
 use tidewater_transport::{Connection, HandshakeLimiter, Listener, Role};
 use tidewater_volume::Volume;
 
+use crate::control::report::Reporter;
 use crate::host::Host;
-use crate::report::Reporter;
 
 const SCRAPES_MAX: usize = 16;
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(10);

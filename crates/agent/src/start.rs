@@ -18,11 +18,13 @@ use tokio::task::JoinSet;
 
 use crate::config::Config;
 use crate::context::Context;
-use crate::guests::{Exports, keep_sockets, listen_unix};
+use crate::control::revocations::Revocations;
+use crate::control::{orders, report};
+use crate::export::{Exports, keep_sockets, listen_unix};
 use crate::host::Host;
-use crate::provision::CopyStore;
-use crate::revocations::Revocations;
-use crate::{copy, metrics, orders, peers, report, reserve, strain};
+use crate::host::copy_store::CopyStore;
+use crate::host::{device_pressure, reserve};
+use crate::{copy, metrics, peer};
 
 /// Names the host that a data directory belongs to, and the newest registry that it has seen.
 const HOST_FILE: &str = "host";
@@ -134,7 +136,7 @@ pub async fn run(
 
     let exports = Arc::new(Exports(Arc::clone(&host)));
     let mut services = JoinSet::new();
-    services.spawn(peers::serve(peer_listener.into(), Arc::clone(&host)));
+    services.spawn(peer::serve(peer_listener.into(), Arc::clone(&host)));
     services.spawn(tidewater_nbd::serve(
         nbd_listener,
         security.clone(),
@@ -151,7 +153,7 @@ pub async fn run(
         ));
     }
     services.spawn(keep_sockets(Arc::clone(&host)));
-    services.spawn(strain::keep_watching(Arc::clone(&host)));
+    services.spawn(device_pressure::keep_watching(Arc::clone(&host)));
     services.spawn(reserve::keep_reserve(Arc::clone(&host)));
     services.spawn(revocations.keep_stored(&host.context.config.data));
     services.spawn(orders::follow(Arc::clone(&host), revocations));

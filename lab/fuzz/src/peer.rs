@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use serde::de::DeserializeOwned;
-use tidewater_agent::greeting::{PeerHello, PeerRequest, PeerResponse, read_hello};
+use tidewater_agent::handshake::{PeerHello, PeerRequest, PeerResponse, read_hello};
 use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter, VERSION};
 use tidewater_mirror::{Message, Reply};
 use tidewater_transport::{Role, Security, authority};

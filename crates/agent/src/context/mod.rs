@@ -2,7 +2,7 @@
 
 mod backoff;
 mod links;
-mod news;
+mod record_cache;
 mod registry;
 
 use std::collections::HashMap;
@@ -11,8 +11,8 @@ use std::time::Instant;
 
 pub(crate) use backoff::{Backoff, sleep_with_jitter};
 use links::Links;
-pub(crate) use news::{CachedRecord, RecordCache};
 use parking_lot::Mutex;
+pub(crate) use record_cache::{CachedRecord, RecordCache};
 use tidewater_api::Client;
 use tidewater_api::agent::RegistryMark;
 use tidewater_mirror::{DeviceThrottle, PriorityTokenBucket};
@@ -23,7 +23,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::config::Config;
-use crate::forwarding::Forwarding;
+use crate::peer::forwarding::Forwarding;
 
 const STARTS_AT_ONCE: usize = 3;
 

@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 use super::task::Command;
 use super::waiting::PeerWait;
 use crate::context::{Context, RecordCache};
-use crate::greeting::{PeerHello, PeerRequest};
+use crate::peer::handshake::{PeerHello, PeerRequest};
 
 /// A handle on one open copy of a disk. Any thread may use it.
 ///

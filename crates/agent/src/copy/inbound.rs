@@ -17,7 +17,7 @@ use tracing::Instrument;
 
 use super::handle::{LocalCopy, Received};
 use super::task::{Command, CopyTask};
-use crate::greeting::{PeerResponse, send_response};
+use crate::peer::handshake::{PeerResponse, send_response};
 
 /// The one peer's connection that is writing to this replica, or reading its point.
 #[derive(Debug)]

@@ -17,8 +17,8 @@ use tracing::Instrument;
 use super::handle::{LocalCopy, Outgoing};
 use super::operation::Operation;
 use crate::context::Backoff;
-use crate::greeting::{PeerRequest, PeerResponse, dial};
-use crate::route::SocketRoute;
+use crate::peer::handshake::{PeerRequest, PeerResponse, dial};
+use crate::peer::socket_route::SocketRoute;
 
 /// The longest pause between two tries to connect to a replica.
 const RETRY_MAX: Duration = Duration::from_millis(700);

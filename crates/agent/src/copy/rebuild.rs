@@ -22,8 +22,8 @@ use super::inbound::{InboundStream, Refused};
 use super::standby::is_current;
 use super::task::{Command, CopyTask};
 use crate::context::Backoff;
-use crate::frozen::SnapshotDevice;
-use crate::greeting::{PeerRequest, PeerResponse, dial, send_response};
+use crate::export::snapshot::SnapshotDevice;
+use crate::peer::handshake::{PeerRequest, PeerResponse, dial, send_response};
 
 const PIECE_BYTES: u64 = 1 << 20;
 const PIECES_IN_FLIGHT: usize = 16;

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use super::handle::LocalCopy;
 use super::waiting::Overruled;
 use crate::context::{Backoff, CachedRecord};
-use crate::greeting::{PeerRequest, PeerResponse, dial};
+use crate::peer::handshake::{PeerRequest, PeerResponse, dial};
 
 /// A wait is reported once it has lasted this long. That is twice the shortest
 /// [`ReplicaWait::AtMost`], so an ordinary restart with a dead replica raises no alert.

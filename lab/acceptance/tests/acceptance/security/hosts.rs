@@ -1,7 +1,7 @@
 //! A host that has been taken over gets no disk but those that it has a part in.
 
 use anyhow::{Context, Result, bail, ensure};
-use tidewater_agent::greeting::{PeerRequest, PeerResponse, Session, read_hello, send_response};
+use tidewater_agent::handshake::{PeerRequest, PeerResponse, Session, read_hello, send_response};
 use tidewater_device::Request;
 use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use tidewater_mirror::{Message, ReceiverHello, Reply};

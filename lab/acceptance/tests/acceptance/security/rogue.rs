@@ -3,7 +3,7 @@
 use std::io;
 
 use anyhow::{Context, Result};
-use tidewater_agent::greeting::{PeerHello, PeerRequest, PeerResponse, Session, send_hello};
+use tidewater_agent::handshake::{PeerHello, PeerRequest, PeerResponse, Session, send_hello};
 use tidewater_api::Client;
 use tidewater_api::agent::{CasRequest, RegistryMark};
 use tidewater_ownership::{Change, CopyLocation, DiskRecord, Requester};

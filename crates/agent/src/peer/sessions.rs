@@ -15,11 +15,11 @@ use tidewater_transport::{Connection, Identity, on_own_thread};
 use tokio_util::sync::CancellationToken;
 
 use crate::copy::{LocalCopy, LocalRole};
-use crate::forwarding::{PacedReads, Pacer};
-use crate::greeting::{PeerResponse, Session, send_response};
-use crate::guests::OwnCopy;
+use crate::export::OwnCopy;
 use crate::host::Host;
-use crate::route::overhead;
+use crate::peer::forwarding::{PacedReads, Pacer};
+use crate::peer::handshake::{PeerResponse, Session, send_response};
+use crate::peer::socket_route::overhead;
 
 const SESSIONS_MAX: usize = 2048;
 /// For each host and copy, so that no peer takes the places of the others.

@@ -1,5 +1,11 @@
 //! The disks that this host has a part in, and the guests attached to it.
 
+pub(crate) mod copy_store;
+pub(crate) mod device_pressure;
+pub(crate) mod disk;
+mod import;
+pub(crate) mod reserve;
+
 use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -13,8 +19,8 @@ use tokio::task::AbortHandle;
 
 use crate::context::{Context, RecordCache};
 use crate::copy::LocalCopy;
-use crate::disk::Disk;
-use crate::guests::Connections;
+use crate::export::Connections;
+use crate::host::disk::Disk;
 
 #[derive(Debug)]
 pub(crate) struct Host {

@@ -14,12 +14,12 @@ use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Position, Predeces
 use tidewater_volume::unblock;
 use tokio::time::{sleep_until, timeout};
 
+use crate::control::lag_bounds::LagBounds;
 use crate::copy::Meters;
-use crate::disk::{DirectoryGone, Disk};
 use crate::host::Host;
-use crate::lag_bounds::LagBounds;
+use crate::host::disk::{DirectoryGone, Disk};
+use crate::host::reserve::Space;
 use crate::meter::Meter;
-use crate::reserve::Space;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// While there are standbys, whose lag includes the age of the last report.

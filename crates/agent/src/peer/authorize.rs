@@ -8,11 +8,13 @@ use tidewater_ownership::{DiskRecord, Epoch, Requester, RestartHistory, Role};
 use tidewater_transport::{ClientCertProof, Connection, Identity};
 use tokio::time::timeout;
 
-use crate::access::{has_part, is_owner, may_open, no_part};
 use crate::copy::{LocalCopy, LocalRole};
-use crate::disk::Disk;
-use crate::greeting::{PeerHello, PeerRequest, PeerResponse, Session, read_hello, send_response};
 use crate::host::Host;
+use crate::host::disk::Disk;
+use crate::peer::access::{has_part, is_owner, may_open, no_part};
+use crate::peer::handshake::{
+    PeerHello, PeerRequest, PeerResponse, Session, read_hello, send_response,
+};
 
 /// How long a peer waits for a copy that this host may be about to hear of, or to open.
 const COPY_TIMEOUT: Duration = Duration::from_secs(3);

@@ -20,13 +20,13 @@ use tidewater_transport::ClientCertProof;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::own::OwnCopy;
+use super::own_copy::OwnCopy;
 use crate::context::{Backoff, CachedRecord, RecordCache};
 use crate::copy::LocalCopy;
-use crate::forwarding::Pacer;
-use crate::greeting::{PeerHello, PeerRequest, PeerResponse, Session, dial};
 use crate::host::Host;
-use crate::route::overhead;
+use crate::peer::forwarding::Pacer;
+use crate::peer::handshake::{PeerHello, PeerRequest, PeerResponse, Session, dial};
+use crate::peer::socket_route::overhead;
 
 /// After this long without an answer, the registry is asked whether the owner has changed.
 const DOUBT: Duration = Duration::from_millis(500);

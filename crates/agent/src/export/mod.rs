@@ -1,15 +1,16 @@
 //! What guests connect to: a host's own copy, or the disk wherever it is.
 
-mod exports;
-mod follow;
 mod names;
-mod own;
+mod nbd;
+mod own_copy;
+mod owner_proxy;
 mod predecessors;
-mod sockets;
+pub(crate) mod snapshot;
 mod unix;
+mod vhost;
 
-pub(crate) use exports::Exports;
-pub(crate) use own::OwnCopy;
+pub(crate) use nbd::Exports;
+pub(crate) use own_copy::OwnCopy;
 pub(crate) use predecessors::Connections;
-pub(crate) use sockets::keep_sockets;
 pub(crate) use unix::listen_unix;
+pub(crate) use vhost::keep_sockets;

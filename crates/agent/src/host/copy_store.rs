@@ -13,7 +13,7 @@ use tidewater_volume::storage::{Directory, LocalDirectory, WithReserve};
 use tidewater_volume::{Identity, Volume, WriteOp, pieces};
 
 use crate::context::Context;
-use crate::import::ImportPolicy;
+use crate::host::import::ImportPolicy;
 
 /// The copies' directories under one `--data`.
 #[derive(Clone, Debug)]

@@ -9,10 +9,10 @@ use tidewater_ownership::{CopyId, DiskId};
 use tidewater_volume::unblock;
 
 use crate::context::{Backoff, CachedRecord};
+use crate::control::revocations::Revocations;
 use crate::copy;
 use crate::host::Host;
-use crate::provision::CopyStore;
-use crate::revocations::Revocations;
+use crate::host::copy_store::CopyStore;
 
 const RETRY_MAX: Duration = Duration::from_secs(1);
 

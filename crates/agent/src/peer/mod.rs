@@ -1,17 +1,21 @@
 //! Answers other agents, for the parts that the registry gives them.
 
-mod admission;
+pub(crate) mod access;
+mod authorize;
+pub(crate) mod forwarding;
+pub mod handshake;
 mod sessions;
+pub(crate) mod socket_route;
 
 use std::sync::Arc;
 
 use tidewater_transport::{HandshakeLimiter, Listener};
 
-use self::admission::{Grant, PeerAuthorizer};
+use self::authorize::{Grant, PeerAuthorizer};
 use self::sessions::Sessions;
 use crate::copy;
-use crate::greeting::TIMEOUT;
 use crate::host::Host;
+use crate::peer::handshake::TIMEOUT;
 
 const GREETINGS_MAX: usize = 512;
 

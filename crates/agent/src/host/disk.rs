@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::context::{Context, RecordCache};
 use crate::copy::{self, LocalCopy};
-use crate::provision::CopyStore;
+use crate::host::copy_store::CopyStore;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 

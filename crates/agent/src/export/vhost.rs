@@ -19,7 +19,7 @@ use tokio::net::UnixListener;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use super::follow::{OwnerProxy, unnumbered_attachment};
+use super::owner_proxy::{OwnerProxy, unnumbered_attachment};
 use super::predecessors::Ordered;
 use super::unix::listen_unix;
 use crate::context::{CachedRecord, RecordCache};

@@ -11,15 +11,15 @@ use tidewater_ownership::{AttachmentNumber, DiskName, DiskRecord, Requester, Rol
 use tidewater_volume::unblock;
 use tokio::time::timeout;
 
-use super::follow::{OwnerProxy, unnumbered_attachment};
 use super::names::{ExportName, FOLLOW};
-use super::own::OwnCopy;
+use super::own_copy::OwnCopy;
+use super::owner_proxy::{OwnerProxy, unnumbered_attachment};
 use super::predecessors::Ordered;
-use crate::access::{has_part, may_open, no_part};
 use crate::context::CachedRecord;
-use crate::disk::Disk;
-use crate::frozen::SnapshotDevice;
+use crate::export::snapshot::SnapshotDevice;
+use crate::host::disk::Disk;
 use crate::host::{Attachment, Host};
+use crate::peer::access::{has_part, may_open, no_part};
 
 /// How long a guest waits for an agent that is starting, or a copy that is being made.
 const TIMEOUT: Duration = Duration::from_secs(4);

@@ -1,0 +1,9 @@
+//! The agent's side of its exchange with the controller: orders come in, and reports go out.
+//!
+//! Both run for as long as the agent does, and neither is on a guest's path. While no controller
+//! can be reached, guests and mirrors carry on with the last orders.
+
+mod lag_bounds;
+pub(crate) mod orders;
+pub(crate) mod report;
+pub(crate) mod revocations;
