@@ -2,29 +2,20 @@
 
 mod access;
 mod agents;
-mod attachments;
-mod creation;
+mod compare_and_swap;
 mod dashboard;
 mod destination;
 mod disks;
-mod errands;
 mod evacuations;
-mod force_start;
 mod gate;
 mod hosts;
-mod in_use;
 mod metrics;
 mod monitoring;
 mod moves;
-mod racks;
-mod recovery;
-mod removal;
 mod reply;
-mod resizing;
 mod revocations;
 mod server;
 mod standbys;
-mod swaps;
 
 use std::sync::Arc;
 
@@ -59,21 +50,21 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
     ));
     OpenApiRouter::with_openapi(OpenApiBuilder::new().info(info).build())
         .merge(hosts::routes())
-        .merge(removal::routes())
-        .merge(racks::routes())
+        .merge(hosts::removal::routes())
+        .merge(hosts::racks::routes())
         .merge(revocations::routes())
         .merge(disks::routes())
-        .merge(force_start::routes())
-        .merge(creation::routes())
-        .merge(recovery::routes())
-        .merge(resizing::routes())
-        .merge(attachments::routes())
+        .merge(disks::force_start::routes())
+        .merge(disks::creation::routes())
+        .merge(disks::recovery::routes())
+        .merge(disks::resizing::routes())
+        .merge(disks::attachments::routes())
         .merge(standbys::routes())
         .merge(moves::routes())
         .merge(evacuations::routes())
         .merge(monitoring::routes())
         .merge(agents::routes())
-        .merge(swaps::routes())
+        .merge(compare_and_swap::routes())
 }
 
 /// What `/openapi.json` serves.

@@ -8,8 +8,8 @@ use tidewater_api::{AddStandby, Disk, MoveState, Standbys};
 use tidewater_ownership::{Change, DiskName, DiskRecord, Mode, Move, MoveId, Refusal};
 use utoipa_axum::routes;
 
-use super::creation::once_serving;
 use super::destination;
+use super::disks::creation::once_serving;
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::Caller;
 use crate::failure::{ApiError, ApiResult};

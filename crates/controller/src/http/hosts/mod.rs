@@ -1,14 +1,17 @@
 //! Showing and cordoning hosts.
 
+pub(super) mod racks;
+pub(super) mod removal;
+
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use tidewater_api::{Host, HostFilter, Page, Paging};
 use tidewater_ownership::HostName;
 use utoipa_axum::routes;
 
-use super::reply::{Reply, Routes, Shared, after, page};
 use crate::controller::{Caller, Controller};
 use crate::failure::ApiError;
+use crate::http::reply::{Reply, Routes, Shared, after, page};
 use crate::store::HostEntry;
 
 pub(super) fn routes() -> Routes {

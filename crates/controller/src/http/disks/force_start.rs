@@ -7,14 +7,14 @@ use tidewater_api::agent::HostTask;
 use tidewater_ownership::DiskName;
 use utoipa_axum::routes;
 
-use super::errands::{HostTaskHandle, HostTaskState};
-use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
+use super::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::controller::Caller;
 use crate::duties::overrule_wait;
 use crate::failure::ApiError;
+use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::view::Cluster;
 
-pub(super) fn routes() -> Routes {
+pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(force_start_disk))
 }
 

@@ -6,12 +6,12 @@ use tidewater_api::{AttachOptions, Attachment, Disk, ProblemKind};
 use tidewater_ownership::{Change, DiskName, DiskRecord, HostName};
 use utoipa_axum::routes;
 
-use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::controller::Caller;
 use crate::failure::{ApiError, ApiResult};
+use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::view::Cluster;
 
-pub(super) fn routes() -> Routes {
+pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(attach_disk, detach_disk))
 }
 

@@ -6,12 +6,12 @@ use tidewater_api::{Rack, SetRate};
 use tidewater_ownership::HostName;
 use utoipa_axum::routes;
 
-use super::reply::{Reply, Routes, Shared};
 use crate::controller::Caller;
 use crate::failure::ApiError;
+use crate::http::reply::{Reply, Routes, Shared};
 use crate::store::RackEntry;
 
-pub(super) fn routes() -> Routes {
+pub(in crate::http) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(list_racks))
         .routes(routes!(set_rack_uplink))

@@ -9,14 +9,14 @@ use tidewater_ownership::{Change, CopyLocation, DiskName, DiskRecord, HostName, 
 use utoipa_axum::routes;
 
 use super::creation::{await_created, insertion, new_record};
-use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::clock;
 use crate::controller::Caller;
 use crate::failure::{ApiError, ApiResult};
+use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::store::Versioned;
 use crate::view::{Cluster, new_copy_on};
 
-pub(super) fn routes() -> Routes {
+pub(in crate::http) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(recover_disk))
         .routes(routes!(discard_copy))

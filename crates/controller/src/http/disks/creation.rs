@@ -9,9 +9,9 @@ use tidewater_device::DISK_BYTES_MAX;
 use tidewater_ownership::{CopyLocation, DiskId, DiskName, DiskRecord, Epoch, Origin};
 use utoipa_axum::routes;
 
-use super::reply::{Reply, Routes, Shared};
 use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
+use crate::http::reply::{Reply, Routes, Shared};
 use crate::store::RegistryUpdate;
 use crate::view::{Cluster, new_copy_on};
 
@@ -19,7 +19,7 @@ const SECTOR_BYTES: u64 = 512;
 const PATH_BYTES_MAX: usize = 4096;
 const SERVING_TIMEOUT: Duration = Duration::from_millis(500);
 
-pub(super) fn routes() -> Routes {
+pub(in crate::http) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(create_disk))
         .routes(routes!(import_disk))
@@ -171,7 +171,10 @@ pub(super) async fn await_created(
 }
 
 /// A disk that has just got an owner, which is given a moment to report that it serves.
-pub(super) async fn once_serving(controller: &Controller, name: &DiskName) -> ApiResult<Disk> {
+pub(in crate::http) async fn once_serving(
+    controller: &Controller,
+    name: &DiskName,
+) -> ApiResult<Disk> {
     let is_serving = |it: &Cluster| {
         it.catalog
             .named(name)

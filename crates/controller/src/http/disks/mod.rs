@@ -1,5 +1,13 @@
 //! Showing, checking and deleting disks.
 
+pub(super) mod attachments;
+pub(super) mod creation;
+pub(super) mod force_start;
+mod host_tasks;
+mod in_use;
+pub(super) mod recovery;
+pub(super) mod resizing;
+
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use tidewater_api::agent::HostTask;
@@ -7,12 +15,12 @@ use tidewater_api::{DeleteOptions, Disk, DiskFilter, Page, Paging, Verification}
 use tidewater_ownership::{DiskName, DiskRecord, HostName, Role};
 use utoipa_axum::routes;
 
-use super::errands::{HostTaskHandle, HostTaskState};
-use super::in_use::{await_guest_counts, expect_unused};
-use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared, after, page};
+use self::host_tasks::{HostTaskHandle, HostTaskState};
+use self::in_use::{await_guest_counts, expect_unused};
 use crate::controller::Caller;
 use crate::duties::plan_once;
 use crate::failure::ApiError;
+use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared, after, page};
 use crate::view::Cluster;
 
 pub(super) fn routes() -> Routes {

@@ -6,14 +6,14 @@ use tidewater_api::Host;
 use tidewater_ownership::HostName;
 use utoipa_axum::routes;
 
-use super::reply::{Reply, Routes, Shared};
 use crate::controller::{CONFLICTS_MAX, Caller};
 use crate::duties::invalidate_restored;
 use crate::failure::{ApiError, ApiResult};
+use crate::http::reply::{Reply, Routes, Shared};
 use crate::store::{Heard, HighWaterMarksEntry, HostEntry, RegistryUpdate};
 use crate::view::Cluster;
 
-pub(super) fn routes() -> Routes {
+pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(remove_host))
 }
 

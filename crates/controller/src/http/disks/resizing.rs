@@ -8,13 +8,13 @@ use tidewater_ownership::{Change, CopyLocation, DiskName, DiskRecord};
 use utoipa_axum::routes;
 
 use super::creation::check_size;
-use super::errands::{HostTaskHandle, HostTaskState};
-use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
+use super::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
+use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::view::Cluster;
 
-pub(super) fn routes() -> Routes {
+pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(resize_disk))
 }
 
