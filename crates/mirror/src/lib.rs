@@ -12,15 +12,17 @@ mod sender;
 pub use pacing::bandwidth::SocketCounters;
 pub use pacing::device_throttle::DeviceThrottle;
 pub use pacing::token_bucket::{Class, PriorityTokenBucket};
+pub use protocol::error::ProtocolError;
 pub use protocol::message::{Content, CutoverMessage, Frame, Message, ReceiverHello, Reply, Span};
 pub use protocol::wire;
 pub use receiver::driver::{HandoffTarget, receive};
 pub use receiver::inbound::{Inbound, Step};
 pub use sender::driver::Route;
+pub use sender::error::{CommandError, Error};
 pub use sender::handle::{
     Cutover, Mirror, MirrorConfig, MirrorStats, Purpose, StandbyBacklogs, StandbySeed, Status,
     export_standby_state,
 };
-pub use sender::planner::{Error, IdleState, Item, Outbound, SendAllowance};
+pub use sender::planner::{IdleState, Item, Outbound, SendAllowance};
 pub use sender::reader::Reader;
 pub use sender::verification::{Comparison, HashedStep, StepReader, VerifyAction};

@@ -7,6 +7,7 @@ use std::any::Any;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tidewater_mirror::CommandError;
 use tidewater_ownership::{
     Attempt, DiskRecord, HandoffAbort, HandoffEvent, HandoffOperation, MoveId, MoveStats,
 };
@@ -162,10 +163,7 @@ async fn run(copy: &LocalCopy, operation: HandoffOperation) -> Result<HandoffRes
         HandoffOperation::Prepare(attempt) => prepare(copy, attempt).await?,
         HandoffOperation::Throttle(attempt) => {
             let mirror = outgoing_move(copy, attempt)?.mirror;
-            let guard = mirror
-                .final_throttle()
-                .await
-                .ok_or(HandoffAbort::StreamEnded)?;
+            let guard = mirror.final_throttle().await.map_err(command_failed)?;
             return Ok((HandoffEvent::Finished, Some(Box::new(guard))));
         }
         HandoffOperation::Drain { timeout: limit } => {
@@ -198,15 +196,18 @@ fn outgoing_move(copy: &LocalCopy, attempt: Attempt) -> Result<OutgoingMove, Han
         .ok_or(HandoffAbort::Superseded)
 }
 
+/// Logs why the stream did not carry out a command. The handoff is retried alike for every cause.
+fn command_failed(error: CommandError) -> HandoffAbort {
+    tracing::info!(%error, "the stream did not carry out a step of the handoff");
+    HandoffAbort::StreamEnded
+}
+
 async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort> {
     let located = copy.context.locate(&copy.volume.identity().name).await;
     copy.record_cache
         .learn(located.map_err(|error| HandoffAbort::NoController(error.to_string()))?);
     let mirror = outgoing_move(copy, attempt)?.mirror;
-    mirror
-        .prepare(attempt.from)
-        .await
-        .ok_or(HandoffAbort::StreamEnded)
+    mirror.prepare(attempt.from).await.map_err(command_failed)
 }
 
 async fn drain(copy: &LocalCopy) -> Result<(), HandoffAbort> {
@@ -235,7 +236,7 @@ async fn cut_over(copy: &LocalCopy, attempt: Attempt) -> Result<HandoffEvent, Ha
             .send_cutover(attempt, move_stats, successor)
     })
     .await;
-    let (standby_seed, answer) = ordered.ok_or(HandoffAbort::StreamEnded)?;
+    let (standby_seed, answer) = ordered.map_err(command_failed)?;
     copy.status
         .send_modify(|status| status.standby_seed = standby_seed);
     let claimed = answer.await.map_err(|_| HandoffAbort::StreamEnded)?;

@@ -245,7 +245,11 @@ impl Sender {
                     // An operator has accepted the loss. The controller has the replica kept.
                     Error::RolledBack(ahead) if ahead.was_forced => None,
                     Error::RolledBack(_) => Some(Event::RolledBack),
-                    Error::Io(_) | Error::Peer(_) => None,
+                    Error::Io(_)
+                    | Error::Protocol(_)
+                    | Error::PeerFailed(_)
+                    | Error::PeerSilent(_)
+                    | Error::PeerRevoked => None,
                 };
                 if let Some(event) = event {
                     self.stop.run_until_cancelled(self.copy.raise(event)).await;
@@ -301,7 +305,7 @@ impl Sender {
             tokio::select! {
                 biased;
                 () = stop.cancelled() => Ok(()),
-                () = revoked => Err(Error::Peer("the peer's certificate was revoked".into())),
+                () = revoked => Err(Error::PeerRevoked),
                 result = mirror.send(connection, &route) => result,
             }
         })

@@ -255,7 +255,10 @@ pub(crate) async fn verify(copy: Arc<LocalCopy>) -> Result<Verified, String> {
         let tidewater_mirror::Comparison {
             bytes_compared,
             bytes_different,
-        } = mirror.verify().await.ok_or_else(lost)?;
+        } = mirror.verify().await.map_err(|error| {
+            tracing::debug!(%error, "the verification did not finish");
+            lost()
+        })?;
         compared.push(Comparison {
             host,
             bytes_compared,

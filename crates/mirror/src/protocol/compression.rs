@@ -1,10 +1,11 @@
 //! Compression, only while the link is the limit and the data yields.
 
-use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
 use tidewater_volume::Buffer;
+
+use crate::protocol::error::ProtocolError;
 
 /// Less than this gains too little to be worth a try.
 const BYTES_MIN: usize = 16 << 10;
@@ -49,21 +50,16 @@ impl Compressor {
 }
 
 /// The output has the size that the span names, whatever `packed` would expand to.
-pub(crate) fn unpack(packed: &[u8], length: u64) -> io::Result<Bytes> {
-    let invalid = || {
-        io::Error::new(
-            io::ErrorKind::InvalidData,
-            "a span does not unpack to its size",
-        )
-    };
+pub(crate) fn unpack(packed: &[u8], length: u64) -> Result<Bytes, ProtocolError> {
     let length = usize::try_from(length)
         .ok()
         .filter(|_| length <= BYTES_MAX)
-        .ok_or_else(invalid)?;
+        .ok_or(ProtocolError::WrongDecompressedSize)?;
     let mut data = Buffer::new(length);
     match lz4_flex::block::decompress_into(packed, &mut data) {
         Ok(written) if written == length => Ok(data.freeze()),
-        _ => Err(invalid()),
+        Ok(_) => Err(ProtocolError::WrongDecompressedSize),
+        Err(error) => Err(ProtocolError::Decompression(error)),
     }
 }
 

@@ -4,5 +4,6 @@
 //! [`compression`] shrinks copied blocks. Nothing here depends on the sender or the receiver.
 
 pub(crate) mod compression;
+pub(crate) mod error;
 pub(crate) mod message;
 pub mod wire;

@@ -16,6 +16,8 @@ use serde::de::DeserializeOwned;
 use tidewater_volume::Buffer;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+use crate::protocol::error::ProtocolError;
+
 /// Agents that disagree on this refuse each other.
 pub const VERSION: u32 = 2;
 
@@ -24,10 +26,6 @@ const HEADER_BYTES: usize = 16;
 
 /// The largest value and payload of a stream's frames.
 pub const FRAME_BYTES_MAX: usize = 8 << 20;
-
-fn invalid(what: impl Into<String>) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, what.into())
-}
 
 /// What both ends say first. It keeps this shape in every version.
 pub async fn exchange_versions(
@@ -39,14 +37,14 @@ pub async fn exchange_versions(
     stream.flush().await?;
     let (magic, version) = (stream.read_u32_le().await?, stream.read_u32_le().await?);
     if magic != MAGIC {
-        return Err(invalid(
-            "the other end is not a Tidewater agent, or only one end uses TLS",
-        ));
+        return Err(ProtocolError::NotTidewater.into());
     }
     if version != VERSION {
-        return Err(invalid(format!(
-            "the other agent speaks protocol {version}, and this one {VERSION}; upgrade the older"
-        )));
+        return Err(ProtocolError::VersionMismatch {
+            ours: VERSION,
+            theirs: version,
+        }
+        .into());
     }
     Ok(())
 }
@@ -141,29 +139,28 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         self.stream.read_exact(&mut header).await?;
         let (mut fields, mut check) = header.split_at(HEADER_BYTES - 4);
         if check.get_u32_le() != header_crc(fields, self.number) {
-            return Err(invalid(format!(
-                "the header of frame {} fails its checksum",
-                self.number
-            )));
+            return Err(ProtocolError::HeaderChecksum(self.number).into());
         }
         let (value_bytes, payload_bytes) =
             (fields.get_u32_le() as usize, fields.get_u32_le() as usize);
         if value_bytes.max(payload_bytes) > self.bytes_max {
-            return Err(invalid(format!(
-                "a frame of {value_bytes} + {payload_bytes} bytes is too large"
-            )));
+            return Err(ProtocolError::FrameTooLarge {
+                value_bytes,
+                payload_bytes,
+            }
+            .into());
         }
         let (value, payload) = (
             self.read_part(value_bytes).await?,
             self.read_part(payload_bytes).await?,
         );
         if fields.get_uint_le(4) != body_crc([&value[..], &payload[..]]) {
-            return Err(invalid(format!("frame {} fails its checksum", self.number)));
+            return Err(ProtocolError::BodyChecksum(self.number).into());
         }
         self.number += 1;
         self.bytes_read += (HEADER_BYTES + value_bytes + payload_bytes) as u64;
         Ok((
-            postcard::from_bytes(&value).map_err(|error| invalid(error.to_string()))?,
+            postcard::from_bytes(&value).map_err(ProtocolError::Undecodable)?,
             payload,
         ))
     }

@@ -12,6 +12,7 @@ use tidewater_volume::{
 };
 
 use crate::protocol::compression::unpack;
+use crate::protocol::error::ProtocolError;
 use crate::protocol::message::{
     Content, CutoverMessage, HASH_BYTES, Key, Message, ReceiverHello, Reply, Span,
 };
@@ -71,10 +72,6 @@ impl CoalescedWrite {
     }
 }
 
-fn refuse(what: &str) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, format!("the sender {what}"))
-}
-
 impl Inbound {
     /// No other stream may be writing to `volume`.
     pub fn open(volume: &Arc<Volume>, bytes_received: u64) -> io::Result<(Self, ReceiverHello)> {
@@ -125,7 +122,7 @@ impl Inbound {
     /// Applies consecutive frames of blocks, with one write for each stretch of adjacent data.
     /// Returns, for each frame, the blocks that it found to differ.
     pub fn apply_blocks(&mut self, frames: Vec<(Vec<Span>, Bytes)>) -> io::Result<Vec<Runs>> {
-        let (_, key) = self.start.ok_or_else(|| refuse("did not start"))?;
+        let (_, key) = self.start.ok_or(ProtocolError::NotStarted)?;
         self.frames += frames.len() as u64;
         let only_compares = |(spans, _): &(Vec<Span>, Bytes)| {
             spans.iter().all(|span| span.content == Content::Hashes)
@@ -179,13 +176,15 @@ impl Inbound {
                 ..
             } = message
             else {
-                return Err(refuse("did not start"));
+                return Err(ProtocolError::NotStarted.into());
             };
             let ours = self.volume.size_bytes();
             if size_bytes != ours {
-                return Err(refuse(&format!(
-                    "has a disk of {size_bytes} bytes, and this copy has {ours}"
-                )));
+                return Err(ProtocolError::SizeMismatch {
+                    ours,
+                    theirs: size_bytes,
+                }
+                .into());
             }
             if !resumes {
                 replica.forget_checkpoint()?;
@@ -193,9 +192,7 @@ impl Inbound {
                 .checkpoint()
                 .is_none_or(|ours| ours.lineage != lineage)
             {
-                return Err(refuse(
-                    "resumes from a checkpoint that this copy does not have",
-                ));
+                return Err(ProtocolError::UnknownCheckpoint.into());
             }
             self.start = Some((lineage, key));
             return Ok(Step::Done {
@@ -203,7 +200,7 @@ impl Inbound {
             });
         };
         match message {
-            Message::Start { .. } => return Err(refuse("started twice")),
+            Message::Start { .. } => return Err(ProtocolError::StartedTwice.into()),
             Message::Blocks(_) => unreachable!("applied above"),
             Message::CatchUp => replica.begin_catch_up()?,
             Message::Point { point, durably } => {
@@ -217,7 +214,7 @@ impl Inbound {
             {
                 return Ok(Step::Save(checkpoint));
             }
-            Message::Checkpoint(_) => return Err(refuse("cut a checkpoint of another stream")),
+            Message::Checkpoint(_) => return Err(ProtocolError::ForeignCheckpoint.into()),
             Message::Ping => {}
             Message::Prepare(epoch) => return Ok(Step::Prepare(epoch)),
             Message::Cutover(go)
@@ -226,7 +223,7 @@ impl Inbound {
                 self.get_ready(&go)?;
                 return Ok(Step::Cutover(go));
             }
-            Message::Cutover(_) => return Err(refuse("said \"go\" for another stream")),
+            Message::Cutover(_) => return Err(ProtocolError::ForeignCutover.into()),
         }
         Ok(Step::Done {
             differing: Runs::new(),
@@ -243,16 +240,14 @@ impl Inbound {
                     .all(|run| run.start < run.end && run.end <= blocks)
         };
         if go.standbys.len() > INHERITED_VIEWS_MAX || !go.standbys.iter().all(is_possible) {
-            return Err(refuse(
-                "hands on too many standbys, or blocks outside the disk",
-            ));
+            return Err(ProtocolError::InvalidStandbyBacklogs.into());
         }
         let replica = self.volume.replica();
         if replica
             .point()
             .is_some_and(|point| point.position != go.checkpoint.position)
         {
-            return Err(refuse("said \"go\" to a standby without its last point"));
+            return Err(ProtocolError::CutoverWithoutLastPoint.into());
         }
         replica.reset_to_last_point()?;
         replica.save(go.checkpoint)?;
@@ -282,13 +277,13 @@ impl Inbound {
     ) -> io::Result<Runs> {
         let mut take = |length: u64| match usize::try_from(length) {
             Ok(length) if length <= payload.len() => Ok(payload.split_to(length)),
-            _ => Err(refuse("sent a frame that is short of its payload")),
+            _ => Err(ProtocolError::ShortPayload),
         };
         let replica = self.volume.replica();
         let (mut differing, mut compared_bytes) = (Runs::new(), 0);
         for Span { bytes, content } in spans {
             if bytes.start >= bytes.end || bytes.end > self.volume.size_bytes() {
-                return Err(refuse("named bytes outside the disk"));
+                return Err(ProtocolError::SpanOutsideDisk.into());
             }
             let (offset, length) = (bytes.start, bytes.end - bytes.start);
             if !matches!(content, Content::Data | Content::Packed(_))
@@ -307,9 +302,7 @@ impl Inbound {
                 Content::Hashes => {
                     compared_bytes += length;
                     if compared_bytes > COMPARED_BYTES_MAX || !offset.is_multiple_of(BLOCK_BYTES) {
-                        return Err(refuse(
-                            "asked for a comparison that is too large, or misaligned",
-                        ));
+                        return Err(ProtocolError::InvalidComparison.into());
                     }
                     let theirs = take(length.div_ceil(BLOCK_BYTES) * HASH_BYTES as u64)?;
                     compare::by_hash(replica, key, bytes.clone(), &theirs, &mut differing)?;

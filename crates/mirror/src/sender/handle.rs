@@ -8,10 +8,12 @@ use std::time::{Instant, SystemTime};
 use parking_lot::Mutex;
 use tidewater_ownership::{Attempt, CopyId, DiskRecord, Epoch, MoveStats, Position};
 use tidewater_volume::{BLOCK_BYTES, Checkpoint, RecoveryPoint, ResumeState, Runs, Volume};
+use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::pacing::device_throttle::DeviceThrottle;
 use crate::pacing::token_bucket::PriorityTokenBucket;
+use crate::sender::error::CommandError;
 use crate::sender::planner::IdleState;
 use crate::sender::verification::{Comparison, HashedStep};
 
@@ -236,21 +238,20 @@ impl Mirror {
     }
 
     /// Has the peer get ready for "go". Like the other commands, `None` if the stream ends first.
-    pub async fn prepare(&self, epoch: Epoch) -> Option<()> {
+    pub async fn prepare(&self, epoch: Epoch) -> Result<(), CommandError> {
         self.ask(|done| Command::Prepare(epoch, done)).await
     }
 
     /// Slows the guest until what trails it would take a moment to send. It is then held until the
     /// result is dropped.
-    pub async fn final_throttle(&self) -> Option<impl Sized + Send + use<>> {
+    pub async fn final_throttle(&self) -> Result<impl Sized + Send + use<>, CommandError> {
         let (sender, mut is_little) = watch::channel(false);
-        self.commands
-            .lock()
-            .as_ref()?
-            .try_send(Command::FinalThrottle(sender))
-            .ok()?;
-        is_little.wait_for(|is_little| *is_little).await.ok()?;
-        Some(is_little)
+        self.submit(Command::FinalThrottle(sender))?;
+        is_little
+            .wait_for(|is_little| *is_little)
+            .await
+            .or(Err(CommandError::StreamEnded))?;
+        Ok(is_little)
     }
 
     /// Says "go", if nothing is dirty. The gate must be drained, and the stage committed. With a
@@ -262,35 +263,41 @@ impl Mirror {
         attempt: Attempt,
         move_stats: MoveStats,
         successor: Option<CopyId>,
-    ) -> Option<(Option<StandbySeed>, oneshot::Receiver<DiskRecord>)> {
+    ) -> Result<(Option<StandbySeed>, oneshot::Receiver<DiskRecord>), CommandError> {
         let (standbys, standby_seed) =
-            export_standby_state(&self.volume, self.peer, successor, unix_millis())?;
+            export_standby_state(&self.volume, self.peer, successor, unix_millis())
+                .ok_or(CommandError::NotTracking)?;
         let (verdict, coming) = oneshot::channel();
         let cutover = Cutover {
             attempt,
             move_stats,
             standbys,
         };
-        self.commands
-            .lock()
-            .as_ref()?
-            .try_send(Command::Cutover(cutover, verdict))
-            .ok()?;
-        Some((standby_seed, coming))
+        self.submit(Command::Cutover(cutover, verdict))?;
+        Ok((standby_seed, coming))
     }
 
     /// Compares the peer with this copy. What differs is sent again.
-    pub async fn verify(&self) -> Option<Comparison> {
+    pub async fn verify(&self) -> Result<Comparison, CommandError> {
         self.ask(Command::Verify).await
     }
 
-    async fn ask<T>(&self, command: impl FnOnce(oneshot::Sender<T>) -> Command) -> Option<T> {
+    async fn ask<T>(
+        &self,
+        command: impl FnOnce(oneshot::Sender<T>) -> Command,
+    ) -> Result<T, CommandError> {
         let (answer, coming) = oneshot::channel();
-        self.commands
-            .lock()
-            .as_ref()?
-            .try_send(command(answer))
-            .ok()?;
-        coming.await.ok()
+        self.submit(command(answer))?;
+        coming.await.or(Err(CommandError::StreamEnded))
+    }
+
+    /// Queues `command` for the running stream, without waiting.
+    fn submit(&self, command: Command) -> Result<(), CommandError> {
+        let commands = self.commands.lock();
+        let commands = commands.as_ref().ok_or(CommandError::NotConnected)?;
+        commands.try_send(command).map_err(|error| match error {
+            TrySendError::Full(_) => CommandError::QueueFull,
+            TrySendError::Closed(_) => CommandError::StreamEnded,
+        })
     }
 }

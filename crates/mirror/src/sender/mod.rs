@@ -9,6 +9,7 @@
 //! a slow device does not delay the guest's mirrored writes.
 
 pub(crate) mod driver;
+pub(crate) mod error;
 pub(crate) mod handle;
 pub(crate) mod planner;
 pub(crate) mod reader;

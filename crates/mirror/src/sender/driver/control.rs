@@ -10,9 +10,10 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use super::budget::NAP_MAX;
 use super::{Queued, SILENCE_MAX, Stream};
+use crate::sender::error::Error;
 use crate::sender::handle::{Command, Purpose, Status, unix_millis};
 use crate::sender::planner::checkpoints::{BUSY_SYNC, TIMEOUT};
-use crate::sender::planner::{Error, Item, Outbound, SendAllowance};
+use crate::sender::planner::{Item, Outbound, SendAllowance};
 use crate::sender::verification::{Comparison, VerifyAction};
 
 /// Guests stop waiting for a sync standby that is silent for this long.
@@ -119,9 +120,7 @@ impl<'a> Planner<'a> {
             .min(now.saturating_duration_since(busy_at.get()))
             > SILENCE_MAX
         {
-            return Err(Error::Peer(format!(
-                "the peer has been silent for {SILENCE_MAX:?}"
-            )));
+            return Err(Error::PeerSilent(SILENCE_MAX));
         }
         let pace = budget.pace(now);
         outbound

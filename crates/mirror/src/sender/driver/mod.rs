@@ -22,10 +22,12 @@ use tokio::task::JoinHandle;
 use self::budget::Budget;
 pub use self::budget::Route;
 use self::control::Planner;
+use crate::protocol::error::ProtocolError;
 use crate::protocol::message::{Frame, Message, ReceiverHello, Reply};
 use crate::protocol::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
+use crate::sender::error::Error;
 use crate::sender::handle::{Mirror, Purpose};
-use crate::sender::planner::{Error, Outbound};
+use crate::sender::planner::Outbound;
 
 /// A connection that is silent for this long is given up for a new one.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
@@ -112,8 +114,8 @@ impl Mirror {
 fn failure(reply: Reply) -> Error {
     match reply {
         Reply::Fenced => Error::Fenced,
-        Reply::Failed(reason) => Error::Peer(reason.chars().take(500).collect()),
-        _ => Error::Peer("the peer spoke out of turn".into()),
+        Reply::Failed(reason) => Error::PeerFailed(reason.chars().take(500).collect()),
+        _ => ProtocolError::UnexpectedReply.into(),
     }
 }
 
@@ -182,10 +184,7 @@ impl Stream<'_> {
                     self.budget.peer.set_under_pressure(is_under_pressure)
                 }
                 Reply::CasResult(record) => {
-                    let verdict = self
-                        .verdict
-                        .take()
-                        .ok_or_else(|| failure(Reply::CasResult(record.clone())))?;
+                    let verdict = self.verdict.take().ok_or(ProtocolError::UnexpectedReply)?;
                     let _ = verdict.send(*record);
                     return Ok(());
                 }

@@ -19,7 +19,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_ownership::{CopyId, ReplicaAhead};
+use tidewater_ownership::CopyId;
 use tidewater_volume::{
     Backlog, COUNT_MAX, Checkpoint, CopyBatch, PeerTracker, ResumeState, Runs, StandbyProgress,
     Tracker, Volume,
@@ -28,7 +28,9 @@ use tidewater_volume::{
 use self::first_pass::{FirstPass, Measurement};
 pub use self::idle::IdleState;
 use crate::protocol::compression::Compressor;
+use crate::protocol::error::ProtocolError;
 use crate::protocol::message::{Frame, Key, Message, ReceiverHello};
+use crate::sender::error::Error;
 use crate::sender::planner::checkpoints::{Checkpoints, PreSync, highest_used_number};
 use crate::sender::planner::convergence::{Convergence, Mode};
 use crate::sender::planner::in_flight::{AckAction, InFlight, bytes_in};
@@ -45,18 +47,6 @@ const WINDOW_BYTES_MAX: u64 = 32 << 20;
 const WINDOWS_BYTES_MAX: u64 = 128 << 20;
 /// A standby's writes are sent early once they weigh this much.
 const POINT_BYTES: u64 = 24 << 20;
-
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error("the peer has fenced this owner's epoch")]
-    Fenced,
-    #[error(transparent)]
-    RolledBack(#[from] ReplicaAhead),
-    #[error("{0}")]
-    Peer(String),
-}
 
 /// One frame of the stream.
 #[derive(Debug)]
@@ -351,16 +341,15 @@ impl Outbound {
 
     /// The peer has applied its next frame.
     pub fn applied(&mut self, differing: &Runs, now: Instant) -> Result<(), Error> {
-        let confused = |what: &str| Err(Error::Peer(format!("the peer answered with {what}")));
         let blocks = self.view.backlog().unscanned().end;
         if differing
             .iter()
             .any(|run| run.start >= run.end || run.end > blocks)
         {
-            return confused("blocks outside the disk");
+            return Err(ProtocolError::DifferenceOutsideDisk.into());
         }
         let Some(meaning) = self.flight.land(now) else {
-            return confused("too many replies");
+            return Err(ProtocolError::TooManyReplies.into());
         };
         let mut backlog = self.view.backlog();
         differing.iter().for_each(|run| backlog.mark(run.clone()));
