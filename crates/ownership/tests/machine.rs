@@ -391,3 +391,33 @@ fn an_aborted_promotion_stops_watching_the_owner() {
     rig.order(&Change::Abort(FIRST));
     assert_eq!(rig.failover, None);
 }
+
+#[test]
+fn a_source_that_gives_up_during_another_claim_reclaims_the_disk_when_that_claim_is_refused() {
+    let mut rig = Rig::owner(&start_move(FIRST, BIRCH));
+    let timeout = rig.reach_cutover();
+
+    // A delayed claim of the source's takes effect, so the source claims the epoch after it.
+    let backup = rig.record.clone();
+    rig.order(&Change::Claim {
+        copy: ASH,
+        from: Epoch(1),
+        lost_writes: false,
+        size_bytes: SIZE_BYTES,
+    });
+    let pending = rig.swap.take().expect("the source claims the next epoch");
+    rig.step(Input::Handoff(HandoffEvent::Failed(
+        HandoffAbort::CommitTimedOut(timeout),
+    )));
+
+    rig.record = backup.clone();
+    rig.step(Input::Ownership(Event::CasResult {
+        change: pending,
+        won: false,
+        record: backup,
+    }));
+    assert_eq!(rig.serving(), None);
+    rig.win_swap();
+    assert_eq!(rig.serving(), Some(Epoch(2)));
+    assert_eq!(rig.ended, Some(Err(HandoffAbort::CommitTimedOut(timeout))));
+}

@@ -250,8 +250,17 @@ impl Handoff {
         }
     }
 
-    /// Ends the attempt if the copy has won a later epoch or has lost the disk.
+    /// Ends the attempt if the copy has won a later epoch or has lost the disk. Until then, it
+    /// makes sure that a source which gave up after the cutover is asking for the disk.
     pub(super) fn follow_ownership(&mut self, context: &mut Context) {
+        // The ownership machine ignores this event while another compare-and-swap is pending. A
+        // restored registry may refuse that one without deciding anything, so the event is repeated
+        // until the machine has accepted it.
+        if matches!(self.phase, Phase::Reclaiming(..))
+            && context.ownership.gate() == GateState::CutoverSent
+        {
+            context.raise(Event::HandoffAbandoned);
+        }
         let (attempt, reason) = match &self.phase {
             Phase::Idle | Phase::BackingOff | Phase::Done => return,
             Phase::Reclaiming(attempt, reason) => (*attempt, reason.clone()),
