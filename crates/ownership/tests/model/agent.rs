@@ -1,8 +1,8 @@
 //! One copy: the [`CopyMachine`] that ships, and the state of the threads and queues around it.
 
 use tidewater_ownership::{
-    Attempt, Change, CopyId, CopyMachine, DurableEpochs, Epoch, HandoffOperation, MoveId,
-    OwnershipMachine,
+    Attempt, Change, CopyId, CopyMachine, DurableEpochs, EnrollmentOperation, Epoch,
+    HandoffOperation, MoveId, OwnershipMachine,
 };
 
 use crate::common::SIZE_BYTES;
@@ -52,8 +52,10 @@ pub(crate) struct Agent {
     pub(crate) cutovers: Vec<Attempt>,
     /// The sync standby that guests wait for.
     pub(crate) waits_for: Option<CopyId>,
-    /// Whether the standby's confirmation is on its way to the machine. It may take any time.
-    pub(crate) is_confirming: bool,
+    /// The enrollment's operation that is under way. Its result may take any time to arrive.
+    pub(crate) enrollment: Option<EnrollmentOperation>,
+    /// Whether the result of a standby's inspection is on its way to the machine.
+    pub(crate) is_inspecting: bool,
 
     pub(crate) inbound: Option<Stream>,
     /// Arrived behind all the data. It too may be delivered late, and often.
@@ -74,7 +76,8 @@ impl Agent {
             handoff: None,
             waits_for: None,
             cutovers: Vec::new(),
-            is_confirming: false,
+            enrollment: None,
+            is_inspecting: false,
             inbound: None,
             go: None,
         }

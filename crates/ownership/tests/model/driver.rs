@@ -1,8 +1,12 @@
 //! Drives one [`CopyMachine`] as an agent's task does, but with no I/O and no clock.
 //!
-//! Some operations, such as a pause, change nothing that another copy or the registry could see.
-//! They are finished at once. That loses no behaviour, because a slow one looks to everyone else
-//! like a delay of the step before it or after it.
+//! Pauses, the final throttle and the wait for a silent owner are always finished at once. They
+//! change nothing that another copy or the registry could see, so a slow one looks like a delay of
+//! the step before it or after it.
+//!
+//! That is not true of an owner's check of its controller, or of a standby's inspection. Another
+//! input can arrive before the result of either, and the machine then acts on a result that is out
+//! of date. They are finished at once only in searches without [`Scenario::has_slow_checks`].
 
 use std::time::Duration;
 
@@ -10,6 +14,8 @@ use tidewater_ownership::{
     CopyMachine, Doubling, Effect, EnrollmentEvent, EnrollmentOperation, FailoverEvent,
     FailoverOperation, HandoffEvent, HandoffOperation, Input, Situation, Timing,
 };
+
+use crate::scenario::Scenario;
 
 const FIXED: Doubling = Doubling {
     first: Duration::ZERO,
@@ -25,18 +31,23 @@ pub(crate) const TIMING: Timing = Timing {
 };
 
 /// Passes `input` to the machine, and returns all of its effects in order.
-pub(crate) fn step(machine: &mut CopyMachine, input: Input) -> Vec<Effect> {
+pub(crate) fn step(scenario: &Scenario, machine: &mut CopyMachine, input: Input) -> Vec<Effect> {
     let effects = machine.step(input);
-    finish_local_operations(machine, effects, None)
+    finish_local_operations(scenario, machine, effects, None)
 }
 
 /// Shows `situation` to the machine, and returns all of its effects in order.
-pub(crate) fn observe(machine: &mut CopyMachine, situation: &Situation) -> Vec<Effect> {
+pub(crate) fn observe(
+    scenario: &Scenario,
+    machine: &mut CopyMachine,
+    situation: &Situation,
+) -> Vec<Effect> {
     let effects = machine.observe(situation);
-    finish_local_operations(machine, effects, Some(situation))
+    finish_local_operations(scenario, machine, effects, Some(situation))
 }
 
 fn finish_local_operations(
+    scenario: &Scenario,
     machine: &mut CopyMachine,
     effects: Vec<Effect>,
     situation: Option<&Situation>,
@@ -44,30 +55,54 @@ fn finish_local_operations(
     let mut all = Vec::new();
     for effect in effects {
         match effect {
+            Effect::Enrollment(Some(EnrollmentOperation::CheckController))
+            | Effect::Failover(Some(FailoverOperation::Inspect))
+                if scenario.has_slow_checks =>
+            {
+                all.push(effect);
+            }
             Effect::Handoff(Some(HandoffOperation::Throttle(_) | HandoffOperation::BackOff(_))) => {
                 all.push(Effect::Handoff(None));
-                all.extend(step(machine, Input::Handoff(HandoffEvent::Finished)));
+                all.extend(step(
+                    scenario,
+                    machine,
+                    Input::Handoff(HandoffEvent::Finished),
+                ));
             }
             Effect::Enrollment(Some(
                 EnrollmentOperation::CheckController | EnrollmentOperation::Pause(_),
             )) => {
                 all.push(Effect::Enrollment(None));
-                all.extend(step(machine, Input::Enrollment(EnrollmentEvent::Finished)));
+                all.extend(step(
+                    scenario,
+                    machine,
+                    Input::Enrollment(EnrollmentEvent::Finished),
+                ));
             }
             Effect::Failover(Some(FailoverOperation::WatchOwner { .. })) => {
-                all.extend(step(machine, Input::Failover(FailoverEvent::Finished)));
+                all.extend(scenario.has_slow_checks.then_some(Effect::Failover(None)));
+                all.extend(step(
+                    scenario,
+                    machine,
+                    Input::Failover(FailoverEvent::Finished),
+                ));
                 all.extend(observe(
+                    scenario,
                     machine,
                     situation.expect("only a situation starts a failover"),
                 ));
             }
             Effect::Failover(Some(FailoverOperation::Pause(_))) => {
-                all.extend(step(machine, Input::Failover(FailoverEvent::Finished)));
+                all.extend(scenario.has_slow_checks.then_some(Effect::Failover(None)));
+                all.extend(step(
+                    scenario,
+                    machine,
+                    Input::Failover(FailoverEvent::Finished),
+                ));
             }
-            // The agent's task takes no other input during an inspection.
             Effect::Failover(Some(FailoverOperation::Inspect)) => {
                 let event = FailoverEvent::Current { lost_writes: false };
-                all.extend(step(machine, Input::Failover(event)));
+                all.extend(step(scenario, machine, Input::Failover(event)));
             }
             other => all.push(other),
         }

@@ -144,7 +144,21 @@ fn a_disk_moves_there_and_back() {
 
 #[test]
 fn a_sync_standby_is_promoted_by_handoff_or_seizure() {
-    sync_promotion().keeps_every_promise();
+    Scenario {
+        prepares_at_once: false,
+        ..sync_promotion()
+    }
+    .keeps_every_promise();
+}
+
+#[test]
+fn a_promotion_survives_slow_and_failing_checks_at_the_owner_and_the_standby() {
+    Scenario {
+        prepares_at_once: false,
+        has_slow_checks: true,
+        ..sync_promotion()
+    }
+    .keeps_every_promise();
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! What must hold in every state, and the search that checks it.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
-use tidewater_ownership::{CopyId, Validity};
+use tidewater_ownership::{CopyId, EnrollmentOperation, Validity};
 
 use crate::common::index;
 use crate::scenario::Scenario;
@@ -99,6 +99,9 @@ fn recovers(scenario: &Scenario, world: &World) -> bool {
                 is_caught_up: [false; 4],
             };
             world.take(scenario, Step::Tell(owner, all_lost));
+        }
+        if world[owner].enrollment == Some(EnrollmentOperation::CheckController) {
+            world.take(scenario, Step::Tell(owner, News::ControllerChecked));
         }
         if let Some(call) = world[owner].call.clone() {
             world.take(scenario, Step::Land(call.change));

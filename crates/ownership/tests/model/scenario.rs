@@ -12,9 +12,14 @@ pub(crate) struct Scenario {
     pub(crate) crashes_max: u8,
     /// The highest epoch that any copy asks for.
     pub(crate) epoch_max: u64,
-    /// Whether a handoff's preparation takes no time. That halves the states of a large search. The
-    /// preparation changes nothing at the source, and the smaller searches let it take any time.
+    /// Whether a handoff's preparation takes no time. That halves the states of a large search,
+    /// but hides what can happen during the preparation. So the searches without a sync standby,
+    /// and one search with a sync standby, let it take any time.
     pub(crate) prepares_at_once: bool,
+    /// Whether an owner's check of its controller and a standby's inspection are steps of their
+    /// own, so that anything may happen before their results arrive. They and the standby's
+    /// confirmation may then also fail. Otherwise both succeed at once, which saves states.
+    pub(crate) has_slow_checks: bool,
     pub(crate) rollback: Option<Rollback>,
     pub(crate) flaw: Option<Flaw>,
 }

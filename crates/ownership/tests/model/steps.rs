@@ -6,9 +6,9 @@ use std::cell::RefCell;
 
 use ahash::AHashMap;
 use tidewater_ownership::{
-    Attempt, Change, CopyId, CopyMachine, Effect, EnrollmentEvent, Epoch, Event, HandoffAbort,
-    HandoffEvent, HandoffOperation, Input, MoveId, MoveStats, Position, Role, Situation,
-    StreamState,
+    Attempt, Change, CopyId, CopyMachine, Effect, EnrollmentEvent, EnrollmentOperation, Epoch,
+    Event, FailoverEvent, HandoffAbort, HandoffEvent, HandoffOperation, Input, MoveId, MoveStats,
+    Position, Role, Situation, StreamState,
 };
 
 use crate::common::index;
@@ -80,6 +80,10 @@ pub(crate) enum News {
         known: usize,
     },
     Confirmed,
+    ControllerChecked,
+    EnrollmentStepFailed,
+    /// The standby's inspection has ended.
+    Inspected(FailoverEvent),
     /// A replica has answered that it has fenced this owner's epoch.
     Fenced,
     Rebuilt(Epoch),
@@ -119,18 +123,20 @@ impl World {
                     is_controller_in_touch: true,
                     is_current_standby: !self.is_behind_witness(scenario, copy),
                 };
-                let mut effects = driver::observe(machine, &situation);
+                let mut effects = driver::observe(scenario, machine, &situation);
                 if scenario.prepares_at_once {
-                    effects.extend(self.end_preparation(machine, &effects));
+                    effects.extend(self.end_preparation(scenario, machine, &effects));
                 }
-                if machine.ownership().epochs().won == Epoch::UNINITIALIZED {
+                if !scenario.has_slow_checks
+                    && machine.ownership().epochs().won == Epoch::UNINITIALIZED
+                {
                     // A failover's waits take no time here, so one that is forgotten starts again
                     // at no cost. Showing a replica the first record makes it forget.
                     let first = Situation {
                         record: self.registry.version(0),
                         ..situation
                     };
-                    driver::observe(machine, &first);
+                    driver::observe(scenario, machine, &first);
                 }
                 return effects;
             }
@@ -153,16 +159,24 @@ impl World {
                 claimed: Box::new(self.registry.record().clone()),
                 known: Box::new(record(known)),
             }),
+            News::ControllerChecked => Input::Enrollment(EnrollmentEvent::Finished),
+            News::EnrollmentStepFailed => Input::Enrollment(EnrollmentEvent::Failed),
+            News::Inspected(event) => Input::Failover(event),
             News::Confirmed => {
                 let epoch = self[copy].opened.expect("only an owner enrolls a standby");
                 Input::Enrollment(EnrollmentEvent::Confirmed(Position { epoch, sequence: 0 }))
             }
         };
-        driver::step(machine, input)
+        driver::step(scenario, machine, input)
     }
 
     /// If `effects` start a handoff, ends its preparation, with success if the destination is ready.
-    fn end_preparation(&self, machine: &mut CopyMachine, effects: &[Effect]) -> Vec<Effect> {
+    fn end_preparation(
+        &self,
+        scenario: &Scenario,
+        machine: &mut CopyMachine,
+        effects: &[Effect],
+    ) -> Vec<Effect> {
         let started = effects.iter().find_map(|effect| match effect {
             Effect::Handoff(Some(HandoffOperation::Prepare(attempt))) => Some(*attempt),
             _ => None,
@@ -172,7 +186,7 @@ impl World {
             Some(attempt) if self.is_prepared(attempt) => HandoffEvent::Finished,
             Some(_) => HandoffEvent::Failed(HandoffAbort::Superseded),
         };
-        driver::step(machine, Input::Handoff(event))
+        driver::step(scenario, machine, Input::Handoff(event))
     }
 
     fn is_prepared(&self, attempt: Attempt) -> bool {
@@ -198,7 +212,7 @@ impl World {
             steps.extend(may_snapshot.then_some(Step::Snapshot(copy)));
             steps.extend(self.can_acknowledge(copy).then_some(Step::Write(copy)));
             self.hearing(scenario, copy, steps);
-            self.ending_operations(copy, steps);
+            self.ending_operations(scenario, copy, steps);
             self.sending(copy, steps);
         }
         if may_crash {
@@ -256,6 +270,7 @@ impl World {
             &self.registry,
             self.is_behind_witness(scenario, copy),
             scenario.prepares_at_once,
+            scenario.has_slow_checks,
         ));
         NEWS_OF_RECORDS.with_borrow_mut(|known| {
             known
@@ -285,7 +300,9 @@ impl World {
             for news in candidates {
                 let mut machine = agent.machine.clone();
                 let effects = self.drive(scenario, copy, &mut machine, news);
-                let matters = !effects.is_empty() || matches!(news, News::Refused { .. });
+                let matters = !effects.is_empty()
+                    || machine != agent.machine
+                    || matches!(news, News::Refused { .. });
                 // A record that names the copy as the owner also makes it ask its witness.
                 let is_named = record.owner.copy == copy;
                 let outcome = (std::mem::discriminant(&news), is_named, machine, effects);
@@ -320,7 +337,7 @@ impl World {
     }
 
     /// Any operation may time out or fail at any moment.
-    fn ending_operations(&self, copy: CopyId, steps: &mut Vec<Step>) {
+    fn ending_operations(&self, scenario: &Scenario, copy: CopyId, steps: &mut Vec<Step>) {
         let agent = &self[copy];
         let mut news = Vec::new();
         news.extend(agent.handoff.map(|_| News::HandoffStepFailed));
@@ -343,7 +360,23 @@ impl World {
             }
             _ => {}
         }
-        news.extend(agent.is_confirming.then_some(News::Confirmed));
+        if let Some(operation) = agent.enrollment {
+            news.push(match operation {
+                EnrollmentOperation::CheckController => News::ControllerChecked,
+                _ => News::Confirmed,
+            });
+            news.extend(
+                scenario
+                    .has_slow_checks
+                    .then_some(News::EnrollmentStepFailed),
+            );
+        }
+        if agent.is_inspecting {
+            news.push(News::Inspected(FailoverEvent::Current {
+                lost_writes: false,
+            }));
+            news.push(News::Inspected(FailoverEvent::Unfit));
+        }
         steps.extend(news.into_iter().map(|news| Step::Tell(copy, news)));
         steps.extend(agent.cutovers.first().map(|_| Step::SendCutover(copy)));
     }

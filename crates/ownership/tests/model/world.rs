@@ -115,7 +115,7 @@ impl World {
                 from,
             } => {
                 if scenario.flaw != Some(Flaw::NoFenceAtFetch) {
-                    self.raise(standby, Event::Connected(from.next()));
+                    self.raise(scenario, standby, Event::Connected(from.next()));
                 }
                 if self[standby]
                     .machine
@@ -218,8 +218,8 @@ impl World {
         self.forget_dead_strays(scenario);
     }
 
-    fn raise(&mut self, copy: CopyId, event: Event) {
-        for effect in driver::step(&mut self[copy].machine, Input::Ownership(event)) {
+    fn raise(&mut self, scenario: &Scenario, copy: CopyId, event: Event) {
+        for effect in driver::step(scenario, &mut self[copy].machine, Input::Ownership(event)) {
             self.apply(copy, effect);
         }
     }
@@ -234,12 +234,13 @@ impl World {
                     agent.cutovers.push(attempt);
                 }
             }
-            Effect::Enrollment(operation) => agent.is_confirming = operation.is_some(),
+            Effect::Enrollment(operation) => agent.enrollment = operation,
+            Effect::Failover(operation) => agent.is_inspecting = operation.is_some(),
             Effect::WaitForStandby(standby) => {
                 agent.waits_for = Some(standby);
                 self.mirror(copy, standby);
             }
-            Effect::Failover(_) | Effect::Announce(_) | Effect::HandoffEnded { .. } => {}
+            Effect::Announce(_) | Effect::HandoffEnded { .. } => {}
         }
     }
 
@@ -308,7 +309,7 @@ impl World {
             .opened
             .expect("only a copy that has opened connects");
         if scenario.flaw != Some(Flaw::NoFenceAtConnection) {
-            self.raise(replica, Event::Connected(epoch));
+            self.raise(scenario, replica, Event::Connected(epoch));
         }
         if self[replica].machine.ownership().accepts_stream(epoch) {
             (self[replica].inbound, self[replica].go) = (Some(Stream { source, epoch }), None);
@@ -352,12 +353,16 @@ impl World {
         {
             self.ask_witness(scenario, copy);
         }
-        self.raise(copy, Event::RecordReceived(self.registry.record().clone()));
+        self.raise(
+            scenario,
+            copy,
+            Event::RecordReceived(self.registry.record().clone()),
+        );
     }
 
     fn ask_witness(&mut self, scenario: &Scenario, copy: CopyId) {
         if self.is_behind_witness(scenario, copy) {
-            self.raise(copy, Event::RolledBack);
+            self.raise(scenario, copy, Event::RolledBack);
         }
     }
 }
