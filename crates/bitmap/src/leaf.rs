@@ -46,6 +46,10 @@ impl Leaf {
 
     /// `bits` must not be empty.
     pub(crate) fn assign(&mut self, bits: Range<usize>, value: bool) {
+        debug_assert!(
+            bits.start <= bits.end && bits.end <= LEAF_BITS,
+            "{bits:?} is outside a leaf"
+        );
         match self {
             Self::Run(run) => {
                 let edited = if value {

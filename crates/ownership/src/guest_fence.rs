@@ -98,6 +98,10 @@ impl GuestFence {
     /// Notes that an admitted write has ended. Returns whether [`GuestFence::enforce`] may have
     /// been waiting for it.
     pub fn finish_write(&mut self) -> bool {
+        assert!(
+            self.writes_in_progress > 0,
+            "only an admitted write is finished"
+        );
         self.writes_in_progress -= 1;
         self.writes_in_progress == 0 && self.known.writer() != self.enforced.writer()
     }

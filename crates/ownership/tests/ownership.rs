@@ -158,3 +158,9 @@ fn a_standby_admits_the_writes_that_it_finds_lost_while_it_fences_the_owner() {
         }
     ));
 }
+
+#[test]
+#[should_panic(expected = "a copy's epochs never fall")]
+fn durable_epochs_that_have_fallen_fail_an_assertion() {
+    DurableEpochs::default().assert_follows(&serving_at_epoch_2().epochs());
+}

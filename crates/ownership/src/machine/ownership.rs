@@ -23,6 +23,28 @@ pub struct DurableEpochs {
     pub validity: Validity,
 }
 
+impl DurableEpochs {
+    /// Asserts that these values may replace `earlier` ones of the same copy.
+    ///
+    /// # Panics
+    ///
+    /// Panics if an epoch has fallen, or if a stale or quarantined copy has become live again.
+    /// Storing such values could give the disk two writers.
+    #[track_caller]
+    pub fn assert_follows(&self, earlier: &Self) {
+        assert!(
+            self.won >= earlier.won && self.asked >= earlier.asked && self.fence >= earlier.fence,
+            "a copy's epochs never fall, but {self:?} follows {earlier:?}"
+        );
+        assert!(
+            self.validity == earlier.validity
+                || self.validity == Validity::Stale
+                || earlier.validity == Validity::Live,
+            "a copy never regains validity, but {self:?} follows {earlier:?}"
+        );
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Validity {
     #[default]
@@ -171,6 +193,19 @@ impl OwnershipMachine {
 
     #[must_use]
     pub fn step(&mut self, event: Event) -> Vec<Action> {
+        let before = self.epochs;
+        let actions = self.handle(event);
+        self.epochs.assert_follows(&before);
+        if self.gate != GateState::Closed {
+            assert!(
+                self.is_live() && self.epochs.won > Epoch::UNINITIALIZED,
+                "only a live copy that has won an epoch opens its gate"
+            );
+        }
+        actions
+    }
+
+    fn handle(&mut self, event: Event) -> Vec<Action> {
         if self.epochs.validity != Validity::Live {
             return match event {
                 Event::RecordReceived(record) => self.retire_if_replaced(&record),
@@ -321,6 +356,10 @@ impl OwnershipMachine {
         }
         match change.target_epoch() {
             Some(epoch) if won => {
+                assert!(
+                    epoch <= self.epochs.asked,
+                    "an epoch is persisted before it is requested"
+                );
                 self.epochs.won = epoch;
                 self.gate = GateState::Open;
                 self.lost_writes = false;

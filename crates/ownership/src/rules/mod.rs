@@ -30,6 +30,10 @@ impl DiskRecord {
         let mut record = self.clone();
         record.version += 1;
         let ended = record.change(change, now)?;
+        assert!(
+            record.epoch >= self.epoch,
+            "a disk's epoch never falls, but {change:?} lowered it"
+        );
         if record.owner != self.owner {
             // No copy has won an epoch in the place of an owner that is written off.
             let has_won = record.epoch > self.epoch;

@@ -52,7 +52,8 @@ impl DiskRecord {
         now: UnixSeconds,
     ) -> Option<(Move, Outcome)> {
         let id = self.moving.as_ref()?.id;
-        self.end_move(id, outcome, now).ok()
+        let ended = self.end_move(id, outcome, now);
+        Some(ended.expect("the move with this id is under way"))
     }
 
     pub(super) fn job(&mut self, id: MoveId) -> Result<&mut Move, Refusal> {
