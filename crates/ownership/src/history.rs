@@ -118,11 +118,12 @@ impl RestartHistory {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Sequence;
 
     fn at(epoch: u64, sequence: u64) -> Position {
         Position {
             epoch: Epoch(epoch),
-            sequence,
+            sequence: Sequence(sequence),
         }
     }
 

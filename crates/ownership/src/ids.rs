@@ -28,6 +28,41 @@ impl fmt::Display for Epoch {
     }
 }
 
+/// The number of a batch of the guest's writes. It rises as the guest writes, within an epoch.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(transparent)]
+pub struct Sequence(pub u64);
+
+impl Sequence {
+    /// The sequence number of a disk that has never been written.
+    pub const ZERO: Self = Self(0);
+
+    /// Returns the number of the following batch.
+    #[must_use]
+    pub fn next(self) -> Self {
+        self.plus(1)
+    }
+
+    /// Returns the number that is `batches` later.
+    #[must_use]
+    pub fn plus(self, batches: u64) -> Self {
+        Self(self.0.saturating_add(batches))
+    }
+
+    /// Returns the numbers from this one up to and including `last`.
+    pub fn through(self, last: Self) -> impl Iterator<Item = Self> {
+        (self.0..=last.0).map(Self)
+    }
+}
+
+impl fmt::Display for Sequence {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
 /// A place in a disk's history. It belongs to the disk, so the copies' positions compare.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -35,7 +70,7 @@ impl fmt::Display for Epoch {
 pub struct Position {
     pub epoch: Epoch,
     /// Rises with the guest's writes, within an epoch.
-    pub sequence: u64,
+    pub sequence: Sequence,
 }
 
 impl fmt::Display for Position {

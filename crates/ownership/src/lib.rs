@@ -23,7 +23,7 @@ pub use attachments::{ATTACHED_MAX, AttachMode, Attachment, AttachmentNumber, At
 pub use change::Change;
 pub use guest_fence::{Admission, GuestFence, Requester};
 pub use history::{HistoryTooLong, ReplicaAhead, Restart, RestartHistory, StartGrounds};
-pub use ids::{BadName, CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
+pub use ids::{BadName, CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position, Sequence};
 pub use lineage::{Predecessors, Resumed};
 pub use machine::enrollment::{EnrollmentEvent, EnrollmentOperation};
 pub use machine::failover::{FailoverEvent, FailoverOperation};

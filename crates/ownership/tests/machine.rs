@@ -15,7 +15,7 @@ use tidewater_ownership::{
     Action, Change, CopyId, CopyMachine, DiskRecord, DurableEpochs, Effect, EnrollmentEvent,
     EnrollmentOperation, Epoch, Event, FailoverEvent, FailoverOperation, HandoffAbort,
     HandoffEvent, HandoffOperation, Input, Mode, MoveStats, OwnershipMachine, Position, Role,
-    Situation, StreamState, Timing,
+    Sequence, Situation, StreamState, Timing,
 };
 
 const TIMING: &Timing = &Timing::DEFAULT;
@@ -184,7 +184,7 @@ impl Rig {
     fn confirm(&mut self, epoch: Epoch) {
         self.step(Input::Enrollment(EnrollmentEvent::Confirmed(Position {
             epoch,
-            sequence: 7,
+            sequence: Sequence(7),
         })));
     }
 }

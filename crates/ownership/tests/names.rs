@@ -1,6 +1,6 @@
 //! Names end up in paths, URLs and exports' names, and ids in JSON.
 
-use tidewater_ownership::{CopyId, DiskName, Epoch, HostName, Position};
+use tidewater_ownership::{CopyId, DiskName, Epoch, HostName, Position, Sequence};
 
 #[test]
 fn ordinary_names_are_kept_as_given() {
@@ -51,7 +51,7 @@ fn ids_are_text_in_json_so_that_no_reader_rounds_them() {
 fn a_later_epoch_is_a_later_position_whatever_the_sequence() {
     let at = |epoch, sequence| Position {
         epoch: Epoch(epoch),
-        sequence,
+        sequence: Sequence(sequence),
     };
     assert!(at(1, 5) < at(1, 6) && at(1, 6) < at(2, 0));
 }

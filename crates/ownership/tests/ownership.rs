@@ -2,7 +2,7 @@
 
 use tidewater_ownership::{
     Action, Change, CopyId, CopyLocation, DiskId, DiskRecord, DurableEpochs, Epoch, Event, MoveId,
-    Origin, OwnershipMachine, Position, Validity,
+    Origin, OwnershipMachine, Position, Sequence, Validity,
 };
 
 const OWNER: CopyId = CopyId(1);
@@ -40,7 +40,7 @@ fn caught_up(epoch: u64) -> Event {
         standby: CopyId(2),
         at: Position {
             epoch: Epoch(epoch),
-            sequence: 0,
+            sequence: Sequence(0),
         },
     }
 }

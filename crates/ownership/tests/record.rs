@@ -8,7 +8,7 @@ use common::{
 };
 use tidewater_ownership::{
     AttachMode, Change, CopyId, DiskRecord, Epoch, KeepReason, Mode, Move, MoveStats, Outcome,
-    Position, Refusal, Role,
+    Position, Refusal, Role, Sequence,
 };
 
 fn claim(copy: CopyId, from: u64, lost_writes: bool) -> Change {
@@ -44,7 +44,7 @@ fn enrol(standby: CopyId, epoch: u64) -> Change {
         standby,
         from: Position {
             epoch: Epoch(epoch),
-            sequence: 7,
+            sequence: Sequence(7),
         },
     }
 }

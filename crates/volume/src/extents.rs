@@ -1,17 +1,18 @@
 //! Where a range has data, and where holes.
 
 use std::io;
-use std::ops::Range;
 
 use tidewater_device::Extent;
+
+use crate::units::ByteRange;
 
 /// The most extents in one answer.
 const EXTENTS_MAX: usize = 2048;
 
 /// Describes `bytes`, or the start of it, given its parts that hold data.
 pub(crate) fn extents(
-    data: impl Iterator<Item = io::Result<Range<u64>>>,
-    bytes: Range<u64>,
+    data: impl Iterator<Item = io::Result<ByteRange>>,
+    bytes: ByteRange,
 ) -> io::Result<Vec<Extent>> {
     let mut extents = Vec::new();
     let mut offset = bytes.start;

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use tidewater_device::{Error, Extent, Reply, Request};
-use tidewater_ownership::Requester;
+use tidewater_ownership::{Requester, Sequence};
 use tokio::sync::MutexGuard;
 
 use crate::buffer::Buffer;
@@ -15,8 +15,9 @@ use crate::extents::extents;
 use crate::gate::GatePermit;
 use crate::storage::{File, is_out_of_space};
 use crate::tracking::{PIECE_BYTES_MAX, Staged};
+use crate::units::{ByteRange, in_memory, pieces, within};
 use crate::volume::Volume;
-use crate::write_op::{WriteOp, in_memory, pieces, within};
+use crate::write_op::WriteOp;
 
 /// Runs work that waits for a device on another thread.
 pub async fn unblock<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
@@ -79,7 +80,7 @@ impl Volume {
             Request::Flush => drop(pass),
         }
         drop(admission);
-        let mut flushed_sequence = 0;
+        let mut flushed_sequence = Sequence::ZERO;
         if durably {
             self.flushes.fetch_add(1, Ordering::Relaxed);
             let flushed = self.run_blocking(Volume::flush_for_guest);
@@ -126,19 +127,22 @@ impl Volume {
 
     /// Returns once the sync standby, if guests wait for one, has every write made so far.
     pub async fn wait_for_standby(&self, durably: bool) -> Result<(), Error> {
-        self.wait_for_standby_to_sync(|newest| if durably { newest } else { 0 })
+        self.wait_for_standby_to_sync(|newest| if durably { newest } else { Sequence::ZERO })
             .await
     }
 
     /// As [`Volume::wait_for_standby`]. Given the newest sequence, `durable` says up to which one
     /// the standby must also have synced.
-    async fn wait_for_standby_to_sync(&self, durable: impl Fn(u64) -> u64) -> Result<(), Error> {
+    async fn wait_for_standby_to_sync(
+        &self,
+        durable: impl Fn(Sequence) -> Sequence,
+    ) -> Result<(), Error> {
         if self.sync_acks().standby().is_none() {
             return Ok(());
         }
         let newest = self
             .tracker()
-            .map_or(0, |tracker| tracker.newest_sequence());
+            .map_or(Sequence::ZERO, |tracker| tracker.newest_sequence());
         self.request_apply();
         self.sync_acks().wait(newest, durable(newest)).await
     }
@@ -213,7 +217,7 @@ impl Volume {
         }
     }
 
-    async fn read(self: &Arc<Self>, bytes: Range<u64>) -> io::Result<Vec<u8>> {
+    async fn read(self: &Arc<Self>, bytes: ByteRange) -> io::Result<Vec<u8>> {
         let overlaid = |mut buffer: Vec<u8>, edits: Vec<WriteOp>| {
             edits
                 .iter()
@@ -244,7 +248,7 @@ impl Volume {
 
     async fn read_image(
         self: &Arc<Self>,
-        bytes: Range<u64>,
+        bytes: ByteRange,
         is_steady: bool,
     ) -> io::Result<Vec<u8>> {
         let offset = bytes.start;
@@ -261,7 +265,7 @@ impl Volume {
     }
 
     /// Which parts of `bytes` are holes. It blocks.
-    pub fn extents(&self, bytes: Range<u64>) -> io::Result<Vec<Extent>> {
+    pub fn extents(&self, bytes: ByteRange) -> io::Result<Vec<Extent>> {
         self.apply_staged()?;
         extents(self.image().data_in(bytes.clone()), bytes)
     }

@@ -1,8 +1,9 @@
 //! Which parts of a disk its guest has lately written most. Only a hint, so races don't matter.
 
-use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use crate::units::BlockRange;
 
 const SLICES: u64 = 512;
 /// A slice is hot from this many times the mean, so at most a third of a disk can be.
@@ -21,11 +22,11 @@ pub(crate) struct WriteHeatMap {
 
 /// `disk` is always the disk's size in blocks.
 impl WriteHeatMap {
-    pub(crate) fn note(&self, written: Range<u64>, disk: u64) {
+    pub(crate) fn note(&self, written: BlockRange, disk: u64) {
         let counts = self
             .counts
             .get_or_init(|| (0..SLICES).map(|_| 0.into()).collect());
-        let blocks = written.end - written.start;
+        let blocks = written.len();
         count_of(counts, written.start, disk).fetch_add(blocks, Relaxed);
         if self.total.fetch_add(blocks, Relaxed) >= MEMORY_BLOCKS {
             counts
@@ -59,12 +60,12 @@ mod tests {
 
     const DISK: u64 = 1 << 29;
 
-    fn write(heat: &WriteHeatMap, within: Range<u64>) {
+    fn write(heat: &WriteHeatMap, within: BlockRange) {
         let mut random = fastrand::Rng::with_seed(1);
-        let blocks = std::iter::repeat_with(|| random.u64(within.clone()));
+        let blocks = std::iter::repeat_with(|| random.u64(within.numbers()));
         blocks
             .take(1_000_000)
-            .for_each(|block| heat.note(block..block + 1, DISK));
+            .for_each(|block| heat.note(BlockRange::single(block), DISK));
     }
 
     fn hot_slices(heat: &WriteHeatMap) -> Vec<u64> {
@@ -76,9 +77,9 @@ mod tests {
     #[test]
     fn a_busy_region_is_hot_until_the_guest_writes_all_over() {
         let heat = WriteHeatMap::default();
-        write(&heat, 0..DISK / 128);
+        write(&heat, BlockRange::new(0, DISK / 128));
         assert_eq!(hot_slices(&heat), [0, 1, 2, 3]);
-        write(&heat, 0..DISK);
+        write(&heat, BlockRange::new(0, DISK));
         assert_eq!(hot_slices(&heat), []);
     }
 }

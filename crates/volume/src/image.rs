@@ -1,7 +1,6 @@
 //! A copy's raw sparse image.
 
 use std::io;
-use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -13,7 +12,8 @@ use crate::heat_map::WriteHeatMap;
 use crate::range_lock::{Access, RangeLock};
 use crate::state::{Cache, StateFile};
 use crate::storage::{File, Reservation, Reserve, data_in};
-use crate::write_op::{BLOCK_BYTES, WriteOp, blocks_of, in_memory, pieces};
+use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, block_count, in_memory, pieces};
+use crate::write_op::WriteOp;
 
 const SLICE_BYTES_MIN: u64 = 2 << 20;
 /// How much is written back at once, where the kernel tells what is dirty.
@@ -92,32 +92,32 @@ impl Image {
             .or_else(|| self.state.as_ref()?.failure())
     }
 
-    pub fn read(&self, bytes: Range<u64>) -> io::Result<Vec<u8>> {
+    pub fn read(&self, bytes: ByteRange) -> io::Result<Vec<u8>> {
         let mut buffer = vec![0; in_memory(bytes.end - bytes.start)];
         self.file.read_at(&mut buffer, bytes.start)?;
         Ok(buffer)
     }
 
     /// Keeps it out of the cache. No guest may be writing to this image.
-    pub(crate) fn read_once(&self, bytes: Range<u64>) -> io::Result<Bytes> {
+    pub(crate) fn read_once(&self, bytes: ByteRange) -> io::Result<Bytes> {
         let mut buffer = Buffer::new(in_memory(bytes.end - bytes.start));
         self.file
             .read_once(&mut buffer, bytes.start, true)
             .map(|()| buffer.freeze())
     }
 
-    pub(crate) fn read_edit(&self, bytes: Range<u64>) -> io::Result<WriteOp> {
+    pub(crate) fn read_edit(&self, bytes: ByteRange) -> io::Result<WriteOp> {
         Ok(WriteOp::Data {
             offset: bytes.start,
             data: Bytes::from(self.read(bytes)?),
         })
     }
 
-    pub fn data_in(&self, bytes: Range<u64>) -> impl Iterator<Item = io::Result<Range<u64>>> {
+    pub fn data_in(&self, bytes: ByteRange) -> impl Iterator<Item = io::Result<ByteRange>> {
         data_in(&*self.file, bytes)
     }
 
-    pub fn is_hole(&self, bytes: &Range<u64>) -> io::Result<bool> {
+    pub fn is_hole(&self, bytes: &ByteRange) -> io::Result<bool> {
         Ok(self
             .file
             .seek_data(bytes.start)?
@@ -125,15 +125,13 @@ impl Image {
     }
 
     /// Call for each write of a guest.
-    pub(crate) fn record_write(&self, blocks: Range<u64>) {
-        self.heat
-            .note(blocks, self.size_bytes().div_ceil(BLOCK_BYTES));
+    pub(crate) fn record_write(&self, blocks: BlockRange) {
+        self.heat.note(blocks, block_count(self.size_bytes()));
     }
 
     /// If the guest writes around `block` far more than elsewhere, the block at which that ends.
     pub(crate) fn hot_until(&self, block: u64) -> Option<u64> {
-        self.heat
-            .hot_until(block, self.size_bytes().div_ceil(BLOCK_BYTES))
+        self.heat.hot_until(block, block_count(self.size_bytes()))
     }
 
     pub(crate) fn file(&self) -> &dyn File {
@@ -143,7 +141,7 @@ impl Image {
     /// Runs `read` while nothing writes to `bytes`.
     pub(crate) fn with_read_lock<T>(
         &self,
-        bytes: Range<u64>,
+        bytes: ByteRange,
         read: impl FnOnce(&dyn File) -> T,
     ) -> T {
         self.exclusion
@@ -186,14 +184,12 @@ impl Image {
     }
 
     /// Claims enough of the reserve for a later write to `bytes`, if that much can be spared.
-    pub(crate) fn pledge(&self, bytes: Range<u64>) -> Option<Reservation> {
-        let blocks = blocks_of(bytes);
-        self.reserve
-            .pledge((blocks.end - blocks.start) * BLOCK_BYTES)
+    pub(crate) fn pledge(&self, bytes: ByteRange) -> Option<Reservation> {
+        self.reserve.pledge(BlockRange::covering(bytes).len_bytes())
     }
 
     /// Makes sure that `bytes` have their blocks, so that a later write to them needs no free space.
-    pub(crate) fn allocate(&self, bytes: Range<u64>) -> io::Result<()> {
+    pub(crate) fn allocate(&self, bytes: ByteRange) -> io::Result<()> {
         // A full XFS refuses to allocate even the blocks that a file already has.
         if self.has_blocks(bytes.clone())? {
             return Ok(());
@@ -210,8 +206,8 @@ impl Image {
     }
 
     /// This asks about each block, because a search for the next hole may walk the whole file.
-    fn has_blocks(&self, bytes: Range<u64>) -> io::Result<bool> {
-        for block in blocks_of(bytes.clone()) {
+    fn has_blocks(&self, bytes: ByteRange) -> io::Result<bool> {
+        for block in BlockRange::covering(bytes.clone()).numbers() {
             let offset = bytes.start.max(block * BLOCK_BYTES);
             if self.file.seek_data(offset)? != Some(offset) {
                 return Ok(false);
@@ -234,7 +230,7 @@ impl Image {
     }
 
     /// Part of a block can't become a hole, so it is overwritten like any data.
-    fn zero(&self, bytes: Range<u64>) -> io::Result<()> {
+    fn zero(&self, bytes: ByteRange) -> io::Result<()> {
         let start = bytes.start.next_multiple_of(BLOCK_BYTES).min(bytes.end);
         let end = (bytes.end - bytes.end % BLOCK_BYTES).max(start);
         for part in [bytes.start..start, end..bytes.end] {
@@ -288,7 +284,7 @@ impl Image {
     }
 
     /// Cuts `bytes` into about so many `slices`, and cuts again those that have too much.
-    fn write_back_in(&self, slices: u64, bytes: Range<u64>) -> io::Result<()> {
+    fn write_back_in(&self, slices: u64, bytes: ByteRange) -> io::Result<()> {
         let slice_bytes = (bytes.end - bytes.start).div_ceil(slices);
         pieces(bytes, slice_bytes.next_multiple_of(SLICE_BYTES_MIN)).try_for_each(|slice| {
             let is_divisible = slice.end - slice.start > SLICE_BYTES_MIN;
@@ -302,7 +298,7 @@ impl Image {
         })
     }
 
-    fn write_back(&self, bytes: Range<u64>) -> io::Result<()> {
+    fn write_back(&self, bytes: ByteRange) -> io::Result<()> {
         let synced = self.synced.lock();
         self.check()?;
         let written = self
@@ -344,10 +340,10 @@ mod tests {
 
     /// Notes what is done to it, and fails the tenth such call.
     #[derive(Debug, Default)]
-    struct Witness(Mutex<Vec<(&'static str, Range<u64>)>>);
+    struct Witness(Mutex<Vec<(&'static str, ByteRange)>>);
 
     impl Witness {
-        fn note(&self, call: &'static str, bytes: Range<u64>) -> io::Result<()> {
+        fn note(&self, call: &'static str, bytes: ByteRange) -> io::Result<()> {
             let calls = &mut *self.0.lock();
             calls.push((call, bytes));
             if calls.len() == 10 {
@@ -359,7 +355,7 @@ mod tests {
     }
 
     impl File for Witness {
-        fn await_write_back(&self, bytes: Range<u64>) -> io::Result<()> {
+        fn await_write_back(&self, bytes: ByteRange) -> io::Result<()> {
             self.note("await", bytes)
         }
 
@@ -379,7 +375,7 @@ mod tests {
             unreachable!()
         }
 
-        fn punch(&self, bytes: Range<u64>) -> io::Result<()> {
+        fn punch(&self, bytes: ByteRange) -> io::Result<()> {
             self.note("punch", bytes)
         }
 
@@ -410,7 +406,7 @@ mod tests {
         Image::new(file.clone(), 16384, None)
             .apply(&WriteOp::zero(512..8704))
             .unwrap();
-        let guarded = |bytes: Range<u64>| ["await", "write", "mend"].map(|it| (it, bytes.clone()));
+        let guarded = |bytes: ByteRange| ["await", "write", "mend"].map(|it| (it, bytes.clone()));
         let expected = [
             &guarded(512..4096)[..],
             &guarded(8192..8704),

@@ -25,6 +25,7 @@ mod state;
 pub mod storage;
 mod sync_ack;
 mod tracking;
+mod units;
 mod volume;
 mod write_op;
 
@@ -37,5 +38,6 @@ pub use replica::{Replica, SnapshotReader};
 pub use state::{COUNT_MAX, Checkpoint, Identity, RecoveryPoint};
 pub use sync_ack::{StandbyProgress, SyncAckWaiter};
 pub use tracking::{Backlog, Backpressure, CopyBatch, PeerTracker, ResumeState, Staged, Tracker};
+pub use units::{BLOCK_BYTES, BlockRange, BlockSet, ByteRange, Runs, block_count, pieces};
 pub use volume::{Activity, Volume};
-pub use write_op::{BLOCK_BYTES, Runs, WriteOp, blocks_of, bytes_of, pieces};
+pub use write_op::WriteOp;

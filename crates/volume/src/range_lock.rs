@@ -2,11 +2,9 @@
 //!
 //! The page cache copies with no lock, so such a read could see half a sector. No disk does that.
 
-use std::ops::Range;
-
 use parking_lot::{Condvar, Mutex};
 
-use crate::write_op::overlap;
+use crate::units::{ByteRange, overlap};
 
 /// Users of the same bytes go in the order in which they came. Others never wait.
 #[derive(Debug, Default)]
@@ -18,7 +16,7 @@ pub(crate) struct RangeLock {
 #[derive(Debug, Default)]
 struct Users {
     tickets: u64,
-    inside: Vec<(u64, Range<u64>, Access)>,
+    inside: Vec<(u64, ByteRange, Access)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,13 +26,13 @@ pub(crate) enum Access {
 }
 
 impl RangeLock {
-    pub(crate) fn with<T>(&self, bytes: Range<u64>, access: Access, work: impl FnOnce() -> T) -> T {
+    pub(crate) fn with<T>(&self, bytes: ByteRange, access: Access, work: impl FnOnce() -> T) -> T {
         let mut users = self.users.lock();
         users.tickets += 1;
         let ticket = users.tickets;
         users.inside.push((ticket, bytes.clone(), access));
         // The file system already keeps writes apart.
-        let is_in_the_way = |(other, theirs, kind): &(u64, Range<u64>, Access)| {
+        let is_in_the_way = |(other, theirs, kind): &(u64, ByteRange, Access)| {
             *other < ticket && *kind != access && overlap(theirs, &bytes).is_some()
         };
         self.left

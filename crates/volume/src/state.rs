@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_device::DISK_BYTES_MAX;
-use tidewater_ownership::{CopyId, DiskId, DiskName, DurableEpochs, Epoch, Position};
+use tidewater_ownership::{CopyId, DiskId, DiskName, DurableEpochs, Epoch, Position, Sequence};
 
 use crate::storage::{Directory, Slot, corrupt, reuse_or_create};
 
@@ -55,7 +55,7 @@ pub struct RecoveryPoint {
 pub(crate) struct State {
     pub size_bytes: u64,
     pub epochs: DurableEpochs,
-    pub sequence: u64,
+    pub sequence: Sequence,
     pub cache: Cache,
     /// The salt of the intent log, while there is one.
     pub intents: Option<u64>,
@@ -132,7 +132,7 @@ impl StateFile {
             sequence,
             ..
         } = state;
-        if size_bytes > DISK_BYTES_MAX || sequence > COUNT_MAX {
+        if size_bytes > DISK_BYTES_MAX || sequence.0 > COUNT_MAX {
             return Err(corrupt("the state file has an impossible size or sequence"));
         }
         let marker = Path::new(LOSS_MARKER_FILE);

@@ -6,16 +6,16 @@
 
 use parking_lot::Mutex;
 use tidewater_device::Error;
-use tidewater_ownership::CopyId;
+use tidewater_ownership::{CopyId, Sequence};
 use tokio::sync::Notify;
 
 /// How far a standby has got, or must get.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StandbyProgress {
     /// It has every write up to this sequence.
-    pub received: u64,
+    pub received: Sequence,
     /// It has synced every write up to this one.
-    pub durable: u64,
+    pub durable: Sequence,
     /// It was still listening after this ticket was drawn.
     pub ticket: u64,
 }
@@ -97,7 +97,7 @@ impl SyncAckWaiter {
 
     /// Waits until the standby has everything up to `received`, has synced everything up to
     /// `durable`, and has been heard from after now.
-    pub(crate) async fn wait(&self, received: u64, durable: u64) -> Result<(), Error> {
+    pub(crate) async fn wait(&self, received: Sequence, durable: Sequence) -> Result<(), Error> {
         let (term, needed) = {
             let mut state = self.state.lock();
             let needed = StandbyProgress {

@@ -1,7 +1,6 @@
 //! A copy's life: made, opened after a crash, tracked, and closed.
 
 use std::io;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -10,7 +9,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use tidewater_ownership::{
     Attachments, CopyId, DurableEpochs, Epoch, FileEvidence, Position, ReplicaAhead,
-    RestartHistory, StartGrounds,
+    RestartHistory, Sequence, StartGrounds,
 };
 
 use crate::attachments::AttachmentsFile;
@@ -24,7 +23,8 @@ use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile};
 use crate::storage::{Directory, File, Slot};
 use crate::sync_ack::SyncAckWaiter;
 use crate::tracking::{Backpressure, Tracker};
-use crate::write_op::{BLOCK_BYTES, WriteOp};
+use crate::units::block_count;
+use crate::write_op::WriteOp;
 
 const SEED_FILE: &str = "seed";
 
@@ -364,18 +364,15 @@ impl Volume {
 
     fn store_higher_sequence(&self, has_flushed: bool) -> io::Result<()> {
         let Some(tracker) = self.tracker() else {
-            return self.state.update(|state| state.sequence += 1);
+            return self
+                .state
+                .update(|state| state.sequence = state.sequence.next());
         };
         let newest = tracker.newest_sequence();
         tracker.apply_staged()?;
         // Recovery from a snapshot can find one batch more than the newest: a write that reached the
         // stage's file, but was refused or not yet answered. A flush must get past that batch too.
-        let batches = if has_flushed {
-            newest..newest + 2
-        } else {
-            0..0
-        };
-        if !self.add_batches(&tracker, batches)? {
+        if has_flushed && !self.add_batches(&tracker, newest.through(newest.next()))? {
             self.flushed_since_bump.store(true, Ordering::Relaxed);
         }
         let sequence = tracker.applied_sequence();
@@ -388,18 +385,18 @@ impl Volume {
     /// With a sync standby, the position then rises past any that a snapshot of the device from
     /// before the flush could show. Once the standby has that position, it recognizes such a
     /// snapshot. Otherwise it would take it for a power cut, and give up the flushed writes.
-    pub(crate) fn flush_for_guest(&self) -> io::Result<u64> {
+    pub(crate) fn flush_for_guest(&self) -> io::Result<Sequence> {
         let writes = self.writes.load(Ordering::Acquire);
         self.flush()?;
         let Some(tracker) = self.tracker() else {
-            return Ok(0);
+            return Ok(Sequence::ZERO);
         };
         let flushed = tracker.newest_sequence();
         if self.sync_acks.standby().is_some() && self.writes_marked.load(Ordering::Acquire) < writes
         {
             let recoverable = tracker.highest_recoverable_sequence();
             tracker.apply_staged()?;
-            if self.add_batches(&tracker, tracker.applied_sequence()..recoverable + 1)? {
+            if self.add_batches(&tracker, tracker.applied_sequence().through(recoverable))? {
                 self.writes_marked.fetch_max(writes, Ordering::AcqRel);
             }
         }
@@ -408,7 +405,11 @@ impl Volume {
 
     /// Commits a batch after each sequence in `after`, which must start at a committed one. A batch
     /// is empty if the guest has not written meanwhile. Returns `false` if the gate was closed.
-    fn add_batches(&self, tracker: &Tracker, after: Range<u64>) -> io::Result<bool> {
+    fn add_batches(
+        &self,
+        tracker: &Tracker,
+        after: impl Iterator<Item = Sequence>,
+    ) -> io::Result<bool> {
         for committed in after {
             // A handoff relies on the sequence standing still once the gate has drained. So a
             // batch is added from inside the gate, as a write's would be.
@@ -475,7 +476,7 @@ impl Volume {
                 .iter()
                 .flat_map(|tracker| tracker.peer_trackers())
             {
-                view.backlog().grow(size_bytes.div_ceil(BLOCK_BYTES));
+                view.backlog().grow(block_count(size_bytes));
             }
             self.image.grow(size_bytes);
             Ok(())

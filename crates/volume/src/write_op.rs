@@ -1,15 +1,9 @@
 //! Changes to a disk, and the blocks that they touch.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use tidewater_bitmap::RangeSet;
 
-/// The granularity of change tracking. A disk's last block may be shorter.
-pub const BLOCK_BYTES: u64 = 4096;
-
-/// Ranges of block numbers.
-pub type Runs = Vec<Range<u64>>;
+use crate::units::{BlockRange, ByteRange, in_memory, overlap, within};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum WriteOp {
@@ -18,7 +12,7 @@ pub enum WriteOp {
 }
 
 impl WriteOp {
-    pub fn zero(bytes: Range<u64>) -> Self {
+    pub fn zero(bytes: ByteRange) -> Self {
         Self::Zero {
             offset: bytes.start,
             length: bytes.end - bytes.start,
@@ -44,15 +38,15 @@ impl WriteOp {
         })
     }
 
-    pub fn bytes(&self) -> Range<u64> {
+    pub fn bytes(&self) -> ByteRange {
         match self {
             Self::Data { offset, data } => *offset..offset + data.len() as u64,
             Self::Zero { offset, length } => *offset..offset + length,
         }
     }
 
-    pub fn blocks(&self) -> Range<u64> {
-        blocks_of(self.bytes())
+    pub fn blocks(&self) -> BlockRange {
+        BlockRange::covering(self.bytes())
     }
 
     pub fn payload(&self) -> &[u8] {
@@ -87,13 +81,13 @@ impl WriteOp {
     }
 
     /// Puts an edit together again from a log's record, unless that makes no sense.
-    pub(crate) fn from_record(bytes: Range<u64>, payload: Bytes) -> Option<Self> {
+    pub(crate) fn from_record(bytes: ByteRange, payload: Bytes) -> Option<Self> {
         let length = bytes.end.saturating_sub(bytes.start);
         let fits = length > 0 && [0, length].contains(&(payload.len() as u64));
         fits.then(|| Self::rejoin(bytes, payload))
     }
 
-    fn rejoin(bytes: Range<u64>, payload: Bytes) -> Self {
+    fn rejoin(bytes: ByteRange, payload: Bytes) -> Self {
         if payload.is_empty() {
             Self::zero(bytes)
         } else {
@@ -135,34 +129,4 @@ pub(crate) fn net_effect(edits: &[WriteOp]) -> Vec<WriteOp> {
         }));
     }
     net
-}
-
-/// Every block that `bytes` touches.
-pub fn blocks_of(bytes: Range<u64>) -> Range<u64> {
-    bytes.start / BLOCK_BYTES..bytes.end.div_ceil(BLOCK_BYTES)
-}
-
-pub fn bytes_of(blocks: Range<u64>, size_bytes: u64) -> Range<u64> {
-    (blocks.start * BLOCK_BYTES).min(size_bytes)..(blocks.end * BLOCK_BYTES).min(size_bytes)
-}
-
-pub(crate) fn overlap(one: &Range<u64>, other: &Range<u64>) -> Option<Range<u64>> {
-    Some(one.start.max(other.start)..one.end.min(other.end)).filter(|shared| !shared.is_empty())
-}
-
-/// Where `bytes` lies in a buffer that holds the disk from `offset` on.
-pub(crate) fn within(bytes: &Range<u64>, offset: u64) -> Range<usize> {
-    in_memory(bytes.start - offset)..in_memory(bytes.end - offset)
-}
-
-pub(crate) fn in_memory(length: u64) -> usize {
-    usize::try_from(length).expect("a buffer's length fits the address space")
-}
-
-/// Cuts `range` into pieces no longer than `length_max`.
-pub fn pieces(range: Range<u64>, length_max: u64) -> impl Iterator<Item = Range<u64>> {
-    let end = range.end;
-    range
-        .step_by(in_memory(length_max))
-        .map(move |start| start..end.min(start + length_max))
 }

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use tidewater_ownership::{CopyId, DiskId, Epoch, Position};
+use tidewater_ownership::{CopyId, DiskId, Epoch, Position, Sequence};
 use tidewater_volume::storage::LocalDirectory;
 use tidewater_volume::{Checkpoint, Identity, RecoveryPoint, Volume, WriteOp};
 
 fn at(sequence: u64) -> Position {
     Position {
         epoch: Epoch(1),
-        sequence,
+        sequence: Sequence(sequence),
     }
 }
 

@@ -1,24 +1,17 @@
 //! A hot region that the first pass has left for later is still owed, whatever happens meanwhile.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_ownership::{CopyId, DiskId};
 use tidewater_volume::storage::LocalDirectory;
-use tidewater_volume::{BLOCK_BYTES, Identity, ResumeState, Runs, Volume, WriteOp};
+use tidewater_volume::{BLOCK_BYTES, BlockRange, Identity, ResumeState, Runs, Volume, WriteOp};
 
 const PEER: CopyId = CopyId(2);
 const BLOCKS: u64 = 512;
-const HOT: Range<u64> = 100..104;
+const HOT: BlockRange = BlockRange::new(100, 104);
 
-fn write(volume: &Volume, blocks: Range<u64>) {
-    let data = vec![
-        7;
-        ((blocks.end - blocks.start) * BLOCK_BYTES)
-            .try_into()
-            .unwrap()
-    ]
-    .into();
+fn write(volume: &Volume, blocks: BlockRange) {
+    let data = vec![7; blocks.len_bytes().try_into().unwrap()].into();
     volume
         .write_blocking(&WriteOp::Data {
             offset: blocks.start * BLOCK_BYTES,
@@ -41,8 +34,8 @@ fn deferred_blocks_outlast_a_checkpoint_and_a_crash() {
     let directory = Arc::new(LocalDirectory(folder.path().into()));
     let volume = Volume::create(directory.clone(), &identity, BLOCKS * BLOCK_BYTES).unwrap();
     // Written before the tracking, so that only the deferral can have recorded them.
-    for block in HOT.cycle().take(100) {
-        write(&volume, block..block + 1);
+    for block in HOT.numbers().cycle().take(100) {
+        write(&volume, BlockRange::single(block));
     }
     let view = volume
         .track(|it| it.reset_peer_tracker(ResumeState::new(PEER, 1, false), Runs::new()))
@@ -51,7 +44,7 @@ fn deferred_blocks_outlast_a_checkpoint_and_a_crash() {
     let claim = view
         .take_copy_batch(&mut view.backlog(), BLOCKS * BLOCK_BYTES)
         .unwrap();
-    assert_eq!(claim.deferred_bytes, (HOT.end - HOT.start) * BLOCK_BYTES);
+    assert_eq!(claim.deferred_bytes, HOT.len_bytes());
     view.backlog().close_copy_batch();
     view.backlog().begin_checkpoint(1);
     // Without this, a crash starts the first pass over.
@@ -67,5 +60,5 @@ fn deferred_blocks_outlast_a_checkpoint_and_a_crash() {
     let view = volume.tracker().unwrap().peer_tracker(PEER).unwrap();
     let backlog = view.backlog();
     assert!(backlog.unscanned().is_empty());
-    assert_eq!(backlog.next_dirty(0..BLOCKS), Some(HOT));
+    assert_eq!(backlog.next_dirty(BlockRange::new(0, BLOCKS)), Some(HOT));
 }

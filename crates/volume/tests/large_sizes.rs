@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tidewater_device::Request;
 use tidewater_ownership::{CopyId, DiskId, Requester};
 use tidewater_volume::storage::LocalDirectory;
-use tidewater_volume::{BLOCK_BYTES, Identity, ResumeState, Runs, Volume};
+use tidewater_volume::{BLOCK_BYTES, BlockRange, Identity, ResumeState, Runs, Volume};
 
 const PEER: CopyId = CopyId(2);
 const BLOCKS: u64 = (2 << 40) / BLOCK_BYTES;
@@ -41,7 +41,7 @@ fn a_checkpoint_that_leaves_millions_of_blocks_owed_is_stored_and_recovered() {
     view.take_copy_batch(&mut backlog, 1 << 20).unwrap();
     backlog.begin_checkpoint(1);
     for run in 1..=SCATTERED_RUNS {
-        backlog.mark(BLOCKS - 2 * run..BLOCKS - 2 * run + 1);
+        backlog.mark(BlockRange::single(BLOCKS - 2 * run));
     }
     drop(backlog);
     tracker.complete_checkpoint(&view, 1).unwrap();

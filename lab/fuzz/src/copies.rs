@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_mirror::{Error, Inbound, Item, Outbound, ReceiverHello, SendAllowance};
-use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Position};
+use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Position, Sequence};
 use tidewater_simulation::{Disk, Fault, new_identity};
 use tidewater_volume::{Checkpoint, RecoveryPoint, ResumeState, Runs, Volume, WriteOp};
 
@@ -36,7 +36,7 @@ pub(crate) fn point(sequence: u64) -> RecoveryPoint {
     RecoveryPoint {
         position: Position {
             epoch: Epoch(1),
-            sequence,
+            sequence: Sequence(sequence),
         },
         taken_at: 0,
     }

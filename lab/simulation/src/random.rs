@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidewater_ownership::Position;
 use tidewater_volume::storage::{Directory, Limits, RESERVE_FILE};
-use tidewater_volume::{BLOCK_BYTES, blocks_of};
+use tidewater_volume::{BLOCK_BYTES, BlockRange};
 
 use crate::disk::{Fault, IMAGE, interleaved};
 use crate::host::{random_fault, refill};
@@ -448,8 +448,13 @@ impl World {
         self.crash(any(&HOSTS), any(&[Fault::Kill, Fault::PowerCut]));
         for peer in PEERS {
             self.converge(peer);
-            for block in self.take_copied(peer).into_iter().flat_map(blocks_of) {
-                let was_written = edits.iter().any(|edit| edit.blocks().contains(&block));
+            for block in self
+                .take_copied(peer)
+                .into_iter()
+                .map(BlockRange::covering)
+                .flat_map(BlockRange::numbers)
+            {
+                let was_written = edits.iter().any(|edit| edit.blocks().contains(block));
                 assert!(
                     was_written,
                     "a crash resends only recent writes: block {block} is not"

@@ -12,7 +12,7 @@ use tidewater_mirror::{
     StepReader,
 };
 use tidewater_ownership::{Epoch, MoveId, MoveStats};
-use tidewater_volume::{Checkpoint, CopyBatch, Runs, Volume};
+use tidewater_volume::{ByteRange, Checkpoint, CopyBatch, Runs, Volume};
 
 /// What one of a handoff's operations asks of the stream's thread.
 #[derive(Debug)]
@@ -59,7 +59,7 @@ pub(crate) struct Stream {
     /// A step of the verification that waits to be read.
     pub unhashed: Option<StepReader>,
     /// The bytes that have been sent as data or as hashes.
-    pub copied: Runs,
+    pub copied: Vec<ByteRange>,
 }
 
 impl Stream {
@@ -87,7 +87,7 @@ impl Stream {
             has_stale_status: fastrand::bool(),
             is_verifying: false,
             unhashed: None,
-            copied: Runs::new(),
+            copied: Vec::new(),
         })
     }
 

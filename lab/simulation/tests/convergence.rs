@@ -1,13 +1,12 @@
 //! When a move begins to hold its guest back, and whether it gets on once it does.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_mirror::{Inbound, Item, Message, Outbound, SendAllowance};
 use tidewater_ownership::{CopyId, Epoch};
 use tidewater_simulation::{Disk, new_identity};
-use tidewater_volume::{BLOCK_BYTES, Runs, Volume, WriteOp, pieces};
+use tidewater_volume::{BlockRange, ByteRange, Runs, Volume, WriteOp, pieces};
 
 const MIB: u64 = 1 << 20;
 const FRAME_BYTES: u64 = 64 << 10;
@@ -22,7 +21,7 @@ struct Move {
     checkpoints: usize,
 }
 
-fn write(volume: &Volume, bytes: Range<u64>) {
+fn write(volume: &Volume, bytes: ByteRange) {
     for piece in pieces(bytes, MIB) {
         let data = vec![1; usize::try_from(piece.end - piece.start).unwrap()];
         volume
@@ -36,7 +35,7 @@ fn write(volume: &Volume, bytes: Range<u64>) {
 }
 
 impl Move {
-    fn of(size_bytes: u64, data: Range<u64>) -> Self {
+    fn of(size_bytes: u64, data: ByteRange) -> Self {
         let copy = |id| {
             let identity = new_identity(CopyId(id));
             Arc::new(Volume::create(Arc::new(Disk::default()), &identity, size_bytes).unwrap())
@@ -131,7 +130,7 @@ fn copying_keeps_its_share_though_the_link_is_never_free_when_a_write_is_planned
     job.outbound
         .peer_tracker()
         .backlog()
-        .mark(8 * MIB / BLOCK_BYTES..9 * MIB / BLOCK_BYTES);
+        .mark(BlockRange::covering(8 * MIB..9 * MIB));
     job.pace.may_copy = false;
     for _ in 0..8 {
         write(&job.source, 0..MIB);

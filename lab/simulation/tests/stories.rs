@@ -10,7 +10,7 @@ use tidewater_ownership::CopyId;
 use tidewater_simulation::Peer::{Destination, Standby};
 use tidewater_simulation::{Disk, Fault, Peer, World, new_identity, seeds};
 use tidewater_volume::storage::{Directory, Limits, RESERVE_FILE};
-use tidewater_volume::{BLOCK_BYTES, Runs, Volume, WriteOp};
+use tidewater_volume::{BLOCK_BYTES, ByteRange, Runs, Volume, WriteOp};
 
 /// 64 blocks, and a tail of three sectors.
 const SECTORS: u64 = 515;
@@ -322,7 +322,7 @@ fn a_vast_disk_with_an_odd_tail_arrives_whole_at_its_power_of_two_edges() {
         Arc::new(Volume::create(disk, &identity, size_bytes).unwrap())
     };
     let (source, destination) = (copy(1), copy(2));
-    let edges: Runs = (12..=41)
+    let edges: Vec<ByteRange> = (12..=41)
         .map(|bits| (1 << bits) - 512..(1 << bits) + 1536)
         .collect();
     let mut now = Instant::now();
@@ -392,7 +392,7 @@ fn a_standby_whose_journal_fails_to_sync_admits_it_if_an_acknowledged_point_is_g
         let standby = Arc::clone(world.volume(Some(Standby)));
         let replica = standby.replica();
         let mut point = replica.point().expect("the standby has been seeded");
-        point.position.sequence += 1;
+        point.position.sequence = point.position.sequence.next();
         replica
             .apply(WriteOp::Data {
                 offset: 0,

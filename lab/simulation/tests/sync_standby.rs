@@ -10,7 +10,7 @@ use futures_util::FutureExt;
 use tidewater_mirror::{Comparison, Inbound, Item, Outbound, SendAllowance, Step, VerifyAction};
 use tidewater_ownership::CopyId;
 use tidewater_simulation::{Disk, interleaved, new_identity};
-use tidewater_volume::{BLOCK_BYTES, Runs, Volume, WriteOp};
+use tidewater_volume::{BLOCK_BYTES, BlockRange, Runs, Volume, WriteOp};
 
 const STANDBY: CopyId = CopyId(2);
 const MIB: u64 = 1 << 20;
@@ -193,7 +193,10 @@ fn a_verification_leaves_out_only_the_blocks_that_were_written_during_their_step
 #[test]
 fn a_block_that_was_copied_in_the_middle_of_a_batch_is_not_reported_as_different() {
     let mut pair = Pair::with_damaged_standby();
-    pair.outbound.peer_tracker().backlog().mark(0..1);
+    pair.outbound
+        .peer_tracker()
+        .backlog()
+        .mark(BlockRange::single(0));
     pair.outbound.plan_frames(pair.now, 0, &pair.pace).unwrap();
     let VerifyAction::Read(reader) = pair.verify() else {
         panic!("no step was opened")

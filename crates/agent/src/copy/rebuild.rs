@@ -5,7 +5,6 @@
 //! epoch, so at most one of them wins.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +13,7 @@ use tidewater_device::{Reply, Request};
 use tidewater_nbd::Client;
 use tidewater_ownership::{CopyLocation, Epoch, Event};
 use tidewater_transport::{Connection, on_own_thread};
-use tidewater_volume::{SnapshotReader, Volume, WriteOp, crash, pieces, unblock};
+use tidewater_volume::{ByteRange, SnapshotReader, Volume, WriteOp, crash, pieces, unblock};
 use tokio::time::timeout;
 
 use super::handle::LocalCopy;
@@ -196,7 +195,7 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> io::Re
     on(volume, move |it| it.replica().seal_point(point, true)).await
 }
 
-async fn read(client: &Client, bytes: Range<u64>) -> io::Result<Vec<WriteOp>> {
+async fn read(client: &Client, bytes: ByteRange) -> io::Result<Vec<WriteOp>> {
     let (offset, length) = (bytes.start, bytes.end - bytes.start);
     let request = Request::Read {
         offset,

@@ -131,12 +131,13 @@ impl Lag {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tidewater_ownership::Sequence;
 
     fn at(opening: u64, sequence: u64) -> ReportedPosition {
         ReportedPosition {
             open_id: opening,
             durable: Position {
-                sequence,
+                sequence: Sequence(sequence),
                 ..Position::default()
             },
         }

@@ -9,7 +9,7 @@ use tidewater_api::agent::*;
 use tidewater_api::{Client, ClientError};
 use tidewater_ownership::{
     Change, CopyId, DiskRecord, DurableEpochs, Epoch, HostName, Mode, MoveStats, Position,
-    Predecessors, Role, Validity,
+    Predecessors, Role, Sequence, Validity,
 };
 use tokio::task::JoinSet;
 
@@ -274,7 +274,7 @@ impl State {
                     (Role::Owner, _, Some(standby)) => {
                         let from = Position {
                             epoch: from,
-                            sequence: 1,
+                            sequence: Sequence(1),
                         };
                         Change::MarkInSync {
                             copy,

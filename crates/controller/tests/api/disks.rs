@@ -1,6 +1,6 @@
 use tidewater_api::agent::{Comparison, PROTOCOL_VERSION, Verified};
 use tidewater_api::*;
-use tidewater_ownership::{Change, Epoch, Position};
+use tidewater_ownership::{Change, Epoch, Position, Sequence};
 
 use crate::agent::{Agent, claim};
 use crate::cluster::{Cluster, assert_refused, name, until};
@@ -257,14 +257,14 @@ async fn heartbeats_write_nothing_and_witnessed_positions_never_fall(cluster: Cl
         ash.script(move |report| {
             report.copies[0].durable = Position {
                 epoch: Epoch(1),
-                sequence,
+                sequence: Sequence(sequence),
             };
             report.free_bytes = sequence;
         });
         until(async || (cluster.host("ash").await.free_bytes == sequence).then_some(())).await;
     }
     let orders = until(async || ash.client.orders(&ash.name, None).await.ok()).await;
-    assert_eq!(orders.high_water_marks[&copy].sequence, 30);
+    assert_eq!(orders.high_water_marks[&copy].sequence, Sequence(30));
     // The host's turn to have its positions stored comes once in two minutes.
     assert!(cluster.client.status().await.unwrap().revision - before <= 2);
 }

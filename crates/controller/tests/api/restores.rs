@@ -1,5 +1,5 @@
 use tidewater_api::*;
-use tidewater_ownership::{CopyId, DiskRecord, Epoch, Position, Role};
+use tidewater_ownership::{CopyId, DiskRecord, Epoch, Position, Role, Sequence};
 use tidewater_registry::Transaction;
 
 use crate::agent::claim;
@@ -215,7 +215,7 @@ async fn the_next_leader_knows_where_a_silent_hosts_copy_was_seen(mut cluster: C
     let copy = cluster.record("db").await.owner.copy;
     let seen = Position {
         epoch: Epoch(1),
-        sequence: 7_654_321,
+        sequence: Sequence(7_654_321),
     };
     cluster.agents["ash"].script(move |report| report.copies[0].durable = seen);
     let client = cluster.agents["ash"].client.clone();

@@ -1,7 +1,7 @@
 use std::time::Instant;
 
 use tidewater_api::*;
-use tidewater_ownership::Epoch;
+use tidewater_ownership::{Epoch, Sequence};
 
 use crate::cluster::{Cluster, assert_refused, move_to, name, until};
 
@@ -119,10 +119,10 @@ async fn no_leader_credits_a_rolled_back_standby_with_the_lag_that_its_owner_sti
 ) {
     cluster.create("db", "ash").await;
     cluster.protect("db", Some("birch"), false).await;
-    cluster.agents["ash"].script(|report| report.standbys[0].durable.sequence = 9);
+    cluster.agents["ash"].script(|report| report.standbys[0].durable.sequence = Sequence(9));
     cluster.agents["birch"].script(|report| {
         let copy = &mut report.copies[0];
-        (copy.open_id, copy.durable.sequence) = (copy.open_id + 1, 4);
+        (copy.open_id, copy.durable.sequence) = (copy.open_id + 1, Sequence(4));
         copy.point_taken_at = copy.point_taken_at.map(|millis| millis - 60_000);
     });
     for _ in 0..2 {
@@ -345,7 +345,7 @@ async fn a_standby_that_is_down_is_behind_if_it_has_a_point_and_seeding_if_not_u
     cluster.agents["ash"].script(|report| report.standbys.clear());
     cluster.agents["birch"].script(|report| {
         for copy in &mut report.copies {
-            copy.durable.sequence = 9;
+            copy.durable.sequence = Sequence(9);
             copy.point_taken_at
                 .take_if(|_| copy.name.as_str() == "empty");
         }
@@ -386,7 +386,7 @@ async fn a_standby_says_whether_it_can_be_promoted_and_promotion_agrees(mut clus
         report
             .copies
             .iter_mut()
-            .for_each(|copy| copy.durable.sequence = 9);
+            .for_each(|copy| copy.durable.sequence = Sequence(9));
     });
     for (disk, host, sync) in standbys {
         cluster.create(disk, "ash").await;

@@ -1,11 +1,9 @@
 //! What the two ends of a stream say.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{DiskRecord, Epoch, MoveId, MoveStats, Position};
-use tidewater_volume::{Checkpoint, RecoveryPoint, ResumeState, Runs, WriteOp};
+use tidewater_volume::{ByteRange, Checkpoint, RecoveryPoint, ResumeState, Runs, WriteOp};
 
 /// Of a keyed BLAKE3 hash. The key is new for each stream, so a guest can't prepare a collision.
 pub(crate) const HASH_BYTES: usize = 16;
@@ -57,7 +55,7 @@ pub enum Message {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Span {
-    pub bytes: Range<u64>,
+    pub bytes: ByteRange,
     pub content: Content,
 }
 
@@ -157,19 +155,19 @@ impl Blocks {
         self.expect_hashes(offset..offset + data.len() as u64, hashes.into());
     }
 
-    pub(crate) fn expect_hashes(&mut self, bytes: Range<u64>, hashes: Bytes) {
+    pub(crate) fn expect_hashes(&mut self, bytes: ByteRange, hashes: Bytes) {
         self.push_span(bytes, Content::Hashes, hashes);
     }
 
-    pub(crate) fn push_packed(&mut self, bytes: Range<u64>, packed: Bytes) {
+    pub(crate) fn push_packed(&mut self, bytes: ByteRange, packed: Bytes) {
         self.push_span(bytes, Content::Packed(packed.len() as u64), packed);
     }
 
-    pub(crate) fn expect_zeroes(&mut self, bytes: Range<u64>) {
+    pub(crate) fn expect_zeroes(&mut self, bytes: ByteRange) {
         self.push_span(bytes, Content::ExpectZeroes, Bytes::new());
     }
 
-    fn push_span(&mut self, bytes: Range<u64>, content: Content, payload: Bytes) {
+    fn push_span(&mut self, bytes: ByteRange, content: Content, payload: Bytes) {
         self.spans.push(Span { bytes, content });
         self.payload.push(payload);
     }

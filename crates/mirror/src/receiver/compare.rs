@@ -1,9 +1,8 @@
 //! The receiver's side of a comparison: which of its blocks differ from the sender's.
 
 use std::io;
-use std::ops::Range;
 
-use tidewater_volume::{Replica, Runs, Volume, WriteOp, blocks_of, pieces};
+use tidewater_volume::{BlockRange, ByteRange, Replica, Runs, Volume, WriteOp, pieces};
 
 use crate::protocol::message::{HASH_BYTES, Key, hashes};
 
@@ -23,7 +22,7 @@ enum Found {
 pub(crate) fn by_hash(
     replica: &Replica,
     key: &Key,
-    bytes: Range<u64>,
+    bytes: ByteRange,
     their: &[u8],
     differing: &mut Runs,
 ) -> io::Result<()> {
@@ -51,7 +50,7 @@ pub(crate) fn by_hash(
                 Found::InImage => {}
                 // Its hash vouches for it, so it is as good as if it had been sent.
                 Found::InSeed => replica.fill(bytes.start, vec![ours.slice(start..end)])?,
-                Found::Nowhere => add(differing, blocks_of(bytes)),
+                Found::Nowhere => add(differing, BlockRange::covering(bytes)),
             }
             start = end;
         }
@@ -62,14 +61,14 @@ pub(crate) fn by_hash(
 /// Adds to `differing` the blocks of `bytes` that are not zeroes.
 pub(crate) fn with_zeroes(
     volume: &Volume,
-    bytes: Range<u64>,
+    bytes: ByteRange,
     differing: &mut Runs,
 ) -> io::Result<()> {
     for data in volume.image().data_in(bytes) {
         for piece in pieces(data?, PIECE_BYTES) {
             let data = volume.replica().read(piece.clone())?;
             for edit in WriteOp::sparse(piece.start, &data).filter(|it| !it.payload().is_empty()) {
-                add(differing, blocks_of(edit.bytes()));
+                add(differing, BlockRange::covering(edit.bytes()));
             }
         }
     }
@@ -77,11 +76,11 @@ pub(crate) fn with_zeroes(
 }
 
 /// Past the bound, runs are joined: calling more blocks different costs only time.
-fn add(runs: &mut Runs, run: Range<u64>) {
+fn add(runs: &mut Runs, run: BlockRange) {
     let is_full = runs.len() >= DIFFERING_RUNS_MAX;
     match runs.last_mut() {
         Some(last) if last.end == run.start || is_full => {
-            *last = last.start.min(run.start)..last.end.max(run.end);
+            *last = BlockRange::new(last.start.min(run.start), last.end.max(run.end));
         }
         _ => runs.push(run),
     }

@@ -1,14 +1,14 @@
 //! Applies a stream's frames to a replica. It believes nothing that it can check.
 
 use std::io;
-use std::ops::Range;
 use std::panic::resume_unwind;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_ownership::Epoch;
 use tidewater_volume::{
-    BLOCK_BYTES, COUNT_MAX, Checkpoint, Replica, ResumeState, Runs, Volume, WriteOp, crash,
+    BLOCK_BYTES, ByteRange, COUNT_MAX, Checkpoint, Replica, ResumeState, Runs, Volume, WriteOp,
+    block_count, crash,
 };
 
 use crate::protocol::compression::unpack;
@@ -49,7 +49,7 @@ pub struct Inbound {
 /// Adjacent data that has yet to be written. `parts` always add up to `bytes`.
 #[derive(Debug, Default)]
 struct CoalescedWrite {
-    bytes: Range<u64>,
+    bytes: ByteRange,
     parts: Vec<Bytes>,
 }
 
@@ -232,7 +232,7 @@ impl Inbound {
 
     fn get_ready(&self, go: &CutoverMessage) -> io::Result<()> {
         crash::point("destination-before-sync");
-        let blocks = self.volume.size_bytes().div_ceil(BLOCK_BYTES);
+        let blocks = block_count(self.volume.size_bytes());
         let is_possible = |(ledger, unreplicated): &(ResumeState, Runs)| {
             ledger.durable_cursor <= blocks
                 && unreplicated

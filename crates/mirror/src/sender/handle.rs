@@ -7,7 +7,9 @@ use std::time::{Instant, SystemTime};
 
 use parking_lot::Mutex;
 use tidewater_ownership::{Attempt, CopyId, DiskRecord, Epoch, MoveStats, Position};
-use tidewater_volume::{BLOCK_BYTES, Checkpoint, RecoveryPoint, ResumeState, Runs, Volume};
+use tidewater_volume::{
+    BlockRange, Checkpoint, RecoveryPoint, ResumeState, Runs, Volume, block_count,
+};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -135,7 +137,7 @@ pub fn export_standby_state(
     unix_millis: u64,
 ) -> Option<(StandbyBacklogs, Option<StandbySeed>)> {
     let tracker = volume.tracker()?;
-    let blocks = volume.size_bytes().div_ceil(BLOCK_BYTES);
+    let blocks = block_count(volume.size_bytes());
     let mut standbys = Vec::new();
     for view in tracker
         .peer_trackers()
@@ -144,7 +146,7 @@ pub fn export_standby_state(
     {
         let backlog = view.backlog();
         let unreplicated: Runs = backlog
-            .unreplicated_in(0..blocks)
+            .unreplicated_in(BlockRange::new(0, blocks))
             .take(INHERITED_RUNS_MAX + 1)
             .collect();
         if unreplicated.len() <= INHERITED_RUNS_MAX {

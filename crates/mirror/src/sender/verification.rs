@@ -8,13 +8,12 @@
 //! out, since the peer is getting them anew. Every other block must be equal on both ends.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_bitmap::RangeSet;
+use tidewater_ownership::Sequence;
 use tidewater_volume::{
-    BLOCK_BYTES, Backlog, PeerTracker, Runs, Volume, blocks_of, bytes_of, crash,
+    BLOCK_BYTES, Backlog, BlockRange, BlockSet, PeerTracker, Runs, Volume, crash,
 };
 
 use crate::protocol::message::{Blocks, HASH_BYTES, Key, hashes};
@@ -53,7 +52,7 @@ pub struct StepReader {
     view: Arc<PeerTracker>,
     key: Key,
     /// The step covers as much of the start of this range as its limits allow.
-    blocks: Range<u64>,
+    blocks: BlockRange,
     data_end: u64,
 }
 
@@ -61,17 +60,17 @@ pub struct StepReader {
 #[derive(Debug)]
 pub struct HashedStep {
     /// Adjacent runs of blocks, in order. Data has one hash for each block, and a hole has none.
-    spans: Vec<(Range<u64>, Option<Bytes>)>,
+    spans: Vec<(BlockRange, Option<Bytes>)>,
     data_end: u64,
     /// The newest batch of the guest's writes of which the read may have seen any part.
-    sequence: u64,
+    sequence: Sequence,
 }
 
 /// One verification, from the first block to where the first pass was when it began.
 #[derive(Debug)]
 pub(crate) struct Verification {
     /// The blocks that no frame has covered yet.
-    remaining: Range<u64>,
+    remaining: BlockRange,
     /// The end of the extent of data that the last step stopped in. Finding it again can be slow.
     data_end: u64,
     step: Option<OpenStep>,
@@ -84,8 +83,8 @@ pub(crate) struct Verification {
 #[derive(Debug)]
 struct OpenStep {
     /// `changed` is complete for these blocks, so the step may cover only these.
-    watched: Range<u64>,
-    changed: RangeSet,
+    watched: BlockRange,
+    changed: BlockSet,
     /// The peer must have applied this many frames before the step is planned. They include the
     /// claims that were open when the step began, whose blocks are not in `changed`.
     frames_before: u64,
@@ -101,22 +100,22 @@ impl StepReader {
         let mut spans = Vec::new();
         let mut blocks_left = STEP_BLOCKS;
         while !self.blocks.is_empty() && blocks_left > 0 && spans.len() < STEP_SPANS_MAX {
-            let Range { start, end } = self.blocks;
+            let BlockRange { start, end } = self.blocks;
             if start < self.data_end {
-                let run = start..self.data_end.min(start + blocks_left).min(end);
-                let data = image.read(bytes_of(run.clone(), size_bytes))?;
-                blocks_left -= run.end - run.start;
+                let run = BlockRange::new(start, self.data_end.min(start + blocks_left).min(end));
+                let data = image.read(run.to_bytes(size_bytes))?;
+                blocks_left -= run.len();
                 self.blocks.start = run.end;
                 spans.push((run, Some(hashes(&self.key, &data).flatten().collect())));
                 continue;
             }
             let data = image
-                .data_in(bytes_of(start..end, size_bytes))
+                .data_in(BlockRange::new(start, end).to_bytes(size_bytes))
                 .next()
                 .transpose()?;
-            let data = data.map_or(end..end, blocks_of);
+            let data = data.map_or(BlockRange::new(end, end), BlockRange::covering);
             if start < data.start {
-                spans.push((start..data.start, None));
+                spans.push((BlockRange::new(start, data.start), None));
             }
             self.blocks.start = data.start;
             self.data_end = data.end;
@@ -132,7 +131,7 @@ impl StepReader {
 
 impl Verification {
     /// Starts a verification of `blocks`, all of which the first pass must have reached.
-    pub(crate) fn new(blocks: Range<u64>) -> Self {
+    pub(crate) fn new(blocks: BlockRange) -> Self {
         Self {
             remaining: blocks,
             data_end: 0,
@@ -164,10 +163,10 @@ impl Verification {
         key: Key,
         frames_before: u64,
     ) -> StepReader {
-        let blocks = self.remaining.clone();
+        let blocks = self.remaining;
         self.step = Some(OpenStep {
-            watched: blocks.clone(),
-            changed: RangeSet::new(),
+            watched: blocks,
+            changed: BlockSet::default(),
             frames_before,
             hashed: None,
         });
@@ -182,7 +181,7 @@ impl Verification {
     }
 
     /// Call for all blocks that the stream plans to send, whether they are mirrored or copied.
-    pub(crate) fn note_sent(&mut self, runs: impl Iterator<Item = Range<u64>>) {
+    pub(crate) fn note_sent(&mut self, runs: impl Iterator<Item = BlockRange>) {
         let Some(OpenStep {
             watched, changed, ..
         }) = &mut self.step
@@ -190,7 +189,10 @@ impl Verification {
             return;
         };
         for run in runs {
-            changed.insert(run.start.max(watched.start)..run.end.min(watched.end));
+            changed.insert(BlockRange::new(
+                run.start.max(watched.start),
+                run.end.min(watched.end),
+            ));
             if changed.range_count() > CHANGED_RUNS_MAX {
                 let last = changed.iter().next_back().expect("the set is not empty");
                 watched.end = last.start;
@@ -231,20 +233,21 @@ impl Verification {
         let mut frame = Blocks::default();
         for (span, hashes) in &hashed.spans {
             let end = span.end.min(watched.end);
-            while (span.start..end).contains(&self.remaining.start) && frame.len() < STEP_SPANS_MAX
+            while BlockRange::new(span.start, end).contains(self.remaining.start)
+                && frame.len() < STEP_SPANS_MAX
             {
                 let start = self.remaining.start;
                 let skipped = [
-                    backlog.next_dirty(start..end),
-                    changed.overlapping(start..end).next(),
+                    backlog.next_dirty(BlockRange::new(start, end)),
+                    changed.overlapping(BlockRange::new(start, end)).next(),
                 ];
                 let skipped = skipped.into_iter().flatten().min_by_key(|run| run.start);
-                let skipped = skipped.unwrap_or(end..end);
+                let skipped = skipped.unwrap_or(BlockRange::new(end, end));
                 self.remaining.start = skipped.end;
                 if start == skipped.start {
                     continue;
                 }
-                let bytes = bytes_of(start..skipped.start, size_bytes);
+                let bytes = BlockRange::new(start, skipped.start).to_bytes(size_bytes);
                 self.comparison.bytes_compared += bytes.end - bytes.start;
                 let place = |block: u64| {
                     usize::try_from(block - span.start).expect("a step is short") * HASH_BYTES
@@ -273,7 +276,7 @@ impl Verification {
 
     pub(crate) fn answered(&mut self, differing: &Runs) {
         self.unanswered -= 1;
-        let blocks: u64 = differing.iter().map(|run| run.end - run.start).sum();
+        let blocks: u64 = differing.iter().map(|run| run.len()).sum();
         let different = &mut self.comparison.bytes_different;
         *different = different.saturating_add(blocks.saturating_mul(BLOCK_BYTES));
     }

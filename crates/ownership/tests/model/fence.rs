@@ -13,7 +13,7 @@
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use tidewater_ownership::{
     Admission, AttachMode, AttachmentNumber, Attachments, Change, CopyId, DiskRecord, GuestFence,
-    Mode, MoveStats, Position, Requester,
+    Mode, MoveStats, Position, Requester, Sequence,
 };
 
 use crate::common::{
@@ -177,7 +177,7 @@ impl World {
             Succession::Promotion => {
                 let listed_at = Position {
                     epoch: from,
-                    sequence: 0,
+                    sequence: Sequence(0),
                 };
                 let enroll = Change::MarkInSync {
                     copy: ASH,

@@ -8,7 +8,7 @@ use ahash::AHashMap;
 use tidewater_ownership::{
     Attempt, Change, CopyId, CopyMachine, Effect, EnrollmentEvent, EnrollmentOperation, Epoch,
     Event, FailoverEvent, HandoffAbort, HandoffEvent, HandoffOperation, Input, MoveId, MoveStats,
-    Position, Role, Situation, StreamState,
+    Position, Role, Sequence, Situation, StreamState,
 };
 
 use crate::common::index;
@@ -164,7 +164,10 @@ impl World {
             News::Inspected(event) => Input::Failover(event),
             News::Confirmed => {
                 let epoch = self[copy].opened.expect("only an owner enrolls a standby");
-                Input::Enrollment(EnrollmentEvent::Confirmed(Position { epoch, sequence: 0 }))
+                Input::Enrollment(EnrollmentEvent::Confirmed(Position {
+                    epoch,
+                    sequence: Sequence(0),
+                }))
             }
         };
         driver::step(scenario, machine, input)

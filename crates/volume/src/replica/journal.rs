@@ -4,7 +4,6 @@
 //! that the other can be written over.
 
 use std::io;
-use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -14,6 +13,7 @@ use super::snapshot::CopyOnWriteImage;
 use crate::crash;
 use crate::state::RecoveryPoint;
 use crate::storage::{Directory, File, Reader, Writer, corrupt, match_device};
+use crate::units::ByteRange;
 use crate::write_op::WriteOp;
 
 pub(super) const JOURNAL_FILES: [&str; 2] = ["journal.0", "journal.1"];
@@ -23,7 +23,7 @@ const POINT_BYTES_MAX: u64 = 256 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Entry {
-    Write(Range<u64>),
+    Write(ByteRange),
     Point(RecoveryPoint),
 }
 

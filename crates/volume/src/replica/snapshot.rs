@@ -1,19 +1,18 @@
 //! Readers that go on seeing one point while the standby moves past it.
 
 use std::io;
-use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
-use tidewater_bitmap::Bitmap;
 use tidewater_device::{Error, Extent};
 
 use crate::extents::extents;
 use crate::image::Image;
 use crate::state::RecoveryPoint;
 use crate::storage::{Directory, File};
-use crate::write_op::{BLOCK_BYTES, WriteOp, blocks_of, bytes_of, overlap, pieces, within};
+use crate::units::{BlockBitmap, BlockRange, ByteRange, block_count, overlap, pieces, within};
+use crate::write_op::WriteOp;
 
 #[derive(Debug)]
 pub struct SnapshotReader {
@@ -23,7 +22,7 @@ pub struct SnapshotReader {
     size_bytes: u64,
     /// What the `saved` blocks held at the point, at the same offsets as in the image.
     file: Arc<dyn File>,
-    saved: Bitmap,
+    saved: BlockBitmap,
     room_bytes: AtomicU64,
     severed: AtomicBool,
 }
@@ -58,7 +57,7 @@ impl CopyOnWriteImage {
             image: Arc::clone(&self.image),
             size_bytes: self.image.size_bytes(),
             file,
-            saved: Bitmap::new(self.image.size_bytes().div_ceil(BLOCK_BYTES)),
+            saved: BlockBitmap::new(block_count(self.image.size_bytes())),
             room_bytes: pinned_bytes_max.into(),
             severed: false.into(),
         });
@@ -98,7 +97,7 @@ impl SnapshotReader {
         self.size_bytes
     }
 
-    pub fn read(&self, bytes: Range<u64>) -> Result<Vec<u8>, Error> {
+    pub fn read(&self, bytes: ByteRange) -> Result<Vec<u8>, Error> {
         // The image comes first. A block is saved before it changes, so one that had changed by
         // the time of this read is found below.
         let mut buffer = self.image.read(bytes.clone())?;
@@ -109,7 +108,7 @@ impl SnapshotReader {
         self.check().map(|()| buffer)
     }
 
-    pub fn extents(&self, bytes: Range<u64>) -> Result<Vec<Extent>, Error> {
+    pub fn extents(&self, bytes: ByteRange) -> Result<Vec<Extent>, Error> {
         let mut extents = extents(self.image.data_in(bytes.clone()), bytes.clone())?;
         let mut offset = bytes.start;
         for (index, extent) in extents.iter_mut().enumerate() {
@@ -137,24 +136,24 @@ impl SnapshotReader {
         self.check().map(|()| extents)
     }
 
-    fn saved_in(&self, bytes: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
-        let runs = self.saved.runs(blocks_of(bytes.clone()));
-        runs.filter_map(|run| overlap(&bytes_of(run, self.size_bytes()), bytes))
+    fn saved_in(&self, bytes: &ByteRange) -> impl Iterator<Item = ByteRange> {
+        let runs = self.saved.runs(BlockRange::covering(bytes.clone()));
+        runs.filter_map(|run| overlap(&run.to_bytes(self.size_bytes()), bytes))
     }
 
-    fn save(&self, blocks: Range<u64>) -> io::Result<()> {
-        let Some(blocks) = overlap(&blocks, &(0..self.saved.len())) else {
+    fn save(&self, blocks: BlockRange) -> io::Result<()> {
+        let Some(blocks) = blocks.overlap(self.saved.whole_disk()) else {
             return Ok(());
         };
         let mut from = blocks.start;
         for saved in self
             .saved
-            .runs(blocks.clone())
-            .chain(std::iter::once(blocks.end..blocks.end))
+            .runs(blocks)
+            .chain(std::iter::once(BlockRange::new(blocks.end, blocks.end)))
         {
             for data in self
                 .image
-                .data_in(bytes_of(from..saved.start, self.size_bytes()))
+                .data_in(BlockRange::new(from, saved.start).to_bytes(self.size_bytes()))
             {
                 pieces(data?, 1 << 20).try_for_each(|piece| self.save_data(piece))?;
             }
@@ -164,7 +163,7 @@ impl SnapshotReader {
         Ok(())
     }
 
-    fn save_data(&self, bytes: Range<u64>) -> io::Result<()> {
+    fn save_data(&self, bytes: ByteRange) -> io::Result<()> {
         let room = self
             .room_bytes
             .load(Ordering::Relaxed)

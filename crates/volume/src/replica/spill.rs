@@ -3,17 +3,17 @@
 //! However long the catch-up, and however often a block is rewritten, each takes its space once.
 
 use std::io;
-use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-
-use tidewater_bitmap::{Bitmap, RangeSet};
 
 use super::snapshot::CopyOnWriteImage;
 use crate::crash;
 use crate::image::Image;
 use crate::storage::{Directory, Reader, Writer, corrupt, match_device};
-use crate::write_op::{BLOCK_BYTES, Runs, WriteOp, blocks_of, bytes_of, overlap, pieces, within};
+use crate::units::{
+    BlockBitmap, BlockRange, BlockSet, ByteRange, Runs, block_count, overlap, pieces, within,
+};
+use crate::write_op::WriteOp;
 
 pub(super) const SPILL_FILES: [&str; 2] = ["spill", "spill.index"];
 
@@ -22,9 +22,9 @@ pub(super) struct Spill {
     data: Image,
     salt: u64,
     /// The blocks that `data` has, whole. A hole among them stands for zeroes.
-    present: Bitmap,
+    present: BlockBitmap,
     /// Those of them that the index doesn't list yet.
-    unlisted: RangeSet,
+    unlisted: BlockSet,
     index: Writer,
 }
 
@@ -34,7 +34,7 @@ impl Spill {
         let (data, salt) = (data?, directory.salt()?);
         data.set_length(size_bytes)?;
         directory.sync()?;
-        let present = Bitmap::new(size_bytes.div_ceil(BLOCK_BYTES));
+        let present = BlockBitmap::new(block_count(size_bytes));
         let (data, index) = (
             Image::new(data, size_bytes, None),
             Writer::new(index?, salt),
@@ -43,7 +43,7 @@ impl Spill {
             data,
             salt,
             present,
-            unlisted: RangeSet::default(),
+            unlisted: BlockSet::default(),
             index,
         })
     }
@@ -67,7 +67,7 @@ impl Spill {
         }
         data.set_length(size_bytes)?;
         match_device(&*data)?;
-        let present = Bitmap::new(size_bytes.div_ceil(BLOCK_BYTES));
+        let present = BlockBitmap::new(block_count(size_bytes));
         let mut reader = Reader::new(Arc::clone(&index), salt);
         while reader.offset() < index_bytes {
             let (runs, _) = reader
@@ -75,7 +75,7 @@ impl Spill {
                 .ok_or_else(|| corrupt("a spill's index"))?;
             let runs = runs
                 .iter()
-                .filter_map(|run| overlap(run, &(0..present.len())));
+                .filter_map(|run| run.overlap(present.whole_disk()));
             runs.for_each(|run| present.set(run));
         }
         // Whatever follows must not be taken for the continuation of what is written next.
@@ -86,7 +86,7 @@ impl Spill {
             data,
             salt,
             present,
-            unlisted: RangeSet::default(),
+            unlisted: BlockSet::default(),
             index,
         })
     }
@@ -102,11 +102,11 @@ impl Spill {
     pub(super) fn push(&mut self, edit: &WriteOp, image: &Image) -> io::Result<()> {
         let blocks = edit.blocks();
         for edge in [blocks.start, blocks.end - 1] {
-            let bytes = self.bytes(edge..edge + 1);
+            let bytes = self.bytes(BlockRange::single(edge));
             let is_covered = overlap(&bytes, &edit.bytes()).as_ref() == Some(&bytes);
             if !is_covered && !self.present.contains(edge) && !image.is_hole(&bytes)? {
                 self.data.apply(&image.read_edit(bytes)?)?;
-                self.add(edge..edge + 1);
+                self.add(BlockRange::single(edge));
             } else if !is_covered && !self.present.contains(edge) {
                 self.data.apply(&WriteOp::zero(bytes))?;
             }
@@ -117,7 +117,7 @@ impl Spill {
             // Where the image has a hole too, there is nothing to remember.
             WriteOp::Zero { .. } => {
                 for data in image.data_in(edit.bytes()) {
-                    self.add(blocks_of(data?));
+                    self.add(BlockRange::covering(data?));
                 }
             }
         }
@@ -127,7 +127,7 @@ impl Spill {
     /// Puts the staged blocks over `buffer`, which holds the image from `offset` on.
     pub(super) fn overlay(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let bytes = offset..offset + buffer.len() as u64;
-        for run in self.present.runs(blocks_of(bytes.clone())) {
+        for run in self.present.runs(BlockRange::covering(bytes.clone())) {
             let Some(shared) = overlap(&self.bytes(run), &bytes) else {
                 continue;
             };
@@ -158,7 +158,7 @@ impl Spill {
     }
 
     pub(super) fn apply_to_image(&self, image: &mut CopyOnWriteImage) -> io::Result<()> {
-        for run in self.present.runs(0..self.present.len()) {
+        for run in self.present.runs(self.present.whole_disk()) {
             for piece in pieces(self.bytes(run), 1 << 20) {
                 if self.data.is_hole(&piece)? {
                     image.apply(&WriteOp::zero(piece))?;
@@ -172,14 +172,14 @@ impl Spill {
         Ok(())
     }
 
-    fn add(&mut self, blocks: Range<u64>) {
-        if self.present.next_run(blocks.clone()).as_ref() != Some(&blocks) {
-            self.present.set(blocks.clone());
+    fn add(&mut self, blocks: BlockRange) {
+        if self.present.next_run(blocks) != Some(blocks) {
+            self.present.set(blocks);
             self.unlisted.insert(blocks);
         }
     }
 
-    fn bytes(&self, blocks: Range<u64>) -> Range<u64> {
-        bytes_of(blocks, self.data.size_bytes())
+    fn bytes(&self, blocks: BlockRange) -> ByteRange {
+        blocks.to_bytes(self.data.size_bytes())
     }
 }

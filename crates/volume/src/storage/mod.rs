@@ -17,6 +17,8 @@ use std::sync::Arc;
 
 use tidewater_ownership::CopyId;
 
+use crate::units::ByteRange;
+
 pub use limits::Limits;
 pub use local::{ImportedFile, LocalDirectory, OtherUsers};
 pub use records::{Reader, Writer};
@@ -35,11 +37,11 @@ pub trait File: Debug + Send + Sync {
     fn write_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()>;
 
     /// Makes `bytes` read as zeroes, and frees their space.
-    fn punch(&self, bytes: Range<u64>) -> io::Result<()>;
+    fn punch(&self, bytes: ByteRange) -> io::Result<()>;
 
     /// Gives `bytes` their blocks, so that a later write to them needs no free space. Neither the
     /// file's content nor its length changes.
-    fn allocate(&self, _bytes: Range<u64>) -> io::Result<()> {
+    fn allocate(&self, _bytes: ByteRange) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
     }
 
@@ -74,18 +76,18 @@ pub trait File: Debug + Send + Sync {
     }
 
     /// How much of `bytes` has yet to be written out of the cache, if that can be told.
-    fn dirty_bytes(&self, _bytes: Range<u64>) -> Option<u64> {
+    fn dirty_bytes(&self, _bytes: ByteRange) -> Option<u64> {
         None
     }
 
     /// Writes `bytes` out of the cache and waits for that, without making them durable.
     /// It can report a failure in place of the next sync.
-    fn write_back(&self, _bytes: Range<u64>) -> io::Result<()> {
+    fn write_back(&self, _bytes: ByteRange) -> io::Result<()> {
         Ok(())
     }
 
     /// Waits until the device is not taking any of `bytes` from the cache. An error is a sync's.
-    fn await_write_back(&self, _bytes: Range<u64>) -> io::Result<()> {
+    fn await_write_back(&self, _bytes: ByteRange) -> io::Result<()> {
         Ok(())
     }
 
@@ -102,10 +104,10 @@ pub trait File: Debug + Send + Sync {
     }
 
     /// Hints that `bytes` will soon be read.
-    fn prefetch(&self, _bytes: Range<u64>) {}
+    fn prefetch(&self, _bytes: ByteRange) {}
 
     /// Hints that `bytes` need not stay in memory.
-    fn evict(&self, _bytes: Range<u64>) {}
+    fn evict(&self, _bytes: ByteRange) {}
 }
 
 /// A time that the file system keeps for a file, as seconds and nanoseconds. Such times are only
@@ -209,7 +211,7 @@ pub fn is_out_of_space(error: &io::Error) -> bool {
 }
 
 /// The parts of `bytes` that are not holes, in order.
-pub fn data_in(file: &dyn File, bytes: Range<u64>) -> impl Iterator<Item = io::Result<Range<u64>>> {
+pub fn data_in(file: &dyn File, bytes: ByteRange) -> impl Iterator<Item = io::Result<ByteRange>> {
     let Range {
         start: mut offset,
         end,

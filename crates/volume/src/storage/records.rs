@@ -18,7 +18,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{File, Reserve, corrupt, is_out_of_space};
-use crate::write_op::{in_memory, pieces};
+use crate::units::{in_memory, pieces};
 
 const HEADER_BYTES: usize = 28;
 const BODY_BYTES_MAX: usize = 64 << 20;

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::ReentrantMutex;
 
 use super::{Directory, File, Limits, Metadata, is_out_of_space};
-use crate::write_op::BLOCK_BYTES;
+use crate::units::BLOCK_BYTES;
 
 /// The name of the reserve's file, in the directory that is given to [`Reserve::open`].
 pub const RESERVE_FILE: &str = "reserve";

@@ -8,16 +8,15 @@
 //! since follows it there, or is dirty, so the last to land is the newest.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidewater_bitmap::{Bitmap, RangeSet};
-use tidewater_ownership::{CopyId, Position};
+use tidewater_ownership::{CopyId, Position, Sequence};
 
 use super::mirror_queue::MirrorQueue;
 use super::rewrites::Rewrites;
 use crate::storage::Limits;
-use crate::write_op::{BLOCK_BYTES, Runs, WriteOp, overlap, pieces};
+use crate::units::{BlockBitmap, BlockRange, BlockSet, Runs};
+use crate::write_op::WriteOp;
 
 /// A guest that writes nothing during this many claims is taken to be idle.
 const QUIET_CLAIMS: u32 = 32;
@@ -56,11 +55,20 @@ impl ResumeState {
     }
 }
 
+/// The newest batch that is completely written to the image.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct AppliedBatch {
+    pub sequence: Sequence,
+    /// The total cost of all writes up to and including that batch. Backpressure compares it with
+    /// the peer's progress.
+    pub cost_bytes: u64,
+}
+
 /// What was sent between two checkpoints.
 #[derive(Debug)]
 struct PendingCheckpoint {
     number: u64,
-    blocks: RangeSet,
+    blocks: BlockSet,
     scan_cursor: u64,
 }
 
@@ -80,9 +88,9 @@ pub struct Backlog {
     scan_cursor: u64,
     /// Where a later pass has got to.
     cursor: u64,
-    dirty: Bitmap,
+    dirty: BlockBitmap,
     /// Taken or fed since the last cut.
-    sent: RangeSet,
+    sent: BlockSet,
     cuts: VecDeque<PendingCheckpoint>,
     /// The number of the newest checkpoint that has been cut, on any stream since this was made.
     last_checkpoint_number: u64,
@@ -96,12 +104,11 @@ pub struct Backlog {
     slice_blocks: u64,
     /// Claims that have been taken, and not yet read, or not yet compared by the peer.
     open_copy_batches: usize,
-    /// The last batch that is wholly in the image, and [`super::Backpressure::written`] up to it.
-    applied: (u64, u64),
+    applied: AppliedBatch,
     /// The last batch of which anything may be in the image.
-    begun: u64,
+    begun: Sequence,
     /// The last batch of which a claim may have read anything.
-    read: u64,
+    read: Sequence,
     /// How many claims have been opened since the guest's last write.
     quiet_copy_batches: u32,
     rewrites: Rewrites,
@@ -111,19 +118,19 @@ pub struct Backlog {
 impl Backlog {
     pub(crate) fn new(
         ledger: ResumeState,
-        dirty: Bitmap,
-        applied: (u64, u64),
+        dirty: BlockBitmap,
+        applied: AppliedBatch,
         limits: Limits,
     ) -> Self {
-        let blocks = dirty.len();
-        dirty.clear(ledger.durable_cursor..blocks);
+        let blocks = dirty.whole_disk().end;
+        dirty.clear(BlockRange::new(ledger.durable_cursor, blocks));
         Self {
             resume_state: ledger,
             blocks,
             scan_cursor: ledger.durable_cursor,
             cursor: 0,
             dirty,
-            sent: RangeSet::default(),
+            sent: BlockSet::default(),
             cuts: VecDeque::new(),
             last_checkpoint_number: 0,
             has_uncut_position: false,
@@ -132,8 +139,8 @@ impl Backlog {
             slice_blocks: limits.slice_blocks,
             open_copy_batches: 0,
             applied,
-            begun: applied.0,
-            read: 0,
+            begun: applied.sequence,
+            read: Sequence::ZERO,
             quiet_copy_batches: 0,
             rewrites: Rewrites::default(),
             written_ahead_bytes: 0,
@@ -145,12 +152,12 @@ impl Backlog {
     }
 
     /// The blocks that the first pass has yet to reach.
-    pub fn unscanned(&self) -> Range<u64> {
-        self.scan_cursor..self.blocks
+    pub fn unscanned(&self) -> BlockRange {
+        BlockRange::new(self.scan_cursor, self.blocks)
     }
 
     pub fn dirty_bytes(&self) -> u64 {
-        self.dirty.count() * BLOCK_BYTES
+        self.dirty.set_bytes()
     }
 
     pub fn queued_write_bytes(&self) -> u64 {
@@ -187,7 +194,7 @@ impl Backlog {
     }
 
     /// The first dirty run in `blocks`.
-    pub fn next_dirty(&self, blocks: Range<u64>) -> Option<Range<u64>> {
+    pub fn next_dirty(&self, blocks: BlockRange) -> Option<BlockRange> {
         self.dirty.next_run(blocks)
     }
 
@@ -196,19 +203,19 @@ impl Backlog {
         !self.sent.is_empty() || self.has_uncut_position
     }
 
-    pub fn sequence(&self) -> u64 {
-        self.applied.0
+    pub fn sequence(&self) -> Sequence {
+        self.applied.sequence
     }
 
     /// The last batch of which anything may be in the image. It is one ahead of
     /// [`Backlog::sequence`] while that batch is being applied.
-    pub fn begun_sequence(&self) -> u64 {
+    pub fn begun_sequence(&self) -> Sequence {
         self.begun
     }
 
     /// How much of [`super::Backpressure::written`] has been applied.
     pub fn applied_cost_bytes(&self) -> u64 {
-        self.applied.1
+        self.applied.cost_bytes
     }
 
     /// Whether the stream, with the feed added to it, equals the disk at [`Backlog::sequence`].
@@ -220,7 +227,7 @@ impl Backlog {
 
     /// Whether a closed claim may have read part of a batch that has yet to be recorded here.
     pub fn has_copied_unrecorded_writes(&self) -> bool {
-        self.read > self.applied.0
+        self.read > self.applied.sequence
     }
 
     /// How much of each of `slices` equal parts of the disk is left to send, from 0 to 255.
@@ -259,8 +266,8 @@ impl Backlog {
             .unwrap_or_default()
     }
 
-    pub fn mark(&mut self, blocks: Range<u64>) {
-        if let Some(swept) = overlap(&blocks, &(0..self.scan_cursor)) {
+    pub fn mark(&mut self, blocks: BlockRange) {
+        if let Some(swept) = blocks.before(self.scan_cursor) {
             self.dirty.set(swept);
         }
     }
@@ -268,28 +275,33 @@ impl Backlog {
     /// Takes blocks for sending: the first pass's next, or any that are behind its frontier.
     /// Call before reading them. A write marks its blocks after it lands, so one that the read
     /// misses is sent again.
-    pub(crate) fn take(&mut self, blocks: Range<u64>) {
+    pub(crate) fn take(&mut self, blocks: BlockRange) {
         assert!(
             blocks.start <= self.scan_cursor,
             "the first pass would skip blocks"
         );
         self.expect_feed_taken();
         self.scan_cursor = self.scan_cursor.max(blocks.end);
-        self.dirty.clear(blocks.clone());
+        self.dirty.clear(blocks);
         self.sent.insert(blocks);
     }
 
     /// Takes the next dirty run of a later pass.
-    pub(crate) fn take_dirty(&mut self, blocks_max: u64) -> Option<Range<u64>> {
+    pub(crate) fn take_dirty(&mut self, blocks_max: u64) -> Option<BlockRange> {
         self.expect_feed_taken();
-        let mut run = self.dirty.take_run(self.cursor..self.blocks, blocks_max);
+        let mut run = self
+            .dirty
+            .take_run(BlockRange::new(self.cursor, self.blocks), blocks_max);
         if run.is_none() || self.cursor == 0 {
-            run = Some(run.or_else(|| self.dirty.take_run(0..self.cursor, blocks_max))?);
+            run = Some(run.or_else(|| {
+                self.dirty
+                    .take_run(BlockRange::new(0, self.cursor), blocks_max)
+            })?);
             self.resume_state.passes = self.resume_state.passes.saturating_add(1);
         }
         run.inspect(|run| {
             self.cursor = run.end;
-            self.sent.insert(run.clone());
+            self.sent.insert(*run);
         })
     }
 
@@ -335,7 +347,8 @@ impl Backlog {
         self.mirror_queue = None;
         self.open_copy_batches = 0;
         self.scan_cursor = self.resume_state.durable_cursor;
-        self.dirty.clear(self.scan_cursor..self.blocks);
+        self.dirty
+            .clear(BlockRange::new(self.scan_cursor, self.blocks));
         let cuts = std::mem::take(&mut self.cuts)
             .into_iter()
             .map(|cut| cut.blocks);
@@ -346,36 +359,32 @@ impl Backlog {
 
     /// Call between streams. The new blocks are past the frontier, so they are owed.
     pub(crate) fn grow(&mut self, blocks: u64) {
-        let smaller = std::mem::replace(&mut self.dirty, Bitmap::new(blocks));
+        let smaller = std::mem::replace(&mut self.dirty, BlockBitmap::new(blocks));
         smaller
-            .runs(0..self.blocks)
+            .runs(BlockRange::new(0, self.blocks))
             .for_each(|run| self.dirty.set(run));
         self.blocks = blocks;
     }
 
-    pub(crate) fn begin(&mut self, sequence: u64) {
+    pub(crate) fn begin(&mut self, sequence: Sequence) {
         self.begun = sequence;
     }
 
     /// Call once the batch is in the image.
-    pub(crate) fn record(&mut self, edits: &[WriteOp], applied: (u64, u64)) {
+    pub(crate) fn record(&mut self, edits: &[WriteOp], applied: AppliedBatch) {
         (self.applied, self.quiet_copy_batches) = (applied, 0);
         self.has_uncut_position |= edits.is_empty();
         for edit in edits {
-            let Some(blocks) = overlap(&edit.blocks(), &(0..self.scan_cursor)) else {
+            let Some(blocks) = edit.blocks().before(self.scan_cursor) else {
                 self.written_ahead_bytes += edit.payload().len() as u64;
                 continue;
             };
             if self.scan_cursor < self.blocks {
                 // A later pass must read these anyway, and by then they may have been rewritten.
-                if self
-                    .dirty
-                    .next_run(blocks.clone())
-                    .is_some_and(|run| run == blocks)
-                {
+                if self.dirty.next_run(blocks).is_some_and(|run| run == blocks) {
                     continue;
                 }
-                self.rewrites.note(blocks.start, blocks.end - blocks.start);
+                self.rewrites.note(blocks.start, blocks.len());
             }
             let Some(feed) = &mut self.mirror_queue else {
                 self.dirty.set(blocks);
@@ -383,9 +392,7 @@ impl Backlog {
             };
             feed.push(edit.clone());
             // A block that is only partly covered stays dirty, if it was.
-            let bytes = edit.bytes();
-            let covered = bytes.start.div_ceil(BLOCK_BYTES)..bytes.end / BLOCK_BYTES;
-            if let Some(covered) = overlap(&covered, &blocks) {
+            if let Some(covered) = BlockRange::inside(edit.bytes()).overlap(blocks) {
                 self.dirty.clear(covered);
             }
             self.sent.insert(blocks);
@@ -403,9 +410,9 @@ impl Backlog {
     /// therefore moves the horizon only over the blocks that it and those before it account for.
     pub(crate) fn complete_checkpoint(&mut self, number: u64) -> Vec<CheckpointDelta> {
         let old_horizon = self.resume_state.durable_cursor;
-        let mut forget = RangeSet::default();
+        let mut forget = BlockSet::default();
         while let Some(cut) = self.cuts.pop_front_if(|cut| cut.number <= number) {
-            forget.extend(cut.blocks.iter());
+            cut.blocks.iter().for_each(|run| forget.insert(run));
             self.resume_state.durable_checkpoint = cut.number;
             self.resume_state.durable_cursor = cut.scan_cursor;
         }
@@ -419,7 +426,7 @@ impl Backlog {
         };
         let mut parts = Vec::new();
         let mut part = new_part();
-        for slice in forget.iter().flat_map(|run| pieces(run, self.slice_blocks)) {
+        for slice in forget.iter().flat_map(|run| run.pieces(self.slice_blocks)) {
             if (part.forget.len() + part.keep.len()) as u64 > self.slice_blocks / 8 {
                 part.resume_state.durable_cursor = slice
                     .start
@@ -427,7 +434,7 @@ impl Backlog {
                     .min(self.resume_state.durable_cursor);
                 parts.push(std::mem::replace(&mut part, new_part()));
             }
-            part.keep.extend(self.unreplicated_in(slice.clone()));
+            part.keep.extend(self.unreplicated_in(slice));
             match part.forget.last_mut() {
                 Some(last) if last.end == slice.start => last.end = slice.end,
                 _ => part.forget.push(slice),
@@ -439,10 +446,10 @@ impl Backlog {
 
     /// The runs in `blocks` that the peer may lack, apart from those past the frontier.
     /// They come in no order, and may overlap.
-    pub fn unreplicated_in(&self, blocks: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    pub fn unreplicated_in(&self, blocks: BlockRange) -> impl Iterator<Item = BlockRange> {
         let unsettled = self.cuts.iter().map(|cut| &cut.blocks).chain([&self.sent]);
-        let dirty = self.dirty.runs(blocks.clone());
-        dirty.chain(unsettled.flat_map(move |set| set.overlapping(blocks.clone())))
+        let dirty = self.dirty.runs(blocks);
+        dirty.chain(unsettled.flat_map(move |set| set.overlapping(blocks)))
     }
 
     fn expect_feed_taken(&self) {

@@ -8,30 +8,30 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::CopyId;
+use tidewater_ownership::{CopyId, Sequence};
 
 use super::backlog::{CheckpointDelta, ResumeState};
 use super::peer_tracker::PeerTracker;
 use crate::crash;
 use crate::state::StateFile;
 use crate::storage::{Directory, Writer, reuse_or_create};
-use crate::write_op::Runs;
+use crate::units::{BlockRange, Runs};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
     /// Always the first. Batches up to `sequence` have been applied.
     Begin {
         stage_salt: u64,
-        sequence: u64,
+        sequence: Sequence,
     },
     /// About to be applied. It has one run for each edit.
     Batch {
-        sequence: u64,
+        sequence: Sequence,
         runs: Runs,
     },
     /// The image is durable up to this batch, with all that was written before tracking began.
     Synced {
-        sequence: u64,
+        sequence: Sequence,
     },
     /// Starts a peer's view over.
     PeerTracker {
@@ -71,7 +71,7 @@ struct Successor {
     writer: Writer,
     salt: u64,
     /// It lacks the batches up to this one, so it must wait until the image has them durably.
-    sequence: u64,
+    sequence: Sequence,
     /// The views that are still to be copied, and the block to go on from.
     left: Vec<(Arc<PeerTracker>, u64)>,
 }
@@ -100,7 +100,7 @@ impl IntentLog {
 
     /// Whether the image must be synced now, and not in its own time, because a shorter log is
     /// waiting for that while this one grows out of the host's reserve.
-    pub(crate) fn is_sync_urgent(&self, synced: Option<u64>) -> bool {
+    pub(crate) fn is_sync_urgent(&self, synced: Option<Sequence>) -> bool {
         let is_waiting = |successor: &Successor| synced < Some(successor.sequence);
         self.successor.as_ref().is_some_and(is_waiting) && !self.directory.reserve().is_whole()
     }
@@ -122,7 +122,7 @@ impl IntentLog {
     pub(crate) fn rewrite(
         &mut self,
         views: &[Arc<PeerTracker>],
-        sequence: u64,
+        sequence: Sequence,
         synced: bool,
     ) -> io::Result<()> {
         self.successor = None;
@@ -137,8 +137,8 @@ impl IntentLog {
     pub(crate) fn compact(
         &mut self,
         views: &[Arc<PeerTracker>],
-        sequence: u64,
-        synced: Option<u64>,
+        sequence: Sequence,
+        synced: Option<Sequence>,
     ) -> io::Result<()> {
         let length = self.current.as_ref().map_or(0, Writer::length);
         let mut successor = match self.successor.take() {
@@ -178,7 +178,7 @@ impl IntentLog {
         }
     }
 
-    fn begin(&self, views: &[Arc<PeerTracker>], sequence: u64) -> io::Result<Successor> {
+    fn begin(&self, views: &[Arc<PeerTracker>], sequence: Sequence) -> io::Result<Successor> {
         let odd = self.state.get().intents.is_some_and(|salt| salt % 2 == 0);
         let salt = self.directory.salt()? << 1 | u64::from(odd);
         let mut writer = Writer::new(reuse_or_create(&*self.directory, &file_name(salt))?, salt);
@@ -209,7 +209,7 @@ impl IntentLog {
         })
     }
 
-    fn switch_to(&mut self, successor: Successor, synced: Option<u64>) -> io::Result<()> {
+    fn switch_to(&mut self, successor: Successor, synced: Option<Sequence>) -> io::Result<()> {
         let Successor {
             mut writer, salt, ..
         } = successor;
@@ -244,7 +244,7 @@ impl Successor {
         let end = backlog.unscanned().start;
         let mut runs = Runs::new();
         while *from < end && runs.len() as u64 <= slice_blocks / 8 {
-            let slice = *from..end.min(*from + slice_blocks);
+            let slice = BlockRange::new(*from, end.min(*from + slice_blocks));
             *from = slice.end;
             runs.extend(backlog.unreplicated_in(slice));
         }

@@ -1,8 +1,8 @@
 //! Guest writes on their way to a peer, straight from memory.
 
 use std::collections::HashMap;
-use std::ops::Range;
 
+use crate::units::ByteRange;
 use crate::write_op::WriteOp;
 
 /// Edits in the order they were applied, less those that a later one replaced.
@@ -10,7 +10,7 @@ use crate::write_op::WriteOp;
 pub(crate) struct MirrorQueue {
     edits: Vec<Option<WriteOp>>,
     /// Where the newest edit of exactly these bytes is.
-    newest: HashMap<Range<u64>, usize>,
+    newest: HashMap<ByteRange, usize>,
     cost_bytes: u64,
 }
 

@@ -1,7 +1,6 @@
 //! One peer's backlog, joined to the image that its blocks are read from.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -11,7 +10,8 @@ use tokio::sync::Notify;
 use super::backlog::Backlog;
 use crate::buffer::Buffer;
 use crate::image::Image;
-use crate::write_op::{BLOCK_BYTES, WriteOp, blocks_of, bytes_of, in_memory};
+use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, block_count, in_memory};
+use crate::write_op::WriteOp;
 
 /// The most separate reads in one claim, so that scattered blocks don't make a claim slow.
 const RUNS_MAX: usize = 128;
@@ -25,7 +25,7 @@ pub struct PeerTracker {
     image: Arc<Image>,
     backlog: Mutex<Backlog>,
     /// The last extent of data that the first pass found, in blocks. Only a hint.
-    extent: Mutex<Range<u64>>,
+    extent: Mutex<BlockRange>,
     /// What [`PeerTracker::map`] last returned.
     last_map: Mutex<Vec<u8>>,
     changed: Notify,
@@ -34,8 +34,8 @@ pub struct PeerTracker {
 /// Blocks that have been taken from a backlog, and must be read with [`PeerTracker::read`].
 #[derive(Debug, Default)]
 pub struct CopyBatch {
-    holes: Vec<Range<u64>>,
-    data: Vec<Range<u64>>,
+    holes: Vec<BlockRange>,
+    data: Vec<BlockRange>,
     /// How much data the first pass has passed over, to leave it for a later one.
     pub deferred_bytes: u64,
     /// Whether the peer may have these blocks already.
@@ -46,24 +46,21 @@ pub struct CopyBatch {
 
 /// What a pass does with the run that it has come to.
 enum Next {
-    Data(Range<u64>),
+    Data(BlockRange),
     /// It looks like one, at least.
-    Hole(Range<u64>),
+    Hole(BlockRange),
     /// The guest would soon write it again, so it has been left for a later pass.
-    Deferred(Range<u64>),
+    Deferred(BlockRange),
 }
 
 impl CopyBatch {
     /// All the blocks that the claim's frame will carry, as data or as holes.
-    pub fn runs(&self) -> impl Iterator<Item = Range<u64>> {
-        self.holes.iter().chain(&self.data).cloned()
+    pub fn runs(&self) -> impl Iterator<Item = BlockRange> {
+        self.holes.iter().chain(&self.data).copied()
     }
 
     pub fn data_bytes(&self) -> u64 {
-        self.data
-            .iter()
-            .map(|run| (run.end - run.start) * BLOCK_BYTES)
-            .sum()
+        self.data.iter().map(|run| run.len_bytes()).sum()
     }
 }
 
@@ -127,7 +124,7 @@ impl PeerTracker {
             is_quiet: backlog.is_quiet(),
             ..CopyBatch::default()
         };
-        let mut blocks_left = bytes_max.div_ceil(BLOCK_BYTES);
+        let mut blocks_left = block_count(bytes_max);
         backlog.open_copy_batch();
         for _ in 0..RUNS_MAX {
             if blocks_left == 0 {
@@ -140,12 +137,10 @@ impl PeerTracker {
             };
             match next {
                 None => break,
-                Some(Next::Deferred(run)) => {
-                    claim.deferred_bytes += (run.end - run.start) * BLOCK_BYTES
-                }
+                Some(Next::Deferred(run)) => claim.deferred_bytes += run.len_bytes(),
                 Some(Next::Hole(run)) => claim.holes.push(run),
                 Some(Next::Data(run)) => {
-                    blocks_left -= run.end - run.start;
+                    blocks_left -= run.len();
                     claim.data.push(run);
                 }
             }
@@ -154,22 +149,22 @@ impl PeerTracker {
     }
 
     fn take_unscanned(&self, backlog: &mut Backlog, blocks_max: u64) -> io::Result<Option<Next>> {
-        let Range { start, end } = backlog.unscanned();
+        let BlockRange { start, end } = backlog.unscanned();
         if start == end {
             return Ok(None);
         }
         let mut extent = self.extent.lock();
-        if !extent.contains(&start) {
+        if !extent.contains(start) {
             let data = self
                 .image
-                .data_in(self.bytes(start..end))
+                .data_in(self.bytes(BlockRange::new(start, end)))
                 .next()
                 .transpose()?;
-            *extent = data.map_or(end..end, blocks_of);
+            *extent = data.map_or(BlockRange::new(end, end), BlockRange::covering);
         }
         if start < extent.start {
-            backlog.take(start..extent.start);
-            return Ok(Some(Next::Hole(start..extent.start)));
+            backlog.take(BlockRange::new(start, extent.start));
+            return Ok(Some(Next::Hole(BlockRange::new(start, extent.start))));
         }
         // What is compared may need no sending at all.
         if let Some(end) = self
@@ -177,13 +172,13 @@ impl PeerTracker {
             .hot_until(start)
             .filter(|_| !backlog.resume_state().compare)
         {
-            let run = start..end.min(extent.end);
-            backlog.take(run.clone());
-            backlog.mark(run.clone());
+            let run = BlockRange::new(start, end.min(extent.end));
+            backlog.take(run);
+            backlog.mark(run);
             return Ok(Some(Next::Deferred(run)));
         }
-        let run = start..extent.end.min(start + blocks_max);
-        backlog.take(run.clone());
+        let run = BlockRange::new(start, extent.end.min(start + blocks_max));
+        backlog.take(run);
         Ok(Some(Next::Data(run)))
     }
 
@@ -191,12 +186,12 @@ impl PeerTracker {
         let Some(run) = backlog.take_dirty(blocks_max) else {
             return Ok(None);
         };
-        if run.end - run.start >= TRIM_BLOCKS_MIN.min(blocks_max) {
+        if run.len() >= TRIM_BLOCKS_MIN.min(blocks_max) {
             let data = self.image.file().seek_data(run.start * BLOCK_BYTES)?;
             let hole_end = data.map_or(backlog.unscanned().end, |offset| offset / BLOCK_BYTES);
             if hole_end >= run.end {
-                let hole = run.start..hole_end.min(backlog.unscanned().end);
-                backlog.take(hole.clone());
+                let hole = BlockRange::new(run.start, hole_end.min(backlog.unscanned().end));
+                backlog.take(hole);
                 return Ok(Some(Next::Hole(hole)));
             }
         }
@@ -206,12 +201,12 @@ impl PeerTracker {
     /// Reads a claim. The caller closes it, with [`Backlog::close_copy_batch`].
     pub fn read(&self, claim: &CopyBatch) -> io::Result<Vec<WriteOp>> {
         let mut edits = Vec::with_capacity(claim.holes.len() + claim.data.len());
-        for hole in &claim.holes {
+        for &hole in &claim.holes {
             // A write that landed here just before the claim left no mark, so look again.
-            for data in self.image.data_in(self.bytes(hole.clone())) {
-                self.backlog().mark(blocks_of(data?));
+            for data in self.image.data_in(self.bytes(hole)) {
+                self.backlog().mark(BlockRange::covering(data?));
             }
-            edits.push(WriteOp::zero(self.bytes(hole.clone())));
+            edits.push(WriteOp::zero(self.bytes(hole)));
         }
         edits.extend(self.read_data(claim)?);
         // After a failed write-back, what was read may be older than what was written.
@@ -222,13 +217,13 @@ impl PeerTracker {
         let file = self.image.file();
         let mut buffer = Buffer::new(in_memory(claim.data_bytes()));
         let mut used = 0;
-        let mut place = |run: &Range<u64>| {
-            let bytes = self.bytes(run.clone());
+        let mut place = |run: BlockRange| {
+            let bytes = self.bytes(run);
             let start = used;
             used += in_memory(bytes.end - bytes.start);
             (bytes, start..used)
         };
-        let places: Vec<_> = claim.data.iter().map(&mut place).collect();
+        let places: Vec<_> = claim.data.iter().copied().map(&mut place).collect();
         // Scattered blocks are mostly in the cache. The device gets the rest all at once.
         let mut missed = Vec::new();
         for (bytes, place) in &places {
@@ -243,14 +238,14 @@ impl PeerTracker {
             file.read_at(&mut buffer[place.clone()], bytes.start)?;
         }
         let data = buffer.freeze();
-        let edit = |(bytes, place): (Range<u64>, _)| WriteOp::Data {
+        let edit = |(bytes, place): (ByteRange, _)| WriteOp::Data {
             offset: bytes.start,
             data: data.slice(place),
         };
         Ok(places.into_iter().map(edit).collect())
     }
 
-    fn bytes(&self, blocks: Range<u64>) -> Range<u64> {
-        bytes_of(blocks, self.image.size_bytes())
+    fn bytes(&self, blocks: BlockRange) -> ByteRange {
+        blocks.to_bytes(self.image.size_bytes())
     }
 }

@@ -2,10 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::ops::Range;
 
-use tidewater_bitmap::Bitmap;
-use tidewater_ownership::CopyId;
+use tidewater_ownership::{CopyId, Sequence};
 
 use super::backlog::ResumeState;
 use super::intent_log::{Entry, file_name};
@@ -13,24 +11,25 @@ use super::staging_log::Batch;
 use crate::image::Image;
 use crate::state::COUNT_MAX;
 use crate::storage::{Directory, Reader, corrupt, match_device};
-use crate::write_op::{BLOCK_BYTES, Runs, WriteOp, net_effect, overlap};
+use crate::units::{BlockBitmap, BlockRange, Runs, block_count};
+use crate::write_op::{WriteOp, net_effect};
 
 /// The tracking as it was at the crash. The image is durable, and holds every batch.
 #[derive(Debug)]
 pub(crate) struct Recovered {
-    pub sequence: u64,
-    pub peer_trackers: BTreeMap<CopyId, (ResumeState, Bitmap)>,
+    pub sequence: Sequence,
+    pub peer_trackers: BTreeMap<CopyId, (ResumeState, BlockBitmap)>,
 }
 
 #[derive(Debug)]
 struct Replay {
     blocks: u64,
-    sequence: u64,
+    sequence: Sequence,
     /// The runs of batch `sequence`, unless it is known to have been applied.
     last_batch: Option<Runs>,
-    peer_trackers: BTreeMap<CopyId, (ResumeState, Bitmap)>,
+    peer_trackers: BTreeMap<CopyId, (ResumeState, BlockBitmap)>,
     /// Batches that the image may have lost to a power cut, though a peer has them.
-    unsynced: VecDeque<(u64, Runs)>,
+    unsynced: VecDeque<(Sequence, Runs)>,
     ever_synced: bool,
 }
 
@@ -39,7 +38,7 @@ pub(crate) fn recover(
     directory: &dyn Directory,
     image: &Image,
     salt: u64,
-    sequence_min: u64,
+    sequence_min: Sequence,
 ) -> io::Result<Recovered> {
     let file = directory
         .open(&file_name(salt))?
@@ -57,20 +56,20 @@ pub(crate) fn recover(
     else {
         return Err(corrupt("the intent log has no beginning"));
     };
-    let mut replay = Replay::new(image.size_bytes().div_ceil(BLOCK_BYTES), sequence);
+    let mut replay = Replay::new(block_count(image.size_bytes()), sequence);
     while let Some((entry, _)) = reader.read()? {
         replay.step(entry);
     }
     let mut log = reader.finish()?;
     log.set_reserve(Some(directory.reserve()));
-    if !(sequence_min..COUNT_MAX).contains(&replay.sequence) {
+    if !(sequence_min..Sequence(COUNT_MAX)).contains(&replay.sequence) {
         return Err(corrupt(
             "the intent log has been cut short, or ends on an impossible batch",
         ));
     }
 
     let last = replay.sequence;
-    for sequence in last..=last.saturating_add(2) {
+    for sequence in last.through(last.plus(2)) {
         let mut batch = Batch::recover(directory, stage_salt, sequence)?;
         if batch
             .writes
@@ -105,7 +104,7 @@ pub(crate) fn recover(
 }
 
 impl Replay {
-    fn new(blocks: u64, sequence: u64) -> Self {
+    fn new(blocks: u64, sequence: Sequence) -> Self {
         let (views, unsynced) = Default::default();
         Self {
             blocks,
@@ -138,7 +137,7 @@ impl Replay {
                 unreplicated,
             } => {
                 ledger.durable_cursor = ledger.durable_cursor.min(self.blocks);
-                let view = (ledger, Bitmap::new(self.blocks));
+                let view = (ledger, BlockBitmap::new(self.blocks));
                 owe(&view, &unreplicated);
                 self.peer_trackers.insert(ledger.peer, view);
             }
@@ -181,10 +180,10 @@ impl Replay {
 }
 
 /// Blocks past the horizon are owed anyway. The checkpoint that passes them lists those to keep.
-fn owe((ledger, unreplicated): &(ResumeState, Bitmap), runs: &Runs) {
+fn owe((ledger, unreplicated): &(ResumeState, BlockBitmap), runs: &Runs) {
     clip(runs, ledger.durable_cursor).for_each(|run| unreplicated.set(run));
 }
 
-fn clip(runs: &Runs, end: u64) -> impl Iterator<Item = Range<u64>> {
-    runs.iter().filter_map(move |run| overlap(run, &(0..end)))
+fn clip(runs: &Runs, end: u64) -> impl Iterator<Item = BlockRange> {
+    runs.iter().filter_map(move |run| run.before(end))
 }

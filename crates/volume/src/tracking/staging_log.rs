@@ -4,7 +4,6 @@
 //! files are never synced. They are there for a crash of the agent, which the page cache outlives.
 
 use std::io;
-use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,7 +13,10 @@ use crate::storage::{
     Directory, File, Reader, Reservation, Reserve, Writer, corrupt, is_out_of_space,
     reuse_or_create,
 };
-use crate::write_op::{BLOCK_BYTES, WriteOp, overlap};
+use crate::units::{BLOCK_BYTES, ByteRange, overlap};
+use crate::write_op::WriteOp;
+
+use tidewater_ownership::Sequence;
 
 pub(crate) const STAGE_FILES: [&str; 2] = ["stage.0", "stage.1"];
 
@@ -39,14 +41,14 @@ pub enum Staged {
 
 #[derive(Debug)]
 pub(crate) struct Batch {
-    pub sequence: u64,
+    pub sequence: Sequence,
     pub writes: Vec<WriteOp>,
     /// When the first edit came.
     pub since: Instant,
     /// That of its edits, which is its part of `HELD_BYTES`.
     cost_bytes: u64,
     /// The bytes that its trims cover.
-    trims: Vec<Range<u64>>,
+    trims: Vec<ByteRange>,
     /// The claims on the reserve for those of its writes whose blocks may not be allocated.
     pledges: Vec<Reservation>,
     /// It must be committed even if it gets no edit, so that the sequence rises.
@@ -76,13 +78,13 @@ pub(crate) struct StagingFiles {
     files: [Arc<dyn File>; 2],
     salt: u64,
     /// The batch that `writer` appends to.
-    sequence: u64,
+    sequence: Sequence,
     writer: Writer,
     reserve: Arc<Reserve>,
 }
 
 impl Batch {
-    fn new(sequence: u64) -> Self {
+    fn new(sequence: Sequence) -> Self {
         Self {
             sequence,
             writes: Vec::new(),
@@ -100,10 +102,14 @@ impl Batch {
     }
 
     /// As much of batch `sequence` as its file still has.
-    pub(crate) fn recover(directory: &dyn Directory, salt: u64, sequence: u64) -> io::Result<Self> {
+    pub(crate) fn recover(
+        directory: &dyn Directory,
+        salt: u64,
+        sequence: Sequence,
+    ) -> io::Result<Self> {
         let mut batch = Self::new(sequence);
         if let Some(file) = directory.open(Path::new(STAGE_FILES[half(sequence)]))? {
-            let mut reader = Reader::new(file, salt.wrapping_add(sequence));
+            let mut reader = Reader::new(file, salt.wrapping_add(sequence.0));
             while let Some((bytes, payload)) = reader.read()? {
                 let edit = WriteOp::from_record(bytes, payload);
                 let edit = edit
@@ -131,24 +137,28 @@ impl Batch {
     }
 }
 
-fn half(sequence: u64) -> usize {
-    usize::from(sequence % 2 == 1)
+fn half(sequence: Sequence) -> usize {
+    usize::from(sequence.0 % 2 == 1)
 }
 
-fn writer(files: &[Arc<dyn File>; 2], salt: u64, sequence: u64) -> Writer {
+fn writer(files: &[Arc<dyn File>; 2], salt: u64, sequence: Sequence) -> Writer {
     Writer::new(
         Arc::clone(&files[half(sequence)]),
-        salt.wrapping_add(sequence),
+        salt.wrapping_add(sequence.0),
     )
 }
 
 impl StagingFiles {
     /// Starts the files over. Their first batch follows `applied`.
-    pub(crate) fn create(directory: &dyn Directory, salt: u64, applied: u64) -> io::Result<Self> {
+    pub(crate) fn create(
+        directory: &dyn Directory,
+        salt: u64,
+        applied: Sequence,
+    ) -> io::Result<Self> {
         let reserve = directory.reserve();
         let [even, odd] = STAGE_FILES.map(|name| reuse_or_create(directory, Path::new(name)));
         let files = [even?, odd?];
-        let sequence = applied + 1;
+        let sequence = applied.next();
         Ok(Self {
             writer: writer(&files, salt, sequence),
             files,
@@ -162,7 +172,7 @@ impl StagingFiles {
     ///
     /// On a full file system only a batch's first edit may draw on the reserve, which bounds what
     /// a disk takes from it. If a later edit does not fit, this returns `None`: it needs a new batch.
-    pub(crate) fn append(&mut self, sequence: u64, edit: &WriteOp) -> io::Result<Option<u64>> {
+    pub(crate) fn append(&mut self, sequence: Sequence, edit: &WriteOp) -> io::Result<Option<u64>> {
         if sequence != self.sequence {
             self.writer = writer(&self.files, self.salt, sequence);
             self.sequence = sequence;
@@ -188,17 +198,17 @@ impl StagingFiles {
 
 impl StagingLog {
     /// An empty stage, whose first batch follows `applied`.
-    pub(crate) fn new(applied: u64, batch_bytes_max: u64) -> Self {
+    pub(crate) fn new(applied: Sequence, batch_bytes_max: u64) -> Self {
         Self {
             batch_bytes_max,
-            open: Batch::new(applied + 1),
+            open: Batch::new(applied.next()),
             open_bytes: 0,
             sealed: None,
         }
     }
 
     /// The sequence of the batch that takes new edits.
-    pub(crate) fn open_sequence(&self) -> u64 {
+    pub(crate) fn open_sequence(&self) -> Sequence {
         self.open.sequence
     }
 
@@ -231,7 +241,7 @@ impl StagingLog {
     /// The oldest batch that is not in the image. It takes no more edits.
     pub(crate) fn seal(&mut self) -> Option<Arc<Batch>> {
         if self.sealed.is_none() && self.open.is_pending() {
-            let next = self.open.sequence + 1;
+            let next = self.open.sequence.next();
             self.open_bytes = 0;
             self.sealed = Some(Arc::new(std::mem::replace(
                 &mut self.open,
@@ -246,8 +256,8 @@ impl StagingLog {
     }
 
     /// The sequence that will hold the newest edit.
-    pub(crate) fn newest_sequence(&self) -> u64 {
-        self.open.sequence - u64::from(!self.open.is_pending())
+    pub(crate) fn newest_sequence(&self) -> Sequence {
+        Sequence(self.open.sequence.0 - u64::from(!self.open.is_pending()))
     }
 
     /// When the oldest edit that is not in the image came.
@@ -258,14 +268,14 @@ impl StagingLog {
     }
 
     /// Whether a trim that is not in the image yet touches `bytes`.
-    pub(crate) fn has_trim_in(&self, bytes: &Range<u64>) -> bool {
+    pub(crate) fn has_trim_in(&self, bytes: &ByteRange) -> bool {
         self.batches()
             .flat_map(|batch| &batch.trims)
             .any(|trim| overlap(trim, bytes).is_some())
     }
 
     /// The edits that touch `bytes`, oldest first.
-    pub(crate) fn edits_in(&self, bytes: &Range<u64>) -> Vec<WriteOp> {
+    pub(crate) fn edits_in(&self, bytes: &ByteRange) -> Vec<WriteOp> {
         let edits = self.batches().flat_map(|batch| &batch.writes);
         edits
             .filter(|edit| overlap(&edit.bytes(), bytes).is_some())

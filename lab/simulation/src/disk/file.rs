@@ -1,10 +1,10 @@
 //! An open file on a simulated disk.
 
-use std::ops::Range;
 use std::path::PathBuf;
 use std::{fmt, io};
 
 use tidewater_device::SECTOR_BYTES;
+use tidewater_volume::ByteRange;
 use tidewater_volume::storage::File;
 
 use super::inode::Inode;
@@ -27,7 +27,7 @@ impl Handle {
         Ok(self.with(work))
     }
 
-    fn take_room(&self, bytes: Range<u64>) -> io::Result<()> {
+    fn take_room(&self, bytes: ByteRange) -> io::Result<()> {
         if !self.disk.is_full() {
             return Ok(());
         }
@@ -66,12 +66,12 @@ impl File for Handle {
         result
     }
 
-    fn punch(&self, bytes: Range<u64>) -> io::Result<()> {
+    fn punch(&self, bytes: ByteRange) -> io::Result<()> {
         trace!("  {self}: punch {bytes:?}");
         self.operate(|inode| inode.punch(bytes))
     }
 
-    fn allocate(&self, bytes: Range<u64>) -> io::Result<()> {
+    fn allocate(&self, bytes: ByteRange) -> io::Result<()> {
         self.disk.begin_operation()?;
         self.take_room(bytes.clone())?;
         self.with(|inode| inode.allocate(bytes));
@@ -126,7 +126,7 @@ impl File for Handle {
         self.read_at(buffer, offset).is_ok()
     }
 
-    fn evict(&self, _bytes: Range<u64>) {
+    fn evict(&self, _bytes: ByteRange) {
         trace!("  {self}: evict");
         self.with(Inode::evict);
     }

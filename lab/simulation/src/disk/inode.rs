@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tidewater_bitmap::RangeSet;
 use tidewater_device::SECTOR_BYTES;
-use tidewater_volume::{BLOCK_BYTES, blocks_of};
+use tidewater_volume::{BLOCK_BYTES, BlockRange, ByteRange};
 
 use super::index;
 
@@ -90,7 +90,7 @@ impl Inode {
     }
 
     /// How much free space a write to `bytes` would take.
-    pub(super) fn unallocated_bytes(&self, bytes: Range<u64>) -> u64 {
+    pub(super) fn unallocated_bytes(&self, bytes: ByteRange) -> u64 {
         let is_allocated = |block: u64| {
             let sectors = block * BLOCK_SECTORS..(block + 1) * BLOCK_SECTORS;
             self.cached.sectors.range(sectors).next().is_some()
@@ -100,14 +100,16 @@ impl Inode {
                     .next()
                     .is_some()
         };
-        blocks_of(bytes)
+        BlockRange::covering(bytes)
+            .numbers()
             .filter(|block| !is_allocated(*block))
             .count() as u64
             * BLOCK_BYTES
     }
 
-    pub(super) fn allocate(&mut self, bytes: Range<u64>) {
-        self.preallocated.insert(blocks_of(bytes));
+    pub(super) fn allocate(&mut self, bytes: ByteRange) {
+        self.preallocated
+            .insert(BlockRange::covering(bytes).numbers());
     }
 
     pub(super) fn read(&self, buffer: &mut [u8], offset: u64) {
@@ -138,7 +140,7 @@ impl Inode {
     }
 
     /// As on a real file system, only whole blocks become holes.
-    pub(super) fn punch(&mut self, bytes: Range<u64>) {
+    pub(super) fn punch(&mut self, bytes: ByteRange) {
         self.preallocated
             .remove(bytes.start.div_ceil(BLOCK_BYTES)..bytes.end / BLOCK_BYTES);
         let numbers = bytes.start / SECTOR_BYTES..bytes.end / SECTOR_BYTES;

@@ -16,7 +16,7 @@ use tidewater_device::{Reply, Request, SECTOR_BYTES};
 use tidewater_mirror::{Error, SendAllowance, VerifyAction};
 use tidewater_ownership::{Change, CopyId, DiskRecord, Event, Mode, Position, Requester};
 use tidewater_volume::storage::{Directory, Limits};
-use tidewater_volume::{BLOCK_BYTES, Runs, Staged, Volume, WriteOp};
+use tidewater_volume::{BLOCK_BYTES, BlockRange, ByteRange, Staged, Volume, WriteOp};
 
 pub use self::rollback::Snapshot;
 use crate::agent::Agent;
@@ -174,7 +174,7 @@ impl World {
         // An error is a fault's doing, and the next call tries again.
         let _ = self.owner.volume.bump_durable_sequence();
         if let Some((before, after)) = before.zip(self.position()) {
-            for sequence in before.sequence + 1..=after.sequence {
+            for sequence in before.sequence.next().through(after.sequence) {
                 self.guest.reached(Position { sequence, ..after });
             }
         }
@@ -285,7 +285,7 @@ impl World {
                 .outbound
                 .peer_tracker()
                 .backlog()
-                .unreplicated_in(0..u64::MAX)
+                .unreplicated_in(BlockRange::new(0, u64::MAX))
                 .count()
                 == 0;
             if is_settled && stream.outbound.is_caught_up() && !stream.is_verifying {
@@ -298,7 +298,7 @@ impl World {
     }
 
     /// The bytes that the stream has sent as data or as hashes since this was last called.
-    pub fn take_copied(&mut self, peer: Peer) -> Runs {
+    pub fn take_copied(&mut self, peer: Peer) -> Vec<ByteRange> {
         self.on_stream(peer, |stream| Ok(std::mem::take(&mut stream.copied)))
             .unwrap_or_default()
     }

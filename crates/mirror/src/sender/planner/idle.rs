@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tidewater_ownership::Sequence;
 use tidewater_volume::{Backlog, PeerTracker, Tracker};
 
 use super::{Outbound, Preparation};
@@ -18,7 +19,7 @@ const RESPITE: Duration = Duration::from_millis(800);
 pub struct IdleState {
     tracker: Arc<Tracker>,
     view: Arc<PeerTracker>,
-    sequence: u64,
+    sequence: Sequence,
     until: Instant,
 }
 
@@ -31,7 +32,7 @@ impl IdleState {
     }
 }
 
-fn is_still_at(backlog: &Backlog, sequence: u64) -> bool {
+fn is_still_at(backlog: &Backlog, sequence: Sequence) -> bool {
     backlog.is_consistent() && backlog.queued_write_bytes() == 0 && backlog.sequence() == sequence
 }
 

@@ -352,7 +352,7 @@ impl Outbound {
             return Err(ProtocolError::TooManyReplies.into());
         };
         let mut backlog = self.view.backlog();
-        differing.iter().for_each(|run| backlog.mark(run.clone()));
+        differing.iter().for_each(|run| backlog.mark(*run));
         match (meaning, &mut self.standby, &mut self.verification) {
             (AckAction::Writes { cost_bytes }, ..) => {
                 self.arrived_cost_bytes = cost_bytes.max(self.arrived_cost_bytes)

@@ -69,12 +69,14 @@ impl SyncWait {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_ownership::Sequence;
+
     use super::*;
 
     fn up_to(number: u64) -> StandbyProgress {
         StandbyProgress {
-            received: number,
-            durable: number,
+            received: Sequence(number),
+            durable: Sequence(number),
             ticket: number,
         }
     }

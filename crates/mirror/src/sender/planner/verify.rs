@@ -7,6 +7,8 @@ use super::{Outbound, SendAllowance};
 use crate::sender::planner::in_flight::AckAction;
 use crate::sender::verification::{HashedStep, Verification, VerifyAction};
 
+use tidewater_volume::BlockRange;
+
 /// Three steps keep the peer's disk busy across a round trip. A guest that waits for a sync standby
 /// also waits for the steps ahead of its request, so then there is only one.
 const UNANSWERED_STEPS_MAX: usize = 3;
@@ -21,7 +23,10 @@ impl Outbound {
         pace: &SendAllowance,
     ) -> io::Result<VerifyAction> {
         if self.verification.is_none() {
-            self.verification = Some(Verification::new(0..self.view.backlog().unscanned().start));
+            self.verification = Some(Verification::new(BlockRange::new(
+                0,
+                self.view.backlog().unscanned().start,
+            )));
         }
         // The syncs before a handoff go first. A step would add a checkpoint to each round.
         if !self.is_prepared() || !self.flight.has_room() {

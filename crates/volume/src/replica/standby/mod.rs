@@ -3,7 +3,6 @@
 mod reload;
 
 use std::io;
-use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -18,6 +17,7 @@ use crate::crash;
 use crate::image::Image;
 use crate::state::{Checkpoint, RecoveryPoint, Staging, State, StateFile};
 use crate::storage::Directory;
+use crate::units::ByteRange;
 use crate::write_op::WriteOp;
 
 /// A replica stops at least this far short of a full file system, so that a fold can finish.
@@ -189,7 +189,7 @@ impl Replica {
     }
 
     /// Reads what the stream has made of the disk so far. In the journal that must be a point.
-    pub fn read(&self, bytes: Range<u64>) -> io::Result<Bytes> {
+    pub fn read(&self, bytes: ByteRange) -> io::Result<Bytes> {
         if self.point().is_none() {
             // Nothing is staged, so several threads can read at once.
             return self
@@ -216,7 +216,7 @@ impl Replica {
     }
 
     /// What the seed has at `bytes`, if this copy has nothing there yet. Nothing vouches for it.
-    pub fn read_seed(&self, bytes: Range<u64>) -> Option<Bytes> {
+    pub fn read_seed(&self, bytes: ByteRange) -> Option<Bytes> {
         let seed = self.seed.lock().clone()?;
         self.image
             .is_hole(&bytes)

@@ -1,11 +1,12 @@
 //! Asking and telling the page cache about part of a file.
 
 use std::num::NonZeroU64;
-use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::{fs, io};
 
 use rustix::fs::Advice;
+
+use crate::units::ByteRange;
 
 /// The number of `cachestat`, which is the same on every architecture.
 const CACHESTAT: libc::c_long = 451;
@@ -19,7 +20,7 @@ pub(super) struct Usage {
 }
 
 /// `None` if the kernel does not tell. Linux 6.5 does. It costs a look at every cached page.
-pub(super) fn usage(file: &fs::File, bytes: Range<u64>) -> Option<Usage> {
+pub(super) fn usage(file: &fs::File, bytes: ByteRange) -> Option<Usage> {
     let (range, mut pages) = ([bytes.start, bytes.end - bytes.start], [0_u64; 5]);
     // SAFETY: the call reads the two words of `range`, and writes the five of `pages`.
     let result = unsafe { libc::syscall(CACHESTAT, file.as_raw_fd(), &range, &mut pages, 0) };
@@ -31,11 +32,7 @@ pub(super) fn usage(file: &fs::File, bytes: Range<u64>) -> Option<Usage> {
     })
 }
 
-pub(super) fn sync_range(
-    file: &fs::File,
-    bytes: Range<u64>,
-    flags: libc::c_uint,
-) -> io::Result<()> {
+pub(super) fn sync_range(file: &fs::File, bytes: ByteRange, flags: libc::c_uint) -> io::Result<()> {
     let signed = |value: u64| i64::try_from(value).map_err(io::Error::other);
     let (offset, length) = (signed(bytes.start)?, signed(bytes.end - bytes.start)?);
     // SAFETY: the call takes no pointers, and the descriptor is open while `file` is borrowed.
@@ -45,7 +42,7 @@ pub(super) fn sync_range(
     }
 }
 
-pub(super) fn advise(file: &fs::File, bytes: Range<u64>, advice: Advice) {
+pub(super) fn advise(file: &fs::File, bytes: ByteRange, advice: Advice) {
     if let Some(length) = NonZeroU64::new(bytes.end - bytes.start) {
         // Only a hint.
         let _ = rustix::fs::fadvise(file, bytes.start, Some(length), advice);

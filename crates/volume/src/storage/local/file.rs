@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::io::{self, IoSlice, IoSliceMut};
-use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,7 +13,7 @@ use tidewater_ownership::CopyId;
 use super::descriptors::Descriptors;
 use super::{cache, imported, ring};
 use crate::storage::{File, data_in};
-use crate::write_op::{pieces, within};
+use crate::units::{ByteRange, pieces, within};
 
 /// `RWF_DONTCACHE`: drop the pages that this read brings in, and no others. Linux 6.14 has it.
 const UNCACHED: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
@@ -56,7 +55,7 @@ impl LocalFile {
     /// ext4 sets up to 8 MiB aside around each block that it allocates for a write. Scattered
     /// writes to vast images soon set all of it aside, and then syncs crawl, or fail for lack of
     /// space. What is allocated on request is not rounded up.
-    fn allocate_if_isolated(&self, bytes: Range<u64>) {
+    fn allocate_if_isolated(&self, bytes: ByteRange) {
         let is_at_risk = self.is_vast_on_ext4.get_or_init(|| {
             let system = rustix::fs::fstatfs(&self.open.plain);
             system.is_ok_and(|system| system.f_type == libc::EXT4_SUPER_MAGIC)
@@ -73,7 +72,7 @@ impl LocalFile {
     }
 
     /// For file systems that have no holes to offer.
-    fn overwrite_with_zeroes(&self, bytes: Range<u64>) -> io::Result<()> {
+    fn overwrite_with_zeroes(&self, bytes: ByteRange) -> io::Result<()> {
         let zeroes = vec![0; 1 << 20];
         for data in data_in(self, bytes) {
             for piece in pieces(data?, zeroes.len() as u64) {
@@ -149,7 +148,7 @@ impl File for LocalFile {
         }
     }
 
-    fn punch(&self, bytes: Range<u64>) -> io::Result<()> {
+    fn punch(&self, bytes: ByteRange) -> io::Result<()> {
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         match rustix::fs::fallocate(
             &self.open.plain,
@@ -162,7 +161,7 @@ impl File for LocalFile {
         }
     }
 
-    fn allocate(&self, bytes: Range<u64>) -> io::Result<()> {
+    fn allocate(&self, bytes: ByteRange) -> io::Result<()> {
         let length = bytes.end - bytes.start;
         Ok(rustix::io::retry_on_intr(|| {
             rustix::fs::fallocate(
@@ -219,11 +218,11 @@ impl File for LocalFile {
         rustix::io::preadv2(file, slices, offset, ReadWriteFlags::NOWAIT) == Ok(wanted)
     }
 
-    fn dirty_bytes(&self, bytes: Range<u64>) -> Option<u64> {
+    fn dirty_bytes(&self, bytes: ByteRange) -> Option<u64> {
         cache::usage(&self.open.plain, bytes).map(|usage| usage.dirty)
     }
 
-    fn write_back(&self, bytes: Range<u64>) -> io::Result<()> {
+    fn write_back(&self, bytes: ByteRange) -> io::Result<()> {
         cache::sync_range(
             &self.open.plain,
             bytes,
@@ -231,7 +230,7 @@ impl File for LocalFile {
         )
     }
 
-    fn await_write_back(&self, bytes: Range<u64>) -> io::Result<()> {
+    fn await_write_back(&self, bytes: ByteRange) -> io::Result<()> {
         let Some(file) = self.open.exact() else {
             return Ok(());
         };
@@ -258,11 +257,11 @@ impl File for LocalFile {
         imported::lock(&self.open.plain, copy)
     }
 
-    fn prefetch(&self, bytes: Range<u64>) {
+    fn prefetch(&self, bytes: ByteRange) {
         cache::advise(&self.open.plain, bytes, Advice::WillNeed);
     }
 
-    fn evict(&self, bytes: Range<u64>) {
+    fn evict(&self, bytes: ByteRange) {
         cache::advise(&self.open.plain, bytes, Advice::DontNeed);
     }
 }

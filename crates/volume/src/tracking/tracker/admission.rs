@@ -6,14 +6,16 @@ use super::Tracker;
 use crate::tracking::staging_log::{Staged, StagingFiles};
 use crate::write_op::WriteOp;
 
+use tidewater_ownership::Sequence;
+
 /// What only the thread that is staging an edit may use.
 #[derive(Debug)]
 pub(super) struct Admission {
     files: StagingFiles,
     /// The last batch for which the free space was looked up, and whether there was plenty.
-    space: Option<(u64, bool)>,
+    space: Option<(Sequence, bool)>,
     /// The last batch whose file may hold an edit that was then not staged.
-    last_refused: u64,
+    last_refused: Sequence,
 }
 
 impl Admission {
@@ -21,7 +23,7 @@ impl Admission {
         Self {
             files,
             space: None,
-            last_refused: 0,
+            last_refused: Sequence::ZERO,
         }
     }
 }
@@ -71,14 +73,18 @@ impl Tracker {
     }
 
     /// The highest sequence that recovery could find in any snapshot that has been taken so far.
-    pub(crate) fn highest_recoverable_sequence(&self) -> u64 {
+    pub(crate) fn highest_recoverable_sequence(&self) -> Sequence {
         let admission = self.admission.lock();
         self.newest_sequence().max(admission.last_refused)
     }
 
     /// Whether batch `sequence` and the one before it are likely to fit into the free space. This is
     /// looked up once for each batch. If the space is gone when they are applied, the reserve pays.
-    fn has_plenty_of_space(&self, admission: &mut Admission, sequence: u64) -> io::Result<bool> {
+    fn has_plenty_of_space(
+        &self,
+        admission: &mut Admission,
+        sequence: Sequence,
+    ) -> io::Result<bool> {
         match admission.space {
             Some((batch, is_plenty)) if batch == sequence => Ok(is_plenty),
             _ => {

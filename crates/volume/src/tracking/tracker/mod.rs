@@ -4,17 +4,15 @@ mod admission;
 mod background;
 
 use std::io;
-use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
-use tidewater_bitmap::Bitmap;
-use tidewater_ownership::{CopyId, FileEvidence, Position};
+use tidewater_ownership::{CopyId, FileEvidence, Position, Sequence};
 
 use self::admission::Admission;
-use super::backlog::{Backlog, ResumeState};
+use super::backlog::{AppliedBatch, Backlog, ResumeState};
 use super::backpressure::Backpressure;
 use super::intent_log::{Entry, IntentLog, file_name};
 use super::peer_tracker::PeerTracker;
@@ -24,7 +22,8 @@ use crate::crash;
 use crate::image::Image;
 use crate::state::{Cache, StateFile};
 use crate::storage::{Directory, is_corrupt, is_out_of_space};
-use crate::write_op::{BLOCK_BYTES, Runs, WriteOp};
+use crate::units::{BlockBitmap, ByteRange, Runs, block_count};
+use crate::write_op::WriteOp;
 
 /// With its log damaged, a copy can't know its sequence. It goes on from well past any it reached.
 const SEQUENCE_LEAP: u64 = 1 << 32;
@@ -51,9 +50,9 @@ pub struct Tracker {
 struct Front {
     stage: StagingLog,
     peer_trackers: Vec<Arc<PeerTracker>>,
-    applied: u64,
+    applied: Sequence,
     /// The last batch that the image has durably. `None` until the first sync.
-    synced: Option<u64>,
+    synced: Option<Sequence>,
     /// Why the last commit failed. New writes are refused until one succeeds.
     fault: Option<(io::ErrorKind, String)>,
     hurried: bool,
@@ -67,9 +66,9 @@ struct Front {
 struct Log {
     intents: IntentLog,
     /// The last batch in the log. It is ahead of the image while a commit is being retried.
-    logged: u64,
+    logged: Sequence,
     /// The last `Synced` in the log.
-    synced: Option<u64>,
+    synced: Option<Sequence>,
     /// [`Backpressure::written`], up to the last batch applied.
     cost_bytes: u64,
 }
@@ -124,7 +123,7 @@ impl Tracker {
                 };
                 state.update(|state| {
                     state.intents = None;
-                    state.sequence = state.sequence.saturating_add(leap);
+                    state.sequence = state.sequence.plus(leap);
                     state.cache = Cache::Lost;
                 })?;
                 Ok(None)
@@ -150,7 +149,10 @@ impl Tracker {
                 Backlog::new(
                     ledger,
                     unreplicated,
-                    (sequence, cost_bytes),
+                    AppliedBatch {
+                        sequence,
+                        cost_bytes,
+                    },
                     directory.limits(),
                 )
             })
@@ -209,8 +211,8 @@ impl Tracker {
         ledger: ResumeState,
         unreplicated: Runs,
     ) -> io::Result<Arc<PeerTracker>> {
-        let dirty = Bitmap::new(self.image.size_bytes().div_ceil(BLOCK_BYTES));
-        unreplicated.iter().for_each(|run| dirty.set(run.clone()));
+        let dirty = BlockBitmap::new(block_count(self.image.size_bytes()));
+        unreplicated.iter().for_each(|run| dirty.set(*run));
         let mut log = self.log.lock();
         self.finish_batch(&mut log)?;
         self.record(
@@ -223,7 +225,10 @@ impl Tracker {
         let backlog = Backlog::new(
             ledger,
             dirty,
-            (log.logged, log.cost_bytes),
+            AppliedBatch {
+                sequence: log.logged,
+                cost_bytes: log.cost_bytes,
+            },
             self.directory.limits(),
         );
         let view = PeerTracker::new(backlog, &self.image);
@@ -273,19 +278,19 @@ impl Tracker {
     }
 
     /// The disk's position once `sequence` has been applied.
-    pub fn position(&self, sequence: u64) -> Position {
+    pub fn position(&self, sequence: Sequence) -> Position {
         Position {
             epoch: self.state.get().epochs.won,
             sequence,
         }
     }
 
-    pub fn applied_sequence(&self) -> u64 {
+    pub fn applied_sequence(&self) -> Sequence {
         self.front.lock().applied
     }
 
     /// The sequence that holds the newest write, or will.
-    pub fn newest_sequence(&self) -> u64 {
+    pub fn newest_sequence(&self) -> Sequence {
         self.front.lock().stage.newest_sequence()
     }
 
@@ -304,7 +309,7 @@ impl Tracker {
     }
 
     /// The last batch applied, unless tracking has ended, and the edits since that touch `bytes`.
-    pub(crate) fn staged_in(&self, bytes: &Range<u64>) -> (Option<u64>, Vec<WriteOp>) {
+    pub(crate) fn staged_in(&self, bytes: &ByteRange) -> (Option<Sequence>, Vec<WriteOp>) {
         let front = self.front.lock();
         (
             (!front.halted).then_some(front.applied),
@@ -314,7 +319,7 @@ impl Tracker {
 
     /// Makes sure that there will be a batch after `sequence`, which must have been committed. If the
     /// guest has not written since, that batch is empty, and only moves the disk's position on.
-    pub(crate) fn require_batch_after(&self, sequence: u64) {
+    pub(crate) fn require_batch_after(&self, sequence: Sequence) {
         let mut front = self.front.lock();
         if !front.halted && front.stage.newest_sequence() <= sequence {
             front.stage.require_open_batch();
@@ -370,7 +375,7 @@ impl Tracker {
 
     /// Returns the oldest batch that is not in the image, unless batch `wanted` already is.
     /// The caller holds `log`, so no batch is applied meanwhile.
-    fn seal_unless_applied(&self, wanted: u64) -> Option<Arc<Batch>> {
+    fn seal_unless_applied(&self, wanted: Sequence) -> Option<Arc<Batch>> {
         if self.applied_sequence() >= wanted {
             return None;
         }
@@ -404,7 +409,13 @@ impl Tracker {
             .try_for_each(|edit| self.image.apply_from_reserve(edit))?;
         log.cost_bytes += batch.cost_bytes();
         for view in &views {
-            view.backlog().record(edits, (sequence, log.cost_bytes));
+            view.backlog().record(
+                edits,
+                AppliedBatch {
+                    sequence,
+                    cost_bytes: log.cost_bytes,
+                },
+            );
             view.notify();
         }
         let mut front = self.front.lock();
@@ -419,7 +430,12 @@ impl Tracker {
     }
 
     /// Does a little towards a shorter intent log. Call when batch `applied` has just been applied.
-    fn compact(&self, log: &mut Log, views: &[Arc<PeerTracker>], applied: u64) -> io::Result<()> {
+    fn compact(
+        &self,
+        log: &mut Log,
+        views: &[Arc<PeerTracker>],
+        applied: Sequence,
+    ) -> io::Result<()> {
         let synced = || self.front.lock().synced;
         if log.intents.is_sync_urgent(synced()) {
             self.sync_image()?;

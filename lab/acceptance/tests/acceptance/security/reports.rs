@@ -8,7 +8,7 @@ use tidewater_api::agent::{
     CopyReport, CopyState, PROTOCOL_VERSION, Registration, RegistryMark, Report,
 };
 use tidewater_ownership::{
-    Change, CopyId, DiskId, DiskRecord, DurableEpochs, Epoch, Position, Predecessors,
+    Change, CopyId, DiskId, DiskRecord, DurableEpochs, Epoch, Position, Predecessors, Sequence,
 };
 
 use super::rogue::{Rogue, speak, swap};
@@ -74,7 +74,7 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         },
         durable: Position {
             epoch: Epoch(u64::MAX),
-            sequence: u64::MAX,
+            sequence: Sequence(u64::MAX),
         },
         allocated_bytes: u64::MAX,
         write_bytes_per_second: u64::MAX,
