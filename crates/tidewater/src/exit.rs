@@ -19,7 +19,7 @@ pub(crate) struct BadUsage(pub(crate) String);
 pub(crate) fn unparsed(error: &clap::Error) -> ! {
     if error.use_stderr() {
         let json = std::env::args_os().any(|argument| argument == "--json");
-        Output::new(json).answer_with_error(error.to_string().trim());
+        Output::new(json).print_error_as_json(error.to_string().trim());
     }
     error.exit()
 }
@@ -29,7 +29,7 @@ pub(crate) fn conclude(outcome: anyhow::Result<()>, output: &Output) -> ExitCode
         return ExitCode::SUCCESS;
     };
     remark(format_args!("error: {error:#}"));
-    output.answer_with_error(&format!("{error:#}"));
+    output.print_error_as_json(&format!("{error:#}"));
     ExitCode::from(match error.downcast_ref() {
         Some(ClientError::Unknown(_)) => OUTCOME_UNKNOWN,
         _ if error.is::<BadUsage>() => BAD_USAGE,

@@ -56,7 +56,7 @@ impl Output {
     }
 
     /// A script that has had no answer gets the error as its one value.
-    pub(crate) fn answer_with_error(&self, message: &str) {
+    pub(crate) fn print_error_as_json(&self, message: &str) {
         if self.json && !self.answered.get() {
             let _ = self.answer(&serde_json::json!({ "error": message }), "");
         }

@@ -48,13 +48,13 @@ pub fn init(directory: &Path) -> Result<(), Error> {
     request.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     let key = KeyPair::generate().map_err(failed)?;
     let certificate = request.self_signed(&key).map_err(failed)?;
-    replace(
+    write_atomically(
         directory,
         AUTHORITY_KEY_FILE,
         &key.serialize_pem(),
         SECRET_MODE,
     )?;
-    replace(directory, AUTHORITY_FILE, &certificate.pem(), PUBLIC_MODE)
+    write_atomically(directory, AUTHORITY_FILE, &certificate.pem(), PUBLIC_MODE)
 }
 
 /// Fills `out` for use with `--tls`, QEMU or libnbd. Issuing into it again is a renewal.
@@ -89,15 +89,15 @@ pub fn issue(
     let identity = Identity::from_certificate(certificate.der())
         .ok_or_else(|| unissuable(name, "the name does not fit in a certificate"))?;
     let record = format!("{}.pem", identity.serial);
-    replace(
+    write_atomically(
         &authority.join(ISSUED_DIRECTORY),
         &record,
         &certificate.pem(),
         PUBLIC_MODE,
     )?;
-    replace(out, AUTHORITY_FILE, &trusted, PUBLIC_MODE)?;
-    replace(out, KEY_FILE, &key.serialize_pem(), SECRET_MODE)?;
-    replace(out, CERTIFICATE_FILE, &certificate.pem(), PUBLIC_MODE)
+    write_atomically(out, AUTHORITY_FILE, &trusted, PUBLIC_MODE)?;
+    write_atomically(out, KEY_FILE, &key.serialize_pem(), SECRET_MODE)?;
+    write_atomically(out, CERTIFICATE_FILE, &certificate.pem(), PUBLIC_MODE)
 }
 
 /// A certificate that an authority has issued.
@@ -197,7 +197,7 @@ fn unissuable(name: &str, reason: impl ToString) -> Error {
 }
 
 /// A process that is reading the directory sees the old file or the new one, never a part.
-fn replace(directory: &Path, name: &str, contents: &str, mode: u32) -> Result<(), Error> {
+fn write_atomically(directory: &Path, name: &str, contents: &str, mode: u32) -> Result<(), Error> {
     let path = directory.join(name);
     let write = || -> io::Result<()> {
         fs::create_dir_all(directory)?;

@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 #[derive(Clone, Debug)]
 pub struct HandshakeLimiter {
     capacity: usize,
-    patience: Duration,
+    timeout: Duration,
     waiting: Arc<Mutex<Waiting>>,
 }
 
@@ -24,7 +24,7 @@ struct Waiting {
     arrivals: u64,
     count: usize,
     /// By address, and then by order of arrival. Dropping a sender evicts its handshake.
-    seats: HashMap<Option<IpAddr>, BTreeMap<u64, oneshot::Sender<()>>>,
+    by_address: HashMap<Option<IpAddr>, BTreeMap<u64, oneshot::Sender<()>>>,
 }
 
 struct HandshakePermit {
@@ -34,10 +34,10 @@ struct HandshakePermit {
 }
 
 impl HandshakeLimiter {
-    pub fn new(capacity: usize, patience: Duration) -> Self {
+    pub fn new(capacity: usize, timeout: Duration) -> Self {
         Self {
             capacity,
-            patience,
+            timeout,
             waiting: Arc::default(),
         }
     }
@@ -55,27 +55,27 @@ impl HandshakeLimiter {
         }
         waiting.arrivals += 1;
         waiting.count += 1;
-        let seat = HandshakePermit {
+        let permit = HandshakePermit {
             from,
             number: waiting.arrivals,
             waiting: self.waiting.clone(),
         };
         waiting
-            .seats
+            .by_address
             .entry(from)
             .or_default()
-            .insert(seat.number, evict);
-        let patience = self.patience;
+            .insert(permit.number, evict);
+        let timeout = self.timeout;
         async move {
-            let _seat = seat;
+            let _permit = permit;
             tokio::select! {
                 biased;
                 _ = evicted => {
                     Err(io::Error::new(ErrorKind::ConnectionAborted, "evicted by newer handshakes"))
                 }
                 outcome = handshake => outcome,
-                () = tokio::time::sleep(patience) => {
-                    Err(io::Error::new(ErrorKind::TimedOut, format!("no handshake in {patience:?}")))
+                () = tokio::time::sleep(timeout) => {
+                    Err(io::Error::new(ErrorKind::TimedOut, format!("no handshake in {timeout:?}")))
                 }
             }
         }
@@ -84,31 +84,31 @@ impl HandshakeLimiter {
 
 impl Waiting {
     fn evict(&mut self) {
-        let longest_waiters = self.seats.iter().filter_map(|(from, seats)| {
+        let longest_waiters = self.by_address.iter().filter_map(|(from, by_address)| {
             Some((
-                std::cmp::Reverse(seats.len()),
-                *seats.first_key_value()?.0,
+                std::cmp::Reverse(by_address.len()),
+                *by_address.first_key_value()?.0,
                 *from,
             ))
         });
         if let Some((_, number, from)) = longest_waiters.min() {
-            self.vacate(from, number);
+            self.remove(from, number);
         }
     }
 
-    fn vacate(&mut self, from: Option<IpAddr>, number: u64) {
-        let Some(seats) = self.seats.get_mut(&from) else {
+    fn remove(&mut self, from: Option<IpAddr>, number: u64) {
+        let Some(by_address) = self.by_address.get_mut(&from) else {
             return;
         };
-        self.count -= usize::from(seats.remove(&number).is_some());
-        if seats.is_empty() {
-            self.seats.remove(&from);
+        self.count -= usize::from(by_address.remove(&number).is_some());
+        if by_address.is_empty() {
+            self.by_address.remove(&from);
         }
     }
 }
 
 impl Drop for HandshakePermit {
     fn drop(&mut self) {
-        self.waiting.lock().vacate(self.from, self.number);
+        self.waiting.lock().remove(self.from, self.number);
     }
 }

@@ -13,7 +13,7 @@ use crate::tcp;
 /// TLS may have taken this much of what is wanted from the socket already: a record, and to spare.
 const BUFFERED_BYTES_MAX: usize = 32 << 10;
 /// More would leave the processor's cache before it is read.
-const GATHERED_BYTES_MAX: usize = 512 << 10;
+const LOW_WATER_BYTES_MAX: usize = 512 << 10;
 
 /// A connection whose reader promises that any buffer of more than 32 KiB is one that the peer is
 /// going to fill, as with a message of known length. It sleeps until most of that has come.
@@ -21,14 +21,14 @@ const GATHERED_BYTES_MAX: usize = 512 << 10;
 pub struct LowWaterReader {
     connection: Connection,
     /// The socket's low-water mark.
-    awaited_bytes: usize,
+    low_water_bytes: usize,
 }
 
 impl LowWaterReader {
     pub fn new(connection: Connection) -> Self {
         Self {
             connection,
-            awaited_bytes: 1,
+            low_water_bytes: 1,
         }
     }
 }
@@ -41,10 +41,10 @@ impl AsyncRead for LowWaterReader {
     ) -> Poll<io::Result<()>> {
         let read = Pin::new(&mut self.connection).poll_read(context, buffer);
         let coming = buffer.remaining().saturating_sub(BUFFERED_BYTES_MAX);
-        let awaited_bytes = coming.clamp(1, GATHERED_BYTES_MAX);
-        if read.is_pending() && awaited_bytes != self.awaited_bytes {
-            tcp::wake_reader_at(self.connection.as_fd(), awaited_bytes)?;
-            self.awaited_bytes = awaited_bytes;
+        let low_water_bytes = coming.clamp(1, LOW_WATER_BYTES_MAX);
+        if read.is_pending() && low_water_bytes != self.low_water_bytes {
+            tcp::wake_reader_at(self.connection.as_fd(), low_water_bytes)?;
+            self.low_water_bytes = low_water_bytes;
         }
         read
     }

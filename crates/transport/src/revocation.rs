@@ -36,8 +36,8 @@ pub(crate) struct Revocations(BTreeMap<String, Vec<Revocation>>);
 
 impl Revocations {
     pub(crate) fn cover(&self, identity: &Identity) -> bool {
-        let mut namesakes = self.0.get(&identity.name).into_iter().flatten();
-        namesakes.any(|revocation| revocation.covers(identity))
+        let mut same_name = self.0.get(&identity.name).into_iter().flatten();
+        same_name.any(|revocation| revocation.covers(identity))
     }
 }
 

@@ -141,7 +141,7 @@ impl Security {
         };
         let (config, check) = trust.server_config();
         let handshake = TlsAcceptor::from(Arc::new(config)).accept(connection.into_socket()?);
-        let stream = in_time(handshake).await?;
+        let stream = with_timeout(handshake).await?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         let chain = chain.iter().map(|link| link.to_vec()).collect();
         let signed = check.signed.get().cloned();
@@ -167,14 +167,14 @@ impl Security {
 
     /// Dials `address`, where under TLS only the host of that name may answer.
     pub async fn connect(&self, address: &str, host_name: &str) -> io::Result<Connection> {
-        let connection = in_time(TcpStream::connect(address)).await?.into();
+        let connection = with_timeout(TcpStream::connect(address)).await?.into();
         self.secure(connection, Expected::Host(host_name.to_owned()))
             .await
     }
 
     /// Like [`Security::connect`], for a stream that carries gigabytes.
     pub async fn connect_for_bulk(&self, address: &str, host_name: &str) -> io::Result<Connection> {
-        let connection = in_time(bulk::connect(address)).await?.into();
+        let connection = with_timeout(bulk::connect(address)).await?.into();
         self.secure(connection, Expected::Host(host_name.to_owned()))
             .await
     }
@@ -191,11 +191,14 @@ impl Security {
         let connector = TlsConnector::from(Arc::new(trust.client_config(expected)));
         // Hosts are not known by address, so none is named.
         let handshake = connector.connect(Ipv4Addr::UNSPECIFIED.into(), connection.into_socket()?);
-        Ok(Connection::secured(in_time(handshake).await?.into(), None))
+        Ok(Connection::secured(
+            with_timeout(handshake).await?.into(),
+            None,
+        ))
     }
 }
 
-async fn in_time<T>(step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+async fn with_timeout<T>(step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     tokio::time::timeout(HANDSHAKE_TIMEOUT, step)
         .await
         .map_err(|_| {

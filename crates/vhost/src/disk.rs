@@ -18,9 +18,9 @@ pub trait Disk: 'static {
     fn size_bytes(&self) -> u64;
 
     /// Waits until the disk is being served, and says under which stamp.
-    fn current_stamp(&self) -> impl Future<Output = WriteSessionId>;
+    fn current_write_session(&self) -> impl Future<Output = WriteSessionId>;
 
     /// The device answers `MustDisconnect` or `Fenced` once `stamp` no longer holds. From then on the guest gets
     /// nothing but errors, until it reboots.
-    fn open(&self, stamp: WriteSessionId) -> Self::Device;
+    fn open(&self, write_session: WriteSessionId) -> Self::Device;
 }

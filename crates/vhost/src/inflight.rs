@@ -25,16 +25,16 @@ const RING_WORDS: usize = 1 + RING_SIZE_MAX as usize / 64;
 
 /// Another layout needs other values, so that a server that doesn't know it gives errors.
 const NEW: u64 = 0;
-const STAMPED: u64 = 1;
-const SEVERED: u64 = 2;
+const BOUND: u64 = 1;
+const WRITES_LOST: u64 = 2;
 /// Set in the word of an answer, beside its head and the used index that it makes.
-const ANSWERING: u64 = 1 << 32;
+const COMPLETING: u64 = 1 << 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum SessionState {
     /// No request has been taken since the guest reset the device, or came to this host.
     New,
-    Stamped(WriteSessionId),
+    Bound(WriteSessionId),
     /// Writes that were acknowledged to this guest may be gone.
     WritesLost,
 }
@@ -70,26 +70,26 @@ impl InflightRegion {
         })
     }
 
-    pub(crate) fn standing(&self) -> SessionState {
+    pub(crate) fn session_state(&self) -> SessionState {
         match self.load(0) {
             NEW => SessionState::New,
-            STAMPED => SessionState::Stamped([self.load(1), self.load(2)]),
+            BOUND => SessionState::Bound([self.load(1), self.load(2)]),
             _ => SessionState::WritesLost,
         }
     }
 
     /// Does nothing unless the guest is new.
-    pub(crate) fn stamp(&self, stamp: WriteSessionId) {
-        if self.standing() == SessionState::New {
-            self.store(1, stamp[0]);
-            self.store(2, stamp[1]);
-            self.store(0, STAMPED);
+    pub(crate) fn bind(&self, write_session: WriteSessionId) {
+        if self.session_state() == SessionState::New {
+            self.store(1, write_session[0]);
+            self.store(2, write_session[1]);
+            self.store(0, BOUND);
         }
     }
 
     /// Hanging up would only make the hypervisor come back, with the guest none the wiser.
-    pub(crate) fn sever(&self, why: &str) {
-        if self.word(0).swap(SEVERED, Ordering::AcqRel) != SEVERED {
+    pub(crate) fn mark_writes_lost(&self, why: &str) {
+        if self.word(0).swap(WRITES_LOST, Ordering::AcqRel) != WRITES_LOST {
             tracing::error!(
                 why,
                 "the guest will get only errors from this disk until it reboots"
@@ -126,7 +126,7 @@ impl InflightQueue<'_> {
     pub(crate) fn unanswered(self, used: u16) -> Vec<u16> {
         let answer = self.inflight.load(self.first_word);
         let [low, high, ..] = answer.to_le_bytes();
-        let is_visible = answer >> 16 == ANSWERING >> 16 | u64::from(used);
+        let is_visible = answer >> 16 == COMPLETING >> 16 | u64::from(used);
         let answered = is_visible.then(|| u16::from_le_bytes([low, high]) % RING_SIZE_MAX);
         let is_taken = |head: u16| {
             self.inflight
@@ -147,13 +147,14 @@ mod tests {
     #[test]
     fn an_older_server_that_died_while_answering_has_answered_if_the_guest_can_see_it() {
         for (used_after_death, unanswered) in [(u16::MAX, vec![7, 900]), (0, vec![7])] {
-            let notes = InflightRegion::open(InflightRegion::blank_file(2).unwrap(), 0, 2).unwrap();
-            let ring = notes.ring(1).unwrap();
-            notes.store(ring.first_word, ANSWERING | 900);
-            notes.store(ring.first_word + 1, 1 << 7);
-            notes.store(ring.first_word + 1 + 900 / 64, 1 << (900 % 64));
+            let inflight =
+                InflightRegion::open(InflightRegion::blank_file(2).unwrap(), 0, 2).unwrap();
+            let ring = inflight.ring(1).unwrap();
+            inflight.store(ring.first_word, COMPLETING | 900);
+            inflight.store(ring.first_word + 1, 1 << 7);
+            inflight.store(ring.first_word + 1 + 900 / 64, 1 << (900 % 64));
             assert_eq!(ring.unanswered(used_after_death), unanswered);
-            assert!(notes.ring(0).unwrap().unanswered(0).is_empty());
+            assert!(inflight.ring(0).unwrap().unanswered(0).is_empty());
         }
     }
 }

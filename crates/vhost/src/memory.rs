@@ -72,7 +72,7 @@ impl MappedMemory {
 
     pub(crate) fn write(&self, address: u64, bytes: &[u8]) -> Result<(), Fault> {
         self.guest.write_slice(bytes, GuestAddress(address))?;
-        self.touch(address, bytes.len() as u64);
+        self.mark_dirty(address, bytes.len() as u64);
         Ok(())
     }
 
@@ -85,7 +85,7 @@ impl MappedMemory {
     pub(crate) fn store_index(&self, address: u64, index: u16) -> Result<(), Fault> {
         self.guest
             .store(index.to_le(), GuestAddress(address), Ordering::Release)?;
-        self.touch(address, 2);
+        self.mark_dirty(address, 2);
         Ok(())
     }
 
@@ -93,12 +93,12 @@ impl MappedMemory {
     pub(crate) fn store_word(&self, address: u64, word: u32) -> Result<(), Fault> {
         self.guest
             .store(word.to_le(), GuestAddress(address), Ordering::Release)?;
-        self.touch(address, 4);
+        self.mark_dirty(address, 4);
         Ok(())
     }
 
     /// Logs a range that has been written.
-    pub(crate) fn touch(&self, address: u64, length: u64) {
+    pub(crate) fn mark_dirty(&self, address: u64, length: u64) {
         let Some(log) = self.log.as_ref().filter(|_| self.is_logging) else {
             return;
         };

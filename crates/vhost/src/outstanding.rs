@@ -53,20 +53,21 @@ impl Outstanding {
             count <= self.ring_size,
             "more requests are unanswered than the ring holds",
         )?;
-        let heads = (0..count.into()).map(|place| memory.load_index(self.entry_address(place)));
+        let heads =
+            (0..count.into()).map(|position| memory.load_index(self.entry_address(position)));
         let mut heads = heads.collect::<Result<VecDeque<_>, _>>()?;
         if let Some(&first) = heads.front()
             && let Some(displaced) = memory
                 .load_index(self.entry_address(0).wrapping_add(2))?
                 .checked_sub(1)
         {
-            if let Some(place) = heads
+            if let Some(position) = heads
                 .iter()
                 .rposition(|head| *head == first)
                 .filter(|at| *at > 0)
             {
-                memory.store_word(self.entry_address(place), displaced.into())?;
-                heads[place] = displaced;
+                memory.store_word(self.entry_address(position), displaced.into())?;
+                heads[position] = displaced;
             }
             memory.store_word(self.entry_address(0), first.into())?;
         }
@@ -80,8 +81,8 @@ impl Outstanding {
 
     /// Writes the whole list to the guest's memory.
     pub(crate) fn store(&self, memory: &MappedMemory) -> Result<(), Fault> {
-        for (place, head) in self.heads.iter().enumerate() {
-            memory.store_word(self.entry_address(place), (*head).into())?;
+        for (position, head) in self.heads.iter().enumerate() {
+            memory.store_word(self.entry_address(position), (*head).into())?;
         }
         memory.store_index(self.taken_address(), self.taken())
     }
@@ -124,17 +125,17 @@ impl Outstanding {
         written_bytes: u32,
         memory: &MappedMemory,
     ) -> Result<(), Fault> {
-        let place = self.heads.iter().position(|listed| *listed == head);
-        let place = place.ok_or(Fault::Rule("an answered request was never taken"))?;
+        let position = self.heads.iter().position(|listed| *listed == head);
+        let position = position.ok_or(Fault::Rule("an answered request was never taken"))?;
         let first = self.entry_address(0);
-        if place > 0 {
+        if position > 0 {
             // The answer must be in the first entry, so the two heads change places. The upper half
             // of the first entry's id holds the displaced head, plus one, until that has its place.
             let displaced = u32::from(self.heads[0]);
             memory.store_word(first, (displaced + 1) << 16 | u32::from(head))?;
-            memory.store_word(self.entry_address(place), displaced)?;
+            memory.store_word(self.entry_address(position), displaced)?;
             memory.store_word(first, head.into())?;
-            self.heads.swap(0, place);
+            self.heads.swap(0, position);
         }
         memory.store_word(first.wrapping_add(LENGTH), written_bytes)?;
         memory.store_index(
@@ -146,8 +147,8 @@ impl Outstanding {
         Ok(())
     }
 
-    fn entry_address(&self, place: usize) -> u64 {
-        let entry = (u64::from(self.next_used) + place as u64) % u64::from(self.ring_size);
+    fn entry_address(&self, position: usize) -> u64 {
+        let entry = (u64::from(self.next_used) + position as u64) % u64::from(self.ring_size);
         self.address.wrapping_add(ENTRIES + ENTRY_BYTES * entry)
     }
 

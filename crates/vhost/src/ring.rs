@@ -34,21 +34,21 @@ impl WriteSessionCode {
     const OLDER_SERVER: Self = Self(0);
     /// The guest must get errors on another host: it gets them here, or its stamp does not fit.
     const UNUSABLE: Self = Self(1);
-    const FIRST_STAMP: u64 = 2;
+    const FIRST_SESSION: u64 = 2;
     const MAX: u16 = (1 << 14) - 1;
 
-    pub(crate) fn of(standing: SessionState) -> Self {
-        let SessionState::Stamped([word, _]) = standing else {
+    pub(crate) fn of(session_state: SessionState) -> Self {
+        let SessionState::Bound([word, _]) = session_state else {
             return Self::UNUSABLE;
         };
-        let code = u16::try_from(word.saturating_add(Self::FIRST_STAMP)).ok();
+        let code = u16::try_from(word.saturating_add(Self::FIRST_SESSION)).ok();
         code.filter(|code| *code <= Self::MAX)
             .map_or(Self::UNUSABLE, Self)
     }
 
     /// Whether a guest that left this code on another host may carry on under `standing` here.
-    pub(crate) fn vouches_for(self, standing: SessionState) -> bool {
-        self != Self::UNUSABLE && self == Self::of(standing)
+    pub(crate) fn is_valid_for(self, session_state: SessionState) -> bool {
+        self != Self::UNUSABLE && self == Self::of(session_state)
     }
 }
 
@@ -98,7 +98,7 @@ impl Ring {
         &mut self,
         kick: AsyncFd<OwnedFd>,
         memory: &MappedMemory,
-        notes: InflightQueue<'_>,
+        inflight: InflightQueue<'_>,
         is_new_here: bool,
     ) -> Result<(), Fault> {
         require(self.size > 0, "a ring has no size")?;
@@ -111,7 +111,7 @@ impl Ring {
         match self.code {
             None => {}
             Some(WriteSessionCode::OLDER_SERVER) => {
-                let mut heads = notes.unanswered(next_used);
+                let mut heads = inflight.unanswered(next_used);
                 heads.retain(|head| *head < self.size);
                 self.outstanding = Outstanding::new(used, self.size, next_used, heads);
             }
@@ -143,7 +143,7 @@ impl Ring {
     }
 
     /// Call once every request has been answered, and every write is durable.
-    pub(crate) fn mark_settled(&mut self, memory: &MappedMemory) -> Result<(), Fault> {
+    pub(crate) fn mark_quiesced(&mut self, memory: &MappedMemory) -> Result<(), Fault> {
         if self.is_started() && self.code.is_some() {
             memory.store_index(self.layout.used, 0)?;
             self.code = None;
@@ -154,7 +154,7 @@ impl Ring {
     /// The last server may have died between an answer and telling anybody of it.
     pub(crate) fn announce(&mut self, memory: &MappedMemory) {
         if self.is_started() {
-            memory.touch(self.layout.used, ENTRIES + 8 * u64::from(self.size) + 2);
+            memory.mark_dirty(self.layout.used, ENTRIES + 8 * u64::from(self.size) + 2);
             self.interrupt();
         }
     }

@@ -31,7 +31,7 @@ use crate::setup::{Setup, watch};
 const RUNNING_MAX: usize = 1024;
 const HELD_BYTES_MAX: usize = 16 << 20;
 /// The guest is interrupted after this many answers, even if more are about to be ready.
-const BATCH_ANSWERS: usize = 16;
+const COMPLETIONS_PER_INTERRUPT_MAX: usize = 16;
 
 /// Serves a hypervisor until it leaves, and then until the last of its requests has ended. This
 /// blocks, so it needs a thread to itself.
@@ -44,7 +44,7 @@ pub fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
         setup: &setup,
         running: FuturesUnordered::new(),
         held_bytes: 0,
-        turn: 0,
+        last_ring: 0,
     };
     tokio::runtime::Builder::new_current_thread()
         .enable_all()
@@ -61,10 +61,10 @@ struct Session<'a, D: Disk> {
     disk: &'a D,
     device: Option<(WriteSessionId, Arc<D::Device>)>,
     setup: &'a Mutex<Setup>,
-    running: FuturesUnordered<BoxFuture<'static, (Job, Result<Outcome, MustDisconnect>)>>,
+    running: FuturesUnordered<BoxFuture<'static, (Job, Result<Outcome, WritesLost>)>>,
     held_bytes: usize,
     /// The ring that was last looked at.
-    turn: usize,
+    last_ring: usize,
 }
 
 struct Job {
@@ -74,7 +74,7 @@ struct Job {
     held_bytes: usize,
 }
 
-struct MustDisconnect(String);
+struct WritesLost(String);
 
 impl<'a, D: Disk> Session<'a, D> {
     async fn run(&mut self, socket: UnixStream, setup: Arc<Mutex<Setup>>) -> io::Result<()> {
@@ -83,7 +83,7 @@ impl<'a, D: Disk> Session<'a, D> {
         loop {
             // A guest that never lets up must not keep the hypervisor from being heard.
             tokio::task::coop::consume_budget().await;
-            let needs_stamp = self.take_requests();
+            let needs_write_session = self.take_requests();
             let setup = self.setup;
             let kicked = poll_fn(|context| {
                 let rings = &lock(setup).rings;
@@ -110,13 +110,13 @@ impl<'a, D: Disk> Session<'a, D> {
                         handled => handled.map_err(io::Error::other)?,
                     }
                 }
-                Some(ended) = self.running.next() => self.answer_batch(ended),
-                stamp = self.disk.current_stamp(), if needs_stamp => {
+                Some(ended) = self.running.next() => self.complete_finished(ended),
+                write_session = self.disk.current_write_session(), if needs_write_session => {
                     let mut setup = self.setup();
-                    setup.check_inherited(SessionState::Stamped(stamp));
-                    setup.inflight.iter().for_each(|notes| notes.stamp(stamp));
+                    setup.check_inherited(SessionState::Bound(write_session));
+                    setup.inflight.iter().for_each(|inflight| inflight.bind(write_session));
                 }
-                () = kicked, if !needs_stamp => {}
+                () = kicked, if !needs_write_session => {}
             }
         }
     }
@@ -128,30 +128,30 @@ impl<'a, D: Disk> Session<'a, D> {
     /// Takes from the rings in turn. Says whether requests are waiting for a stamp.
     fn take_requests(&mut self) -> bool {
         let setup = &mut *self.setup();
-        if setup.standing() == SessionState::New {
+        if setup.session_state() == SessionState::New {
             let has_requests = setup
                 .rings
                 .iter()
                 .any(|ring| ring.has_requests(&setup.memory));
             return has_requests || setup.has_inherited();
         }
-        setup.check_inherited(setup.standing());
-        let code = WriteSessionCode::of(setup.standing());
+        setup.check_inherited(setup.session_state());
+        let code = WriteSessionCode::of(setup.session_state());
         let mut empty_rings = 0;
         while empty_rings < setup.rings.len()
             && self.running.len() < RUNNING_MAX
             && self.held_bytes < HELD_BYTES_MAX
         {
-            self.turn = (self.turn + 1) % setup.rings.len();
-            let (ring, memory) = (&mut setup.rings[self.turn], &setup.memory);
+            self.last_ring = (self.last_ring + 1) % setup.rings.len();
+            let (ring, memory) = (&mut setup.rings[self.last_ring], &setup.memory);
             empty_rings += 1;
             match ring.take(memory, code) {
                 Ok(Some(head)) => {
-                    self.start(setup, self.turn, head);
+                    self.start(setup, self.last_ring, head);
                     empty_rings = 0;
                 }
                 Ok(None) => {}
-                Err(fault) => abandon(setup, self.turn, &fault),
+                Err(fault) => disable_broken_ring(setup, self.last_ring, &fault),
             }
         }
         false
@@ -176,7 +176,7 @@ impl<'a, D: Disk> Session<'a, D> {
             writable: chain.writable,
             held_bytes,
         };
-        let outcome = match (command, self.device(setup.standing())) {
+        let outcome = match (command, self.device(setup.session_state())) {
             (Ok(Command::Disk(request)), Some(device)) => {
                 return self
                     .running
@@ -190,29 +190,32 @@ impl<'a, D: Disk> Session<'a, D> {
             .push(std::future::ready((job, Ok(outcome))).boxed());
     }
 
-    fn device(&mut self, standing: SessionState) -> Option<Arc<D::Device>> {
-        let SessionState::Stamped(stamp) = standing else {
+    fn device(&mut self, session_state: SessionState) -> Option<Arc<D::Device>> {
+        let SessionState::Bound(write_session) = session_state else {
             return None;
         };
         self.device
-            .take_if(|(opened_with, _)| *opened_with != stamp);
+            .take_if(|(opened_with, _)| *opened_with != write_session);
         let (_, device) = self
             .device
-            .get_or_insert_with(|| (stamp, self.disk.open(stamp).into()));
+            .get_or_insert_with(|| (write_session, self.disk.open(write_session).into()));
         Some(Arc::clone(device))
     }
 
-    fn answer_batch(&mut self, first: (Job, Result<Outcome, MustDisconnect>)) {
+    fn complete_finished(&mut self, first: (Job, Result<Outcome, WritesLost>)) {
         let setup = &mut *self.setup();
         let others = std::iter::from_fn(|| self.running.next().now_or_never().flatten());
-        for (job, outcome) in std::iter::once(first).chain(others).take(BATCH_ANSWERS) {
+        for (job, outcome) in std::iter::once(first)
+            .chain(others)
+            .take(COMPLETIONS_PER_INTERRUPT_MAX)
+        {
             self.held_bytes -= job.held_bytes;
-            let outcome = outcome.unwrap_or_else(|severed| sever(setup, &severed));
+            let outcome = outcome.unwrap_or_else(|lost| mark_writes_lost(setup, &lost));
             let written_bytes = block::reply(&job.writable, &outcome, &setup.memory);
-            let code = WriteSessionCode::of(setup.standing());
+            let code = WriteSessionCode::of(setup.session_state());
             let ring = &mut setup.rings[job.ring];
             if let Err(fault) = ring.answer(job.head, written_bytes, &setup.memory, code) {
-                abandon(setup, job.ring, &fault);
+                disable_broken_ring(setup, job.ring, &fault);
             }
         }
         setup
@@ -230,7 +233,7 @@ impl<'a, D: Disk> Session<'a, D> {
         }
         loop {
             if let Some(ended) = self.running.next().await {
-                self.answer_batch(ended);
+                self.complete_finished(ended);
                 continue;
             }
             let setup = &mut *self.setup();
@@ -240,13 +243,13 @@ impl<'a, D: Disk> Session<'a, D> {
                 None => break,
             }
         }
-        let standing = self.setup().standing();
-        let Some(device) = self.device(standing) else {
-            return standing == SessionState::New;
+        let session_state = self.setup().session_state();
+        let Some(device) = self.device(session_state) else {
+            return session_state == SessionState::New;
         };
         let flushed = execute(&*device, Request::Flush).await;
         matches!(
-            flushed.unwrap_or_else(|severed| sever(&self.setup(), &severed)),
+            flushed.unwrap_or_else(|lost| mark_writes_lost(&self.setup(), &lost)),
             Outcome::Done(_)
         )
     }
@@ -268,25 +271,28 @@ async fn peek(socket: &AsyncFd<OwnedFd>) -> io::Result<u32> {
     Ok(u32::from_ne_bytes(kind))
 }
 
-async fn execute(device: &impl BlockDevice, request: Request) -> Result<Outcome, MustDisconnect> {
+async fn execute(device: &impl BlockDevice, request: Request) -> Result<Outcome, WritesLost> {
     if request.check(device).is_err() {
         return Ok(Outcome::Failed);
     }
     match device.execute(request).await {
         Ok(Reply::Data(data)) => Ok(Outcome::Done(data)),
         Ok(Reply::Done | Reply::Extents(_)) => Ok(Outcome::Done(Bytes::new())),
-        Err(Error::MustDisconnect(why)) => Err(MustDisconnect(why)),
-        Err(fenced @ Error::Fenced) => Err(MustDisconnect(fenced.to_string())),
+        Err(Error::MustDisconnect(why)) => Err(WritesLost(why)),
+        Err(fenced @ Error::Fenced) => Err(WritesLost(fenced.to_string())),
         Err(_) => Ok(Outcome::Failed),
     }
 }
 
-fn sever(setup: &Setup, MustDisconnect(why): &MustDisconnect) -> Outcome {
-    setup.inflight.iter().for_each(|notes| notes.sever(why));
+fn mark_writes_lost(setup: &Setup, WritesLost(why): &WritesLost) -> Outcome {
+    setup
+        .inflight
+        .iter()
+        .for_each(|inflight| inflight.mark_writes_lost(why));
     Outcome::Failed
 }
 
-fn abandon(setup: &mut Setup, ring: usize, fault: &Fault) {
+fn disable_broken_ring(setup: &mut Setup, ring: usize, fault: &Fault) {
     if std::mem::take(&mut setup.rings[ring].is_enabled) {
         tracing::warn!(ring, %fault, "a guest has broken its ring, which waits for a reset");
     }

@@ -41,10 +41,10 @@ fn failed(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
 }
 
 impl Setup {
-    pub(crate) fn standing(&self) -> SessionState {
+    pub(crate) fn session_state(&self) -> SessionState {
         self.inflight
             .as_ref()
-            .map_or(SessionState::New, InflightRegion::standing)
+            .map_or(SessionState::New, InflightRegion::session_state)
     }
 
     /// Whether a ring has come from another host in use, and has not been checked yet.
@@ -55,20 +55,22 @@ impl Setup {
     }
 
     /// Gives the guest errors if it came from another host with writes that may have been lost.
-    pub(crate) fn check_inherited(&mut self, standing: SessionState) {
+    pub(crate) fn check_inherited(&mut self, session_state: SessionState) {
         for code in self
             .rings
             .iter_mut()
             .filter_map(|ring| ring.inherited.take())
         {
-            if let (Some(notes), false) = (&self.inflight, code.vouches_for(standing)) {
-                notes.sever("it has migrated with unflushed writes that may have been lost");
+            if let (Some(inflight), false) = (&self.inflight, code.is_valid_for(session_state)) {
+                inflight.mark_writes_lost(
+                    "it has migrated with unflushed writes that may have been lost",
+                );
             }
         }
     }
 
     /// Makes room for the ring, and returns its place.
-    fn place(&mut self, index: u32) -> Result<usize> {
+    fn ring_index(&mut self, index: u32) -> Result<usize> {
         let index = index as usize;
         if index >= block::RINGS_MAX.into() {
             return Err(Error::InvalidParam);
@@ -79,7 +81,8 @@ impl Setup {
     }
 
     fn ring(&mut self, index: u32) -> Result<&mut Ring> {
-        self.place(index).map(|place| &mut self.rings[place])
+        self.ring_index(index)
+            .map(|ring_index| &mut self.rings[ring_index])
     }
 
     fn stopped_ring(&mut self, index: u32) -> Result<&mut Ring> {
@@ -180,7 +183,7 @@ impl VhostUserBackendReqHandlerMut for Setup {
         self.rings.iter_mut().for_each(|ring| _ = ring.stop());
         self.inflight =
             Some(InflightRegion::open(file, given.mmap_offset, given.num_queues).map_err(failed)?);
-        self.is_new_here = self.standing() == SessionState::New;
+        self.is_new_here = self.session_state() == SessionState::New;
         Ok(())
     }
 
@@ -221,19 +224,19 @@ impl VhostUserBackendReqHandlerMut for Setup {
         self.stopped_ring(index.into())?;
         let kick = kick.ok_or(Error::InvalidOperation("rings are not polled"))?;
         let kick = watch(kick.into()).map_err(failed)?;
-        let notes = self.inflight.as_ref().ok_or(Error::InvalidOperation(
+        let inflight = self.inflight.as_ref().ok_or(Error::InvalidOperation(
             "the hypervisor keeps no inflight memory, so a restart of the agent could lose requests",
         ))?;
         let ring = &mut self.rings[usize::from(index)];
-        let ring_notes = notes.ring(index.into()).ok_or(Error::InvalidParam)?;
-        ring.start(kick, &self.memory, ring_notes, self.is_new_here)
+        let inflight_queue = inflight.ring(index.into()).ok_or(Error::InvalidParam)?;
+        ring.start(kick, &self.memory, inflight_queue, self.is_new_here)
             .map_err(failed)
     }
 
     fn set_vring_call(&mut self, index: u8, call: Option<File>) -> Result<()> {
-        let place = self.place(index.into())?;
-        self.rings[place].call = call;
-        self.rings[place].announce(&self.memory);
+        let ring_index = self.ring_index(index.into())?;
+        self.rings[ring_index].call = call;
+        self.rings[ring_index].announce(&self.memory);
         Ok(())
     }
 
@@ -242,19 +245,19 @@ impl VhostUserBackendReqHandlerMut for Setup {
     }
 
     fn set_vring_enable(&mut self, index: u32, is_enabled: bool) -> Result<()> {
-        let place = self.place(index)?;
-        self.rings[place].is_enabled = is_enabled;
-        self.rings[place].announce(&self.memory);
+        let ring_index = self.ring_index(index)?;
+        self.rings[ring_index].is_enabled = is_enabled;
+        self.rings[ring_index].announce(&self.memory);
         Ok(())
     }
 
     /// Stops the ring.
     fn get_vring_base(&mut self, index: u32) -> Result<VhostUserVringState> {
         self.expect_idle()?;
-        let place = self.place(index)?;
-        let ring = &mut self.rings[place];
+        let ring_index = self.ring_index(index)?;
+        let ring = &mut self.rings[ring_index];
         if self.is_quiesced {
-            ring.mark_settled(&self.memory).map_err(failed)?;
+            ring.mark_quiesced(&self.memory).map_err(failed)?;
         }
         Ok(VhostUserVringState::new(index, ring.stop().into()))
     }

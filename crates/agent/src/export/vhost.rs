@@ -208,7 +208,7 @@ impl tidewater_vhost::Disk for Hypervisor {
     /// The stamp holds the guest's continuity, and above the disk's 32 bits its attachment's number.
     /// The hypervisor keeps the stamp until the guest reboots. So a fenced guest stays fenced when
     /// its hypervisor reconnects, even if the disk has been attached to this host again.
-    async fn current_stamp(&self) -> WriteSessionId {
+    async fn current_write_session(&self) -> WriteSessionId {
         let WriteSession { since, disk } =
             OwnerProxy::await_write_session(&self.disk.host, self.disk.cached_record()).await;
         let attachments = self.disk.record().attachments();

@@ -25,18 +25,18 @@ type ReplySender = oneshot::Sender<Result<Reply, Error>>;
 pub(super) struct Call {
     command: Command,
     payload: Bytes,
-    answer: ReplySender,
+    reply_sender: ReplySender,
 }
 
 /// The calls that have been sent, by cookie.
 struct InFlight {
     calls: Mutex<HashMap<u64, (Command, ReplySender)>>,
-    places: Semaphore,
+    permits: Semaphore,
 }
 
 impl Call {
     /// Refuses only what the protocol cannot carry. The rest is for the server to judge.
-    pub(super) fn new(request: Request, answer: ReplySender) -> Result<Self, Error> {
+    pub(super) fn new(request: Request, reply_sender: ReplySender) -> Result<Self, Error> {
         let fua_flag = |fua| if fua { command_flag::FUA } else { 0 };
         let mut payload = Bytes::new();
         let (kind, flags, offset, length) = match request {
@@ -77,7 +77,7 @@ impl Call {
                 length,
             },
             payload,
-            answer,
+            reply_sender,
         })
     }
 }
@@ -91,7 +91,7 @@ pub(super) async fn drive(
     let reader = BufReader::with_capacity(RECEIVE_BUFFER_BYTES, reader);
     let in_flight = InFlight {
         calls: Mutex::default(),
-        places: Semaphore::new(REQUESTS_IN_FLIGHT_MAX),
+        permits: Semaphore::new(REQUESTS_IN_FLIGHT_MAX),
     };
     let outcome = tokio::select! {
         biased;
@@ -112,7 +112,7 @@ async fn send(
     let mut cookie = 0;
     loop {
         // Only this loop takes places, so the one that it waited for stays free.
-        drop(in_flight.places.acquire().await);
+        drop(in_flight.permits.acquire().await);
         let Some(first) = queue.recv().await else {
             return Ok(());
         };
@@ -120,20 +120,23 @@ async fn send(
         let batch = [first]
             .into_iter()
             .chain(others)
-            .take(in_flight.places.available_permits());
+            .take(in_flight.permits.available_permits());
         for Call {
             command,
             payload,
-            answer,
+            reply_sender,
         } in batch
         {
-            if answer.is_closed() {
+            if reply_sender.is_closed() {
                 continue;
             }
             cookie += 1;
             let command = Command { cookie, ..command };
-            in_flight.places.forget_permits(1);
-            in_flight.calls.lock().insert(cookie, (command, answer));
+            in_flight.permits.forget_permits(1);
+            in_flight
+                .calls
+                .lock()
+                .insert(cookie, (command, reply_sender));
             outbox.push(Frame::new(|header| command.encode(header), payload));
         }
         poll_fn(|context| outbox.poll_send(context, &mut writer)).await?;
@@ -154,10 +157,10 @@ async fn receive(
             .map(|(command, _)| *command);
         let command = sent.ok_or_else(|| violation("a reply answers no request"))?;
         let outcome = replies::read_body(&mut reader, header, &command, allocation_id).await?;
-        if let Some((_, answer)) = in_flight.calls.lock().remove(&header.cookie) {
+        if let Some((_, reply_sender)) = in_flight.calls.lock().remove(&header.cookie) {
             // The caller may have given up.
-            let _ = answer.send(outcome);
+            let _ = reply_sender.send(outcome);
         }
-        in_flight.places.add_permits(1);
+        in_flight.permits.add_permits(1);
     }
 }

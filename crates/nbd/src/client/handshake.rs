@@ -85,12 +85,12 @@ async fn choose(connection: &mut Connection, name: &[u8]) -> io::Result<Export> 
         .first()
         .and_then(|context| context.as_slice().try_get_u32().ok());
 
-    let mut no_questions = prefixed(name);
-    no_questions.put_u16(0);
-    let facts = ask(connection, option::GO, &no_questions).await?;
-    let export = facts
+    let mut no_info_requests = prefixed(name);
+    no_info_requests.put_u16(0);
+    let info_replies = ask(connection, option::GO, &no_info_requests).await?;
+    let export = info_replies
         .iter()
-        .find_map(|fact| fact.strip_prefix(&info::EXPORT.to_be_bytes()));
+        .find_map(|reply| reply.strip_prefix(&info::EXPORT.to_be_bytes()));
     let mut export = export.ok_or_else(|| violation("the server did not describe the export"))?;
     Ok(Export {
         size_bytes: export.try_get_u64()?,

@@ -76,15 +76,15 @@ impl Client {
 
     /// Dropping the future leaves the connection usable, but may not stop the request.
     pub async fn execute(&self, request: Request) -> Result<Reply, ClientError> {
-        let (answer, answered) = oneshot::channel();
-        let call = Call::new(request, answer)?;
+        let (reply_sender, reply_receiver) = oneshot::channel();
+        let call = Call::new(request, reply_sender)?;
         self.calls
             .send(call)
             .await
             .map_err(|_| ClientError::Disconnected)?;
         tokio::select! {
             biased;
-            Ok(outcome) = answered => Ok(outcome?),
+            Ok(outcome) = reply_receiver => Ok(outcome?),
             // A call queued just as the driver ends is never dropped, so watch the queue itself.
             () = self.disconnected() => Err(ClientError::Disconnected),
         }

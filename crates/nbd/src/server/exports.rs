@@ -70,7 +70,7 @@ pub enum Refusal {
 /// The exports behind one listener, and the connections open to them.
 pub(super) struct Catalogue<E> {
     exports: Arc<E>,
-    census: Arc<Mutex<ConnectionCounts>>,
+    counts: Arc<Mutex<ConnectionCounts>>,
 }
 
 #[derive(Default)]
@@ -88,20 +88,20 @@ struct User {
 pub(super) struct Opened<Device> {
     pub device: Device,
     pub name: String,
-    _place: Place,
+    _counted: CountedConnection,
 }
 
 /// One connection's entry in the census.
-struct Place {
+struct CountedConnection {
     user: User,
-    census: Arc<Mutex<ConnectionCounts>>,
+    counts: Arc<Mutex<ConnectionCounts>>,
 }
 
 impl<E: Exports> Catalogue<E> {
     pub(super) fn new(exports: Arc<E>) -> Self {
         Self {
             exports,
-            census: Arc::default(),
+            counts: Arc::default(),
         }
     }
 
@@ -119,36 +119,36 @@ impl<E: Exports> Catalogue<E> {
             .identity()
             .filter(|identity| identity.role == Role::Guest);
         let export = guest.map_or(name, |guest| &guest.name).to_owned();
-        let _place = self.take_place(User {
+        let _counted = self.count_connection(User {
             export,
             identity: peer.identity().map(Identity::to_string),
         })?;
         Ok(Opened {
             device: self.exports.open(name, peer).await?,
             name: name.to_owned(),
-            _place,
+            _counted,
         })
     }
 
-    fn take_place(&self, user: User) -> Result<Place, Refusal> {
+    fn count_connection(&self, user: User) -> Result<CountedConnection, Refusal> {
         let full = |what: &str, count: usize| {
             Err(Refusal::Unavailable(format!(
                 "{what} already has {count} connections: close some"
             )))
         };
-        let mut census = self.census.lock();
-        if census.total == CONNECTIONS_MAX {
+        let mut counts = self.counts.lock();
+        if counts.total == CONNECTIONS_MAX {
             return full("this host", CONNECTIONS_MAX);
         }
-        let count = census.by_user.entry(user.clone()).or_default();
+        let count = counts.by_user.entry(user.clone()).or_default();
         if *count == CONNECTIONS_PER_EXPORT_MAX {
             return full(&user.export, CONNECTIONS_PER_EXPORT_MAX);
         }
         *count += 1;
-        census.total += 1;
-        Ok(Place {
+        counts.total += 1;
+        Ok(CountedConnection {
             user,
-            census: self.census.clone(),
+            counts: self.counts.clone(),
         })
     }
 }
@@ -157,22 +157,22 @@ impl<E> Clone for Catalogue<E> {
     fn clone(&self) -> Self {
         Self {
             exports: self.exports.clone(),
-            census: self.census.clone(),
+            counts: self.counts.clone(),
         }
     }
 }
 
-impl Drop for Place {
+impl Drop for CountedConnection {
     fn drop(&mut self) {
-        let mut census = self.census.lock();
-        census.total -= 1;
-        let count = census
+        let mut counts = self.counts.lock();
+        counts.total -= 1;
+        let count = counts
             .by_user
             .get_mut(&self.user)
             .expect("every place is counted");
         *count -= 1;
         if *count == 0 {
-            census.by_user.remove(&self.user);
+            counts.by_user.remove(&self.user);
         }
     }
 }

@@ -80,22 +80,22 @@ pub(super) async fn haggle<E: Exports>(
     };
     loop {
         let (option, payload) = read_option(stream).await?;
-        let mut answer = OptionReplies {
+        let mut replies = OptionReplies {
             option,
             bytes: Vec::new(),
         };
-        let outcome = match haggling.consider(&payload, &mut answer).await {
+        let outcome = match haggling.handle_option(&payload, &mut replies).await {
             Ok(outcome) => outcome,
             // This option has no way to say no.
             Err(Denial(_, why)) if option == option::EXPORT_NAME => {
                 return Err(io::Error::other(why));
             }
             Err(Denial(kind, why)) => {
-                answer.reply(kind, abridged(&why));
+                replies.reply(kind, abridged(&why));
                 None
             }
         };
-        stream.write_all(&answer.bytes).await?;
+        stream.write_all(&replies.bytes).await?;
         stream.flush().await?;
         if let Some(outcome) = outcome {
             return Ok(outcome);
@@ -136,12 +136,12 @@ struct OptionReplies {
 struct Denial(u32, String);
 
 impl<E: Exports> Haggling<'_, E> {
-    async fn consider(
+    async fn handle_option(
         &mut self,
         payload: &[u8],
-        answer: &mut OptionReplies,
+        replies: &mut OptionReplies,
     ) -> Result<Option<Outcome<E::Device>>, Denial> {
-        let outcome = match answer.option {
+        let outcome = match replies.option {
             option::ABORT => Some(Outcome::Aborted),
             option::STARTTLS => Some(self.start_tls(payload)?),
             _ if self.tls == Tls::Required => {
@@ -150,20 +150,20 @@ impl<E: Exports> Haggling<'_, E> {
             }
             option::EXPORT_NAME => {
                 let agreement = self.open(payload).await?;
-                answer.bytes = size_and_flags(&agreement);
+                replies.bytes = size_and_flags(&agreement);
                 if self.client_flags.wants_padding {
-                    answer.bytes.put_bytes(0, PADDING_BYTES);
+                    replies.bytes.put_bytes(0, PADDING_BYTES);
                 }
                 return Ok(Some(Outcome::Agreed(agreement)));
             }
             option::INFO | option::GO => {
-                let agreement = self.describe(payload, answer).await?;
-                (answer.option == option::GO).then_some(Outcome::Agreed(agreement))
+                let agreement = self.describe(payload, replies).await?;
+                (replies.option == option::GO).then_some(Outcome::Agreed(agreement))
             }
             option::LIST => {
                 expect_end(payload)?;
                 for name in self.catalogue.list(self.peer) {
-                    answer.reply(option_reply::SERVER, &prefixed(name.as_bytes()));
+                    replies.reply(option_reply::SERVER, &prefixed(name.as_bytes()));
                 }
                 None
             }
@@ -173,7 +173,7 @@ impl<E: Exports> Haggling<'_, E> {
                 None
             }
             option::LIST_META_CONTEXT | option::SET_META_CONTEXT => {
-                self.match_contexts(payload, answer)?;
+                self.match_contexts(payload, replies)?;
                 None
             }
             other => {
@@ -183,7 +183,7 @@ impl<E: Exports> Haggling<'_, E> {
                 ));
             }
         };
-        answer.reply(option_reply::ACK, &[]);
+        replies.reply(option_reply::ACK, &[]);
         Ok(outcome)
     }
 
@@ -223,31 +223,31 @@ impl<E: Exports> Haggling<'_, E> {
     async fn describe(
         &self,
         mut payload: &[u8],
-        answer: &mut OptionReplies,
+        replies: &mut OptionReplies,
     ) -> Result<Agreement<E::Device>, Denial> {
         let name = take_string(&mut payload)?;
-        let questions = usize::from(payload.try_get_u16().map_err(|_| malformed())?);
-        if payload.len() != questions * size_of::<u16>() {
+        let info_requests = usize::from(payload.try_get_u16().map_err(|_| malformed())?);
+        if payload.len() != info_requests * size_of::<u16>() {
             return Err(malformed());
         }
         let agreement = self.open(name).await?;
         let export = [&info::EXPORT.to_be_bytes()[..], &size_and_flags(&agreement)].concat();
-        answer.reply(option_reply::INFO, &export);
+        replies.reply(option_reply::INFO, &export);
 
         let mut block_sizes = info::BLOCK_SIZE.to_be_bytes().to_vec();
         block_sizes.put_uint(SECTOR_BYTES, size_of::<u32>());
         block_sizes.put_u32(PREFERRED_BLOCK_BYTES);
         block_sizes.put_u32(PAYLOAD_BYTES_MAX);
-        answer.reply(option_reply::INFO, &block_sizes);
+        replies.reply(option_reply::INFO, &block_sizes);
         Ok(agreement)
     }
 
     fn match_contexts(
         &mut self,
         mut payload: &[u8],
-        answer: &mut OptionReplies,
+        replies: &mut OptionReplies,
     ) -> Result<(), Denial> {
-        let selecting = answer.option == option::SET_META_CONTEXT;
+        let selecting = replies.option == option::SET_META_CONTEXT;
         if selecting {
             self.allocation_for = None;
             if !self.structured {
@@ -264,7 +264,7 @@ impl<E: Exports> Haggling<'_, E> {
         expect_end(payload)?;
         if matched {
             let id = if selecting { allocation::ID } else { 0 };
-            answer.reply(
+            replies.reply(
                 option_reply::META_CONTEXT,
                 &[&id.to_be_bytes(), allocation::NAME].concat(),
             );

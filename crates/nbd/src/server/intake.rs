@@ -255,7 +255,7 @@ impl<'a, Device: BlockDevice> RequestReader<'a, Device> {
             && end > self.device.size_bytes();
         match whole.request(None).check(self.device) {
             Err(Error::Invalid { .. }) if writes_past_end => Err(Error::NoSpace),
-            verdict => verdict,
+            result => result,
         }
     }
 

@@ -4,7 +4,7 @@ mod budget;
 mod exports;
 mod handshake;
 mod hang_up;
-mod intake;
+mod request_reader;
 mod reply;
 mod transmission;
 
@@ -33,18 +33,18 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 pub async fn serve(listener: impl Into<Listener>, security: Security, exports: Arc<impl Exports>) {
     let listener = listener.into();
     let catalogue = Catalogue::new(exports);
-    let lobby = HandshakeLimiter::new(HANDSHAKES_MAX, HANDSHAKE_TIMEOUT);
+    let limiter = HandshakeLimiter::new(HANDSHAKES_MAX, HANDSHAKE_TIMEOUT);
     loop {
         let connection = listener.accept().await;
         let origin = connection.origin();
-        let handshake = lobby.admit(
+        let handshake = limiter.admit(
             origin,
-            agree(connection, security.clone(), catalogue.clone()),
+            negotiate(connection, security.clone(), catalogue.clone()),
         );
         let security = security.clone();
         tokio::spawn(async move {
             match handshake.await {
-                Ok(Some((connection, agreement))) => attend(connection, agreement, &security).await,
+                Ok(Some((connection, agreement))) => serve_on_own_thread(connection, agreement, &security).await,
                 Ok(None) => {}
                 Err(error) => tracing::debug!(%error, "an NBD handshake failed"),
             }
@@ -67,7 +67,7 @@ pub async fn serve_stream(
     }
 }
 
-async fn agree<E: Exports>(
+async fn negotiate<E: Exports>(
     mut connection: Connection,
     security: Security,
     catalogue: Catalogue<E>,
@@ -94,7 +94,7 @@ async fn agree<E: Exports>(
     }
 }
 
-async fn attend(
+async fn serve_on_own_thread(
     connection: Connection,
     Agreement { export, dialect }: Agreement<impl tidewater_device::BlockDevice>,
     security: &Security,

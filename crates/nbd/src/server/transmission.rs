@@ -15,8 +15,8 @@ use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tokio::io::BufReader;
 
 use super::hang_up::{ClientStream, HangUpWatch};
-use super::intake::{Arrival, Load, Piece, RequestReader};
 use super::reply::{self, Dialect};
+use super::request_reader::{Arrival, Load, Piece, RequestReader};
 use crate::outbox::{Frame, Outbox};
 use crate::protocol::{Command, RECEIVE_BUFFER_BYTES, command};
 
@@ -61,7 +61,7 @@ pub(super) async fn run(
         device,
         stream: Ok(BufReader::with_capacity(RECEIVE_BUFFER_BYTES, stream)),
         dialect,
-        intake: RequestReader::new(device, dialect),
+        reader: RequestReader::new(device, dialect),
         hang_up: HangUpWatch::default(),
         client_finished: false,
         running: FuturesUnordered::new(),
@@ -77,7 +77,7 @@ struct Session<'a, Stream, Device, Running> {
     /// Closed at the first failure, which takes its place.
     stream: io::Result<BufReader<Stream>>,
     dialect: Dialect,
-    intake: RequestReader<'a, Device>,
+    reader: RequestReader<'a, Device>,
     hang_up: HangUpWatch,
     client_finished: bool,
     running: FuturesUnordered<Running>,
@@ -102,7 +102,7 @@ where
             let mut stopped = false;
             for _ in 0..BATCH_REQUESTS {
                 stopped = stop.is_terminated() || stop.as_mut().poll(context).is_ready();
-                if stopped || !self.take_in(context, &start) {
+                if stopped || !self.start_next_request(context, &start) {
                     break;
                 }
                 progressed = true;
@@ -115,7 +115,7 @@ where
             if self.outbox.len() < unsent {
                 self.device.replies_sent();
             }
-            self.intake.release_unused_buffers(self.load());
+            self.reader.release_unused_buffers(self.load());
 
             let over = stopped || self.stream.is_err() || (self.client_finished && all_sent);
             if over && self.running.is_empty() {
@@ -138,7 +138,7 @@ where
     }
 
     /// Starts or refuses the next request. Returns whether there was one.
-    fn take_in(
+    fn start_next_request(
         &mut self,
         context: &mut Context<'_>,
         start: impl Fn(Piece, Request) -> Running,
@@ -147,7 +147,7 @@ where
         let (Ok(stream), false) = (&mut self.stream, self.client_finished) else {
             return false;
         };
-        let Poll::Ready(arrival) = self.intake.poll_next(context, stream, load) else {
+        let Poll::Ready(arrival) = self.reader.poll_next(context, stream, load) else {
             return false;
         };
         match arrival {
@@ -189,14 +189,14 @@ where
     fn answer(&mut self, piece: &Piece, outcome: Result<Reply, Error>) {
         match outcome.and_then(|reply| encode(piece, self.dialect, reply)) {
             Ok(frame) => {
-                self.intake.succeeded(piece);
+                self.reader.succeeded(piece);
                 if let Some(frame) = frame {
                     self.outbox.push(frame);
                 }
             }
             Err(error) if would_mislead(piece, &error) => self.fail(io::Error::other(error)),
             Err(error) => {
-                if let Some(error) = self.intake.failed(piece, error) {
+                if let Some(error) = self.reader.failed(piece, error) {
                     self.refuse(&piece.command, &error);
                 }
             }

@@ -136,7 +136,7 @@ impl StoreFile {
             let mut meta = write.open_table(META)?;
             let mut revision = Revision(number(&meta, REVISION)?);
             for transaction in group {
-                outcomes.push(if holds(&entries, transaction)? {
+                outcomes.push(if conditions_hold(&entries, transaction)? {
                     changes.extend(apply(&mut entries, transaction, Revision(revision.0 + 1))?);
                     revision = changes.last().map_or(revision, |change| change.revision);
                     Outcome::Committed(revision)
@@ -158,7 +158,10 @@ impl StoreFile {
     }
 }
 
-fn holds(entries: &Table<&str, Record>, transaction: &Transaction) -> Result<bool, redb::Error> {
+fn conditions_hold(
+    entries: &Table<&str, Record>,
+    transaction: &Transaction,
+) -> Result<bool, redb::Error> {
     for (key, expected) in &transaction.conditions {
         if entries
             .get(key.as_str())?
@@ -235,12 +238,12 @@ fn initialise(database: &Database, listing: &Listing) -> Result<(), redb::Error>
 fn reconcile(database: &Database, marker: &mut Marker) -> Result<(), redb::Error> {
     let meta = database.begin_read()?.open_table(META)?;
     let revision = Revision(number(&meta, REVISION)?);
-    let remembered = meta.get(MARKER)?.map(|identity| identity.value());
+    let stored = meta.get(MARKER)?.map(|identity| identity.value());
     drop(meta);
     let found = marker.identity()?;
     let was_put_back =
-        marker.revision() > revision || remembered.is_some_and(|identity| identity != found);
-    if was_put_back || remembered.is_none() {
+        marker.revision() > revision || stored.is_some_and(|identity| identity != found);
+    if was_put_back || stored.is_none() {
         let write = database.begin_write()?;
         {
             let mut meta = write.open_table(META)?;
@@ -260,14 +263,14 @@ fn identity(database: &Database, path: &Path) -> Result<String, redb::Error> {
     let nonce = number(&database.begin_read()?.open_table(META)?, NONCE)?;
     let metadata = fs::metadata(path)?;
     // Some file systems keep no birth time.
-    let born = metadata
+    let created_at = metadata
         .created()
         .ok()
         .and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     Ok(format!(
         "embedded-{nonce:x}-{:x}-{:x}",
         metadata.ino(),
-        born.unwrap_or_default().as_nanos()
+        created_at.unwrap_or_default().as_nanos()
     ))
 }
 

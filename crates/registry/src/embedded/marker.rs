@@ -55,13 +55,13 @@ impl Marker {
     pub(super) fn identity(&self) -> io::Result<u64> {
         let metadata = fs::metadata(self.path(self.revision))?;
         // Some file systems keep no birth time.
-        let born = metadata
+        let created_at = metadata
             .created()
             .ok()
             .and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let born = born.unwrap_or_default();
-        let born = born.as_secs() << 32 | u64::from(born.subsec_nanos());
-        Ok(born ^ metadata.ino().reverse_bits())
+        let created_at = created_at.unwrap_or_default();
+        let created_at = created_at.as_secs() << 32 | u64::from(created_at.subsec_nanos());
+        Ok(created_at ^ metadata.ino().reverse_bits())
     }
 
     /// Notes that `revision` is durable. This needs no sync.

@@ -137,15 +137,17 @@ impl Registry for Embedded {
 
     /// The file's lock has already kept every rival out.
     fn campaign(&self, advertised: &str) -> Campaign {
-        let (office, leading) = watch::channel(true);
-        *self.leader.lock() = Some((advertised.to_owned(), office));
+        let (leadership, leading) = watch::channel(true);
+        *self.leader.lock() = Some((advertised.to_owned(), leadership));
         Campaign(leading)
     }
 
     async fn leader(&self) -> Result<Option<String>, Error> {
         let leader = self.leader.lock();
-        let standing = leader.as_ref().filter(|(_, office)| !office.is_closed());
-        Ok(standing.map(|(advertised, _)| advertised.clone()))
+        let active = leader
+            .as_ref()
+            .filter(|(_, leadership)| !leadership.is_closed());
+        Ok(active.map(|(advertised, _)| advertised.clone()))
     }
 
     async fn status(&self) -> Result<Status, Error> {

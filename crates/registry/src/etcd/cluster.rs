@@ -59,19 +59,19 @@ impl Cluster {
 
     /// For a request that does no harm if repeated.
     pub(super) async fn ask<M: Method>(&self, request: M) -> Result<M::Response, Error> {
-        Ok(self.first_answer(request).await?.1)
+        Ok(self.first_response(request).await?.1)
     }
 
     /// Finds a member that has just been in touch with a quorum.
     pub(super) async fn probe(&self) -> Result<(Arc<Member>, RangeResponse), Error> {
-        self.first_answer(leader_request()).await
+        self.first_response(leader_request()).await
     }
 
     /// For a transaction whose writes falsify its own conditions for good.
     pub(super) async fn commit_racing(&self, transaction: Txn) -> Result<Outcome, Error> {
         let mut race = Race::new(self, transaction);
         let mut conflict = false;
-        while let Some((_, response)) = race.next_answer().await {
+        while let Some((_, response)) = race.next_response().await {
             if response.succeeded {
                 return Ok(outcome(&response));
             }
@@ -111,13 +111,13 @@ impl Cluster {
         }
     }
 
-    async fn first_answer<M: Method>(
+    async fn first_response<M: Method>(
         &self,
         request: M,
     ) -> Result<(Arc<Member>, M::Response), Error> {
         let mut race = Race::new(self, request);
-        let answer = race.next_answer().await;
-        answer.ok_or_else(|| not_applied(race.into_failure()))
+        let response = race.next_response().await;
+        response.ok_or_else(|| not_applied(race.into_failure()))
     }
 }
 
@@ -177,7 +177,7 @@ impl<'a, M: Method> Race<'a, M> {
     }
 
     /// `None` when time is up, or when no attempt is open and none will follow.
-    async fn next_answer(&mut self) -> Option<(Arc<Member>, M::Response)> {
+    async fn next_response(&mut self) -> Option<(Arc<Member>, M::Response)> {
         while self.next_attempt.is_some() || !self.attempts.is_empty() {
             // No attempt starts without time to finish: it could only add doubt.
             let next_attempt = self

@@ -21,7 +21,7 @@ const TERM: Duration = Duration::from_millis(2800);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) fn campaign(cluster: Arc<Cluster>, advertised: String) -> Campaign {
-    let (office, leading) = watch::channel(false);
+    let (leadership, leading) = watch::channel(false);
     let mut candidate = Candidate {
         cluster,
         advertised,
@@ -30,8 +30,8 @@ pub(super) fn campaign(cluster: Arc<Cluster>, advertised: String) -> Campaign {
     };
     tokio::spawn(async move {
         tokio::select! {
-            () = office.closed() => {}
-            () = candidate.run(&office) => {}
+            () = leadership.closed() => {}
+            () = candidate.run(&leadership) => {}
         }
         if let Some(lease) = candidate.lease {
             // If this fails, the lease runs out.
@@ -51,7 +51,7 @@ struct Candidate {
 }
 
 impl Candidate {
-    async fn run(&mut self, office: &watch::Sender<bool>) {
+    async fn run(&mut self, leadership: &watch::Sender<bool>) {
         let mut term_end = None;
         loop {
             term_end = match term_end {
@@ -59,7 +59,7 @@ impl Candidate {
                 None => self.poll().await.ok().flatten(),
             };
             let leading = term_end.is_some();
-            office.send_if_modified(|led| std::mem::replace(led, leading) != leading);
+            leadership.send_if_modified(|led| std::mem::replace(led, leading) != leading);
             if !leading {
                 sleep(POLL_INTERVAL).await;
             }
@@ -80,7 +80,7 @@ impl Candidate {
         let holder = self.cluster.ask(leader_request()).await?.entries.pop();
         let term_end = Instant::now() + TERM;
         let leading = match holder {
-            None => self.claim(0).await?,
+            None => self.acquire(0).await?,
             Some(holder) if Some(holder.lease) == self.lease => {
                 self.cluster
                     .ask(LeaseKeepAlive {
@@ -91,7 +91,7 @@ impl Candidate {
                     > 0
             }
             Some(holder) if self.newly_started && holder.value == self.advertised.as_bytes() => {
-                self.claim(holder.mod_revision).await?
+                self.acquire(holder.mod_revision).await?
             }
             Some(_) => false,
         };
@@ -100,7 +100,7 @@ impl Candidate {
     }
 
     /// If the outcome is unknown, the next poll finds this lease on the key or does not.
-    async fn claim(&mut self, version: u64) -> Result<bool, Error> {
+    async fn acquire(&mut self, version: u64) -> Result<bool, Error> {
         let lease = self
             .cluster
             .ask(LeaseGrant {
@@ -114,7 +114,7 @@ impl Candidate {
             value: self.advertised.clone().into(),
             lease,
         };
-        let claim = Txn {
+        let acquire = Txn {
             compare: vec![Compare::version(keys::LEADER.into(), version)],
             success: vec![Operation {
                 put: Some(put),
@@ -123,6 +123,6 @@ impl Candidate {
         };
         // A late copy is harmless: the key is free again only once this lease is gone or
         // displaced, and a put under a lease that nobody renews does not last.
-        Ok(self.cluster.commit_racing(claim).await? != Outcome::Conflict)
+        Ok(self.cluster.commit_racing(acquire).await? != Outcome::Conflict)
     }
 }

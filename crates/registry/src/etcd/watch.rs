@@ -23,21 +23,21 @@ const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) fn watch(cluster: Arc<Cluster>, prefix: String, after: Revision) -> Watch {
-    let follower = Follower {
+    let watcher = Watcher {
         cluster,
         prefix,
         seen: after,
         cluster_id: None,
         source: None,
     };
-    Watch::new(stream::unfold(follower, |mut follower| async {
-        Some((follower.next().await.ok()?, follower))
+    Watch::new(stream::unfold(watcher, |mut watcher| async {
+        Some((watcher.next().await.ok()?, watcher))
     }))
 }
 
 type Source = (Arc<Member>, Streaming<WatchResponse>);
 
-struct Follower {
+struct Watcher {
     cluster: Arc<Cluster>,
     prefix: String,
     /// Every change up to here has been delivered. etcd never splits a revision's events.
@@ -46,7 +46,7 @@ struct Follower {
     source: Option<Source>,
 }
 
-impl Follower {
+impl Watcher {
     async fn next(&mut self) -> Result<Changes, Relist> {
         loop {
             if self.source.is_none() {

@@ -33,7 +33,7 @@ struct Relay {
     http: reqwest::Client,
     controllers: Vec<String>,
     /// Moves on when that controller fails.
-    turn: AtomicUsize,
+    preferred: AtomicUsize,
 }
 
 impl Dashboard {
@@ -47,7 +47,7 @@ impl Dashboard {
         let relay = Relay {
             http: http_client(&security),
             controllers,
-            turn: 0.into(),
+            preferred: 0.into(),
         };
         let listener = TcpListener::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, self.port))).await;
         let listener = listener.context("cannot listen: choose another --port")?;
@@ -57,14 +57,14 @@ impl Dashboard {
             format!("The dashboard is at {url} until Ctrl-C."),
         )?;
         tokio::select! {
-            served = axum::serve(listener, get(pass_on).with_state(Arc::new(relay))) => Ok(served?),
+            served = axum::serve(listener, get(relay_request).with_state(Arc::new(relay))) => Ok(served?),
             () = stop => Ok(()),
         }
     }
 }
 
 /// A site that has pointed its own name at this machine is turned away by that name.
-fn may_pass(host: &str, path: &str) -> bool {
+fn may_relay(host: &str, path: &str) -> bool {
     let is_local = matches!(host.split(':').next(), Some("127.0.0.1" | "localhost"));
     // Any other path might be a way of spelling the registry's backup.
     let is_plain = path
@@ -73,23 +73,23 @@ fn may_pass(host: &str, path: &str) -> bool {
     is_local && is_plain && !path.contains("/registry")
 }
 
-async fn pass_on(State(relay): State<Arc<Relay>>, headers: HeaderMap, uri: Uri) -> Response {
+async fn relay_request(State(relay): State<Arc<Relay>>, headers: HeaderMap, uri: Uri) -> Response {
     let host = headers
         .get(header::HOST)
         .and_then(|host| host.to_str().ok())
         .unwrap_or_default();
-    let Some(target) = uri.path_and_query().filter(|it| may_pass(host, it.path())) else {
+    let Some(target) = uri.path_and_query().filter(|it| may_relay(host, it.path())) else {
         return StatusCode::FORBIDDEN.into_response();
     };
     let mut failure = String::new();
     for _ in &relay.controllers {
-        let turn = relay.turn.load(Ordering::Relaxed);
-        let controller = &relay.controllers[turn % relay.controllers.len()];
+        let preferred = relay.preferred.load(Ordering::Relaxed);
+        let controller = &relay.controllers[preferred % relay.controllers.len()];
         match fetch(&relay.http, format!("{controller}{target}")).await {
             Ok(answer) => return answer,
             Err(error) => failure = format!("{:#}", anyhow::Error::from(error)),
         }
-        relay.turn.fetch_max(turn + 1, Ordering::Relaxed);
+        relay.preferred.fetch_max(preferred + 1, Ordering::Relaxed);
     }
     let problem = json!({ "kind": "unavailable", "message": failure });
     (StatusCode::BAD_GATEWAY, problem.to_string()).into_response()
@@ -111,17 +111,17 @@ mod tests {
 
     #[test]
     fn other_sites_and_the_backup_are_out_of_reach() {
-        assert!(may_pass(
+        assert!(may_relay(
             "localhost:7480",
             "/dashboard/vendor/uPlot.min.css"
         ));
-        assert!(!may_pass("localhost.example.com:7480", "/"));
+        assert!(!may_relay("localhost.example.com:7480", "/"));
         for path in [
             "/v1/registry/backup",
             "/v1/x/../registry/backup",
             "/v1\\registry\\backup",
         ] {
-            assert!(!may_pass("127.0.0.1:7480", path), "{path}");
+            assert!(!may_relay("127.0.0.1:7480", path), "{path}");
         }
     }
 }

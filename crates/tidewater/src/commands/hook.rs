@@ -68,19 +68,19 @@ impl Hook {
 }
 
 async fn decide(client: Client, mut shell: Command, moves: Vec<Move>) {
-    let objection = match shell.status().await {
+    let failure = match shell.status().await {
         Ok(status) => (!status.success()).then(|| status.to_string()),
         Err(error) => Some(error.to_string()),
     };
     for Move { id, disk, .. } in moves {
-        if let Some(objection) = &objection {
+        if let Some(failure) = &failure {
             remark(format_args!(
-                "{disk} stays, because the command failed ({objection})"
+                "{disk} stays, because the command failed ({failure})"
             ));
         }
         // The wait that spawned this gives up if the silence lasts, and ends it too.
         loop {
-            let answer = match objection {
+            let answer = match failure {
                 None => client.complete_move(id).await,
                 Some(_) => client.abort_move(id).await,
             };

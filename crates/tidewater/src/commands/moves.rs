@@ -87,8 +87,10 @@ impl MoveCommand {
                 };
                 (client.start_move(&request).await?, waiting)
             }
-            Self::Show { id, waiting } => (client.show_move(known(&id)?).await?, waiting),
-            Self::Complete { id, waiting } => (client.complete_move(known(&id)?).await?, waiting),
+            Self::Show { id, waiting } => (client.show_move(parse_move_id(&id)?).await?, waiting),
+            Self::Complete { id, waiting } => {
+                (client.complete_move(parse_move_id(&id)?).await?, waiting)
+            }
             Self::List {
                 disk,
                 host,
@@ -103,9 +105,11 @@ impl MoveCommand {
                 };
                 return output.show(&client.moves(&filter).await?);
             }
-            Self::Abort { id } => return output.show(&client.abort_move(known(&id)?).await?),
+            Self::Abort { id } => {
+                return output.show(&client.abort_move(parse_move_id(&id)?).await?);
+            }
             Self::Limit { id, rate } => {
-                return output.show(&client.limit_move(known(&id)?, rate.0).await?);
+                return output.show(&client.limit_move(parse_move_id(&id)?, rate.0).await?);
             }
         };
         if !waiting.wait {
@@ -133,7 +137,7 @@ impl MoveCommand {
 }
 
 /// To an operator an id is any text, so a malformed one is a move that doesn't exist.
-fn known(id: &str) -> anyhow::Result<MoveId> {
+fn parse_move_id(id: &str) -> anyhow::Result<MoveId> {
     id.parse()
         .ok()
         .with_context(|| format!("there is no move {id:?}: see `tidewater move list`"))

@@ -129,7 +129,7 @@ impl Cluster {
     }
 
     /// The end of each log, since the files are about to go.
-    pub(super) fn last_words(&self) -> String {
+    pub(super) fn log_tails(&self) -> String {
         let tail = |Process { name, log, .. }: &Process| {
             let log = fs::read_to_string(log).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();

@@ -76,7 +76,7 @@ impl Demo {
             report = self.evacuate(&mut cluster) => report,
             () = &mut stop => return Err(anyhow!("interrupted; the cluster has been removed")),
         };
-        output.show(&report.inspect_err(|_| remark(cluster.last_words()))?)?;
+        output.show(&report.inspect_err(|_| remark(cluster.log_tails()))?)?;
         if self.keep {
             remark(how_to_use(&cluster)?);
             stop.await;

@@ -18,7 +18,7 @@ use crate::present::evacuation_left;
 
 const REFRESH: Duration = Duration::from_millis(250);
 /// However many events there are, looks are no closer together than this.
-const LOOK_GAP_MIN: Duration = Duration::from_millis(10);
+const POLL_GAP_MIN: Duration = Duration::from_millis(10);
 /// An evacuation may have hundreds of moves under way, and a screen has few lines.
 const MOVES_SHOWN_MAX: usize = 12;
 
@@ -29,7 +29,7 @@ pub(crate) trait Job: Clone {
 
     fn id(&self) -> String;
     fn has_ended(&self) -> bool;
-    fn is_news(&self, event: &Event) -> bool;
+    fn is_affected_by(&self, event: &Event) -> bool;
     fn lines(&self) -> Vec<Line>;
     async fn latest(&self, client: &Client) -> Result<Self, ClientError>;
 }
@@ -38,20 +38,20 @@ pub(crate) trait Job: Clone {
 pub(crate) async fn until_ended<J: Job>(
     client: &Client,
     job: &mut J,
-    patience: Duration,
+    silence_timeout: Duration,
     mut observe: impl FnMut(&J),
 ) -> anyhow::Result<()> {
-    let (news, subject) = (Notify::new(), job.clone());
-    let look = async {
+    let (changed, subject) = (Notify::new(), job.clone());
+    let poll = async {
         let mut progress = ProgressDisplay::new(format!("Waiting for {} {}.", J::NOUN, job.id()));
-        let mut heard_at = Instant::now();
+        let mut answered_at = Instant::now();
         while !job.has_ended() {
             observe(job);
             progress.show(job.lines());
-            let (_, ()) = tokio::join!(timeout(REFRESH, news.notified()), sleep(LOOK_GAP_MIN));
+            let (_, ()) = tokio::join!(timeout(REFRESH, changed.notified()), sleep(POLL_GAP_MIN));
             match job.latest(client).await {
-                Ok(latest) => (*job, heard_at) = (latest, Instant::now()),
-                Err(ClientError::Unknown(_)) if heard_at.elapsed() < patience => {
+                Ok(latest) => (*job, answered_at) = (latest, Instant::now()),
+                Err(ClientError::Unknown(_)) if answered_at.elapsed() < silence_timeout => {
                     progress.remark("No controller answers. Still waiting.");
                 }
                 Err(error) => return Err(error),
@@ -60,14 +60,14 @@ pub(crate) async fn until_ended<J: Job>(
         Ok(())
     };
     let outcome = tokio::select! {
-        outcome = look => outcome,
-        never = listen(client, &subject, &news) => match never {},
+        outcome = poll => outcome,
+        never = listen(client, &subject, &changed) => match never {},
     };
     let (noun, id) = (J::NOUN, subject.id());
     outcome.with_context(|| format!("stopped waiting; `tidewater {noun} show {id} --wait` resumes"))
 }
 
-async fn listen(client: &Client, job: &impl Job, news: &Notify) -> Infallible {
+async fn listen(client: &Client, job: &impl Job, changed: &Notify) -> Infallible {
     let mut cursor = None;
     loop {
         let Ok(batch) = client.events(cursor.as_deref()).await else {
@@ -75,11 +75,14 @@ async fn listen(client: &Client, job: &impl Job, news: &Notify) -> Infallible {
             continue;
         };
         // Anything may have happened before the first cursor.
-        if cursor.is_none() || batch.missed || batch.events.iter().any(|event| job.is_news(event)) {
-            news.notify_one();
+        if cursor.is_none()
+            || batch.missed
+            || batch.events.iter().any(|event| job.is_affected_by(event))
+        {
+            changed.notify_one();
         }
         cursor = Some(batch.cursor);
-        sleep(LOOK_GAP_MIN).await;
+        sleep(POLL_GAP_MIN).await;
     }
 }
 
@@ -94,7 +97,7 @@ impl Job for Move {
         self.state.is_final()
     }
 
-    fn is_news(&self, event: &Event) -> bool {
+    fn is_affected_by(&self, event: &Event) -> bool {
         event.move_id == Some(self.id)
     }
 
@@ -118,7 +121,7 @@ impl Job for Evacuation {
         self.state.is_final()
     }
 
-    fn is_news(&self, event: &Event) -> bool {
+    fn is_affected_by(&self, event: &Event) -> bool {
         event.kind == EventKind::Evacuation && event.evacuation.as_ref() == Some(&self.id)
     }
 

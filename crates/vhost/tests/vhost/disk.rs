@@ -63,7 +63,7 @@ impl Disk for Ram {
         SIZE_BYTES as u64
     }
 
-    async fn current_stamp(&self) -> WriteSessionId {
+    async fn current_write_session(&self) -> WriteSessionId {
         self.state.lock().stamp
     }
 
