@@ -4,8 +4,8 @@ mod budget;
 mod exports;
 mod handshake;
 mod hang_up;
-mod request_reader;
 mod reply;
+mod request_reader;
 mod transmission;
 
 use std::io;
@@ -44,7 +44,9 @@ pub async fn serve(listener: impl Into<Listener>, security: Security, exports: A
         let security = security.clone();
         tokio::spawn(async move {
             match handshake.await {
-                Ok(Some((connection, agreement))) => serve_on_own_thread(connection, agreement, &security).await,
+                Ok(Some((connection, agreement))) => {
+                    serve_on_own_thread(connection, agreement, &security).await
+                }
                 Ok(None) => {}
                 Err(error) => tracing::debug!(%error, "an NBD handshake failed"),
             }
