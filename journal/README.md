@@ -50,3 +50,4 @@ One file for each key decision: the problem, the options with their numbers, and
 | [unrecorded-loss](unrecorded-loss.md) | a failed sync is admitted even when the state file cannot be synced either |
 | [simulated-handoff](simulated-handoff.md) | the simulation drives the shipped state machine, and what it leaves out |
 | [overtaken-owners](overtaken-owners.md) | a former owner whose promotion was forgotten is no point of the disk; a rig timeout that did not hold |
+| [retries-after-restore](retries-after-restore.md) | a retry that a replaced registry refuses exits 3, not 1 |

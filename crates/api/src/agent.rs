@@ -94,7 +94,19 @@ pub struct MonotonicTimestamp {
     pub micros: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema,
+)]
 pub struct RegistryMark {
     /// Rises each time the registry is found to have been restored.
     pub generation: u64,

@@ -5,6 +5,7 @@
 //! because every request may be repeated.
 
 use std::error::Error;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,7 +17,10 @@ use tidewater_transport::{Security, rustls};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::wire::{self, ClientError, Problem, ProblemKind, REQUEST_ID_HEADER, RETRY_HEADER};
+use crate::agent::RegistryMark;
+use crate::wire::{
+    self, ClientError, FIRST_MARK_HEADER, Problem, ProblemKind, REQUEST_ID_HEADER, RETRY_HEADER,
+};
 
 /// How long a controller has to itself, before the next is asked too.
 const HEAD_START: Duration = Duration::from_secs(1);
@@ -65,6 +69,10 @@ struct NoVerdict {
     was_answered: bool,
 }
 
+/// The value of [`FIRST_MARK_HEADER`] for all tries of one change. It is set before the first try
+/// is sent, to `None` if the controller would not tell the registry's mark.
+type FirstMark = OnceLock<Option<String>>;
+
 impl Controllers {
     pub(crate) fn new(addresses: &[String], security: &Security) -> Self {
         let urls = addresses
@@ -107,13 +115,17 @@ impl Controllers {
                 request
             }
         };
+        let first_mark = id.map(|_| FirstMark::new());
         let (started, mut delivered) = (Instant::now(), false);
         let mut first_failure = None;
         loop {
             let NoVerdict {
                 reasons,
                 was_answered,
-            } = match self.pass(pace, &build, &mut delivered).await {
+            } = match self
+                .pass(pace, &build, first_mark.as_ref(), &mut delivered)
+                .await
+            {
                 Ok(verdict) => return verdict,
                 Err(no_verdict) => no_verdict,
             };
@@ -151,6 +163,7 @@ impl Controllers {
         &self,
         pace: RetryPolicy,
         build: impl Fn(&str, bool) -> RequestBuilder,
+        first_mark: Option<&FirstMark>,
         delivered: &mut bool,
     ) -> Result<Result<Bytes, ClientError>, NoVerdict> {
         let first = *self.preferred.borrow();
@@ -164,7 +177,8 @@ impl Controllers {
             if let Some(index) = newest {
                 overlapped |= !attempts.is_empty();
                 let is_retry = *delivered || overlapped;
-                let attempt = self.attempt(pace, index, build(&self.urls[index], is_retry));
+                let request = build(&self.urls[index], is_retry);
+                let attempt = self.attempt(pace, index, request, first_mark);
                 attempts.push(async move { (index, is_retry, attempt.await) });
             }
             let (index, is_retry, outcome) = tokio::select! {
@@ -231,8 +245,17 @@ impl Controllers {
         &self,
         pace: RetryPolicy,
         index: usize,
-        request: RequestBuilder,
+        mut request: RequestBuilder,
+        first_mark: Option<&FirstMark>,
     ) -> Result<Bytes, Failure> {
+        let send = async {
+            if let Some(first_mark) = first_mark
+                && let Some(mark) = self.learn_first_mark(index, first_mark).await?
+            {
+                request = request.header(FIRST_MARK_HEADER, mark);
+            }
+            exchange(request).await
+        };
         let mut preferred = self.preferred.subscribe();
         let gave_up = async {
             match pace {
@@ -246,9 +269,34 @@ impl Controllers {
         };
         tokio::select! {
             biased;
-            outcome = exchange(request) => outcome,
+            outcome = send => outcome,
             () = gave_up => Err(Failure::Unsure("it does not answer".to_owned())),
         }
+    }
+
+    /// Asks controller `index` for the registry's mark, unless an earlier try has learned it.
+    async fn learn_first_mark(
+        &self,
+        index: usize,
+        first_mark: &FirstMark,
+    ) -> Result<Option<String>, Failure> {
+        if let Some(known) = first_mark.get() {
+            return Ok(known.clone());
+        }
+        let url = format!("{}/v1/registry/mark", self.urls[index]);
+        let mark = match exchange(self.http().get(url)).await {
+            Ok(body) => {
+                let mark: RegistryMark = serde_json::from_slice(&body).map_err(|error| {
+                    Failure::Unsure(format!("it answered unlike a controller ({error})"))
+                })?;
+                Some(serde_json::to_string(&mark).expect("a mark is plain data"))
+            }
+            // An older controller lacks the call. If instead the caller is not allowed to make
+            // it, the change is refused too, and that refusal is the one to show.
+            Err(Failure::Refused(_)) => None,
+            Err(failure) => return Err(failure),
+        };
+        Ok(first_mark.get_or_init(|| mark).clone())
     }
 }
 

@@ -7,6 +7,11 @@ use utoipa::ToSchema;
 pub const REQUEST_ID_HEADER: &str = "idempotency-key";
 /// Says that an earlier try may still be on its way, so that a refusal must rule that one out.
 pub const RETRY_HEADER: &str = "tidewater-retry";
+/// Carries the response to `GET /v1/registry/mark` from before the request's first try.
+///
+/// The results of requests are stored in the registry, and are lost if it is replaced. With this
+/// header a controller can tell whether the result of an earlier try may have been lost.
+pub const FIRST_MARK_HEADER: &str = "tidewater-first-mark";
 
 /// The body of every answer that is not a success.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]

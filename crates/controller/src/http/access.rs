@@ -21,11 +21,16 @@ pub(super) fn venue(method: &Method, path: &str) -> RouteTo {
     match segments(path)[..] {
         ["v1", "agents", _, "swap"]
         | ["v1", "disks", _, "location"]
-        | ["v1", "registry", "backup"] => RouteTo::Here,
+        | ["v1", "registry", "backup" | "mark"] => RouteTo::Here,
         ["v1", "disks", ..] if method == Method::GET => RouteTo::LeaderIfAny,
         ["v1", ..] => RouteTo::Leader,
         _ => RouteTo::Here,
     }
+}
+
+/// Whether the request is an operator's change, as opposed to a read or a call from an agent.
+pub(super) fn is_operator_change(method: &Method, path: &str) -> bool {
+    !method.is_safe() && !matches!(segments(path)[..], ["v1", "agents", ..])
 }
 
 /// Whatever is not known to be a read is taken for a change.

@@ -10,7 +10,7 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use tidewater_api::wire::{REQUEST_ID_HEADER, RETRY_HEADER, base_url};
+use tidewater_api::wire::{FIRST_MARK_HEADER, REQUEST_ID_HEADER, RETRY_HEADER, base_url};
 use tidewater_transport::{Identity, Role};
 use tokio::time::{Instant, timeout};
 
@@ -91,6 +91,12 @@ pub(super) async fn admit(
     }
 
     refuse_if_revoked(&controller, &parts, &caller).await?;
+    let is_retried_change =
+        caller.is_retry && access::is_operator_change(&parts.method, parts.uri.path());
+    let first_mark = header(&parts.headers, FIRST_MARK_HEADER)
+        .map(serde_json::from_str)
+        .transpose()
+        .map_err(|error| ApiError::invalid(format!("cannot read {FIRST_MARK_HEADER}: {error}")))?;
     parts.extensions.insert(caller);
     // Soft state is dropped with the office, so an answer counts only if the term outlasts it.
     let leads = venue != RouteTo::Here && *leader.borrow_and_update() == Leader::This;
@@ -99,12 +105,24 @@ pub(super) async fn admit(
         return deposed();
     }
     let mut term = leader.clone();
-    tokio::select! {
-        Ok(()) = term.changed(), if leads => deposed(),
-        answer = next.run(Request::from_parts(parts, Body::from(body))) => {
-            if leads && leader.has_changed().unwrap_or(true) { deposed() } else { as_problem(answer).await }
-        }
+    let response = tokio::select! {
+        Ok(()) = term.changed(), if leads => return deposed(),
+        response = next.run(Request::from_parts(parts, Body::from(body))) => response,
+    };
+    if leads && leader.has_changed().unwrap_or(true) {
+        return deposed();
     }
+    // A refusal promises that no try took effect. A registry that was replaced cannot know that.
+    if is_retried_change
+        && response.status().is_client_error()
+        && controller.read(|cluster| cluster.catalog.may_have_lost_results(first_mark))
+    {
+        return Err(ApiError::unavailable(
+            "the request is refused now, but the registry was restored, and has no record of \
+             whether an earlier try took effect",
+        ));
+    }
+    as_problem(response).await
 }
 
 /// The handshake is not enough. It may have come before this controller had read the registry, or
@@ -216,8 +234,10 @@ async fn forward(
     request = request
         .header(CALLER_HEADER, &caller.name)
         .header(REQUEST_ID_HEADER, caller.request?.to_string());
-    if let Some(content_type) = parts.headers.get(CONTENT_TYPE) {
-        request = request.header(CONTENT_TYPE, content_type);
+    for name in [CONTENT_TYPE.as_str(), FIRST_MARK_HEADER] {
+        if let Some(value) = parts.headers.get(name) {
+            request = request.header(name, value);
+        }
     }
     if let Some(Identity {
         serial, issued_at, ..

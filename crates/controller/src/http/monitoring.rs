@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::extract::{Query, State};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
+use tidewater_api::agent::RegistryMark;
 use tidewater_api::{Alert, EventCursor, Events, Status};
 use utoipa_axum::routes;
 
@@ -26,6 +27,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(alerts))
         .routes(routes!(events))
         .routes(routes!(backup_registry))
+        .routes(routes!(registry_mark))
         .routes(routes!(begin_generation))
 }
 
@@ -95,6 +97,16 @@ async fn events(
 #[utoipa::path(get, path = "/v1/registry/backup", tag = "registry", responses((status = OK, body = Object)))]
 async fn backup_registry(State(controller): Shared) -> Reply<Backup> {
     Ok(Json(Backup::take(&*controller.store.registry).await?))
+}
+
+/// The registry's generation and revision, as this controller last saw them.
+///
+/// A client that may retry a change reads this first, and sends it with every try in the header
+/// `Tidewater-First-Mark`.
+#[utoipa::path(get, path = "/v1/registry/mark", tag = "registry", responses((status = OK, body = RegistryMark)))]
+async fn registry_mark(State(controller): Shared) -> Reply<RegistryMark> {
+    controller.reach(Default::default()).await?;
+    Ok(Json(controller.read(|cluster| cluster.catalog.mark())))
 }
 
 /// Says that the registry was restored: each disk is frozen until its hosts have reported.

@@ -190,6 +190,19 @@ impl Catalog {
         }
     }
 
+    /// Whether the stored result of a request may have been lost since its first try, which was
+    /// sent when the registry was at `first_mark`. Without that mark, any restore may have lost it.
+    pub(crate) fn may_have_lost_results(&self, first_mark: Option<RegistryMark>) -> bool {
+        let now = self.mark();
+        match first_mark {
+            Some(first) => first.generation != now.generation || first.revision > now.revision,
+            None => self
+                .generation
+                .as_ref()
+                .is_none_or(|generation| generation.restored),
+        }
+    }
+
     pub(crate) fn named(&self, name: &DiskName) -> Option<&Versioned<DiskRecord>> {
         self.disks.get(&self.names.get(name)?.0)
     }

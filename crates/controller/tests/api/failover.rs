@@ -1,9 +1,15 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use reqwest::{Method, StatusCode};
 use tidewater_api::wire::{REQUEST_ID_HEADER, RETRY_HEADER};
 use tidewater_api::*;
-use tokio::net::TcpListener;
+use tidewater_transport::Security;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
 
-use crate::cluster::{Cluster, move_to, name};
+use crate::cluster::{Cluster, Kind, assert_refused, move_to, name, patiently};
 
 on_both_registries! {
     a_client_gets_past_dead_and_paused_controllers,
@@ -99,4 +105,96 @@ async fn a_repeated_detach_is_not_refused_because_a_guest_has_come_since(mut clu
         .agent("ash")
         .script(|report| _ = report.guests.insert(name("db"), 1));
     assert_eq!(retry.send().await.unwrap().status(), StatusCode::OK);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_retry_that_a_replaced_registry_refuses_has_an_unknown_outcome() {
+    let mut cluster = patiently(Cluster::start(Kind::Embedded)).await;
+    cluster.create("db", "ash").await;
+    let replace_registry = async |cluster: &mut Cluster| {
+        cluster.agent("ash").stop().await;
+        cluster.restore(None).await;
+    };
+    let outcome = patiently(delete_with_lost_response(&mut cluster, replace_registry)).await;
+    assert!(
+        matches!(outcome, Err(ClientError::Unknown(_))),
+        "{outcome:?}"
+    );
+    let later_command = cluster.client.delete_disk(&name("db")).await;
+    assert_refused(later_command, "db");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_retry_is_still_refused_after_an_election_in_a_registry_that_was_once_restored() {
+    let mut cluster = patiently(Cluster::without_hosts(Kind::Embedded, Security::insecure())).await;
+    cluster.client.new_generation().await.unwrap();
+    let outcome = patiently(delete_with_lost_response(
+        &mut cluster,
+        Cluster::replace_leader,
+    ))
+    .await;
+    assert_refused(outcome, "db");
+}
+
+/// Deletes the disk `db` through a proxy that loses the response to the first try. The client can
+/// retry only after `fault` has begun.
+async fn delete_with_lost_response(
+    cluster: &mut Cluster,
+    fault: impl AsyncFnOnce(&mut Cluster),
+) -> Result<Disk, ClientError> {
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy_address = proxy.local_addr().unwrap().to_string();
+    let client = Client::new(vec![proxy_address], &cluster.security);
+    let controller_address = cluster.addresses[0];
+    let (unanswered_sender, mut unanswered) = mpsc::channel(1);
+    let has_seen_delete = Arc::new(AtomicBool::new(false));
+    let proxying = tokio::spawn(async move {
+        loop {
+            let (client, _) = proxy.accept().await.unwrap();
+            if let Ok(controller) = TcpStream::connect(controller_address).await {
+                let unanswered = unanswered_sender.clone();
+                tokio::spawn(relay(
+                    client,
+                    controller,
+                    has_seen_delete.clone(),
+                    unanswered,
+                ));
+            }
+        }
+    });
+    let deleting = tokio::spawn(async move { client.delete_disk(&name("db")).await });
+    let connection = unanswered.recv().await;
+    fault(cluster).await;
+    drop(connection);
+    let outcome = deleting.await.unwrap();
+    proxying.abort();
+    outcome
+}
+
+/// Passes bytes both ways. When the response to the first `DELETE` arrives, it is discarded, and
+/// the client's connection is sent to `unanswered`.
+async fn relay(
+    mut client: TcpStream,
+    mut controller: TcpStream,
+    has_seen_delete: Arc<AtomicBool>,
+    unanswered: mpsc::Sender<TcpStream>,
+) -> std::io::Result<()> {
+    let mut loses_response = false;
+    loop {
+        let mut request = Vec::new();
+        let mut response = Vec::new();
+        tokio::select! {
+            length = client.read_buf(&mut request) => if length? == 0 { return Ok(()) },
+            length = controller.read_buf(&mut response) => if length? == 0 { return Ok(()) },
+        }
+        if loses_response && !response.is_empty() {
+            unanswered.send(client).await.unwrap();
+            return Ok(());
+        }
+        if request.starts_with(b"DELETE") {
+            loses_response = !has_seen_delete.swap(true, Ordering::SeqCst);
+        }
+        controller.write_all(&request).await?;
+        client.write_all(&response).await?;
+    }
 }
