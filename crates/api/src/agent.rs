@@ -307,7 +307,7 @@ pub struct Orders {
     /// would know if the registry had gone back since. This does not change the token either.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     #[serde(rename = "vouched_for")]
-    pub verify_cert_proof: BTreeSet<CopyId>,
+    pub seen_this_term: BTreeSet<CopyId>,
     /// This host's share of its rack's uplink, and the peers that are behind it.
     pub rack_grant: Option<RackGrant>,
     #[serde(rename = "errands")]

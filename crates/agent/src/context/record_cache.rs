@@ -16,7 +16,7 @@ pub(crate) struct CachedRecord {
     pub high_water_marks: Option<BTreeMap<CopyId, Position>>,
     /// Whether the owner's copy is in [`tidewater_api::agent::Orders::monitored`].
     pub is_owner_monitored: bool,
-    /// Whether the owner's copy is in [`tidewater_api::agent::Orders::verify_cert_proof`].
+    /// Whether the owner's copy is in [`tidewater_api::agent::Orders::seen_this_term`].
     pub is_registry_vouched_for: bool,
 }
 

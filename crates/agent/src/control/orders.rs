@@ -63,7 +63,7 @@ fn apply_orders(host: &Arc<Host>, orders: Orders) {
         disk.record_cache.learn(CachedRecord {
             generation: mark.generation,
             is_owner_monitored: orders.monitored.contains(&record.owner.copy),
-            is_registry_vouched_for: orders.verify_cert_proof.contains(&record.owner.copy),
+            is_registry_vouched_for: orders.seen_this_term.contains(&record.owner.copy),
             record: Arc::new(record),
             high_water_marks: witnessed,
         });

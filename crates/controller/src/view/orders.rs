@@ -42,7 +42,7 @@ impl Cluster {
                 .clone()
                 .filter(|copy| self.fleet.has_monitored(*copy))
                 .collect(),
-            verify_cert_proof: owners
+            seen_this_term: owners
                 .filter(|copy| self.fleet.has_heard_at_work(*copy))
                 .collect(),
             host_tasks: host_tasks
