@@ -71,10 +71,8 @@ pub fn issue(
 ) -> Result<(), Error> {
     let request = request(role, name, addresses, validity)?;
     let read = |path| fs::read_to_string(path).map_err(|error| Error::unusable(path, error));
-    let (trusted_path, key_path) = (
-        authority.join(AUTHORITY_FILE),
-        authority.join(AUTHORITY_KEY_FILE),
-    );
+    let trusted_path = authority.join(AUTHORITY_FILE);
+    let key_path = authority.join(AUTHORITY_KEY_FILE);
     let trusted = read(&trusted_path)?;
     let signing_key =
         KeyPair::from_pem(&read(&key_path)?).map_err(|error| Error::unusable(&key_path, error))?;

@@ -45,8 +45,10 @@ async fn connect_socket(
     let is_short = || tcp::round_trip(stream.as_fd()).is_ok_and(|time| time < short_round_trip);
     // A route that names an algorithm has had its way by now, and keeps it.
     if is_replaced && uses(&stream, UNPACED) && !is_short() {
-        // The stream works either way.
-        let _ = set_tcp_congestion(&stream, PACED);
+        // The stream works with either algorithm, so a failure here is not fatal.
+        if let Err(error) = set_tcp_congestion(&stream, PACED) {
+            tracing::debug!(%error, "cannot switch a socket back to BBR");
+        }
     }
     Ok(stream)
 }
@@ -72,7 +74,8 @@ mod tests {
 
     #[tokio::test]
     async fn only_bbr_is_replaced_and_only_on_a_short_path() {
-        let (all_are_short, none_is_short) = (Duration::MAX, Duration::ZERO);
+        let all_are_short = Duration::MAX;
+        let none_is_short = Duration::ZERO;
         for (before, short_round_trip, after) in [
             ("bbr", all_are_short, "reno"),
             ("bbr", none_is_short, "bbr"),
@@ -81,7 +84,7 @@ mod tests {
         ] {
             let outcome = outcome(before, short_round_trip).await;
             assert!(
-                outcome.as_ref().is_none_or(|it| it == after),
+                outcome.as_ref().is_none_or(|algorithm| algorithm == after),
                 "{before} became {outcome:?}"
             );
         }

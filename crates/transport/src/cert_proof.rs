@@ -43,7 +43,8 @@ impl ClientCertProof {
             .filter(|_| identity.role == Role::Guest)
             .and_then(|at| at.as_duration().try_into().ok())
             .map(UnixTime::since_unix_epoch);
-        let moment = last_moment.into_iter().fold(UnixTime::now(), Ord::min);
+        let now = UnixTime::now();
+        let moment = last_moment.map_or(now, |last| last.min(now));
         trust
             .directory
             .current()
@@ -61,7 +62,7 @@ impl ClientCertProof {
             });
         let is_handshake = HANDSHAKE_BEGINNINGS
             .iter()
-            .any(|it| self.signed.starts_with(it));
+            .any(|beginning| self.signed.starts_with(beginning));
         if is_signed && is_handshake {
             Ok(identity)
         } else {
@@ -73,6 +74,8 @@ impl ClientCertProof {
 /// It opens a disk, so it stays out of logs.
 impl fmt::Debug for ClientCertProof {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Voucher").finish_non_exhaustive()
+        formatter
+            .debug_struct("ClientCertProof")
+            .finish_non_exhaustive()
     }
 }

@@ -50,7 +50,14 @@ pub(crate) struct Credentials {
 #[derive(Debug)]
 pub(crate) struct Directory {
     path: PathBuf,
-    latest: Mutex<(Fingerprint, Arc<Credentials>)>,
+    latest: Mutex<Loaded>,
+}
+
+/// The credentials that were last read successfully, and the state of the files at that time.
+#[derive(Debug)]
+struct Loaded {
+    fingerprint: Fingerprint,
+    credentials: Arc<Credentials>,
 }
 
 /// Each file's inode, size and change time.
@@ -58,7 +65,10 @@ type Fingerprint = [Option<(u64, u64, i64, i64)>; 3];
 
 impl Directory {
     pub(crate) fn open(path: &Path) -> Result<Self, Error> {
-        let latest = (fingerprint(path), Arc::new(read(path)?));
+        let latest = Loaded {
+            fingerprint: fingerprint(path),
+            credentials: Arc::new(read(path)?),
+        };
         Ok(Self {
             path: path.to_owned(),
             latest: Mutex::new(latest),
@@ -71,16 +81,19 @@ impl Directory {
         let mut latest = self.latest.lock();
         // Taken before reading, so that a change during the read is seen next time.
         let fingerprint = fingerprint(&self.path);
-        if fingerprint != latest.0 {
+        if fingerprint != latest.fingerprint {
             match read(&self.path) {
                 Ok(renewed) => {
                     tracing::info!(expires_at = %renewed.expires_at, "loaded renewed certificates");
-                    *latest = (fingerprint, Arc::new(renewed));
+                    *latest = Loaded {
+                        fingerprint,
+                        credentials: Arc::new(renewed),
+                    };
                 }
                 Err(error) => tracing::warn!(%error, "keeping the certificates loaded earlier"),
             }
         }
-        latest.1.clone()
+        latest.credentials.clone()
     }
 }
 

@@ -1,5 +1,6 @@
 //! A bound on the connections that have not yet said who they are and what they want.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, ErrorKind};
 use std::net::IpAddr;
@@ -84,12 +85,9 @@ impl HandshakeLimiter {
 
 impl Waiting {
     fn evict(&mut self) {
-        let longest_waiters = self.by_address.iter().filter_map(|(from, by_address)| {
-            Some((
-                std::cmp::Reverse(by_address.len()),
-                *by_address.first_key_value()?.0,
-                *from,
-            ))
+        let longest_waiters = self.by_address.iter().filter_map(|(from, handshakes)| {
+            let (oldest, _) = handshakes.first_key_value()?;
+            Some((Reverse(handshakes.len()), *oldest, *from))
         });
         if let Some((_, number, from)) = longest_waiters.min() {
             self.remove(from, number);
@@ -97,11 +95,11 @@ impl Waiting {
     }
 
     fn remove(&mut self, from: Option<IpAddr>, number: u64) {
-        let Some(by_address) = self.by_address.get_mut(&from) else {
+        let Some(handshakes) = self.by_address.get_mut(&from) else {
             return;
         };
-        self.count -= usize::from(by_address.remove(&number).is_some());
-        if by_address.is_empty() {
+        self.count -= usize::from(handshakes.remove(&number).is_some());
+        if handshakes.is_empty() {
             self.by_address.remove(&from);
         }
     }

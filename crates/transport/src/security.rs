@@ -129,8 +129,10 @@ impl Security {
                 return std::future::pending().await;
             };
             let mut revocations = trust.revocations.subscribe();
-            // `trust` holds the sender, so this cannot fail.
-            let _ = revocations.wait_for(|all| all.cover(&peer)).await;
+            revocations
+                .wait_for(|all| all.cover(&peer))
+                .await
+                .expect("`trust` holds the sender, so the channel stays open");
         }
     }
 
@@ -145,10 +147,10 @@ impl Security {
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         let chain = chain.iter().map(|link| link.to_vec()).collect();
         let signed = check.signed.get().cloned();
-        let cert_proof = signed.map(|(signed, signature)| ClientCertProof {
+        let cert_proof = signed.map(|signed| ClientCertProof {
             chain,
-            signed,
-            signature,
+            signed: signed.message,
+            signature: signed.signature,
         });
         Ok(Connection::secured(stream.into(), cert_proof))
     }

@@ -38,7 +38,8 @@ pub(crate) fn round_trip(socket: BorrowedFd<'_>) -> io::Result<Duration> {
 /// that much already, whoever waits is woken now.
 pub(crate) fn wake_reader_at(socket: BorrowedFd<'_>, bytes: usize) -> io::Result<()> {
     let bytes = libc::c_int::try_from(bytes).map_err(io::Error::other)?;
-    let (descriptor, from) = (socket.as_raw_fd(), (&raw const bytes).cast());
+    let descriptor = socket.as_raw_fd();
+    let from = (&raw const bytes).cast();
     // SAFETY: the kernel reads `bytes`, which outlives the call, and no further.
     check(unsafe {
         libc::setsockopt(
@@ -55,7 +56,8 @@ fn info(socket: BorrowedFd<'_>) -> io::Result<libc::tcp_info> {
     // SAFETY: the struct is all integers, for which zeroes are valid.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut length = length_of(&info);
-    let (descriptor, into) = (socket.as_raw_fd(), (&raw mut info).cast());
+    let descriptor = socket.as_raw_fd();
+    let into = (&raw mut info).cast();
     // SAFETY: the kernel writes at most `length` bytes, which is the size of `info`.
     check(unsafe {
         libc::getsockopt(

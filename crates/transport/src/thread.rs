@@ -30,18 +30,23 @@ where
         .name(name.replace('\0', ""))
         .spawn(move || {
             let _entered = span.enter();
-            // The outcome is sent before the runtime is dropped, which waits for blocking tasks.
-            let _ = match tokio::runtime::Builder::new_current_thread()
+            let report = |outcome| {
+                if finish.send(outcome).is_err() {
+                    tracing::trace!("nobody is waiting for a connection's thread");
+                }
+            };
+            let runtime = tokio::runtime::Builder::new_current_thread()
                 .thread_keep_alive(HELPER_KEEP_ALIVE)
                 .enable_all()
-                .build()
-            {
-                Ok(runtime) => finish.send(runtime.block_on(async {
+                .build();
+            // The outcome is sent before the runtime is dropped, which waits for blocking tasks.
+            match runtime {
+                Ok(runtime) => report(runtime.block_on(async {
                     connection.reregister()?;
                     Ok(work(connection).await)
                 })),
-                Err(error) => finish.send(Err(error)),
-            };
+                Err(error) => report(Err(error)),
+            }
         });
     async move {
         spawned?;

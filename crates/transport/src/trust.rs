@@ -50,7 +50,14 @@ struct ServerCheck {
 #[derive(Debug)]
 pub(crate) struct ClientCheck {
     trust: Arc<Trust>,
-    pub signed: OnceLock<(Vec<u8>, Vec<u8>)>,
+    pub signed: OnceLock<SignedMessage>,
+}
+
+/// The handshake message that a client signed with its certificate's key, and the signature.
+#[derive(Clone, Debug)]
+pub(crate) struct SignedMessage {
+    pub message: Vec<u8>,
+    pub signature: Vec<u8>,
 }
 
 const HAS_VERSIONS: &str = "ring supports the default TLS versions";
@@ -175,8 +182,10 @@ impl ServerCertVerifier for ServerCheck {
 
 impl ClientCheck {
     fn keep(&self, message: &[u8], signature: &DigitallySignedStruct) {
-        self.signed
-            .get_or_init(|| (message.to_vec(), signature.signature().to_vec()));
+        self.signed.get_or_init(|| SignedMessage {
+            message: message.to_vec(),
+            signature: signature.signature().to_vec(),
+        });
     }
 }
 

@@ -103,10 +103,8 @@ async fn call(config: &ClientConfig, server: &Security) -> io::Result<()> {
 #[tokio::test]
 async fn each_side_learns_who_the_other_is() {
     let cluster = Cluster::new();
-    let (ash, birch) = (
-        cluster.member(Role::Host, "ash"),
-        cluster.member(Role::Host, "birch"),
-    );
+    let ash = cluster.member(Role::Host, "ash");
+    let birch = cluster.member(Role::Host, "birch");
     let (near, far) = meet(&ash, &birch, "birch").await.unwrap();
     assert_eq!(
         (near.peer().cloned(), far.peer().cloned()),
@@ -155,11 +153,10 @@ async fn only_a_controller_passes_as_the_api_or_the_store() {
 
 #[tokio::test]
 async fn a_stranger_passes_in_neither_direction() {
-    let (ours, theirs) = (Cluster::new(), Cluster::new());
-    let (ash, stranger) = (
-        ours.member(Role::Host, "ash"),
-        theirs.member(Role::Host, "birch"),
-    );
+    let ours = Cluster::new();
+    let theirs = Cluster::new();
+    let ash = ours.member(Role::Host, "ash");
+    let stranger = theirs.member(Role::Host, "birch");
     // The stranger trusts us, so every refusal is ours.
     let trusted = |cluster: &Cluster, name| cluster.path(name).join(AUTHORITY_FILE);
     std::fs::copy(trusted(&ours, "ash"), trusted(&theirs, "birch")).unwrap();
@@ -198,10 +195,8 @@ async fn an_expired_certificate_is_refused_until_it_is_renewed_in_place() {
 #[tokio::test]
 async fn a_half_finished_renewal_leaves_the_old_certificate_in_use() {
     let cluster = Cluster::new();
-    let (ash, birch) = (
-        cluster.member(Role::Host, "ash"),
-        cluster.member(Role::Host, "birch"),
-    );
+    let ash = cluster.member(Role::Host, "ash");
+    let birch = cluster.member(Role::Host, "birch");
     std::fs::copy(
         cluster.path("birch").join(KEY_FILE),
         cluster.path("ash").join(KEY_FILE),
@@ -213,10 +208,8 @@ async fn a_half_finished_renewal_leaves_the_old_certificate_in_use() {
 #[tokio::test]
 async fn a_revoked_host_is_out_until_it_is_issued_a_new_certificate() {
     let cluster = Cluster::new();
-    let (ash, birch) = (
-        cluster.member(Role::Host, "ash"),
-        cluster.member(Role::Host, "birch"),
-    );
+    let ash = cluster.member(Role::Host, "ash");
+    let birch = cluster.member(Role::Host, "birch");
     let (_near, far) = meet(&birch, &ash, "ash").await.unwrap();
     let cut_off = tokio::spawn(ash.revoked(far.peer()));
 
@@ -305,7 +298,8 @@ fn keys_are_private_and_an_authority_is_never_overwritten() {
         Err(Error::AuthorityExists(_))
     ));
 
-    let (with_port, out) = (["10.0.0.1:7000".to_owned()], cluster.path("ash"));
+    let with_port = ["10.0.0.1:7000".to_owned()];
+    let out = cluster.path("ash");
     authority::issue(
         &authority,
         Role::Host,
@@ -340,7 +334,8 @@ fn a_connection_on_its_own_thread_needs_nothing_of_the_runtime_that_accepted_it(
         near.shutdown().await.unwrap();
     }));
     let received = on_own_thread("receiver", far, async |mut far| {
-        let (_local, mut bytes) = (Rc::new(()), Vec::new());
+        let _local = Rc::new(());
+        let mut bytes = Vec::new();
         far.read_to_end(&mut bytes).await.unwrap();
         bytes
     });

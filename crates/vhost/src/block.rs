@@ -80,7 +80,7 @@ pub(crate) fn command(
     let bounded = |bytes: Option<u64>| {
         let bytes = bytes.and_then(|bytes| u32::try_from(bytes).ok());
         bytes
-            .filter(|it| *it <= PAYLOAD_BYTES_MAX)
+            .filter(|bytes| *bytes <= PAYLOAD_BYTES_MAX)
             .ok_or(Fault::Rule("a request has a bad length"))
     };
     let in_bytes = bounded(length(&chain.readable).checked_sub(HEADER_BYTES))?;

@@ -161,7 +161,8 @@ impl Ring {
 
     /// Returns the number of requests that have been answered.
     pub(crate) fn stop(&mut self) -> u16 {
-        (self.kick, self.is_enabled) = (None, false);
+        self.kick = None;
+        self.is_enabled = false;
         self.outstanding.answered()
     }
 
@@ -210,32 +211,39 @@ impl Ring {
     }
 
     pub(crate) fn chain(&self, head: u16, memory: &MappedMemory) -> Result<Chain, Fault> {
-        let (mut table, mut entries) = (self.layout.descriptors, u32::from(self.size));
-        let (mut next, mut is_indirect, mut chain) = (head, false, Chain::default());
+        let mut table = self.layout.descriptors;
+        let mut entries = u32::from(self.size);
+        let mut next = head;
+        let mut is_indirect = false;
+        let mut chain = Chain::default();
         for _ in 0..=RING_SIZE_MAX {
             require(
                 u32::from(next) < entries,
                 "a descriptor is outside its table",
             )?;
             let place = table.wrapping_add(u64::from(next) * u64::from(DESCRIPTOR_BYTES));
-            let (Buffer { address, length }, flags, link) = descriptor(memory.read_value(place)?);
+            let descriptor = Descriptor::decode(memory.read_value(place)?);
+            let Descriptor { buffer, flags, .. } = descriptor;
             if flags & VRING_DESC_F_INDIRECT != 0 {
                 require(!is_indirect, "indirect tables are nested")?;
-                (table, entries, next, is_indirect) = (address, length / DESCRIPTOR_BYTES, 0, true);
+                table = buffer.address;
+                entries = buffer.length / DESCRIPTOR_BYTES;
+                next = 0;
+                is_indirect = true;
                 continue;
             } else if flags & VRING_DESC_F_WRITE != 0 {
-                chain.writable.push(Buffer { address, length });
+                chain.writable.push(buffer);
             } else {
                 require(
                     chain.writable.is_empty(),
                     "a readable buffer follows a writable one",
                 )?;
-                chain.readable.push(Buffer { address, length });
+                chain.readable.push(buffer);
             }
             if flags & VRING_DESC_F_NEXT == 0 {
                 return Ok(chain);
             }
-            next = link;
+            next = descriptor.next;
         }
         Err(Fault::Rule("a chain of descriptors has no end"))
     }
@@ -266,23 +274,33 @@ impl Ring {
     }
 
     fn interrupt(&self) {
-        if let Some(mut call) = self.call.as_ref() {
-            // It fails only if interrupts are waiting already.
-            drop(call.write(&1u64.to_ne_bytes()));
+        // The write fails only if the eventfd's counter is full, so an interrupt is pending already.
+        if let Some(mut call) = self.call.as_ref()
+            && let Err(error) = call.write(&1u64.to_ne_bytes())
+        {
+            tracing::debug!(%error, "cannot interrupt a guest");
         }
     }
 }
 
-/// Its buffer, its flags, and the next descriptor.
-fn descriptor(bytes: [u8; 16]) -> (Buffer, u32, u16) {
-    let [address @ .., l0, l1, l2, l3, f0, f1, n0, n1] = bytes;
-    let (address, length) = (
-        u64::from_le_bytes(address),
-        u32::from_le_bytes([l0, l1, l2, l3]),
-    );
-    (
-        Buffer { address, length },
-        u16::from_le_bytes([f0, f1]).into(),
-        u16::from_le_bytes([n0, n1]),
-    )
+/// One entry of a descriptor table, copied out of the guest's memory.
+struct Descriptor {
+    buffer: Buffer,
+    flags: u32,
+    /// The index of the chain's next descriptor, if `flags` has `VRING_DESC_F_NEXT`.
+    next: u16,
+}
+
+impl Descriptor {
+    fn decode(bytes: [u8; 16]) -> Self {
+        let [address @ .., l0, l1, l2, l3, f0, f1, n0, n1] = bytes;
+        Self {
+            buffer: Buffer {
+                address: u64::from_le_bytes(address),
+                length: u32::from_le_bytes([l0, l1, l2, l3]),
+            },
+            flags: u16::from_le_bytes([f0, f1]).into(),
+            next: u16::from_le_bytes([n0, n1]),
+        }
+    }
 }

@@ -114,7 +114,9 @@ impl<'a, D: Disk> Session<'a, D> {
                 write_session = self.disk.current_write_session(), if needs_write_session => {
                     let mut setup = self.setup();
                     setup.check_inherited(SessionState::Bound(write_session));
-                    setup.inflight.iter().for_each(|inflight| inflight.bind(write_session));
+                    if let Some(inflight) = &setup.inflight {
+                          inflight.bind(write_session);
+                      }
                 }
                 () = kicked, if !needs_write_session => {}
             }
@@ -143,7 +145,8 @@ impl<'a, D: Disk> Session<'a, D> {
             && self.held_bytes < HELD_BYTES_MAX
         {
             self.last_ring = (self.last_ring + 1) % setup.rings.len();
-            let (ring, memory) = (&mut setup.rings[self.last_ring], &setup.memory);
+            let ring = &mut setup.rings[self.last_ring];
+            let memory = &setup.memory;
             empty_rings += 1;
             match ring.take(memory, code) {
                 Ok(Some(head)) => {
@@ -160,6 +163,7 @@ impl<'a, D: Disk> Session<'a, D> {
     fn start(&mut self, setup: &Setup, ring: usize, head: u16) {
         let chain = setup.rings[ring]
             .chain(head, &setup.memory)
+            .inspect_err(|fault| tracing::debug!(%fault, "a guest's descriptors are malformed"))
             .unwrap_or_default();
         let command = block::command(&chain, &setup.memory, setup.features)
             .inspect_err(|fault| tracing::debug!(%fault, "a guest's request is malformed"));
@@ -218,10 +222,9 @@ impl<'a, D: Disk> Session<'a, D> {
                 disable_broken_ring(setup, job.ring, &fault);
             }
         }
-        setup
-            .rings
-            .iter_mut()
-            .for_each(|ring| ring.call_if_due(&setup.memory));
+        for ring in &mut setup.rings {
+            ring.call_if_due(&setup.memory);
+        }
     }
 
     /// Readies the rings to be stopped: every request that any server has taken is answered. Says
@@ -272,7 +275,8 @@ async fn peek(socket: &AsyncFd<OwnedFd>) -> io::Result<u32> {
 }
 
 async fn execute(device: &impl BlockDevice, request: Request) -> Result<Outcome, WritesLost> {
-    if request.check(device).is_err() {
+    if let Err(error) = request.check(device) {
+        tracing::debug!(%error, "a guest's request is invalid");
         return Ok(Outcome::Failed);
     }
     match device.execute(request).await {
@@ -280,15 +284,17 @@ async fn execute(device: &impl BlockDevice, request: Request) -> Result<Outcome,
         Ok(Reply::Done | Reply::Extents(_)) => Ok(Outcome::Done(Bytes::new())),
         Err(Error::MustDisconnect(why)) => Err(WritesLost(why)),
         Err(fenced @ Error::Fenced) => Err(WritesLost(fenced.to_string())),
-        Err(_) => Ok(Outcome::Failed),
+        Err(error) => {
+            tracing::debug!(%error, "a guest's request failed");
+            Ok(Outcome::Failed)
+        }
     }
 }
 
 fn mark_writes_lost(setup: &Setup, WritesLost(why): &WritesLost) -> Outcome {
-    setup
-        .inflight
-        .iter()
-        .for_each(|inflight| inflight.mark_writes_lost(why));
+    if let Some(inflight) = &setup.inflight {
+        inflight.mark_writes_lost(why);
+    }
     Outcome::Failed
 }
 

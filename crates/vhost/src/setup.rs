@@ -61,7 +61,9 @@ impl Setup {
             .iter_mut()
             .filter_map(|ring| ring.inherited.take())
         {
-            if let (Some(inflight), false) = (&self.inflight, code.is_valid_for(session_state)) {
+            if let Some(inflight) = &self.inflight
+                && !code.is_valid_for(session_state)
+            {
                 inflight.mark_writes_lost(
                     "it has migrated with unflushed writes that may have been lost",
                 );
@@ -137,7 +139,8 @@ impl VhostUserBackendReqHandlerMut for Setup {
     }
 
     fn get_config(&mut self, offset: u32, size: u32, _: VhostUserConfigFlags) -> Result<Vec<u8>> {
-        let (space, offset) = (block::configuration(self.size_bytes), offset as usize);
+        let space = block::configuration(self.size_bytes);
+        let offset = offset as usize;
         space
             .get(offset..offset + size as usize)
             .map(Vec::from)
@@ -167,10 +170,8 @@ impl VhostUserBackendReqHandlerMut for Setup {
     }
 
     fn get_inflight_fd(&mut self, asked: &VhostUserInflight) -> Result<(VhostUserInflight, File)> {
-        let (mmap_size, rings) = (
-            InflightRegion::size_bytes(asked.num_queues),
-            asked.num_queues,
-        );
+        let mmap_size = InflightRegion::size_bytes(asked.num_queues);
+        let rings = asked.num_queues;
         let file = InflightRegion::blank_file(rings).map_err(failed)?;
         Ok((
             VhostUserInflight::new(mmap_size, 0, rings, asked.queue_size),
@@ -180,7 +181,9 @@ impl VhostUserBackendReqHandlerMut for Setup {
 
     fn set_inflight_fd(&mut self, given: &VhostUserInflight, file: File) -> Result<()> {
         self.expect_idle()?;
-        self.rings.iter_mut().for_each(|ring| _ = ring.stop());
+        for ring in &mut self.rings {
+            ring.stop();
+        }
         self.inflight =
             Some(InflightRegion::open(file, given.mmap_offset, given.num_queues).map_err(failed)?);
         self.is_new_here = self.session_state() == SessionState::New;
@@ -190,7 +193,7 @@ impl VhostUserBackendReqHandlerMut for Setup {
     fn set_vring_num(&mut self, index: u32, size: u32) -> Result<()> {
         let size = u16::try_from(size)
             .ok()
-            .filter(|it| it.is_power_of_two() && *it <= RING_SIZE_MAX);
+            .filter(|size| size.is_power_of_two() && *size <= RING_SIZE_MAX);
         self.stopped_ring(index)?.size = size.ok_or(Error::InvalidParam)?;
         Ok(())
     }
@@ -205,7 +208,8 @@ impl VhostUserBackendReqHandlerMut for Setup {
         _log: u64,
     ) -> Result<()> {
         let translate = |address| self.memory.translate(address).ok_or(Error::InvalidParam);
-        let (descriptors, available) = (translate(descriptors)?, translate(available)?);
+        let descriptors = translate(descriptors)?;
+        let available = translate(available)?;
         self.ring(index)?.layout = Layout {
             descriptors,
             available,

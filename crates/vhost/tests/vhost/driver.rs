@@ -72,8 +72,10 @@ fn start_of(ring: u16) -> u64 {
 
 impl Driver {
     pub(crate) fn new() -> Self {
-        let (memory, kicks) = (shared(MEMORY_BYTES), [event(), event()]);
-        let (features, free) = (!LOG_ALL, start_of(RINGS));
+        let memory = shared(MEMORY_BYTES);
+        let kicks = [event(), event()];
+        let features = !LOG_ALL;
+        let free = start_of(RINGS);
         Self {
             memory,
             features,
@@ -93,7 +95,8 @@ impl Driver {
     }
 
     pub(crate) fn connect(&mut self, disk: &Ram) {
-        let ((ours, theirs), disk) = (UnixStream::pair().unwrap(), disk.clone());
+        let (ours, theirs) = UnixStream::pair().unwrap();
+        let disk = disk.clone();
         let server = thread::spawn(move || tidewater_vhost::serve(theirs, &disk));
         let mut frontend = Frontend::from_stream(ours, RINGS.into());
         frontend
@@ -117,7 +120,8 @@ impl Driver {
         };
         frontend.set_mem_table(&[region]).unwrap();
         for ring in 0..RINGS {
-            let (index, start) = (ring.into(), HYPERVISOR_ADDRESS + start_of(ring));
+            let index = ring.into();
+            let start = HYPERVISOR_ADDRESS + start_of(ring);
             let layout = VringConfigData {
                 queue_max_size: RING_SIZE,
                 queue_size: RING_SIZE,
@@ -155,7 +159,8 @@ impl Driver {
 
     /// Returns the log.
     pub(crate) fn start_logging(&mut self) -> File {
-        let (log, frontend) = (shared(4096), self.frontend());
+        let log = shared(4096);
+        let frontend = self.frontend();
         let region = VhostUserDirtyLogRegion {
             mmap_size: 4096,
             mmap_offset: 0,
@@ -238,8 +243,10 @@ impl Driver {
 
     /// `flags` are those of the data's descriptor.
     pub(crate) fn request(&mut self, kind: u32, offset: u64, data: &[u8], flags: u16) -> Ticket {
-        let (header, length) = (self.header(kind, offset), data.len().try_into().unwrap());
-        let (data, status) = (self.place(data), self.place(&[0xff]));
+        let header = self.header(kind, offset);
+        let length = data.len().try_into().unwrap();
+        let data = self.place(data);
+        let status = self.place(&[0xff]);
         let chain = [
             (header, 16, NEXT, 1),
             (data, length, flags | NEXT, 2),
@@ -259,9 +266,8 @@ impl Driver {
     /// The heads that have been answered, in order, as far back as the ring goes.
     pub(crate) fn answers(&self) -> Vec<u16> {
         let used = start_of(self.ring) + USED;
-        let (count, head) = (self.index(used), |entry| {
-            self.index(used + 2 + 8 * u64::from(entry))
-        });
+        let count = self.index(used);
+        let head = |entry| self.index(used + 2 + 8 * u64::from(entry));
         (count.saturating_sub(RING_SIZE)..count)
             .map(|entry| head(entry % RING_SIZE))
             .collect()

@@ -19,10 +19,8 @@ fn no_malformed_request_reaches_the_disk_or_stops_the_ring() {
         NEXT,
         1,
     );
-    let (data, status) = (
-        driver.place(&[1; 512]),
-        (driver.place(&[0xff]), 1, WRITABLE, 0),
-    );
+    let data = driver.place(&[1; 512]);
+    let status = (driver.place(&[0xff]), 1, WRITABLE, 0);
     let nested = driver.place(&Driver::table(&[(data, 16, INDIRECT, 0)], 0));
     let chains: [&[_]; 12] = [
         &[write, (data, 512, NEXT, 0)],
@@ -80,7 +78,8 @@ fn a_broken_ring_leaves_the_others_working() {
 
 #[test]
 fn memory_full_of_noise_never_ends_the_server() {
-    let seed = std::env::var("TIDEWATER_SEED").map_or(fastrand::u64(..), |it| it.parse().unwrap());
+    let seed =
+        std::env::var("TIDEWATER_SEED").map_or(fastrand::u64(..), |seed| seed.parse().unwrap());
     println!("seed {seed}");
     let mut random = fastrand::Rng::with_seed(seed);
     for _ in 0..300 {

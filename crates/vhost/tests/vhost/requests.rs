@@ -72,7 +72,8 @@ fn a_request_may_be_cut_anywhere_and_come_by_an_indirect_table() {
 
 #[test]
 fn a_driver_that_cannot_flush_has_every_write_made_durable() {
-    let (disk, mut driver) = (Ram::new(), Driver::new());
+    let disk = Ram::new();
+    let mut driver = Driver::new();
     driver.features &= !(1 << VIRTIO_BLK_F_FLUSH);
     driver.connect(&disk);
     assert_eq!(driver.write_and_wait(0, 1), OK);

@@ -17,7 +17,8 @@ fn only_unanswered_requests_are_replayed_though_later_ones_overtook_them() {
     let disk = Ram::new();
     let mut driver = Driver::on(&disk);
     disk.slow.send_replace(Slow::Held);
-    let (slow, old) = (driver.write(SLOW_OFFSET, 1), driver.write(0, 2));
+    let slow = driver.write(SLOW_OFFSET, 1);
+    let old = driver.write(0, 2);
     assert_eq!(driver.status(old), OK);
     // Replaying the old write would bury this one, which the other ring has had its answer to.
     driver.ring = 1;
@@ -37,7 +38,11 @@ fn only_unanswered_requests_are_replayed_though_later_ones_overtook_them() {
     let state = disk.state.lock();
     assert_eq!(
         (
-            state.executed.iter().filter(|it| it.is_write()).count(),
+            state
+                .executed
+                .iter()
+                .filter(|request| request.is_write())
+                .count(),
             state.bytes[0],
             state.bytes[64 << 10]
         ),
