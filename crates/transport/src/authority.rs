@@ -1,4 +1,8 @@
-//! The cluster's certificate authority.
+//! The cluster's certificate authority, which the `tidewater tls` commands use.
+//!
+//! An authority is a directory that holds its certificate, its private key, and a copy of every
+//! certificate that it has issued. [`init`] creates one, [`issue`] signs a certificate with it, and
+//! [`issued`] lists what it has signed. No daemon needs the authority's key.
 
 use std::fs::{self, Permissions};
 use std::io::{self, Write};
@@ -19,20 +23,25 @@ use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, read_certif
 use crate::error::Error;
 use crate::identity::{ISSUED_AT_OID, Identity, Role, expiry};
 
+/// The name of the file that holds the authority's private key.
 pub const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
 /// Where an authority keeps a copy of each certificate that it issues, named by its serial number.
 const ISSUED_DIRECTORY: &str = "issued";
 
 const YEAR: Duration = Duration::from_hours(365 * 24);
+/// How long a certificate is valid, unless the operator chooses otherwise.
 pub const DEFAULT_VALIDITY: Duration = YEAR;
+/// How long an authority is valid. It is meant to outlast the cluster, because replacing an
+/// authority means reissuing every certificate.
 const AUTHORITY_VALIDITY: Duration = YEAR.saturating_mul(20);
-/// A new certificate must work at once on a host whose clock is behind.
+/// A certificate's validity starts this long before it is issued, so that it works at once on a
+/// host whose clock is behind. An hour is a judgement.
 const BACKDATING: Duration = Duration::from_hours(1);
 
 const SECRET_MODE: u32 = 0o600;
 const PUBLIC_MODE: u32 = 0o644;
 
-/// Makes a new authority, but never over an old one.
+/// Creates a new authority in `directory`. Fails if the directory already holds one.
 pub fn init(directory: &Path) -> Result<(), Error> {
     if [AUTHORITY_FILE, AUTHORITY_KEY_FILE]
         .iter()
@@ -57,10 +66,12 @@ pub fn init(directory: &Path) -> Result<(), Error> {
     write_atomically(directory, AUTHORITY_FILE, &certificate.pem(), PUBLIC_MODE)
 }
 
-/// Fills `out` for use with `--tls`, QEMU or libnbd. Issuing into it again is a renewal.
+/// Issues a certificate to `role` and `name`, and writes it to the directory `out` with its new key
+/// and the authority's certificate. That directory suits `--tls`, QEMU and libnbd. Issuing into the
+/// same directory again renews the certificate.
 ///
-/// `addresses` matter only to other software that connects to a host or a controller. They
-/// default to the loopback's.
+/// `addresses` are the IP addresses and DNS names of a host or a controller, and default to
+/// loopback. Only other software checks them. Tidewater checks the role and the name.
 pub fn issue(
     authority: &Path,
     role: Role,
@@ -83,7 +94,7 @@ pub fn issue(
     let certificate = request
         .signed_by(&key, &issuer)
         .map_err(|error| unissuable(name, error))?;
-    // The record comes first, so that no certificate is handed out without one.
+    // The authority's copy is written first, so that every certificate in use can be listed.
     let identity = Identity::from_certificate(certificate.der())
         .ok_or_else(|| unissuable(name, "the name does not fit in a certificate"))?;
     let record = format!("{}.pem", identity.serial);
@@ -101,7 +112,9 @@ pub fn issue(
 /// A certificate that an authority has issued.
 #[derive(Clone, Debug)]
 pub struct Issued {
+    /// The certificate's holder, time of issue and serial number.
     pub identity: Identity,
+    /// The end of the certificate's validity.
     pub expires_at: Timestamp,
 }
 
@@ -136,6 +149,7 @@ pub fn issued(authority: &Path) -> Result<Vec<Issued>, Error> {
     Ok(issued)
 }
 
+/// Validates the operator's input, and builds the contents of a holder's certificate.
 fn request(
     role: Role,
     name: &str,
@@ -168,7 +182,8 @@ fn request(
         .push(DnType::OrganizationalUnitName, role.as_str());
     request.is_ca = IsCa::ExplicitNoCa;
     request.use_authority_key_identifier_extension = true;
-    // No plain key usage: given one, QEMU demands key encipherment, which an ECDSA key cannot do.
+    // The basic key usage extension is left out. If it is present, QEMU demands key encipherment,
+    // which an ECDSA key cannot do.
     request.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
     request
         .extended_key_usages
@@ -176,6 +191,7 @@ fn request(
     Ok(request)
 }
 
+/// Sets a certificate's validity period, its common name and its exact time of issue.
 fn describe(request: &mut CertificateParams, name: &str, validity: Duration) {
     let (now, issued_at) = (SystemTime::now(), Timestamp::now());
     request.not_before = (now - BACKDATING).into();
@@ -194,7 +210,8 @@ fn unissuable(name: &str, reason: impl ToString) -> Error {
     }
 }
 
-/// A process that is reading the directory sees the old file or the new one, never a part.
+/// Writes a file durably, through a rename. A process that reads the directory meanwhile sees the
+/// whole old file or the whole new one.
 fn write_atomically(directory: &Path, name: &str, contents: &str, mode: u32) -> Result<(), Error> {
     let path = directory.join(name);
     let write = || -> io::Result<()> {

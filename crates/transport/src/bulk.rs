@@ -1,8 +1,10 @@
-//! Dialling for a stream that carries gigabytes.
+//! Opens TCP connections for streams that carry gigabytes, and chooses their congestion control.
 //!
-//! BBR sets a timer for each burst of packets, which can take half of the sending thread. What it
-//! buys is speed on long or lossy paths, so a short path does without. Reno stands in because every
-//! process may choose it, and on a short path CUBIC behaves like Reno anyway.
+//! BBR paces its sending with a timer for each burst of packets, which can take half of the sending
+//! thread's time. That makes it faster on long or lossy paths, but gains nothing on short ones. So
+//! where the system's default is BBR, a connection over a short path uses Reno instead. Reno is the
+//! choice because it needs no privilege, and on a short path CUBIC behaves like it anyway. The
+//! measurements are in `journal/data-path.md`.
 
 use std::io;
 use std::net::SocketAddr;
@@ -16,8 +18,11 @@ use crate::tcp;
 
 const PACED: &str = "bbr";
 const UNPACED: &str = "reno";
+/// A path is short if TCP's handshake took less than this. The threshold is a judgement, meant to
+/// separate a local network from longer paths.
 const SHORT_ROUND_TRIP: Duration = Duration::from_micros(500);
 
+/// Connects to the first of the resolved addresses that accepts, or returns the last error.
 pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
     let mut failure = io::Error::other("the name has no address");
     for peer in lookup_host(address).await? {
@@ -34,7 +39,8 @@ pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
     Err(failure)
 }
 
-/// A socket that has once had BBR is paced for good, so it starts without, and goes back to it.
+/// Connects with Reno in place of BBR, and switches back to BBR if the path turns out to be long.
+/// The opposite order would not work, because a socket that has ever used BBR stays paced.
 async fn connect_socket(
     socket: TcpSocket,
     peer: SocketAddr,
@@ -43,7 +49,7 @@ async fn connect_socket(
     let is_replaced = uses(&socket, PACED) && set_tcp_congestion(&socket, UNPACED).is_ok();
     let stream = socket.connect(peer).await?;
     let is_short = || tcp::round_trip(stream.as_fd()).is_ok_and(|time| time < short_round_trip);
-    // A route that names an algorithm has had its way by now, and keeps it.
+    // If the route names an algorithm, the kernel has applied it by now, and it is left alone.
     if is_replaced && uses(&stream, UNPACED) && !is_short() {
         // The stream works with either algorithm, so a failure here is not fatal.
         if let Err(error) = set_tcp_congestion(&stream, PACED) {
@@ -63,7 +69,8 @@ mod tests {
 
     use super::*;
 
-    /// What a socket that starts with `algorithm` ends with. `None` if it can't have that here.
+    /// Returns the algorithm that a socket ends with if it starts with `algorithm`, or `None` if
+    /// this machine does not allow `algorithm`.
     async fn outcome(algorithm: &str, short_round_trip: Duration) -> Option<String> {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let socket = TcpSocket::new_v4().unwrap();

@@ -1,8 +1,12 @@
-//! What a host shows another, to prove that it has been talking to a certificate's holder.
+//! Proof that a certificate's holder has connected to a host.
 //!
-//! A certificate is public, so it proves nothing alone. A voucher adds the signature that its key
-//! made during a handshake, which under TLS 1.3 only that handshake's server has seen. It does not
-//! say which server that was, or when: whoever is shown a voucher can show it again.
+//! A host that forwards a guest's I/O to the disk's owner must show that the guest really connected
+//! to it. A certificate is public, so the certificate alone proves nothing. The proof adds the
+//! signature that the certificate's key made during a TLS handshake. Under TLS 1.3, only the server
+//! of that handshake has seen the signature.
+//!
+//! The proof does not say which server that was, or when. Any host that is shown a proof can
+//! therefore present it again.
 
 use std::fmt;
 
@@ -15,21 +19,31 @@ use crate::credentials::PROVIDER;
 use crate::identity::{Identity, Role, expiry};
 use crate::trust::Trust;
 
-/// How what a client signs begins, in TLS 1.2 and in 1.3. A certificate request is signed by the
-/// same key, and is no secret, but begins with neither.
+/// The first bytes of what a client signs in a TLS 1.2 and in a TLS 1.3 handshake. A proof must
+/// begin with one of these. Otherwise a certificate signing request could pass as a proof, since it
+/// is signed by the same key and is not secret.
 const HANDSHAKE_BEGINNINGS: [&[u8]; 2] = [&[1], &[b' '; 64]];
 
+/// A client's certificate, with the signature that the client made during a TLS handshake.
+///
+/// A server gets one from [`Connection::cert_proof`](crate::Connection::cert_proof), and another
+/// host checks it with [`Security::verify_cert_proof`](crate::Security::verify_cert_proof).
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClientCertProof {
-    /// The holder's certificate, and then any intermediates.
+    /// The holder's certificate and then any intermediates, each in DER.
     pub chain: Vec<Vec<u8>>,
+    /// The handshake message that the client signed.
     pub signed: Vec<u8>,
+    /// The signature of `signed`, made with the certificate's key.
     pub signature: Vec<u8>,
 }
 
 impl ClientCertProof {
-    /// A guest's certificate may have expired since it connected. That ends no connection, so it
-    /// must not end one at the disk's next move either. An operator's opens too much for that.
+    /// Checks the certificate and the signature, and returns the holder's identity.
+    ///
+    /// A guest's certificate is accepted even if it has expired. Expiry does not end an open
+    /// connection, so it must not end one when the disk next moves either. Other roles can do too
+    /// much to be given that exception.
     pub(crate) fn verify(&self, trust: &Trust) -> Result<Identity, Error> {
         let chain: Vec<_> = self
             .chain
@@ -71,7 +85,7 @@ impl ClientCertProof {
     }
 }
 
-/// It opens a disk, so it stays out of logs.
+/// A proof gives access to a disk, so its contents are kept out of logs.
 impl fmt::Debug for ClientCertProof {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter

@@ -1,4 +1,4 @@
-//! One type for every kind of byte stream, and the listener that yields it.
+//! [`Connection`], one type for every kind of byte stream, and the [`Listener`] that accepts them.
 
 use std::io;
 use std::net::IpAddr;
@@ -12,12 +12,17 @@ use crate::cert_proof::ClientCertProof;
 use crate::identity::Identity;
 use crate::socket::{Socket, forward_io};
 
-/// How much is encrypted ahead of the socket, and so can leave in one system call.
+/// How much data TLS may encrypt before the socket takes it, and so how much can be sent in one
+/// system call. The value is a judgement.
 const TLS_WRITE_BUFFER_BYTES: usize = 256 << 10;
 
+/// The pause after a failed `accept`, which keeps a lasting failure from using a whole processor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
-/// A stream over TCP, a Unix socket or TLS. TLS holds written bytes back, so always flush.
+/// A byte stream over TCP or a Unix socket, with or without TLS.
+///
+/// A connection starts without TLS, and [`Security`](crate::Security) upgrades it. TLS buffers what
+/// is written, so a writer must always flush.
 #[derive(Debug)]
 pub struct Connection {
     stream: Stream,
@@ -32,17 +37,18 @@ enum Stream {
 }
 
 impl Connection {
-    /// Who the other end proved to be. Always known under TLS, and never otherwise.
+    /// Returns the identity that the other end proved. It is present exactly when TLS is in use.
     pub fn peer(&self) -> Option<&Identity> {
         self.peer.as_ref()
     }
 
-    /// The proof of [`Connection::peer`], for a server to pass on.
+    /// Returns the proof of [`Connection::peer`], which a server can pass on to another host. Only
+    /// the server's side of a TLS connection has one.
     pub fn cert_proof(&self) -> Option<&ClientCertProof> {
         self.cert_proof.as_ref()
     }
 
-    /// The other end's address, over TCP.
+    /// Returns the other end's IP address, or `None` if this is not a connected TCP socket.
     pub fn origin(&self) -> Option<IpAddr> {
         let Socket::Tcp(stream) = self.socket() else {
             return None;
@@ -50,10 +56,12 @@ impl Connection {
         Some(stream.peer_addr().ok()?.ip())
     }
 
+    /// Whether the connection is over a Unix socket.
     pub fn is_unix(&self) -> bool {
         matches!(self.socket(), Socket::Unix(_))
     }
 
+    /// Wraps a stream whose TLS handshake has succeeded.
     pub(crate) fn secured(
         mut stream: TlsStream<Socket>,
         cert_proof: Option<ClientCertProof>,
@@ -85,6 +93,7 @@ impl Connection {
         }
     }
 
+    /// Returns the bare socket, on which a TLS handshake can start.
     pub(crate) fn into_socket(self) -> io::Result<Socket> {
         match self.stream {
             Stream::Plain(socket) => Ok(socket),
@@ -92,6 +101,7 @@ impl Connection {
         }
     }
 
+    /// Moves the socket to the calling thread's runtime.
     pub(crate) fn reregister(&mut self) -> io::Result<()> {
         match &mut self.stream {
             Stream::Plain(socket) => socket.reregister(),
@@ -140,14 +150,18 @@ impl AsFd for Connection {
     }
 }
 
+/// A listening socket of either kind.
 #[derive(Debug)]
 pub enum Listener {
+    /// Listens on a TCP port.
     Tcp(TcpListener),
+    /// Listens on a Unix socket.
     Unix(UnixListener),
 }
 
 impl Listener {
-    /// Waits out errors, such as a lack of file descriptors: a flood must not end the service.
+    /// Waits for the next connection. Errors, such as a lack of file descriptors, are logged and
+    /// retried, because a flood of connections must not end the service.
     pub async fn accept(&self) -> Connection {
         loop {
             let accepted = match self {

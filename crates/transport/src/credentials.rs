@@ -1,4 +1,7 @@
-//! The files in a `--tls` directory, read again whenever they change.
+//! The certificates and the key in a `--tls` directory.
+//!
+//! Every use of the credentials checks whether the files have changed, and reads them again if so.
+//! A renewal therefore needs neither a restart nor a background thread.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -17,36 +20,41 @@ use rustls::{CipherSuite, RootCertStore};
 use crate::error::Error;
 use crate::identity::{Identity, expiry};
 
-// QEMU and libnbd insist on these names, and one layout serves every role.
-/// The authorities to trust: more than one while an authority is being replaced.
+// QEMU and libnbd require these three file names of a client, and every role uses the same ones.
+/// The file of authorities to trust. It holds more than one while an authority is being replaced.
 pub const AUTHORITY_FILE: &str = "ca-cert.pem";
-/// The holder's certificate, followed by any intermediates.
+/// The file that holds the holder's certificate, followed by any intermediates.
 pub const CERTIFICATE_FILE: &str = "client-cert.pem";
+/// The file that holds the private key of the holder's certificate.
 pub const KEY_FILE: &str = "client-key.pem";
 
+/// The cryptographic algorithms that every handshake uses.
 pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     #[allow(
         deprecated,
         reason = "ring has no post-quantum key exchange, but builds with cc alone"
     )]
     let mut provider = ring::default_provider();
-    // Every block of every disk passes through the cipher: prefer the one with the fewest rounds.
+    // All disk data passes through the cipher, so AES-128, which has the fewest rounds, is first.
     provider
         .cipher_suites
         .sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
     Arc::new(provider)
 });
 
-/// One consistent reading of the directory.
+/// The contents of the directory, checked so that the key matches the certificate.
 #[derive(Debug)]
 pub(crate) struct Credentials {
     pub identity: Identity,
+    /// When the certificate, an intermediate or the last of the authorities expires, whichever is
+    /// first.
     pub expires_at: Timestamp,
     pub key: Arc<CertifiedKey>,
     pub authorities: Arc<RootCertStore>,
     pub client_verifier: Arc<dyn ClientCertVerifier>,
 }
 
+/// A `--tls` directory, with a cache of its contents.
 #[derive(Debug)]
 pub(crate) struct Directory {
     path: PathBuf,
@@ -60,7 +68,8 @@ struct Loaded {
     credentials: Arc<Credentials>,
 }
 
-/// Each file's inode, size and change time.
+/// The inode, size and change time (seconds and nanoseconds) of each of the three files, or `None`
+/// for a file that is missing. Any change to a file changes the fingerprint.
 type Fingerprint = [Option<(u64, u64, i64, i64)>; 3];
 
 impl Directory {
@@ -75,11 +84,14 @@ impl Directory {
         })
     }
 
-    /// A renewal replaces the files one by one, so for a moment they disagree. Until they make
-    /// sense again, the last good reading stands.
+    /// Returns the credentials, after reading the files again if they have changed.
+    ///
+    /// A renewal replaces the files one by one, so for a moment the key does not match the
+    /// certificate. Whenever the files cannot be used, the last good credentials are returned.
     pub(crate) fn current(&self) -> Arc<Credentials> {
         let mut latest = self.latest.lock();
-        // Taken before reading, so that a change during the read is seen next time.
+        // The fingerprint is taken first, so that a change during the read is seen by the next
+        // call.
         let fingerprint = fingerprint(&self.path);
         if fingerprint != latest.fingerprint {
             match read(&self.path) {
@@ -150,6 +162,7 @@ fn read(directory: &Path) -> Result<Credentials, Error> {
     })
 }
 
+/// Reads every certificate in a PEM file.
 pub(crate) fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
     CertificateDer::pem_file_iter(path)
         .and_then(Iterator::collect)

@@ -1,4 +1,4 @@
-//! A bound on the connections that have not yet said who they are and what they want.
+//! A limit on the connections that have been accepted and have not yet finished their handshake.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -10,9 +10,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-/// When full, it evicts the longest waiter of the address that has the most. Turning newcomers away
-/// would let idle sockets lock out real clients, which need only a few round trips. Evicting
-/// regardless of address would let one machine do that by connecting fast enough.
+/// Bounds the number of handshakes in progress on a listener, and the time that each may take.
+///
+/// When the limit is reached, a new handshake evicts the oldest one from the address that has the
+/// most. If new connections were refused instead, idle sockets could lock out real clients, which
+/// need only a few round trips. If the address were ignored, one machine could do the same by
+/// connecting fast enough. Clones share one limit.
 #[derive(Clone, Debug)]
 pub struct HandshakeLimiter {
     capacity: usize,
@@ -20,14 +23,19 @@ pub struct HandshakeLimiter {
     waiting: Arc<Mutex<Waiting>>,
 }
 
+/// The handshakes in progress.
 #[derive(Debug, Default)]
 struct Waiting {
+    /// The number of handshakes that were ever admitted, which gives each one its number.
     arrivals: u64,
+    /// The number of handshakes in `by_address`, over all addresses.
     count: usize,
-    /// By address, and then by order of arrival. Dropping a sender evicts its handshake.
+    /// The handshakes of each address, by number. Dropping a sender evicts its handshake. Unix
+    /// sockets have no address, and are all under `None`.
     by_address: HashMap<Option<IpAddr>, BTreeMap<u64, oneshot::Sender<()>>>,
 }
 
+/// One handshake's entry in [`Waiting`], which is removed when the permit is dropped.
 struct HandshakePermit {
     from: Option<IpAddr>,
     number: u64,
@@ -35,6 +43,7 @@ struct HandshakePermit {
 }
 
 impl HandshakeLimiter {
+    /// Allows `capacity` handshakes at once, each for at most `timeout`.
     pub fn new(capacity: usize, timeout: Duration) -> Self {
         Self {
             capacity,
@@ -43,7 +52,8 @@ impl HandshakeLimiter {
         }
     }
 
-    /// Takes a seat now, and runs `handshake` until it ends, times out or is evicted.
+    /// Counts a handshake from the address `from` at once, evicting another if necessary. The
+    /// returned future runs `handshake` until it ends, times out or is itself evicted.
     pub fn admit<T, Handshake: Future<Output = io::Result<T>>>(
         &self,
         from: Option<IpAddr>,
@@ -84,6 +94,7 @@ impl HandshakeLimiter {
 }
 
 impl Waiting {
+    /// Evicts the oldest handshake of the address that has the most.
     fn evict(&mut self) {
         let longest_waiters = self.by_address.iter().filter_map(|(from, handshakes)| {
             let (oldest, _) = handshakes.first_key_value()?;
@@ -94,6 +105,7 @@ impl Waiting {
         }
     }
 
+    /// Removes a handshake, unless it has been evicted already.
     fn remove(&mut self, from: Option<IpAddr>, number: u64) {
         let Some(handshakes) = self.by_address.get_mut(&from) else {
             return;

@@ -1,4 +1,5 @@
-//! Who a certificate speaks for: its subject's `OU` is the role, and its `CN` the name.
+//! The identity in a certificate. The subject's organizational unit (`OU`) is the holder's role,
+//! and its common name (`CN`) is the holder's name.
 
 use std::fmt;
 use std::str::FromStr;
@@ -7,31 +8,44 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use x509_parser::prelude::{ASN1Time, AttributeTypeAndValue, X509Certificate};
 
-/// The subject's `description`, where our authority notes the exact time of issue. `notBefore`
-/// cannot tell: it is backdated for the sake of slow clocks, and counts whole seconds.
+/// The subject's `description` attribute, in which Tidewater's authority records the exact time of
+/// issue. A revocation needs that time. `notBefore` does not give it, because it is backdated for
+/// the sake of slow clocks, and counts only whole seconds.
 pub(crate) const ISSUED_AT_OID: [u64; 4] = [2, 5, 4, 13];
 
+/// The kind of holder that a certificate was issued to, which determines what it may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
+    /// A controller process.
     Controller,
+    /// A host's agent. The name is the host's name.
     Host,
+    /// A person or program that may change the cluster.
     Operator,
+    /// A person or program that may read the cluster's state, and change nothing.
     Viewer,
-    /// A guest's name is that of its disk.
+    /// A client of one disk. The name is the disk's name.
     Guest,
 }
 
+/// The text that was given is not the name of a [`Role`].
 #[derive(Debug, thiserror::Error)]
 #[error("{0:?} is not a role: use controller, host, operator, viewer or guest")]
 pub struct UnknownRole(String);
 
-/// The holder of a certificate, and what tells that certificate from others of the same holder.
+/// The holder of a certificate, and the fields that distinguish that certificate from the holder's
+/// others.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Identity {
+    /// The holder's role.
     pub role: Role,
+    /// The holder's name, which is meaningful only together with the role.
     pub name: String,
+    /// When the certificate was issued, by the issuer's clock. For a certificate from another
+    /// authority's software, this is the start of its validity.
     pub issued_at: Timestamp,
+    /// The certificate's serial number.
     pub serial: Serial,
 }
 
@@ -80,6 +94,7 @@ impl fmt::Display for Serial {
 }
 
 impl Role {
+    /// Every role.
     pub const ALL: [Self; 5] = [
         Self::Controller,
         Self::Host,
@@ -88,6 +103,7 @@ impl Role {
         Self::Guest,
     ];
 
+    /// Returns the role as it is spelled in a certificate and on the command line.
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Controller => "controller",
@@ -115,8 +131,8 @@ impl fmt::Display for Role {
 }
 
 impl Identity {
-    /// Reads a DER certificate, without verifying it. A subject with no role or name, or with
-    /// several, is nobody.
+    /// Reads the identity in a DER certificate, without verifying the certificate. Returns `None`
+    /// unless the subject has exactly one role and exactly one name.
     pub fn from_certificate(der: &[u8]) -> Option<Self> {
         let certificate = parse(der)?;
         let subject = certificate.subject();
@@ -136,6 +152,7 @@ impl Identity {
         })
     }
 
+    /// Whether the holder has this role and this name.
     pub fn is(&self, role: Role, name: &str) -> bool {
         self.role == role && self.name == name
     }
@@ -147,6 +164,7 @@ impl fmt::Display for Identity {
     }
 }
 
+/// Returns the end of a DER certificate's validity, or `None` if it cannot be parsed.
 pub(crate) fn expiry(der: &[u8]) -> Option<Timestamp> {
     timestamp(parse(der)?.validity().not_after)
 }
@@ -162,6 +180,7 @@ fn timestamp(time: ASN1Time) -> Option<Timestamp> {
     Timestamp::from_second(time.timestamp().min(Timestamp::MAX.as_second())).ok()
 }
 
+/// Returns the text of an attribute that appears exactly once.
 fn only<'a>(mut values: impl Iterator<Item = &'a AttributeTypeAndValue<'a>>) -> Option<&'a str> {
     match (values.next(), values.next()) {
         (Some(value), None) => value.as_str().ok(),

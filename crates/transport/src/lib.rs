@@ -1,8 +1,17 @@
-//! Sockets, mutual TLS, and who is at the other end.
+//! Sockets, mutual TLS, and the identity of the process at the other end.
 //!
-//! A server accepts on a [`Listener`], runs each handshake in a [`HandshakeLimiter`] on its shared runtime,
-//! and then gives the [`Connection`] a thread with [`on_own_thread`]. [`Security`] proves an
-//! [`Identity`]; what that identity may do is for the caller to decide.
+//! A cluster has its own certificate [`authority`]. Each certificate names a [`Role`] and a name,
+//! which together are its holder's [`Identity`]. [`Security`] holds one process's certificate and
+//! performs handshakes with it. This crate only proves identities: the caller decides what each
+//! identity may do.
+//!
+//! A server accepts a [`Connection`] from a [`Listener`], and runs its handshake under a
+//! [`HandshakeLimiter`] on the shared runtime. It then gives the connection a thread with
+//! [`on_own_thread`]. A client calls [`Security::connect`].
+//!
+//! `journal/tls.md` and `journal/revocation.md` give the reasons for this design.
+
+#![warn(missing_docs)]
 
 pub mod authority;
 mod bulk;

@@ -1,4 +1,5 @@
-//! Waking a reader once for a large message, and not for each packet of it.
+//! Reading with a low-water mark (`SO_RCVLOWAT`), so that the reader of a large message is woken
+//! once, instead of once for each packet.
 
 use std::io::{self, IoSlice};
 use std::os::fd::AsFd;
@@ -10,21 +11,26 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use crate::connection::Connection;
 use crate::tcp;
 
-/// TLS may have taken this much of what is wanted from the socket already: a record, and to spare.
+/// The most bytes of a message that TLS may already have taken from the socket: one record of 16
+/// KiB, and a margin. The mark leaves these out, or it would wait for bytes that never come.
 const BUFFERED_BYTES_MAX: usize = 32 << 10;
-/// More would leave the processor's cache before it is read.
+/// The highest mark. It is a judgement that more data would leave the processor's cache before it
+/// was read.
 const LOW_WATER_BYTES_MAX: usize = 512 << 10;
 
-/// A connection whose reader promises that any buffer of more than 32 KiB is one that the peer is
-/// going to fill, as with a message of known length. It sleeps until most of that has come.
+/// A connection on which a large read sleeps until most of its data has arrived.
+///
+/// The caller must pass a buffer of more than 32 KiB only if the peer is certain to fill it, as
+/// with a message of known length. Otherwise the read could wait for ever. Writes are unaffected.
 #[derive(Debug)]
 pub struct LowWaterReader {
     connection: Connection,
-    /// The socket's low-water mark.
+    /// The socket's current low-water mark, which is remembered to save system calls.
     low_water_bytes: usize,
 }
 
 impl LowWaterReader {
+    /// Wraps a connection whose low-water mark is still the default of one byte.
     pub fn new(connection: Connection) -> Self {
         Self {
             connection,

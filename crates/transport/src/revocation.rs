@@ -1,4 +1,4 @@
-//! Which certificates are void.
+//! Revoked certificates, and the test of whether an identity is among them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,20 +6,22 @@ use jiff::Timestamp;
 
 use crate::identity::{Identity, Role, Serial};
 
-/// The void certificates of one role and name.
+/// The revoked certificates of one role and name.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Revocation {
+    /// The role of the certificates' holder.
     pub role: Role,
+    /// The name of the certificates' holder.
     pub name: String,
-    /// Every certificate that was issued up to this time is void. This covers certificates that
+    /// Every certificate that was issued up to this time is revoked. This covers certificates that
     /// nobody has a record of, and leaves the name usable with a newer certificate.
     pub issued_until: Option<Timestamp>,
-    /// These certificates are void whenever they were issued, so no clock affects them.
+    /// These certificates are revoked whenever they were issued, so no clock affects them.
     pub serials: BTreeSet<Serial>,
 }
 
 impl Revocation {
-    /// Whether the certificate that proved `identity` is void.
+    /// Whether this revocation includes the certificate that proved `identity`.
     pub fn covers(&self, identity: &Identity) -> bool {
         identity.is(self.role, &self.name)
             && (self

@@ -1,4 +1,4 @@
-//! What `--tls DIR` or `--insecure` means for a process.
+//! [`Security`], which makes connections with TLS (`--tls DIR`) or without it (`--insecure`).
 
 use std::net::Ipv4Addr;
 use std::path::Path;
@@ -22,19 +22,26 @@ use crate::identity::{Identity, expiry};
 use crate::revocation::{Revocation, Revocations};
 use crate::trust::{Expected, Trust};
 
+/// The time allowed for a TCP connection to open, and again for a TLS handshake. The value is a
+/// judgement.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// A process's credentials, and whom it trusts. Clones share renewals and revocations.
+/// A process's credentials, and its rules for whom to trust.
+///
+/// A process makes one value at startup, and uses it for every connection. The same calls work with
+/// and without TLS. Without TLS, the methods that return an `Option` return `None`. Clones share
+/// renewed certificates and revocations.
 #[derive(Clone, Debug)]
 pub struct Security(Option<Arc<Trust>>);
 
 impl Security {
-    /// No TLS, and no authentication.
+    /// Uses no TLS and no authentication.
     pub fn insecure() -> Self {
         Self(None)
     }
 
-    /// Every later use looks at the directory again, so a renewal needs no restart.
+    /// Loads a `--tls` directory. Every later use checks the directory for changes, so a renewal
+    /// needs no restart.
     pub fn load(directory: impl AsRef<Path>) -> Result<Self, Error> {
         let directory = Directory::open(directory.as_ref())?;
         Ok(Self(Some(Arc::new(Trust {
@@ -43,36 +50,41 @@ impl Security {
         }))))
     }
 
+    /// Whether connections use TLS.
     pub fn is_tls(&self) -> bool {
         self.0.is_some()
     }
 
+    /// Returns the identity in this process's own certificate.
     pub fn identity(&self) -> Option<Identity> {
         Some(self.0.as_ref()?.directory.current().identity.clone())
     }
 
-    /// When this process's certificate runs out, or its authority if that is sooner.
+    /// Returns when this process's certificate expires, or its authority if that is sooner.
     pub fn expires_at(&self) -> Option<Timestamp> {
         Some(self.0.as_ref()?.directory.current().expires_at)
     }
 
-    /// For clients of the API. Only a controller passes as the server, at whatever address.
+    /// Returns the TLS configuration for a client of the API. It accepts any controller as the
+    /// server, at any address.
     pub fn client_config(&self) -> Option<ClientConfig> {
         Some(self.0.as_ref()?.client_config(Expected::Controller))
     }
 
-    /// For clients of etcd, which may show a controller's certificate, or one from the same
-    /// authority that has no role and names the address dialled.
+    /// Returns the TLS configuration for a client of etcd. The server may show a controller's
+    /// certificate, or one from the same authority that has no role and names the server's address.
     pub fn store_client_config(&self) -> Option<ClientConfig> {
         Some(self.0.as_ref()?.client_config(Expected::Store))
     }
 
-    /// Admits any client with an identity that is not revoked.
+    /// Returns the TLS configuration for a server. It accepts any client whose certificate is from
+    /// a trusted authority, has an identity and is not revoked.
     pub fn server_config(&self) -> Option<ServerConfig> {
         Some(self.0.as_ref()?.server_config().0)
     }
 
-    /// Replaces the whole set of revocations.
+    /// Replaces the whole set of revocations. This affects new handshakes, and ends the futures of
+    /// [`Security::revoked`] for the peers that are now revoked.
     pub fn set_revoked(&self, revocations: impl IntoIterator<Item = Revocation>) {
         let Some(trust) = &self.0 else { return };
         let revocations = Revocations::from_iter(revocations);
@@ -83,6 +95,7 @@ impl Security {
         });
     }
 
+    /// Whether the certificate that proved `identity` has been revoked.
     pub fn is_revoked(&self, identity: &Identity) -> bool {
         self.0
             .as_ref()
@@ -121,7 +134,8 @@ impl Security {
         Ok(identity)
     }
 
-    /// Ends once a connection's peer is revoked: never, if it has no identity.
+    /// Returns a future that ends once `peer` is revoked, so that a server can close its
+    /// connection. The future never ends if the peer has no identity.
     pub fn revoked(&self, peer: Option<&Identity>) -> impl Future<Output = ()> + Send + use<> {
         let watched = self.0.clone().zip(peer.cloned());
         async move {
@@ -136,7 +150,8 @@ impl Security {
         }
     }
 
-    /// The server's side of mutual TLS. When insecure, returns the connection as it is.
+    /// Performs the server's side of a mutual TLS handshake. Without TLS, this returns the
+    /// connection unchanged.
     pub async fn accept(&self, connection: Connection) -> io::Result<Connection> {
         let Some(trust) = &self.0 else {
             return Ok(connection);
@@ -155,7 +170,8 @@ impl Security {
         Ok(Connection::secured(stream.into(), cert_proof))
     }
 
-    /// Whom a voucher from another host speaks for.
+    /// Checks a proof that another host has passed on, and returns the identity of the client that
+    /// connected to that host.
     pub fn verify_cert_proof(
         &self,
         cert_proof: &ClientCertProof,
@@ -167,21 +183,23 @@ impl Security {
         )
     }
 
-    /// Dials `address`, where under TLS only the host of that name may answer.
+    /// Connects to an agent at `address`. Under TLS, the server must prove that it is `host_name`.
     pub async fn connect(&self, address: &str, host_name: &str) -> io::Result<Connection> {
         let connection = with_timeout(TcpStream::connect(address)).await?.into();
         self.secure(connection, Expected::Host(host_name.to_owned()))
             .await
     }
 
-    /// Like [`Security::connect`], for a stream that carries gigabytes.
+    /// Works like [`Security::connect`], and also chooses the congestion control that suits a
+    /// stream of gigabytes.
     pub async fn connect_for_bulk(&self, address: &str, host_name: &str) -> io::Result<Connection> {
         let connection = with_timeout(bulk::connect(address)).await?.into();
         self.secure(connection, Expected::Host(host_name.to_owned()))
             .await
     }
 
-    /// The client's side of mutual TLS on an open connection, for a guest: any host will do.
+    /// Performs the client's side of a mutual TLS handshake on an open connection. This is for
+    /// guests, so any host is accepted as the server.
     pub async fn start_tls(&self, connection: Connection) -> io::Result<Connection> {
         self.secure(connection, Expected::AnyHost).await
     }
@@ -191,7 +209,7 @@ impl Security {
             return Ok(connection);
         };
         let connector = TlsConnector::from(Arc::new(trust.client_config(expected)));
-        // Hosts are not known by address, so none is named.
+        // The server is checked by role and name, so the address that rustls requires is a dummy.
         let handshake = connector.connect(Ipv4Addr::UNSPECIFIED.into(), connection.into_socket()?);
         Ok(Connection::secured(
             with_timeout(handshake).await?.into(),

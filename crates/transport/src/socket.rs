@@ -7,6 +7,7 @@ use std::time::Duration;
 use rustix::net::sockopt;
 use tokio::net::{TcpStream, UnixStream};
 
+/// A connected socket without TLS.
 #[derive(Debug)]
 pub(crate) enum Socket {
     Tcp(TcpStream),
@@ -14,8 +15,10 @@ pub(crate) enum Socket {
 }
 
 impl Socket {
-    /// Keepalive only reclaims what a vanished peer left behind, after two minutes. It is slow on
-    /// purpose: to a guest, a dropped connection is a failed disk.
+    /// Wraps a TCP stream, and turns on `TCP_NODELAY` and keepalive.
+    ///
+    /// Keepalive only frees the resources of a peer that has vanished, which takes two minutes. It
+    /// is slow on purpose, because a guest sees a dropped connection as a failed disk.
     pub(crate) fn tcp(stream: TcpStream) -> Self {
         let tune = || -> io::Result<()> {
             stream.set_nodelay(true)?;
@@ -30,7 +33,7 @@ impl Socket {
         Self::Tcp(stream)
     }
 
-    /// Registers with the calling thread's reactor, and leaves the previous one.
+    /// Moves the socket from the runtime that it was registered with to the calling thread's.
     pub(crate) fn reregister(&mut self) -> io::Result<()> {
         let duplicate = self.as_fd().try_clone_to_owned()?;
         *self = match self {

@@ -1,23 +1,28 @@
-//! The TCP options that no safe wrapper offers.
+//! The TCP socket options that need `unsafe`, because no library in use wraps them.
 
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::time::Duration;
 
-/// How a socket's sending fares. The totals count from its opening.
+/// The kernel's statistics on what a socket sends, from which a mirror estimates its bandwidth.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TcpSendCounters {
+    /// The bytes that the peer has acknowledged since the connection opened.
     pub delivered_bytes: u64,
-    /// In the socket, or in a queue on the way.
+    /// The bytes that are unsent in the socket now, plus an estimate of those queued in the
+    /// network.
     pub waiting_bytes: u64,
-    /// For how long the peer had no room, because it was not reading.
+    /// The total time for which sending was limited by the peer's receive window, which happens
+    /// when the peer does not read fast enough.
     pub held_by_peer: Duration,
 }
 
 impl TcpSendCounters {
+    /// Reads the socket's counters. Fails if it is not a TCP socket.
     pub fn of(socket: BorrowedFd<'_>) -> io::Result<Self> {
         let info = info(socket)?;
-        // Of what is under way, the shortest round trip accounts for only its share.
+        // The part of the round trip that exceeds the shortest one seen is time spent in queues.
+        // The same fraction of the unacknowledged bytes is taken to be in those queues.
         let under_way = u64::from(info.tcpi_unacked) * u64::from(info.tcpi_snd_mss);
         let queueing = u64::from(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt));
         let queued = under_way.saturating_mul(queueing) / u64::from(info.tcpi_rtt.max(1));
@@ -29,13 +34,13 @@ impl TcpSendCounters {
     }
 }
 
-/// The shortest so far, the handshake's included.
+/// Returns the shortest round trip that the socket has seen, including that of TCP's handshake.
 pub(crate) fn round_trip(socket: BorrowedFd<'_>) -> io::Result<Duration> {
     Ok(Duration::from_micros(info(socket)?.tcpi_min_rtt.into()))
 }
 
-/// Has the socket count as readable only once it holds `bytes`, or is closed or full. If it holds
-/// that much already, whoever waits is woken now.
+/// Sets the socket's low-water mark, so that it is readable only once it holds `bytes`, or is
+/// closed or full. If it already holds that much, a waiting reader is woken at once.
 pub(crate) fn wake_reader_at(socket: BorrowedFd<'_>, bytes: usize) -> io::Result<()> {
     let bytes = libc::c_int::try_from(bytes).map_err(io::Error::other)?;
     let descriptor = socket.as_raw_fd();

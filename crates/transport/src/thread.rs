@@ -1,4 +1,7 @@
-//! A thread for each long-lived connection.
+//! Gives each long-lived connection a thread of its own.
+//!
+//! Most requests are served from the page cache, which costs less than waking another thread. So
+//! one thread reads a connection's requests, runs them and replies. See `journal/nbd.md`.
 
 use std::io;
 use std::time::Duration;
@@ -7,7 +10,8 @@ use tokio::sync::oneshot;
 
 use crate::connection::Connection;
 
-/// A host has many connections that are mostly idle, so their helper threads don't linger.
+/// How long an idle thread of a connection's blocking pool is kept. A host has many connections
+/// that are mostly idle, so this is far below tokio's default of 10 s. The value is a judgement.
 const HELPER_KEEP_ALIVE: Duration = Duration::from_millis(300);
 
 /// Starts `work` at once, on a new thread with a runtime of its own. The socket wakes that thread

@@ -1,7 +1,7 @@
-//! Whom a handshake accepts.
+//! The checks that a TLS handshake makes of the other end's certificate.
 //!
-//! Our own servers are known by role and name, never by address: addresses change, and any host's
-//! certificate may well say `localhost`.
+//! Tidewater's own servers are recognized by role and name, and never by address. Addresses change,
+//! and any host's certificate may name `localhost`, which would let it pose as a controller there.
 
 use std::sync::{Arc, OnceLock};
 
@@ -24,29 +24,34 @@ use crate::credentials::{Directory, PROVIDER};
 use crate::identity::{Identity, Role};
 use crate::revocation::Revocations;
 
+/// A process's credentials and the revocations that it knows of. rustls consults it during each
+/// handshake, so a configuration that was built earlier still sees renewals and revocations.
 #[derive(Debug)]
 pub(crate) struct Trust {
     pub directory: Directory,
     pub revocations: watch::Sender<Revocations>,
 }
 
-/// The server that a client means to reach.
+/// The server that a client intends to reach.
 #[derive(Debug)]
 pub(crate) enum Expected {
     Controller,
     Host(String),
     AnyHost,
-    /// A controller, or a certificate with no role that names the address dialled.
+    /// A member of etcd. It shows a controller's certificate, or one with no role that names the
+    /// address that the client connected to.
     Store,
 }
 
+/// Verifies a server's certificate on behalf of a client.
 #[derive(Debug)]
 struct ServerCheck {
     trust: Arc<Trust>,
     expected: Expected,
 }
 
-/// Checks one client, and keeps what it signed and its signature.
+/// Verifies a client's certificate on behalf of a server. It also keeps the first signature that it
+/// is shown, from which the server builds a client certificate proof.
 #[derive(Debug)]
 pub(crate) struct ClientCheck {
     trust: Arc<Trust>,
@@ -62,8 +67,8 @@ pub(crate) struct SignedMessage {
 
 const HAS_VERSIONS: &str = "ring supports the default TLS versions";
 
-// Neither side resumes sessions: a resumed one shows no certificate, so it would outlive a
-// revocation or a change of authority.
+// Neither side resumes TLS sessions. A resumed session shows no certificate, so it would still be
+// accepted after a revocation or a change of authority.
 impl Trust {
     pub(crate) fn client_config(self: &Arc<Self>, expected: Expected) -> ClientConfig {
         let check = ServerCheck {
@@ -99,6 +104,8 @@ impl Trust {
         self.revocations.borrow().cover(identity)
     }
 
+    /// Returns the identity in a certificate, unless it has none or is revoked. The caller must
+    /// verify the certificate's chain.
     pub(crate) fn identify(&self, certificate: &CertificateDer<'_>) -> Result<Identity, Error> {
         let identity = Identity::from_certificate(certificate)
             .ok_or(CertificateError::ApplicationVerificationFailure)?;
@@ -109,7 +116,8 @@ impl Trust {
     }
 }
 
-/// rustls asks both kinds of verifier the same three questions. `$note` sees each signature.
+/// Implements the three signature methods that rustls requires of both kinds of verifier. `$note`
+/// is called with the verifier, each signed message and its signature.
 macro_rules! signature_checks {
     ($note:expr) => {
         signature_checks!(verify_tls12_signature, $note);

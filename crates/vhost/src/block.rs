@@ -1,4 +1,8 @@
-//! virtio-blk: what the device offers, and its requests and answers.
+//! The virtio-blk device: its features and configuration, and the format of its requests.
+//!
+//! The guest sends a 16-byte header and any data in buffers that the device reads. The device
+//! returns any data and then one status byte in buffers that it writes. The guest may divide these
+//! bytes among buffers in any way, so this module treats each list of buffers as one run of bytes.
 
 use bytes::Bytes;
 use tidewater_device::{PAYLOAD_BYTES_MAX, Request, SECTOR_BYTES};
@@ -8,35 +12,50 @@ use crate::fault::{Fault, require};
 use crate::memory::MappedMemory;
 use crate::ring::{Buffer, Chain};
 
+/// The virtio-blk features that the device offers.
 pub(crate) const FEATURES: u64 = 1 << VIRTIO_BLK_F_SIZE_MAX
     | 1 << VIRTIO_BLK_F_SEG_MAX
     | 1 << VIRTIO_BLK_F_FLUSH
     | 1 << VIRTIO_BLK_F_MQ
     | 1 << VIRTIO_BLK_F_DISCARD
     | 1 << VIRTIO_BLK_F_WRITE_ZEROES;
+/// The most rings that a guest may use. Drivers usually want one for each processor. The value is a
+/// judgement, and was not measured.
 pub(crate) const RINGS_MAX: u16 = 256;
 
-/// With the header and the status, they fill a ring of QEMU's usual size.
+/// The most data buffers in one request. With the header and the status, that many fill a ring of
+/// QEMU's usual size, which is 128.
 const SEGMENTS_MAX: u32 = 126;
+/// The largest data buffer. It keeps a request of [`SEGMENTS_MAX`] buffers within the largest
+/// payload that a device accepts.
 const SEGMENT_BYTES_MAX: u32 = PAYLOAD_BYTES_MAX / 128;
+/// The guest is asked to discard or zero at most 1 GiB in one request. This is a judgement.
 const ZERO_SECTORS_MAX: u32 = 1 << 21;
+/// The guest is asked to align discards to 4 KiB, the size of a block.
 const DISCARD_ALIGNMENT_SECTORS: u32 = 8;
 
+/// A guest's request, decoded and copied out of its memory.
 #[derive(Debug)]
 pub(crate) enum Command {
+    /// A read, write, flush, discard or write of zeroes, which the device executes.
     Disk(Request),
+    /// A request for the disk's serial number.
     Identify,
+    /// A type of request, or a flag, that this device does not offer.
     Unsupported,
 }
 
+/// The result of a request, as the guest is told it.
 #[derive(Debug)]
 pub(crate) enum Outcome {
+    /// The request succeeded. The bytes are the data to return, and are empty for a write.
     Done(Bytes),
     Failed,
     Unsupported,
 }
 
-/// The configuration space, with room for fields that are newer than this.
+/// Builds the device's configuration space. It is padded with zeroes, because a newer hypervisor
+/// may ask for fields that this server does not know.
 pub(crate) fn configuration(size_bytes: u64) -> [u8; 256] {
     use std::mem::offset_of;
     type Config = virtio_blk_config;
@@ -70,7 +89,8 @@ pub(crate) fn configuration(size_bytes: u64) -> [u8; 256] {
     space
 }
 
-/// Copies the request out of the guest's memory. `features` are those that the guest accepted.
+/// Copies a request out of the guest's memory and decodes it. `features` are the features that the
+/// guest accepted.
 pub(crate) fn command(
     chain: &Chain,
     memory: &MappedMemory,
@@ -97,7 +117,7 @@ pub(crate) fn command(
     let mut header = [0; 16];
     read(0, &mut header)?;
     let [k0, k1, k2, k3, _, _, _, _, sector @ ..] = header;
-    // A driver that knows nothing of flushes takes every write to be durable.
+    // A driver that has not accepted the flush feature assumes that every write is durable.
     let fua = features & 1 << VIRTIO_BLK_F_FLUSH == 0;
     Ok(Command::Disk(match u32::from_le_bytes([k0, k1, k2, k3]) {
         VIRTIO_BLK_T_IN => Request::Read {
@@ -138,6 +158,7 @@ pub(crate) fn command(
     }))
 }
 
+/// Cuts or pads the disk's name to the fixed length of a virtio serial number.
 pub(crate) fn serial(name: &str) -> Bytes {
     name.bytes()
         .chain(std::iter::repeat(0))
@@ -145,7 +166,8 @@ pub(crate) fn serial(name: &str) -> Bytes {
         .collect()
 }
 
-/// Writes the data and then the status, which is the last byte. Returns how much was written.
+/// Writes a request's data into the guest's buffers, and its status into their last byte. Returns
+/// the number of bytes written, which the guest is told in the used ring.
 pub(crate) fn reply(writable: &[Buffer], outcome: &Outcome, memory: &MappedMemory) -> u32 {
     let Some(room) = length(writable).checked_sub(1) else {
         return 0;
@@ -169,7 +191,8 @@ fn length(buffers: &[Buffer]) -> u64 {
     buffers.iter().map(|buffer| u64::from(buffer.length)).sum()
 }
 
-/// Where in the guest's memory each part of `bytes` bytes is, if they start `skip` into `buffers`.
+/// Locates a run of `bytes` bytes that starts `skip` bytes into `buffers`. Each item is the guest
+/// address of one contiguous piece, and the range of the run that the piece holds.
 fn pieces(
     buffers: &[Buffer],
     mut skip: u64,

@@ -1,26 +1,35 @@
-//! What the server needs from whoever runs it.
+//! The interface between this server and the program that runs it.
 
 use tidewater_device::BlockDevice;
 
-/// Names a stretch of a disk's life in which no acknowledged write was lost.
+/// Identifies a write session: a period in a disk's life in which no acknowledged write was lost.
 ///
 /// The first word changes whenever writes may have been lost, and is the same on every host. The
-/// second word may differ from host to host.
+/// second word is for the [`Disk`]'s own use, and may differ from host to host.
 pub type WriteSessionId = [u64; 2];
 
-/// What a socket leads to.
+/// The disk that one hypervisor's connection is served from.
+///
+/// When a newly booted or migrated guest makes its first request, the server asks for the current
+/// write session and binds the guest to it. This server and its successors then open the device
+/// with that id until the guest resets the device.
 pub trait Disk: 'static {
+    /// The device that executes the guest's requests.
     type Device: BlockDevice;
 
-    /// The guest sees the first 20 bytes as the serial number.
+    /// Returns the disk's name. The guest sees the first 20 bytes as the serial number.
     fn name(&self) -> String;
 
+    /// Returns the disk's size. The server asks again before each of the hypervisor's messages.
     fn size_bytes(&self) -> u64;
 
-    /// Waits until the disk is being served, and says under which stamp.
+    /// Waits until the disk is being served, and returns its current write session. The server may
+    /// drop this future and call again.
     fn current_write_session(&self) -> impl Future<Output = WriteSessionId>;
 
-    /// The device answers `MustDisconnect` or `Fenced` once `stamp` no longer holds. From then on the guest gets
-    /// nothing but errors, until it reboots.
+    /// Opens the disk for a guest that relies on `write_session`.
+    ///
+    /// The device must fail requests with `MustDisconnect` or `Fenced` once that session has ended.
+    /// From then on the server gives the guest nothing but errors, until it reboots.
     fn open(&self, write_session: WriteSessionId) -> Self::Device;
 }

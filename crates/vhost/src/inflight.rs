@@ -1,13 +1,18 @@
-//! What a server leaves for the next: the stamp that the guest relies on.
+//! The inflight region, in which a server leaves the guest's write session for the next server.
 //!
-//! The notes are in the protocol's "inflight" memory, which the hypervisor keeps and never reads. The
-//! guest cannot reach it. A server may die between any two stores. The layout, in 64-bit words:
+//! The region is shared memory that the vhost-user protocol provides. The hypervisor keeps it
+//! across reconnections, never reads it, and replaces it when the guest resets the device. The
+//! guest cannot reach it, and it does not migrate. A server may die between any two stores, so
+//! every store must leave the region valid. The layout, in 64-bit words, is:
 //!
 //! ```text
-//! standing, stamp, stamp, then for each ring: the answer being given, and a bit for each head
+//! 0      the state: NEW, BOUND or WRITES_LOST
+//! 1, 2   the write session's id, which is valid in state BOUND
+//! 3...   for each ring: the completion in progress, then a bit for each head that was taken
 //! ```
 //!
-//! Only older servers wrote the words for each ring. They are read when a guest outlives an upgrade.
+//! Only older versions of the server wrote the words for each ring. This version reads them when a
+//! guest keeps running through an upgrade.
 
 use std::fs::File;
 use std::io;
@@ -19,31 +24,40 @@ use vm_memory::{MmapRegion, VolatileMemory};
 use crate::disk::WriteSessionId;
 use crate::memory;
 
+/// The most entries that a ring may have. The region's layout depends on this value.
 pub(crate) const RING_SIZE_MAX: u16 = 1024;
 const HEADER_WORDS: usize = 3;
 const RING_WORDS: usize = 1 + RING_SIZE_MAX as usize / 64;
 
-/// Another layout needs other values, so that a server that doesn't know it gives errors.
+/// The values of the state word. A new layout must use new values, because a server treats any
+/// value that it does not know as `WRITES_LOST`, which is safe.
 const NEW: u64 = 0;
 const BOUND: u64 = 1;
 const WRITES_LOST: u64 = 2;
-/// Set in the word of an answer, beside its head and the used index that it makes.
+/// The bit that marks a ring's first word as a completion in progress. Bits 0 to 15 of that word
+/// are the request's head, and bits 16 to 31 are the used index after the completion.
 const COMPLETING: u64 = 1 << 32;
 
+/// Which write session a guest relies on. The state never returns to `New`: only a fresh region is
+/// new.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum SessionState {
     /// No request has been taken since the guest reset the device, or came to this host.
     New,
+    /// The guest relies on every write that was acknowledged in this write session.
     Bound(WriteSessionId),
-    /// Writes that were acknowledged to this guest may be gone.
+    /// Writes that were acknowledged to this guest may be gone, or the guest has been fenced. It
+    /// gets only errors from the disk.
     WritesLost,
 }
 
+/// A mapping of the inflight region.
 pub(crate) struct InflightRegion {
     mapping: MmapRegion,
     rings: u16,
 }
 
+/// The part of the inflight region that belongs to one ring.
 #[derive(Clone, Copy)]
 pub(crate) struct InflightQueue<'a> {
     inflight: &'a InflightRegion,
@@ -55,6 +69,8 @@ impl InflightRegion {
         8 * (HEADER_WORDS + usize::from(rings) * RING_WORDS) as u64
     }
 
+    /// Creates a zeroed region for the hypervisor to keep. It is sealed against shrinking, which
+    /// would make an access to the mapping end the process.
     pub(crate) fn blank_file(rings: u16) -> io::Result<File> {
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let file = File::from(memfd_create("tidewater-notes", flags)?);
@@ -63,6 +79,7 @@ impl InflightRegion {
         Ok(file)
     }
 
+    /// Maps a region that the hypervisor has handed over.
     pub(crate) fn open(file: File, offset: u64, rings: u16) -> io::Result<Self> {
         Ok(Self {
             mapping: memory::map(file, offset, Self::size_bytes(rings))?,
@@ -78,7 +95,8 @@ impl InflightRegion {
         }
     }
 
-    /// Does nothing unless the guest is new.
+    /// Binds a new guest to a write session. Does nothing unless the state is `New`. The state word
+    /// is stored last, so a server that dies here leaves no half-written id.
     pub(crate) fn bind(&self, write_session: WriteSessionId) {
         if self.session_state() == SessionState::New {
             self.store(1, write_session[0]);
@@ -87,7 +105,8 @@ impl InflightRegion {
         }
     }
 
-    /// Hanging up would only make the hypervisor come back, with the guest none the wiser.
+    /// Records that the guest must get errors until it reboots. Closing the connection would not
+    /// do, because the hypervisor would reconnect and the guest would never learn of the loss.
     pub(crate) fn mark_writes_lost(&self, why: &str) {
         if self.word(0).swap(WRITES_LOST, Ordering::AcqRel) != WRITES_LOST {
             tracing::error!(
@@ -97,6 +116,7 @@ impl InflightRegion {
         }
     }
 
+    /// Returns one ring's part of the region, or `None` if the region was made for fewer rings.
     pub(crate) fn ring(&self, ring: usize) -> Option<InflightQueue<'_>> {
         let first_word = HEADER_WORDS + ring * RING_WORDS;
         (ring < self.rings.into()).then_some(InflightQueue {
@@ -121,8 +141,10 @@ impl InflightRegion {
 }
 
 impl InflightQueue<'_> {
-    /// The heads that an older server took, and that the guest, whose used index is `used`, still
-    /// waits for. The answer that was being given counts if the guest can see it.
+    /// Returns the heads of the requests that an older server took and did not complete.
+    ///
+    /// `used` is the ring's used index. If the server died during a completion, that request counts
+    /// as complete only if the used index had already advanced, so that the guest can see it.
     pub(crate) fn unanswered(self, used: u16) -> Vec<u16> {
         let answer = self.inflight.load(self.first_word);
         let [low, high, ..] = answer.to_le_bytes();

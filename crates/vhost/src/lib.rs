@@ -1,12 +1,33 @@
-//! A vhost-user-blk server.
+//! A vhost-user-blk server, through which a hypervisor such as QEMU gives a guest a virtio disk.
 //!
-//! The hypervisor is trusted with the disk and with the memory that it shares. The guest is not:
-//! whatever it wrote is copied out of its memory once, and checked after that.
+//! The hypervisor connects to a Unix socket and shares the guest's memory with the server. The
+//! guest's driver puts requests in *rings* (split virtqueues) in that memory. The server takes each
+//! request, runs it on a [`Disk`], and *completes* it by adding it to the ring's used half. A
+//! request is identified by its *head*, which is the index of its first descriptor. [`serve`]
+//! handles one hypervisor's connection.
 //!
-//! A guest outlives the server. The stamp that it relies on is in notes that the hypervisor keeps
-//! until the guest resets the device. Notes don't migrate, so the unanswered requests and the first
-//! word of the stamp are kept in the rings themselves. A guest can therefore migrate while its
-//! server is dead.
+//! # Trust
+//!
+//! The hypervisor is trusted with the disk and with the memory that it shares. The guest is not
+//! trusted. The server copies whatever the guest wrote out of its memory once, and checks the copy.
+//!
+//! # Surviving a restart or a migration
+//!
+//! A guest keeps running when the server dies, and its hypervisor reconnects to the next server.
+//! That server needs two things from its predecessor:
+//!
+//! - The requests that were taken and not completed, which it must run again. They are listed in
+//!   the guest's own memory (see `outstanding.rs`).
+//! - The *write session* that the guest relies on, which is a period in which no acknowledged write
+//!   was lost (see [`WriteSessionId`]). If that period has ended, the guest must get errors. The id
+//!   is kept in the protocol's inflight region, which the hypervisor preserves until the guest
+//!   resets the device (see `inflight.rs`).
+//!
+//! The inflight region does not migrate with the guest, so the first word of the id is also kept in
+//! each ring's flags (see `ring.rs`). A guest can therefore migrate while its server is dead.
+//! `journal/guests.md` and `journal/migration.md` give the reasons for this design.
+
+#![warn(missing_docs)]
 
 mod block;
 mod disk;

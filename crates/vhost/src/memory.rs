@@ -1,4 +1,8 @@
-//! The guest's memory. Every access is checked, and every write is logged while the guest migrates.
+//! Access to the guest's memory.
+//!
+//! Every access is checked against the regions that the hypervisor shared. While the guest
+//! migrates, the hypervisor must learn of every page that the server changes, so all writes go
+//! through this module, which records them in the hypervisor's dirty log.
 
 use std::fs::File;
 use std::io;
@@ -12,18 +16,24 @@ use vm_memory::{
 
 use crate::fault::Fault;
 
+/// The memory that one bit of the dirty log covers. The vhost-user protocol fixes this size.
 const LOG_PAGE_BYTES: u64 = 4096;
 
+/// The guest's memory, mapped into this process. Addresses are guest physical addresses.
 #[derive(Default)]
 pub(crate) struct MappedMemory {
     guest: GuestMemoryMmap,
+    /// The hypervisor's description of the regions, which is kept for [`Self::translate`].
     regions: Vec<VhostUserMemoryRegion>,
-    /// A bit for each page, which tells the hypervisor to send it again.
+    /// The dirty log. It has a bit for each page, which tells the hypervisor to send the page to
+    /// the migration's destination again.
     pub log: Option<MmapRegion>,
+    /// Whether the hypervisor has turned the dirty log on, as it does during a migration.
     pub is_logging: bool,
 }
 
-/// Refuses a mapping past the file's end, where an access would end the process.
+/// Maps part of a file that the hypervisor shared. A range past the file's end is refused, because
+/// an access there would end the process with `SIGBUS`.
 pub(crate) fn map(file: File, offset: u64, length: u64) -> io::Result<MmapRegion> {
     let metadata = file.metadata()?;
     if metadata.is_file() && offset.saturating_add(length) > metadata.len() {
@@ -36,6 +46,7 @@ pub(crate) fn map(file: File, offset: u64, length: u64) -> io::Result<MmapRegion
 }
 
 impl MappedMemory {
+    /// Replaces the whole memory map. `files` has one file for each of `regions`.
     pub(crate) fn set_regions(
         &mut self,
         regions: &[VhostUserMemoryRegion],
@@ -54,7 +65,7 @@ impl MappedMemory {
         Ok(())
     }
 
-    /// The guest's address for one of the hypervisor's.
+    /// Converts an address in the hypervisor's process into a guest physical address.
     pub(crate) fn translate(&self, address: u64) -> Option<u64> {
         self.regions.iter().find_map(|region| {
             let offset = address.checked_sub(region.user_addr)?;
@@ -76,12 +87,15 @@ impl MappedMemory {
         Ok(())
     }
 
+    /// Atomically loads one of a ring's 16-bit fields. Whatever the guest wrote before it stored
+    /// that field is visible afterwards.
     pub(crate) fn load_index(&self, address: u64) -> Result<u16, Fault> {
         Ok(u16::from_le(
             self.guest.load(GuestAddress(address), Ordering::Acquire)?,
         ))
     }
 
+    /// Atomically stores one of a ring's 16-bit fields, ordered after every earlier store.
     pub(crate) fn store_index(&self, address: u64, index: u16) -> Result<(), Fault> {
         self.guest
             .store(index.to_le(), GuestAddress(address), Ordering::Release)?;
@@ -89,7 +103,7 @@ impl MappedMemory {
         Ok(())
     }
 
-    /// Stores all four bytes at once, after every earlier store.
+    /// Atomically stores 32 bits, ordered after every earlier store.
     pub(crate) fn store_word(&self, address: u64, word: u32) -> Result<(), Fault> {
         self.guest
             .store(word.to_le(), GuestAddress(address), Ordering::Release)?;
@@ -97,7 +111,8 @@ impl MappedMemory {
         Ok(())
     }
 
-    /// Logs a range that has been written.
+    /// Records in the dirty log, if it is on, that a range has been written. Call this after the
+    /// write, or the hypervisor could send the page too early and never send it again.
     pub(crate) fn mark_dirty(&self, address: u64, length: u64) {
         let Some(log) = self.log.as_ref().filter(|_| self.is_logging) else {
             return;

@@ -1,40 +1,46 @@
-//! The requests that have been taken from a ring and not yet answered, kept in the guest's memory.
+//! The requests that have been taken from a ring and not yet completed, listed in the guest's
+//! memory.
 //!
-//! A server may die at any moment, and the guest may then migrate before another server starts. The
-//! guest's memory is all that reaches the other host, so the list is kept in the half of the ring
-//! that belongs to the device, in places that the driver does not read:
+//! A server may die at any moment, and the guest may then migrate before another server starts.
+//! Only the guest's memory reaches the other host. The list is therefore kept in the used ring,
+//! which is the half of a ring that the device writes, in places that the driver does not read:
 //!
-//! - The entries from the used index onward hold the heads of the unanswered requests. There is one
-//!   free entry for each, because each will be answered in one.
-//! - The word after the last entry holds the number of requests taken. The driver would read it only
-//!   with `VIRTIO_RING_F_EVENT_IDX`, which this server does not offer.
+//! - The entries from the used index onward hold the heads of the outstanding requests. There is a
+//!   free entry for each request, because each will need one for its completion.
+//! - The word after the last entry holds the number of requests taken. The driver would read it
+//!   only with `VIRTIO_RING_F_EVENT_IDX`, which this server must therefore not offer.
 //!
-//! Each store leaves the list complete. The guest can damage the list, which harms only that guest.
+//! After every single store, a successor must be able to recover the whole list. The guest can
+//! damage the list, but that harms only the guest itself.
 
 use std::collections::VecDeque;
 
 use crate::fault::{Fault, require};
 use crate::memory::MappedMemory;
 
+/// The offsets of the used ring's index and of its first entry, in bytes.
 const INDEX: u64 = 2;
 const ENTRIES: u64 = 4;
 const ENTRY_BYTES: u64 = 8;
-/// Where an entry's length is, after its id.
+/// The offset of the length within an entry. The entry's first four bytes are its id, a head.
 const LENGTH: u64 = 4;
 
-/// The used half of one ring, and this server's copy of the list in it.
+/// One used ring, and this server's private copy of the list in it. A *position* counts entries
+/// from the used index, so position 0 is the entry that the next completion will fill.
 #[derive(Debug, Default)]
 pub(crate) struct Outstanding {
-    /// The guest address of the used half.
+    /// The guest address of the used ring.
     address: u64,
     ring_size: u16,
+    /// The used index: the number of requests completed, modulo 65,536.
     next_used: u16,
-    /// In the order of their entries.
+    /// The heads of the outstanding requests, by position. There are at most `ring_size`.
     heads: VecDeque<u16>,
 }
 
 impl Outstanding {
-    /// Starts a list with these heads, for a ring whose memory holds none. See [`Self::store`].
+    /// Starts a list with these heads, without touching the guest's memory. Follow this with
+    /// [`Self::load`] if the memory holds a list, and otherwise with [`Self::store`].
     pub(crate) fn new(address: u64, ring_size: u16, next_used: u16, heads: Vec<u16>) -> Self {
         Self {
             address,
@@ -44,7 +50,8 @@ impl Outstanding {
         }
     }
 
-    /// Reads the list that an earlier server left, and finishes an exchange that it had begun.
+    /// Reads the list that an earlier server left. If that server died while [`Self::answer`] was
+    /// exchanging two heads, this finishes the exchange.
     pub(crate) fn load(&mut self, memory: &MappedMemory) -> Result<(), Fault> {
         let count = memory
             .load_index(self.taken_address())?
@@ -56,6 +63,8 @@ impl Outstanding {
         let heads =
             (0..count.into()).map(|position| memory.load_index(self.entry_address(position)));
         let mut heads = heads.collect::<Result<VecDeque<_>, _>>()?;
+        // A nonzero upper half in the first entry's id means that an exchange was interrupted. If
+        // the first head appears a second time, the displaced head has yet to be stored there.
         if let Some(&first) = heads.front()
             && let Some(displaced) = memory
                 .load_index(self.entry_address(0).wrapping_add(2))?
@@ -91,12 +100,12 @@ impl Outstanding {
         self.heads.iter().copied()
     }
 
-    /// The number of requests that have been answered, as the ring counts them.
+    /// Returns the number of requests that have been completed, modulo 65,536.
     pub(crate) fn answered(&self) -> u16 {
         self.next_used
     }
 
-    /// The number of requests that have been taken, as the ring counts them.
+    /// Returns the number of requests that have been taken, modulo 65,536.
     #[expect(
         clippy::cast_possible_truncation,
         reason = "there are at most `ring_size` heads"
@@ -105,7 +114,8 @@ impl Outstanding {
         self.next_used.wrapping_add(self.heads.len() as u16)
     }
 
-    /// Adds the next request of the ring.
+    /// Adds the next request of the available ring to the list. The head is stored before the
+    /// count, so a successor never counts an entry that was not written.
     pub(crate) fn take(&mut self, head: u16, memory: &MappedMemory) -> Result<(), Fault> {
         require(head < self.ring_size, "a request starts outside its ring")?;
         require(
@@ -118,7 +128,8 @@ impl Outstanding {
         Ok(())
     }
 
-    /// Shows the guest the answer to a request, which thereby leaves the list.
+    /// Completes a request by advancing the used index past it, which also removes it from the
+    /// list. Requests may be completed in any order.
     pub(crate) fn answer(
         &mut self,
         head: u16,
@@ -129,8 +140,9 @@ impl Outstanding {
         let position = position.ok_or(Fault::Rule("an answered request was never taken"))?;
         let first = self.entry_address(0);
         if position > 0 {
-            // The answer must be in the first entry, so the two heads change places. The upper half
-            // of the first entry's id holds the displaced head, plus one, until that has its place.
+            // The completion must be in the first entry, so the two heads are exchanged. Until the
+            // displaced head has been stored in its new entry, the upper half of the first entry's
+            // id holds it, plus one. A crash between these stores therefore loses neither head.
             let displaced = u32::from(self.heads[0]);
             memory.store_word(first, (displaced + 1) << 16 | u32::from(head))?;
             memory.store_word(self.entry_address(position), displaced)?;

@@ -1,5 +1,12 @@
-//! One split virtqueue. Requests are answered in any order, and none is lost or answered twice,
-//! whenever a server dies.
+//! One split virtqueue, called a ring here.
+//!
+//! A ring has three parts in the guest's memory: a table of descriptors that point to buffers, the
+//! available ring in which the guest offers requests, and the used ring in which the server
+//! completes them. The guest signals new requests with a *kick*, and the server interrupts the
+//! guest with a *call*. Both are eventfds.
+//!
+//! Requests are completed in any order. No request may be lost or completed twice, at whatever
+//! moment a server dies.
 
 use std::fs::File;
 use std::io::Write;
@@ -18,22 +25,30 @@ use crate::memory::MappedMemory;
 use crate::outstanding::Outstanding;
 
 const DESCRIPTOR_BYTES: u32 = 16;
-/// Both halves of a ring start with flags, then an index, then their entries.
+/// The available ring and the used ring both start with 16 bits of flags, then a 16-bit index, then
+/// their entries. These are the offsets of the index and of the entries.
 const INDEX: u64 = 2;
 const ENTRIES: u64 = 4;
-/// Drivers read only the lowest bit of the used half's flags. This bit says that the ring is in use:
-/// it may have unanswered requests, and its guest may rely on writes that are not durable.
+/// The bit of the used ring's flags which says that the ring is in use: it may have outstanding
+/// requests, and its guest may rely on writes that are not yet durable. Drivers read only the
+/// lowest bit of these flags, so the others are free, and they migrate with the guest.
 const IN_USE: u16 = 1 << 15;
 
-/// What a ring that is in use says about its guest's stamp, in the other 14 bits of its flags.
+/// The first word of a guest's write session id, encoded in bits 1 to 14 of the used ring's flags.
+///
+/// A server on a migration's destination compares this code with the disk's current write session,
+/// to learn whether the guest's unflushed writes may have been lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct WriteSessionCode(u16);
 
 impl WriteSessionCode {
-    /// An older server used the ring, and listed its unanswered requests only in its notes.
+    /// An older version of the server used the ring. It listed its outstanding requests only in the
+    /// inflight region.
     const OLDER_SERVER: Self = Self(0);
-    /// The guest must get errors on another host: it gets them here, or its stamp does not fit.
+    /// The guest must get errors on another host, either because it gets them here, or because its
+    /// write session is too large to encode.
     const UNUSABLE: Self = Self(1);
+    /// The code of write session 0. The codes below it are the two special values.
     const FIRST_SESSION: u64 = 2;
     const MAX: u16 = (1 << 14) - 1;
 
@@ -46,13 +61,14 @@ impl WriteSessionCode {
             .map_or(Self::UNUSABLE, Self)
     }
 
-    /// Whether a guest that left this code on another host may carry on under `standing` here.
+    /// Whether a guest that arrived from another host with this code may continue here, where the
+    /// disk's write session is that of `session_state`.
     pub(crate) fn is_valid_for(self, session_state: SessionState) -> bool {
         self != Self::UNUSABLE && self == Self::of(session_state)
     }
 }
 
-/// Guest addresses.
+/// The guest addresses of a ring's three parts.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Layout {
     pub descriptors: u64,
@@ -60,40 +76,55 @@ pub(crate) struct Layout {
     pub used: u64,
 }
 
+/// The server's state for one ring.
+///
+/// The hypervisor's messages set the public fields, and then start, enable and stop the ring. While
+/// the ring is started and enabled, the session calls [`Self::take`] and [`Self::chain`] to get a
+/// request, [`Self::answer`] to complete it, and [`Self::call_if_due`] after a group of
+/// completions.
 #[derive(Debug, Default)]
 pub(crate) struct Ring {
+    /// The number of entries, which is a power of two once the hypervisor has set it.
     pub size: u16,
     pub layout: Layout,
+    /// The eventfd that interrupts the guest.
     pub call: Option<File>,
+    /// Whether requests may be taken. The server clears this if the guest corrupts the ring.
     pub is_enabled: bool,
-    /// From its start until the hypervisor stops it.
+    /// The eventfd that the guest signals. It is present exactly while the ring is started.
     kick: Option<AsyncFd<OwnedFd>>,
     outstanding: Outstanding,
-    /// Taken by an earlier server.
+    /// The heads of requests that an earlier server took, and that this one has yet to run again.
     replay: Vec<u16>,
+    /// Whether a request has been completed since the last [`Self::call_if_due`].
     is_call_due: bool,
-    /// What the ring's flags hold, while it is in use.
+    /// The code in the used ring's flags, or `None` if the ring is not marked as in use.
     code: Option<WriteSessionCode>,
-    /// The code that the ring came with from another host, until it has been checked.
+    /// The code that the ring arrived with from another host, until it has been checked.
     pub inherited: Option<WriteSessionCode>,
 }
 
+/// A range of the guest's memory that a descriptor points to. It is checked only when accessed.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Buffer {
     pub address: u64,
     pub length: u32,
 }
 
-/// A request's buffers, as its descriptors were when it was taken.
+/// A request's buffers, copied from its descriptors so that the guest cannot change them later.
 #[derive(Debug, Default)]
 pub(crate) struct Chain {
+    /// The buffers that the server reads: the header, and a write's data.
     pub readable: Vec<Buffer>,
+    /// The buffers that the server writes: a read's data, and the status.
     pub writable: Vec<Buffer>,
 }
 
 impl Ring {
-    /// Picks up where the last server left off. `is_new_here` says that the notes are blank, so a
-    /// ring that is in use has come from another host.
+    /// Starts the ring, and recovers the requests that the last server left outstanding.
+    ///
+    /// `is_new_here` says that the inflight region was blank. A ring that is nevertheless marked as
+    /// in use must then have come from another host.
     pub(crate) fn start(
         &mut self,
         kick: AsyncFd<OwnedFd>,
@@ -127,7 +158,8 @@ impl Ring {
         Ok(())
     }
 
-    /// Marks the ring as in use, under this stamp. From then on its list of requests is valid.
+    /// Marks the ring as in use under `code`. A successor trusts the list of outstanding requests
+    /// only in a marked ring, so the list is stored first.
     fn mark_in_use(&mut self, code: WriteSessionCode, memory: &MappedMemory) -> Result<(), Fault> {
         if self.code != Some(code) {
             if self
@@ -142,7 +174,8 @@ impl Ring {
         Ok(())
     }
 
-    /// Call once every request has been answered, and every write is durable.
+    /// Clears the in-use mark, so that the guest can continue under any write session. Call this
+    /// only when every request has been completed and every write is durable.
     pub(crate) fn mark_quiesced(&mut self, memory: &MappedMemory) -> Result<(), Fault> {
         if self.is_started() && self.code.is_some() {
             memory.store_index(self.layout.used, 0)?;
@@ -151,7 +184,8 @@ impl Ring {
         Ok(())
     }
 
-    /// The last server may have died between an answer and telling anybody of it.
+    /// Marks the used ring as dirty and interrupts the guest. The last server may have died after
+    /// completing a request and before doing either.
     pub(crate) fn announce(&mut self, memory: &MappedMemory) {
         if self.is_started() {
             memory.mark_dirty(self.layout.used, ENTRIES + 8 * u64::from(self.size) + 2);
@@ -159,7 +193,7 @@ impl Ring {
         }
     }
 
-    /// Returns the number of requests that have been answered.
+    /// Stops the ring, and returns the number of requests that have been completed.
     pub(crate) fn stop(&mut self) -> u16 {
         self.kick = None;
         self.is_enabled = false;
@@ -170,7 +204,8 @@ impl Ring {
         self.kick.is_some()
     }
 
-    /// Each kick is an edge of its own, so the counter is never read.
+    /// Is ready if the guest has kicked the ring since the last poll. The eventfd is polled
+    /// edge-triggered and each kick makes a new edge, so its counter never needs to be read.
     pub(crate) fn poll_kick(&self, context: &mut Context<'_>) -> Poll<()> {
         match self.kick.as_ref().map(|kick| kick.poll_read_ready(context)) {
             Some(Poll::Ready(Ok(mut ready))) => {
@@ -181,6 +216,7 @@ impl Ring {
         }
     }
 
+    /// Whether the ring is running and the guest has offered a request that was not yet taken.
     pub(crate) fn has_requests(&self, memory: &MappedMemory) -> bool {
         let index = || memory.load_index(self.layout.available.wrapping_add(INDEX));
         self.is_started()
@@ -188,11 +224,13 @@ impl Ring {
             && index().is_ok_and(|index| index != self.outstanding.taken())
     }
 
-    /// A request that an earlier server took and did not answer.
+    /// Returns the head of a request that an earlier server took and did not complete.
     pub(crate) fn take_again(&mut self) -> Option<u16> {
         self.replay.pop_if(|_| self.kick.is_some())
     }
 
+    /// Returns the head of the next request to run, if there is one. Requests that an earlier
+    /// server left come before new ones.
     pub(crate) fn take(
         &mut self,
         memory: &MappedMemory,
@@ -210,6 +248,8 @@ impl Ring {
         Ok(Some(head))
     }
 
+    /// Follows the descriptors from `head`, through at most one indirect table. The number of steps
+    /// is bounded, because the guest can link descriptors in a cycle.
     pub(crate) fn chain(&self, head: u16, memory: &MappedMemory) -> Result<Chain, Fault> {
         let mut table = self.layout.descriptors;
         let mut entries = u32::from(self.size);
@@ -248,6 +288,7 @@ impl Ring {
         Err(Fault::Rule("a chain of descriptors has no end"))
     }
 
+    /// Completes a request in the used ring. The interrupt is left to [`Self::call_if_due`].
     pub(crate) fn answer(
         &mut self,
         head: u16,
@@ -261,10 +302,13 @@ impl Ring {
         Ok(())
     }
 
-    /// Interrupts the guest once for all the answers since the last time, if it wants that.
+    /// Interrupts the guest once for all the completions since the last time, unless the guest has
+    /// suppressed interrupts.
     pub(crate) fn call_if_due(&mut self, memory: &MappedMemory) {
         if std::mem::take(&mut self.is_call_due) {
-            // The guest sets its flags, and then looks for answers. One of the two must see the other.
+            // The guest enables interrupts and then looks for completions, while the server adds
+            // completions and then reads the flags. The fence makes at least one see the other's
+            // store.
             fence(Ordering::SeqCst);
             let flags = memory.load_index(self.layout.available).unwrap_or_default();
             if u32::from(flags) & VRING_AVAIL_F_NO_INTERRUPT == 0 {

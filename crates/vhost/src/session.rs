@@ -1,6 +1,8 @@
-//! One hypervisor's connection. A single thread takes its messages and runs its guest's requests.
+//! One hypervisor's connection.
 //!
-//! A running request holds nothing of the guest's memory, so that may be remapped at any time.
+//! A single thread handles the hypervisor's messages, takes the guest's requests and completes
+//! them. Requests run concurrently as futures on that thread. A running request holds only copies
+//! of data and guest addresses, so the hypervisor may remap the guest's memory at any time.
 
 use std::future::poll_fn;
 use std::io;
@@ -27,14 +29,19 @@ use crate::inflight::SessionState;
 use crate::ring::{Buffer, WriteSessionCode};
 use crate::setup::{Setup, watch};
 
-/// No request is taken while this many are running, or they hold this much.
+/// No request is taken while this many are running. With [`HELD_BYTES_MAX`], this bounds the memory
+/// that a guest can make the server use. Both values are judgements, and were not measured.
 const RUNNING_MAX: usize = 1024;
+/// No request is taken while the running ones hold this many bytes.
 const HELD_BYTES_MAX: usize = 16 << 20;
-/// The guest is interrupted after this many answers, even if more are about to be ready.
+/// The guest is interrupted after this many completions, even if more are ready, which limits how
+/// long a finished request waits. The NBD server uses the same number; it was not measured here.
 const COMPLETIONS_PER_INTERRUPT_MAX: usize = 16;
 
-/// Serves a hypervisor until it leaves, and then until the last of its requests has ended. This
-/// blocks, so it needs a thread to itself.
+/// Serves one hypervisor until it disconnects, and then waits for its running requests to finish.
+///
+/// This function blocks and runs its own runtime, so it needs a thread to itself. It fails if the
+/// socket fails or if the hypervisor sends a message that cannot be handled.
 pub fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
     socket.set_nonblocking(false)?;
     let setup = Arc::default();
@@ -51,37 +58,50 @@ pub fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
         .build()?
         .block_on(async {
             let ended = session.run(socket, Arc::clone(&setup)).await;
-            // The rings may be another server's by now, so these get no answer.
+            // The rings may belong to another server by now, so these requests are not completed.
+            // They are not cancelled either, because a cancelled write that had already been
+            // forwarded to another host could land after a successor's write.
             while session.running.next().await.is_some() {}
             ended
         })
 }
 
+/// The state of one connection, which [`Session::run`] drives.
 struct Session<'a, D: Disk> {
     disk: &'a D,
+    /// The open device, and the write session that it was opened for.
     device: Option<(WriteSessionId, Arc<D::Device>)>,
+    /// The state that the hypervisor's messages build. Only this thread uses it. It is in a mutex
+    /// because the `vhost` crate's message handler requires that.
     setup: &'a Mutex<Setup>,
     running: FuturesUnordered<BoxFuture<'static, (Job, Result<Outcome, WritesLost>)>>,
+    /// The sum of `held_bytes` over the running requests.
     held_bytes: usize,
-    /// The ring that was last looked at.
+    /// The ring that was looked at last. Rings are served round-robin, so that none is starved.
     last_ring: usize,
 }
 
+/// What is needed to complete a request once it has finished.
 struct Job {
     ring: usize,
     head: u16,
     writable: Vec<Buffer>,
+    /// The memory that the request uses for its data and its list of buffers.
     held_bytes: usize,
 }
 
+/// The device reported that the guest's write session has ended, or that the guest is fenced. The
+/// text is the reason, for the log.
 struct WritesLost(String);
 
 impl<'a, D: Disk> Session<'a, D> {
+    /// Handles messages, finished requests and kicks until the hypervisor disconnects.
     async fn run(&mut self, socket: UnixStream, setup: Arc<Mutex<Setup>>) -> io::Result<()> {
         let watched = watch(socket.try_clone()?.into())?;
         let mut handler = BackendReqHandler::from_stream(socket, setup);
         loop {
-            // A guest that never lets up must not keep the hypervisor from being heard.
+            // Yield to the runtime now and then, so that it polls the socket. Otherwise a guest
+            // that always has requests would keep the hypervisor's messages from being noticed.
             tokio::task::coop::consume_budget().await;
             let needs_write_session = self.take_requests();
             let setup = self.setup;
@@ -100,6 +120,8 @@ impl<'a, D: Disk> Session<'a, D> {
             tokio::select! {
                 biased;
                 message = peek(&watched) => {
+                    // The message handlers cannot wait, so the rings are quiesced here, before the
+                    // handler sees the message that stops one.
                     let is_stopping = message? == u32::from(FrontendReq::GET_VRING_BASE);
                     let is_quiesced = is_stopping && self.quiesce().await;
                     self.setup().is_quiesced = is_quiesced;
@@ -127,7 +149,8 @@ impl<'a, D: Disk> Session<'a, D> {
         lock(self.setup)
     }
 
-    /// Takes from the rings in turn. Says whether requests are waiting for a stamp.
+    /// Takes and starts requests from each ring in turn, until the rings are empty or a limit is
+    /// reached. Returns true if nothing can be taken until the guest is bound to a write session.
     fn take_requests(&mut self) -> bool {
         let setup = &mut *self.setup();
         if setup.session_state() == SessionState::New {
@@ -160,6 +183,8 @@ impl<'a, D: Disk> Session<'a, D> {
         false
     }
 
+    /// Decodes one request and adds it to the running ones. A request that does not need the
+    /// device, or that is malformed, is added as already finished.
     fn start(&mut self, setup: &Setup, ring: usize, head: u16) {
         let chain = setup.rings[ring]
             .chain(head, &setup.memory)
@@ -194,6 +219,8 @@ impl<'a, D: Disk> Session<'a, D> {
             .push(std::future::ready((job, Ok(outcome))).boxed());
     }
 
+    /// Returns the device for the guest's write session, and opens it if necessary. Returns `None`
+    /// if the guest is not bound to a session, or has lost writes.
     fn device(&mut self, session_state: SessionState) -> Option<Arc<D::Device>> {
         let SessionState::Bound(write_session) = session_state else {
             return None;
@@ -206,6 +233,7 @@ impl<'a, D: Disk> Session<'a, D> {
         Some(Arc::clone(device))
     }
 
+    /// Completes `first` and other requests that have already finished, then interrupts the guest.
     fn complete_finished(&mut self, first: (Job, Result<Outcome, WritesLost>)) {
         let setup = &mut *self.setup();
         let others = std::iter::from_fn(|| self.running.next().now_or_never().flatten());
@@ -227,10 +255,12 @@ impl<'a, D: Disk> Session<'a, D> {
         }
     }
 
-    /// Readies the rings to be stopped: every request that any server has taken is answered. Says
-    /// whether all that was written is durable too, so that the guest needs its stamp no longer.
+    /// Prepares the rings to be stopped, by completing every request that this server or an earlier
+    /// one has taken, and then flushing. Returns true if all of the guest's writes are now durable,
+    /// so that it no longer depends on its write session.
     async fn quiesce(&mut self) -> bool {
-        // Rings from another host that could not be checked yet are left as they came.
+        // If a ring has come from another host and has not been checked yet, all are left
+        // unchanged.
         if self.setup().has_inherited() {
             return false;
         }
@@ -262,7 +292,7 @@ fn lock(setup: &Mutex<Setup>) -> MutexGuard<'_, Setup> {
     setup.lock().expect("only this thread locks it")
 }
 
-/// The type of the hypervisor's next message, which stays in the socket.
+/// Waits for the hypervisor's next message and returns its type, leaving it in the socket.
 async fn peek(socket: &AsyncFd<OwnedFd>) -> io::Result<u32> {
     let mut kind = [0; 4];
     let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT;
@@ -274,6 +304,7 @@ async fn peek(socket: &AsyncFd<OwnedFd>) -> io::Result<u32> {
     Ok(u32::from_ne_bytes(kind))
 }
 
+/// Runs a request on the device. Most errors fail only that request.
 async fn execute(device: &impl BlockDevice, request: Request) -> Result<Outcome, WritesLost> {
     if let Err(error) = request.check(device) {
         tracing::debug!(%error, "a guest's request is invalid");
@@ -291,6 +322,7 @@ async fn execute(device: &impl BlockDevice, request: Request) -> Result<Outcome,
     }
 }
 
+/// Records that the guest must get errors from now on, and returns the first of them.
 fn mark_writes_lost(setup: &Setup, WritesLost(why): &WritesLost) -> Outcome {
     if let Some(inflight) = &setup.inflight {
         inflight.mark_writes_lost(why);
@@ -298,6 +330,7 @@ fn mark_writes_lost(setup: &Setup, WritesLost(why): &WritesLost) -> Outcome {
     Outcome::Failed
 }
 
+/// Stops taking requests from a ring that the guest has corrupted, until it is enabled again.
 fn disable_broken_ring(setup: &mut Setup, ring: usize, fault: &Fault) {
     if std::mem::take(&mut setup.rings[ring].is_enabled) {
         tracing::warn!(ring, %fault, "a guest has broken its ring, which waits for a reset");

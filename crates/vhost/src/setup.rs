@@ -1,4 +1,7 @@
-//! The hypervisor's messages, and the state that they build.
+//! The handlers for the hypervisor's vhost-user messages, and the state that they build.
+//!
+//! The `vhost` crate parses each message and calls a method of [`Setup`]. Those methods cannot
+//! wait, so the session does any waiting first, and passes the results in `Setup`'s fields.
 
 use std::fs::File;
 use std::io;
@@ -17,18 +20,24 @@ use crate::inflight::{InflightRegion, RING_SIZE_MAX, SessionState};
 use crate::memory::{self, MappedMemory};
 use crate::ring::{Layout, Ring};
 
+/// Everything that the hypervisor has configured on one connection.
+///
+/// The session refreshes `size_bytes`, `is_busy` and `is_quiesced` before each message.
 #[derive(Default)]
 pub(crate) struct Setup {
     pub size_bytes: u64,
+    /// The virtio features that the guest and the hypervisor accepted.
     pub features: u64,
     pub memory: MappedMemory,
     pub inflight: Option<InflightRegion>,
     pub rings: Vec<Ring>,
-    /// Requests are running, and will be answered on the rings and notes as they are.
+    /// Requests are running. They will be completed on the current rings, so a message that would
+    /// stop a ring or replace the inflight region is refused.
     pub is_busy: bool,
-    /// Every request has been answered, and every write is durable.
+    /// Every request has been completed, and every write is durable.
     pub is_quiesced: bool,
-    /// The notes were blank when they were given: the guest has booted, or has migrated here.
+    /// The inflight region was blank when the hypervisor handed it over, which means that the guest
+    /// has just booted or has migrated to this host.
     is_new_here: bool,
 }
 
@@ -54,7 +63,8 @@ impl Setup {
             .any(|ring| ring.is_started() && ring.inherited.is_some())
     }
 
-    /// Gives the guest errors if it came from another host with writes that may have been lost.
+    /// Checks the rings that came from another host against the disk's write session here. If the
+    /// guest's unflushed writes may have been lost, it gets errors from now on.
     pub(crate) fn check_inherited(&mut self, session_state: SessionState) {
         for code in self
             .rings
@@ -71,7 +81,7 @@ impl Setup {
         }
     }
 
-    /// Makes room for the ring, and returns its place.
+    /// Validates a ring's number, extends `rings` to include it, and returns it as an index.
     fn ring_index(&mut self, index: u32) -> Result<usize> {
         let index = index as usize;
         if index >= block::RINGS_MAX.into() {
@@ -147,7 +157,7 @@ impl VhostUserBackendReqHandlerMut for Setup {
             .ok_or(Error::InvalidParam)
     }
 
-    /// Nothing in it can be changed.
+    /// Ignores the message, because no field of the configuration space is writable.
     fn set_config(&mut self, _: u32, _: &[u8], _: VhostUserConfigFlags) -> Result<()> {
         Ok(())
     }
@@ -218,12 +228,13 @@ impl VhostUserBackendReqHandlerMut for Setup {
         Ok(())
     }
 
-    /// The ring knows better: after a server's death, the hypervisor only guesses.
+    /// Ignores the hypervisor's position in the ring. After a server has died, that position is
+    /// only a guess, whereas the list in the ring's own memory is exact.
     fn set_vring_base(&mut self, _: u32, _: u32) -> Result<()> {
         Ok(())
     }
 
-    /// Starts the ring.
+    /// Starts the ring. In vhost-user, giving a ring its kick eventfd is what starts it.
     fn set_vring_kick(&mut self, index: u8, kick: Option<File>) -> Result<()> {
         self.stopped_ring(index.into())?;
         let kick = kick.ok_or(Error::InvalidOperation("rings are not polled"))?;
@@ -255,7 +266,7 @@ impl VhostUserBackendReqHandlerMut for Setup {
         Ok(())
     }
 
-    /// Stops the ring.
+    /// Stops the ring. In vhost-user, asking for a ring's position is what stops it.
     fn get_vring_base(&mut self, index: u32) -> Result<VhostUserVringState> {
         self.expect_idle()?;
         let ring_index = self.ring_index(index)?;
@@ -266,7 +277,7 @@ impl VhostUserBackendReqHandlerMut for Setup {
         Ok(VhostUserVringState::new(index, ring.stop().into()))
     }
 
-    /// The protocol has withdrawn this, and asks that it be ignored.
+    /// Ignores the message, as the protocol recommends now that it is deprecated.
     fn reset_owner(&mut self) -> Result<()> {
         Ok(())
     }
@@ -318,7 +329,8 @@ impl VhostUserBackendReqHandlerMut for Setup {
     }
 }
 
+/// Registers a descriptor with the current runtime, to wait for it to become readable.
 pub(crate) fn watch(descriptor: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
-    // SAFETY: it owns the descriptor, which this crate never replaces.
+    // SAFETY: the `AsyncFd` owns the descriptor, and this crate never replaces it.
     Ok(unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?)
 }
