@@ -16,12 +16,14 @@ use tidewater_transport::{Identity, Security};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::cluster::{Cluster, State};
 use crate::config::Config;
+use crate::decide::LAST_REPORT_TIMEOUT;
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::UP_SECONDS;
 use crate::inbox::Inbox;
 use crate::store::{RegistryUpdate, RequestEntry, Store};
-use crate::view::{Cluster, LAST_REPORT_TIMEOUT};
+use crate::{assess, decide, render};
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a waiting request looks at soft state, which changes too often to announce.
@@ -39,7 +41,7 @@ pub(crate) struct Controller {
     pub address: String,
     pub store: Store,
     pub peers: reqwest::Client,
-    pub cluster: RwLock<Cluster>,
+    pub state: RwLock<State>,
     /// How far the catalog has got. `None` while it can't be trusted at all.
     pub cached_revision: watch::Sender<Option<Revision>>,
     /// When the registry last answered.
@@ -90,7 +92,7 @@ impl Controller {
     pub(crate) fn new(config: Config, security: Security, address: String, store: Store) -> Self {
         Self {
             peers: tidewater_api::wire::http_client(&security),
-            cluster: RwLock::new(Cluster::new(Default::default(), false, security.is_tls())),
+            state: RwLock::new(State::new(security.is_tls())),
             config,
             security,
             address,
@@ -109,7 +111,7 @@ impl Controller {
     }
 
     pub(crate) fn read<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T {
-        look(&self.cluster.read())
+        look(&self.state.read().current())
     }
 
     /// Waits until the catalog has every transaction that was committed before the call, so that
@@ -160,10 +162,12 @@ impl Controller {
         let deadline = Instant::now() + LAST_REPORT_TIMEOUT;
         for _ in 0..CONFLICTS_MAX {
             let time_left = deadline.saturating_duration_since(Instant::now());
-            self.briefly(time_left, |cluster| !cluster.awaits_last_report(only))
-                .await;
+            self.briefly(time_left, |cluster| {
+                !decide::awaits_last_report(cluster, only)
+            })
+            .await;
             let seen = self.read(|cluster| {
-                let unstored = cluster.final_tallies(only);
+                let unstored = decide::final_tallies(cluster, only);
                 if unstored.is_empty() {
                     Ok(look(cluster))
                 } else {
@@ -191,7 +195,8 @@ impl Controller {
         for _ in 0..CONFLICTS_MAX {
             self.catch_up().await?;
             let (mut edit, verdict) = {
-                let cluster = self.cluster.read();
+                let state = self.state.read();
+                let cluster = state.current();
                 if let Some(earlier) = caller
                     .request
                     .and_then(|id| cluster.catalog.requests.get(&id))
@@ -295,10 +300,10 @@ impl Controller {
                 .moving
                 .iter()
                 .chain(&cluster.catalog.index.protected);
-            cluster
-                .catalog
-                .records(busy)
-                .all(|record| cluster.has_heard_of_lag(record) && cluster.has_heard_of_move(record))
+            cluster.catalog.records(busy).all(|record| {
+                assess::has_heard_of_lag(cluster, record)
+                    && assess::has_heard_of_move(cluster, record)
+            })
         })
         .await;
     }
@@ -306,7 +311,7 @@ impl Controller {
     /// Likewise, before moves are shown: only their sources know what they have sent.
     pub(crate) async fn await_tallies(&self) {
         self.await_figures().await;
-        self.await_reports(Cluster::has_heard_sources).await;
+        self.await_reports(assess::has_heard_sources).await;
     }
 
     /// Gives the source of move `id` time to tell a fresh leader what the move has sent.
@@ -317,7 +322,7 @@ impl Controller {
                 .moves
                 .get(&id)
                 .and_then(|entry| cluster.under_way(entry));
-            under_way.is_none_or(|(record, _)| cluster.has_heard_of_move(record))
+            under_way.is_none_or(|(record, _)| assess::has_heard_of_move(cluster, record))
         })
         .await;
     }
@@ -325,8 +330,8 @@ impl Controller {
     /// A disk as the catalog has it, once a swap of its roles has settled.
     pub(crate) async fn disk_after_role_change(&self, name: &DiskName) -> ApiResult<Disk> {
         self.until(|cluster| match cluster.record(name) {
-            Ok(record) if cluster.awaits_successor(record) => None,
-            found => Some(found.map(|record| cluster.disk(record))),
+            Ok(record) if assess::awaits_successor(cluster, record) => None,
+            found => Some(found.map(|record| render::disk(cluster, record))),
         })
         .await
     }
@@ -336,7 +341,7 @@ impl Controller {
         if self.read(|cluster| cluster.fleet.has_long_listened()) {
             return;
         }
-        self.cluster.write().fleet.notice_pause();
+        self.state.write().fleet.notice_pause();
         let is_over =
             |it: &Cluster| !it.leading || it.seconds_listening() >= UP_SECONDS || are_in(it);
         self.until(|cluster| is_over(cluster).then_some(())).await;

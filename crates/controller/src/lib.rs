@@ -1,21 +1,42 @@
-//! The HTTP API, placement, admission and alerts. No block ever passes through here.
+//! The controller: the HTTP API, placement, admission of moves, and alerts. No disk data passes
+//! through it.
 //!
-//! - `store` is hard state: the registry's entries, and a mirror of them in every controller.
-//! - `fleet` is soft state: what the leader has heard from the hosts.
-//! - `view` joins the two, and [`planner`] decides from plain data. Neither does I/O.
-//! - `duties` act on their own, and `http` on request. Both write only by compare-and-swap.
+//! Several controllers can share one registry. All of them serve requests, and the elected *leader*
+//! also receives the hosts' reports and runs the background tasks. Each module below depends on
+//! those that are listed before it.
+//!
+//! - `store` reads and writes the registry's entries, and caches them in the *catalog*.
+//! - `fleet` is soft state: what the hosts have reported to the leader.
+//! - `cluster` joins the two into a read-only view at one instant.
+//! - `assess` derives facts from that view, such as the state of a move or the lag of a standby.
+//! - `changes` has the building blocks for changing a disk record.
+//! - `restore` repairs the records after the registry has been restored or lost. Its header tells
+//!   the whole story.
+//! - [`planner`] places disks and orders moves. It works on plain data of its own.
+//! - `decide` checks changes and builds the registry updates for them.
+//! - `render` builds responses, alerts and the agents' orders.
+//! - `controller` holds the state behind a lock, and commits decisions.
+//! - `tasks` acts in the background, and `http` on request.
+//!
+//! The modules from `fleet` to `render` do no I/O. Every write to the registry is a
+//! compare-and-swap.
 
+mod assess;
+mod changes;
 mod clock;
+mod cluster;
 mod config;
 mod controller;
-mod duties;
+mod decide;
 mod failure;
 mod fleet;
 mod http;
 mod inbox;
 pub mod planner;
+mod render;
+mod restore;
 mod store;
-mod view;
+mod tasks;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
@@ -83,7 +104,7 @@ pub async fn run_on(
         Store { registry },
     ));
     tokio::select! {
-        () = duties::run(&controller) => {}
+        () = tasks::run(&controller) => {}
         () = http::serve(listener, controller.clone()) => {}
         () = shutdown => {}
     }

@@ -11,7 +11,7 @@
 use tidewater_api::agent::LagBound;
 use tidewater_ownership::Position;
 
-use super::presence::Seconds;
+use super::host_status::Seconds;
 
 /// Past this, an alert fires.
 pub(crate) const LAG_SECONDS_MAX: Seconds = 5.0;

@@ -1,18 +1,16 @@
 //! Soft state: what the leader has heard from the hosts. A new leader starts with none.
 
-mod doubt;
 mod events;
+mod host_status;
 mod lag;
-mod presence;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
-pub(crate) use doubt::RestoreEvidence;
 pub(crate) use events::{EventLog, event};
+pub(crate) use host_status::{FRESH_SECONDS, HostStatus, Seconds, UP_SECONDS};
 use jiff::SignedDuration;
 pub(crate) use lag::{LAG_SECONDS_MAX, Lag, ReportedPosition};
-pub(crate) use presence::{FRESH_SECONDS, HostStatus, Seconds, UP_SECONDS};
 use tidewater_api::agent::{
     CopyReport, CopyState, HostTask, LagBound, MonotonicTimestamp, Phase, Report, Verified,
 };
@@ -22,6 +20,7 @@ use tidewater_ownership::{
 };
 
 use crate::clock;
+use crate::restore::RestoreEvidence;
 use crate::store::{Catalog, Ending};
 
 const CREATION_FAILURES_KEPT: usize = 1024;
@@ -184,8 +183,7 @@ impl Fleet {
     }
 
     /// Until a host has had time to report, its silence means nothing.
-    pub(crate) fn is_known_down(&self, host: &HostName) -> bool {
-        let now = self.now();
+    pub(crate) fn is_known_down(&self, host: &HostName, now: Seconds) -> bool {
         now - self.listening_since >= UP_SECONDS
             && self
                 .hosts
@@ -328,8 +326,8 @@ impl Fleet {
     }
 
     /// Whether this leader has heard `copy` at work, and has been listening without a pause since.
-    pub(crate) fn has_monitored(&self, copy: CopyId) -> bool {
-        let is_awake = self.now() - self.last_awake <= FRESH_SECONDS;
+    pub(crate) fn has_monitored(&self, copy: CopyId, now: Seconds) -> bool {
+        let is_awake = now - self.last_awake <= FRESH_SECONDS;
         is_awake
             && self
                 .at_work

@@ -12,13 +12,14 @@ use tokio::time::{Instant, timeout_at};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
+use crate::cluster::Cluster;
 use crate::controller::{CONFLICTS_MAX, Caller};
-use crate::duties::check_restore_evidence;
 use crate::failure::{ApiError, ApiResult};
-use crate::fleet::RestoreEvidence;
 use crate::inbox::IngestResult;
+use crate::render;
+use crate::restore::RestoreEvidence;
 use crate::store::{Heard, HostEntry, RegistryUpdate};
-use crate::view::Cluster;
+use crate::tasks::check_restore_evidence;
 
 const POLL_SECONDS: std::ops::Range<u64> = 18..22;
 const REGISTRATION_BYTES_MAX: usize = 4096;
@@ -45,7 +46,7 @@ async fn report(
             IngestResult::Returned(report) => *report,
         };
         // Before it can get orders from a registry that has lost its disks.
-        let doubt = controller.read(|it| RestoreEvidence::raised_by(&it.catalog, &host, &report));
+        let doubt = controller.read(|it| RestoreEvidence::raised_by(it.catalog, &host, &report));
         check_restore_evidence(&controller, doubt.as_slice()).await?;
         let register = |cluster: &Cluster| Ok((register(cluster, &host, &report)?, ()));
         controller
@@ -172,7 +173,9 @@ async fn orders(
     let mut bell = controller.subscribe(&host);
     loop {
         let is_loaded = controller.cached_revision.borrow().is_some();
-        let orders = controller.read(|it| (is_loaded && is_ready(it)).then(|| it.orders(&host)));
+        let orders = controller.read(|cluster| {
+            (is_loaded && is_ready(cluster)).then(|| render::orders(cluster, &host))
+        });
         let is_over = Instant::now() >= deadline;
         match orders {
             Some(orders) if is_over || Some(orders.token) != known.token => {

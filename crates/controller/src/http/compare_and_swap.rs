@@ -12,10 +12,12 @@ use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
+use crate::cluster::Cluster;
+use crate::cluster::no_such_disk;
 use crate::controller::{CONFLICTS_MAX, Controller};
 use crate::failure::{ApiError, ApiResult};
 use crate::store::{Generation, NameEntry, RegistryUpdate, Versioned};
-use crate::view::{Cluster, no_such_disk};
+use crate::{changes, restore};
 
 /// Less than an agent waits before it asks another controller too, which would double the work.
 const PERMIT_TIMEOUT: Duration = Duration::from_millis(600);
@@ -66,8 +68,9 @@ async fn swap(
             return Err(not_its_own());
         }
         let changes = std::slice::from_ref(&request.change);
-        let applied = controller.read(|it| {
-            it.change(
+        let applied = controller.read(|cluster| {
+            changes::change(
+                cluster,
                 RegistryUpdate::new(Some(&generation)),
                 &record,
                 changes,
@@ -136,7 +139,8 @@ async fn locate(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<
         None => None,
     };
     // A guest is dropped if its disk is said not to exist, and an awaited host may have it.
-    let absent = || match controller.read(|it| it.awaited_hosts().next().cloned()) {
+    let absent = || match controller.read(|cluster| restore::awaited_hosts(cluster).next().cloned())
+    {
         Some(awaited) => unheard(&awaited),
         None => no_such_disk(&disk),
     };

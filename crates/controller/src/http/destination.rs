@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use tidewater_ownership::{DiskName, DiskRecord, HostName};
 
+use crate::cluster::Cluster;
 use crate::controller::Controller;
+use crate::decide;
 use crate::failure::{ApiError, ApiResult};
 use crate::planner::{self, Purpose};
-use crate::view::Cluster;
 
 const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -40,9 +41,13 @@ pub(super) fn choose(
     to: Option<&HostName>,
     purpose: Purpose,
 ) -> ApiResult<HostName> {
-    let (name, disk) = (&record.name, cluster.planner_disk(record));
+    let (name, disk) = (&record.name, decide::planner_disk(cluster, record));
     let Some(to) = to else {
-        let place = planner::place(&cluster.sites(cluster.catalog.hosts.keys()), &disk, purpose);
+        let place = planner::place(
+            &decide::sites(cluster, cluster.catalog.hosts.keys()),
+            &disk,
+            purpose,
+        );
         return place.map_err(|why| ApiError::conflict(format!("no host can take {name}: {why}")));
     };
     if *to == record.owner.host {
@@ -50,9 +55,8 @@ pub(super) fn choose(
             "{name} is already on {to}. Choose another host"
         )));
     }
-    cluster.expect_usable(to)?;
-    let room = cluster
-        .sites([to].into_iter())
+    decide::expect_usable(cluster, to)?;
+    let room = decide::sites(cluster, [to].into_iter())
         .hosts
         .get(to)
         .map_or(0, planner::Site::room_bytes);

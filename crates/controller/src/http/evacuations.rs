@@ -10,11 +10,15 @@ use tidewater_ownership::{Change, Standby};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
+use crate::assess;
+use crate::changes::GIVE_UP_SECONDS;
+use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::duties::plan_once;
+use crate::decide;
 use crate::failure::{ApiError, ApiResult};
+use crate::render;
 use crate::store::EvacuationEntry;
-use crate::view::{Cluster, GIVE_UP_SECONDS};
+use crate::tasks::plan_once;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -35,7 +39,7 @@ async fn list_evacuations(State(controller): Shared) -> Reply<Vec<Evacuation>> {
         Ok(entries
             .map(|it| Evacuation {
                 moves: Vec::new(),
-                ..cluster.evacuation(it)
+                ..render::evacuation(cluster, it)
             })
             .collect())
     });
@@ -51,8 +55,11 @@ async fn show_evacuation(State(controller): Shared, Path(id): Path<String>) -> R
     controller.catch_up().await?;
     controller.await_tallies().await;
     controller
-        .read_moves(None, |it| {
-            Ok(Json(it.evacuation(it.evacuation_entry(&id)?)))
+        .read_moves(None, |cluster| {
+            Ok(Json(render::evacuation(
+                cluster,
+                cluster.evacuation_entry(&id)?,
+            )))
         })
         .await
 }
@@ -68,7 +75,12 @@ async fn evacuate(
     controller.await_hosts().await;
     if request.dry_run {
         return controller
-            .read_current(|it| Ok(Json(it.rehearse(&propose(it, &request)?))))
+            .read_current(|cluster| {
+                Ok(Json(render::rehearse(
+                    cluster,
+                    &propose(cluster, &request)?,
+                )))
+            })
             .await;
     }
     let decision = controller.decide(&caller, |cluster| {
@@ -86,7 +98,7 @@ async fn evacuate(
                 "{host} is already part of evacuation {id}. Leave it out"
             )));
         }
-        if let Some(Blocked { disk, reason }) = cluster.rehearse(&entry).blocked.first() {
+        if let Some(Blocked { disk, reason }) = render::rehearse(cluster, &entry).blocked.first() {
             return Err(ApiError::conflict(format!(
                 "cannot evacuate {disk}, since {reason}"
             )));
@@ -107,7 +119,12 @@ async fn planned(controller: &Controller, id: &str) -> Reply<Evacuation> {
     plan_once(controller).await?;
     // Again, for what conflicted with the first round's cordons or with an agent's swap.
     plan_once(controller).await?;
-    let show = |cluster: &Cluster| Ok(Json(cluster.evacuation(cluster.evacuation_entry(id)?)));
+    let show = |cluster: &Cluster| {
+        Ok(Json(render::evacuation(
+            cluster,
+            cluster.evacuation_entry(id)?,
+        )))
+    };
     controller.read_moves(None, show).await
 }
 
@@ -118,7 +135,7 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<Evacuation
         hosts.insert(host);
     }
     for rack in &request.racks {
-        cluster.expect_rack(rack)?;
+        decide::expect_rack(cluster, rack)?;
         let members = cluster
             .catalog
             .hosts
@@ -179,8 +196,7 @@ async fn cancel_evacuation(
 ) -> Reply<Evacuation> {
     set_state(&controller, &caller, &id, EvacuationState::Cancelled).await?;
     let edits = controller.read(|cluster| {
-        let standbys = cluster
-            .remains(cluster.evacuation_entry(&id)?)
+        let standbys = assess::remains(cluster, cluster.evacuation_entry(&id)?)
             .standbys
             .into_values();
         // The request may be a repeat, and a later evacuation may want the standby to leave.
@@ -192,7 +208,8 @@ async fn cancel_evacuation(
                     .is_none()
         };
         let staying = standbys.filter(|record| record.standby.as_ref().is_some_and(may_stay));
-        let edits = staying.flat_map(|it| cluster.revise(it, &[Change::RehomeStandby(None)]));
+        let edits =
+            staying.flat_map(|it| decide::revise(cluster, it, &[Change::RehomeStandby(None)]));
         ApiResult::Ok(edits.collect())
     });
     controller.commit_all(edits?, &caller.name).await?;

@@ -3,8 +3,9 @@
 use tidewater_api::metrics::{Scrape, count};
 use tidewater_api::{AlertKind, DiskStandby, MoveState, StandbyState, Standbys};
 
+use crate::cluster::Cluster;
 use crate::fleet::UP_SECONDS;
-use crate::view::Cluster;
+use crate::render;
 
 pub(super) fn render(cluster: &Cluster) -> String {
     let mut scrape = Scrape::new("tidewater");
@@ -54,7 +55,9 @@ fn moves(cluster: &Cluster, scrape: &mut Scrape) {
     let entries = cluster
         .moves_under_way()
         .filter_map(|(_, job)| cluster.catalog.moves.get(&job.id));
-    let moves: Vec<_> = entries.map(|entry| cluster.show_move(entry)).collect();
+    let moves: Vec<_> = entries
+        .map(|entry| render::show_move(cluster, entry))
+        .collect();
     let states = count(
         [Queued, Copying, Mirroring, Ready, Switching],
         moves.iter().map(|it| it.state),
@@ -91,7 +94,7 @@ fn standbys(cluster: &Cluster, scrape: &mut Scrape) {
         current,
         behind,
         worst,
-    } = cluster.standbys();
+    } = render::standbys(cluster);
     let states = [(Seeding, seeding), (Current, current), (Behind, behind)];
     scrape.family(
         "standbys",

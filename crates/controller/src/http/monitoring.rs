@@ -11,10 +11,11 @@ use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::Caller;
-use crate::duties::refresh_alerts;
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::EventLog;
+use crate::render;
 use crate::store::Backup;
+use crate::tasks::refresh_alerts;
 
 const REGISTRY_SILENCE_MAX: Duration = Duration::from_secs(5);
 const EVENT_TIMEOUT: Duration = Duration::from_secs(20);
@@ -56,7 +57,7 @@ async fn metrics(State(controller): Shared) -> impl IntoResponse {
 #[utoipa::path(get, path = "/v1/status", tag = "monitoring", responses((status = OK, body = Status)))]
 async fn status(State(controller): Shared) -> Reply<Status> {
     controller
-        .read_current(|cluster| Ok(Json(cluster.status(&controller.address))))
+        .read_current(|cluster| Ok(Json(render::status(cluster, &controller.address))))
         .await
 }
 

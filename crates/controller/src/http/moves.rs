@@ -8,10 +8,13 @@ use utoipa_axum::routes;
 
 use super::destination;
 use super::reply::{Reply, Routes, Shared, after, page};
+use crate::changes::GIVE_UP_SECONDS;
+use crate::changes::new_move;
 use crate::controller::{Caller, Controller};
+use crate::decide;
 use crate::failure::{ApiError, ApiResult};
 use crate::planner::Purpose;
-use crate::view::{GIVE_UP_SECONDS, new_move};
+use crate::render;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -40,7 +43,7 @@ async fn list_moves(
     controller.catch_up().await?;
     controller.await_tallies().await;
     let listed = controller.read_moves(None, |cluster| {
-        cluster.check_move_filter(&filter)?;
+        decide::check_move_filter(cluster, &filter)?;
         let catalog = &cluster.catalog;
         let entries = catalog
             .index
@@ -54,7 +57,7 @@ async fn list_moves(
                     .active
                     .is_none_or(|active| active == entry.ending.is_none())
         });
-        let moves = entries.map(|entry| cluster.show_move(entry));
+        let moves = entries.map(|entry| render::show_move(cluster, entry));
         let moves = moves.filter(|it| {
             filter
                 .host
@@ -88,7 +91,7 @@ async fn shown(controller: &Controller, id: MoveId) -> Reply<Move> {
             .unwrap_or_default();
         Ok(Json(Move {
             dirty_map,
-            ..cluster.show_move(entry)
+            ..render::show_move(cluster, entry)
         }))
     });
     shown.await
@@ -120,7 +123,10 @@ async fn start_move(
             ..new_move(record, &to)
         };
         let id = job.id;
-        Ok((cluster.revise(record, &[Change::StartMove(job)])?, id))
+        Ok((
+            decide::revise(cluster, record, &[Change::StartMove(job)])?,
+            id,
+        ))
     });
     shown(&controller, decision.await?).await
 }
@@ -208,9 +214,12 @@ async fn steer(
     let decision = controller.decide(caller, |cluster| {
         let entry = cluster.move_entry(id)?;
         if let Some((record, _)) = cluster.under_way(entry) {
-            return Ok((cluster.revise(record, std::slice::from_ref(&change))?, ()));
+            return Ok((
+                decide::revise(cluster, record, std::slice::from_ref(&change))?,
+                (),
+            ));
         }
-        match cluster.show_move(entry).state {
+        match render::show_move(cluster, entry).state {
             state if wanted.contains(&state) => Ok((cluster.edit(), ())),
             MoveState::Completed => Err(ApiError::conflict(format!(
                 "move {id} has already handed {} over to {}. To undo that, start a move back",

@@ -11,10 +11,10 @@ use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared, after, page};
 use crate::clock;
+use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
 use crate::store::{Catalog, RegistryUpdate};
-use crate::view::Cluster;
 
 /// X.509 allows a common name 64 characters, and a disk's name may be longer than that.
 const NAME_BYTES_MAX: usize = 256;
@@ -129,7 +129,7 @@ fn decide(
         .into_iter()
         .flatten()
         .any(|known| known.is(*role, name));
-    if !is_vouched_for && !is_in_use && earlier.is_none() && !knows(&cluster.catalog, *role, name) {
+    if !is_vouched_for && !is_in_use && earlier.is_none() && !knows(cluster.catalog, *role, name) {
         return Err(ApiError::not_found(format!(
             "the cluster knows of no {role} {name}, so nothing was revoked. `tidewater tls list \
              CA_DIR` shows what was issued, and `tidewater tls revoke --help` how to revoke it"

@@ -11,11 +11,16 @@ use utoipa_axum::routes;
 use super::destination;
 use super::disks::creation::once_serving;
 use super::reply::{Reply, Routes, Shared};
+use crate::changes::new_copy_on;
+use crate::changes::new_move;
+use crate::cluster::Cluster;
 use crate::controller::Caller;
+use crate::decide;
+use crate::decide::PromotionObstacle;
 use crate::failure::{ApiError, ApiResult};
 use crate::planner::Purpose;
+use crate::render;
 use crate::store::{LostStandby, RegistryUpdate, Versioned};
-use crate::view::{Cluster, PromotionObstacle, new_copy_on, new_move};
 
 /// How long an owner that is up gets to show that it is alive and serving.
 const OWNER_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -32,7 +37,7 @@ pub(super) fn routes() -> Routes {
 async fn summarize_standbys(State(controller): Shared) -> Reply<Standbys> {
     controller.await_figures().await;
     controller
-        .read_current(|cluster| Ok(Json(cluster.standbys())))
+        .read_current(|cluster| Ok(Json(render::standbys(cluster))))
         .await
 }
 
@@ -61,7 +66,8 @@ async fn add_standby(
         }
         let host = destination::choose(cluster, record, request.to.as_ref(), Purpose::Standby)?;
         Ok((
-            cluster.revise(
+            decide::revise(
+                cluster,
                 record,
                 &[Change::AddStandby {
                     location: new_copy_on(&host),
@@ -72,7 +78,7 @@ async fn add_standby(
         ))
     });
     decision.await?;
-    controller.read(|cluster| Ok(Json(cluster.disk(cluster.record(&disk)?))))
+    controller.read(|cluster| Ok(Json(render::disk(cluster, cluster.record(&disk)?))))
 }
 
 /// Deletes the standby. For a disk that lost its standby with a host, ends the alert about that.
@@ -90,10 +96,13 @@ async fn remove_standby(
             let note = format!("{disk} needs no standby");
             return Ok((edit.delete::<LostStandby>(&record.id).note(note), ()));
         }
-        Ok((cluster.revise(record, &[Change::RemoveStandby])?, ()))
+        Ok((
+            decide::revise(cluster, record, &[Change::RemoveStandby])?,
+            (),
+        ))
     });
     decision.await?;
-    controller.read(|cluster| Ok(Json(cluster.disk(cluster.record(&disk)?))))
+    controller.read(|cluster| Ok(Json(render::disk(cluster, cluster.record(&disk)?))))
 }
 
 /// Makes the standby the owner, and waits for that. Refused if a flushed write could be lost.
@@ -159,7 +168,7 @@ fn promotion(
     record: &Versioned<DiskRecord>,
     is_owner_alive: bool,
 ) -> ApiResult<(RegistryUpdate, MoveId)> {
-    let standby = cluster.check_promotion(record, is_owner_alive).map_err(|obstacle| {
+    let standby = decide::check_promotion(cluster, record, is_owner_alive).map_err(|obstacle| {
         let disk = &record.name;
         let advice = match &obstacle {
             PromotionObstacle::Refused(_) => String::new(),
@@ -189,7 +198,7 @@ fn promotion(
         .collect();
     let reason = Some("the standby was promoted instead");
     Ok((
-        cluster.revise_within(cluster.edit(), record, &changes, reason)?,
+        decide::revise_within(cluster, cluster.edit(), record, &changes, reason)?,
         id,
     ))
 }

@@ -6,10 +6,12 @@ use tidewater_api::{AttachOptions, Attachment, Disk, ProblemKind};
 use tidewater_ownership::{Change, DiskName, DiskRecord, HostName};
 use utoipa_axum::routes;
 
+use crate::cluster::Cluster;
 use crate::controller::Caller;
+use crate::decide;
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
-use crate::view::Cluster;
+use crate::render;
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(attach_disk, detach_disk))
@@ -29,11 +31,11 @@ async fn attach_disk(
     controller.await_hosts().await;
     let decision = controller.decide(&caller, |cluster| {
         let entry = cluster.host_entry(&host)?;
-        cluster.expect_up(&host)?;
+        decide::expect_up(cluster, &host)?;
         let edit = cluster.edit().expect(&host, Some(entry));
         let attach = Change::Attach(host.clone(), mode);
         Ok((
-            cluster.revise_within(edit, cluster.record(&disk)?, &[attach], None)?,
+            decide::revise_within(cluster, edit, cluster.record(&disk)?, &[attach], None)?,
             (),
         ))
     });
@@ -90,7 +92,7 @@ fn ready_attachment(cluster: &Cluster, disk: &DiskName, host: &HostName) -> ApiR
         disk: disk.clone(),
         host: host.clone(),
         socket,
-        nbd_uri: cluster.uri(host, &nbd_export),
+        nbd_uri: render::uri(cluster, host, &nbd_export),
         nbd_address: cluster.host_entry(host)?.registration.nbd_address.clone(),
         nbd_export,
         nbd_tls: cluster.uses_tls,
@@ -115,7 +117,7 @@ async fn detach_disk(
 ) -> Reply<Disk> {
     controller.await_hosts().await;
     controller
-        .read_current(|cluster| cluster.expect_host(&host))
+        .read_current(|cluster| decide::expect_host(cluster, &host))
         .await?;
     let asked_at = controller.read(|cluster| cluster.fleet.now());
     // A guest that has only just come, or just left, is in no report yet.
@@ -131,7 +133,7 @@ async fn detach_disk(
                 "a guest on {host} is using {disk}, or may be reconnecting. Stop or migrate it first"
             )));
         }
-        Ok((cluster.revise(cluster.record(&disk)?, &[Change::Detach(host.clone())])?, ()))
+        Ok((decide::revise(cluster, cluster.record(&disk)?, &[Change::Detach(host.clone())])?, ()))
     });
     decision.await?;
     // An owner that is up gets a moment, so that plain exports can write when the answer comes.
@@ -141,5 +143,5 @@ async fn detach_disk(
             .is_none_or(|record| !cluster.is_up(&record.owner.host) || is_enforced(cluster, record))
     };
     controller.briefly(REPORT_TIMEOUT, is_settled).await;
-    controller.read(|cluster| Ok(Json(cluster.disk(cluster.record(&disk)?))))
+    controller.read(|cluster| Ok(Json(render::disk(cluster, cluster.record(&disk)?))))
 }

@@ -9,11 +9,13 @@ use tidewater_device::DISK_BYTES_MAX;
 use tidewater_ownership::{CopyLocation, DiskId, DiskName, DiskRecord, Epoch, Origin};
 use utoipa_axum::routes;
 
+use crate::changes::new_copy_on;
+use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
+use crate::decide;
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{Reply, Routes, Shared};
 use crate::store::RegistryUpdate;
-use crate::view::{Cluster, new_copy_on};
 
 const SECTOR_BYTES: u64 = 512;
 const PATH_BYTES_MAX: usize = 4096;
@@ -110,7 +112,7 @@ async fn create_and_wait(
 ) -> ApiResult<Disk> {
     controller.await_hosts().await;
     let id = controller.decide(caller, |cluster| {
-        cluster.expect_usable(&record.owner.host)?;
+        decide::expect_usable(cluster, &record.owner.host)?;
         Ok((insertion(cluster, record)?, record.id))
     });
     await_created(controller, id.await?, &record.name).await
@@ -140,7 +142,7 @@ pub(super) fn insertion(cluster: &Cluster, record: &DiskRecord) -> ApiResult<Reg
             )));
         }
     }
-    cluster.expect_thawed(record)?;
+    decide::expect_thawed(cluster, record)?;
     Ok(cluster
         .edit()
         .expect(host, Some(cluster.host_entry(host)?))

@@ -8,11 +8,14 @@ use tidewater_ownership::DiskName;
 use utoipa_axum::routes;
 
 use super::host_tasks::{HostTaskHandle, HostTaskState};
+use crate::cluster::Cluster;
 use crate::controller::Caller;
-use crate::duties::overrule_wait;
+use crate::decide;
 use crate::failure::ApiError;
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
-use crate::view::Cluster;
+use crate::render;
+use crate::restore;
+use crate::restore::overrule_wait;
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(force_start_disk))
@@ -31,14 +34,14 @@ async fn force_start_disk(
     let refuse = |why: &str| ApiError::conflict(format!("cannot force {disk} to start: {why}"));
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
-        if cluster.owner_wait(record).is_none() {
+        if decide::owner_wait(cluster, record).is_none() {
             return Err(refuse(
                 "its owner is not waiting for another host. `tidewater alerts` says what else may \
                  be wrong",
             ));
         }
         // The registry itself holds an owner back after a restore. Any other wait is the agent's.
-        let edit = match cluster.wait_after_restore(record) {
+        let edit = match restore::wait_after_restore(cluster, record) {
             Some(_) => overrule_wait(cluster, record),
             None => cluster.edit(),
         };
@@ -72,7 +75,7 @@ async fn force_start_disk(
     };
     controller.briefly(REPORT_TIMEOUT, is_serving).await;
     controller
-        .read_current(|cluster| Ok(cluster.disk(cluster.record(&disk)?)))
+        .read_current(|cluster| Ok(render::disk(cluster, cluster.record(&disk)?)))
         .await
         .map(Json)
 }

@@ -3,9 +3,9 @@
 use tidewater_api::agent::{HostTask, Verified};
 use tidewater_ownership::HostName;
 
+use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::fleet::PendingHostTask;
-use crate::view::Cluster;
 
 const TASKS_PER_HOST_MAX: usize = 64;
 
@@ -30,7 +30,7 @@ impl<'a> HostTaskHandle<'a> {
         host_task: HostTask,
     ) -> Option<Self> {
         let id = fastrand::u64(..);
-        let mut cluster = controller.cluster.write();
+        let mut cluster = controller.state.write();
         let host_tasks = cluster.fleet.host_tasks.entry(host.clone()).or_default();
         (host_tasks.len() < TASKS_PER_HOST_MAX).then(|| {
             host_tasks.insert(
@@ -69,7 +69,7 @@ impl Drop for HostTaskHandle<'_> {
     fn drop(&mut self) {
         if let Some(host_tasks) = self
             .controller
-            .cluster
+            .state
             .write()
             .fleet
             .host_tasks

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use tidewater_ownership::{DiskName, DiskRecord, HostName};
 
+use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::failure::{ApiError, ApiResult};
-use crate::view::Cluster;
 
 /// Hosts report every second. One that has fallen silent counts as down after five.
 const FRESH_REPORTS_TIMEOUT: Duration = Duration::from_secs(7);
@@ -88,7 +88,7 @@ fn guest_host<'a>(cluster: &'a Cluster, disk: &DiskName) -> Option<&'a HostName>
     })
 }
 
-fn hosts_up(cluster: &Cluster) -> impl Iterator<Item = &HostName> {
+fn hosts_up<'a>(cluster: &'a Cluster) -> impl Iterator<Item = &'a HostName> {
     cluster
         .catalog
         .hosts

@@ -17,11 +17,13 @@ use utoipa_axum::routes;
 
 use self::host_tasks::{HostTaskHandle, HostTaskState};
 use self::in_use::{await_guest_counts, expect_unused};
+use crate::cluster::Cluster;
 use crate::controller::Caller;
-use crate::duties::plan_once;
+use crate::decide;
 use crate::failure::ApiError;
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared, after, page};
-use crate::view::Cluster;
+use crate::render;
+use crate::tasks::plan_once;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -41,15 +43,17 @@ async fn list_disks(
     let range = after(&paging, |cursor| cursor.parse::<DiskName>().ok())?;
     controller.await_figures().await;
     let disks = controller.read_current(|cluster| {
-        cluster.check_disk_filter(&filter)?;
+        decide::check_disk_filter(cluster, &filter)?;
         let ids = cluster.catalog.names.range(range).map(|(_, id)| &id.0);
         let records = cluster
             .catalog
             .records(ids)
             .filter(|it| matches(it, &filter));
-        Ok(page(&paging, records.map(|it| cluster.disk(it)), |disk| {
-            disk.name.to_string()
-        }))
+        Ok(page(
+            &paging,
+            records.map(|it| render::disk(cluster, it)),
+            |disk| disk.name.to_string(),
+        ))
     });
     disks.await.map(Json)
 }
@@ -102,8 +106,8 @@ async fn delete_disk(
             expect_unused(cluster, record)?;
         }
         Ok((
-            cluster.revise(record, &cluster.deletion(record))?,
-            cluster.disk(record),
+            decide::revise(cluster, record, &decide::deletion(cluster, record))?,
+            render::disk(cluster, record),
         ))
     });
     let deleted = decision.await?;
@@ -121,7 +125,7 @@ async fn delete_disk(
     // If the owner's host has turned out to be down, this keeps its copy before the host can return.
     let is_unreached = controller.read(|cluster| {
         let record = cluster.catalog.disks.get(&deleted.id);
-        record.is_some_and(|record| cluster.keep_unreached_copy(record).is_some())
+        record.is_some_and(|record| decide::keep_unreached_copy(cluster, record).is_some())
     });
     if is_unreached && let Err(error) = plan_once(&controller).await {
         tracing::warn!(%disk, %error, "cannot plan after deleting a disk");

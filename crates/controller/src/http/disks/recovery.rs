@@ -9,12 +9,15 @@ use tidewater_ownership::{Change, CopyLocation, DiskName, DiskRecord, HostName, 
 use utoipa_axum::routes;
 
 use super::creation::{await_created, insertion, new_record};
+use crate::assess;
+use crate::changes::new_copy_on;
 use crate::clock;
+use crate::cluster::Cluster;
 use crate::controller::Caller;
+use crate::decide;
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::store::Versioned;
-use crate::view::{Cluster, new_copy_on};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new()
@@ -37,19 +40,19 @@ async fn recover_disk(
         let kept = request
             .from
             .as_ref()
-            .and_then(|host| cluster.kept_copy(&disk, host));
+            .and_then(|host| decide::kept_copy(cluster, &disk, host));
         let report = kept.and_then(|(_, retired)| cluster.copy_report(&retired.location));
         report.is_none_or(|copy| matches!(copy.state, CopyState::Stale | CopyState::Missing))
     };
     controller.briefly(REPORT_TIMEOUT, has_stood_down).await;
     let decision = controller.decide(&caller, |cluster| {
         if let Some(host) = &request.from {
-            cluster.expect_host(host)?;
+            decide::expect_host(cluster, host)?;
         }
         let kept = request
             .from
             .as_ref()
-            .and_then(|host| cluster.kept_copy(&disk, host));
+            .and_then(|host| decide::kept_copy(cluster, &disk, host));
         let (old, (source, from)) =
             match kept.filter(|(_, kept)| !cluster.is_missing(&kept.location)) {
                 Some((old, kept)) => (old, described(&kept.location, CopyRole::Stale, None)),
@@ -58,7 +61,7 @@ async fn recover_disk(
                     (old, choose_source(cluster, old, request.from.as_ref())?)
                 }
             };
-        cluster.expect_up(&source.host)?;
+        decide::expect_up(cluster, &source.host)?;
         // A kept copy may have grown without the registry's knowledge.
         let copy_bytes = cluster
             .copy_report(source)
@@ -92,7 +95,7 @@ async fn discard_copy(
 ) -> Reply<()> {
     let decision = controller.decide(&caller, |cluster| {
         let (record, change) = choose_discard(cluster, &disk, &host)?;
-        Ok((cluster.revise(record, &[change])?, ()))
+        Ok((decide::revise(cluster, record, &[change])?, ()))
     });
     decision.await.map(Json)
 }
@@ -125,7 +128,7 @@ fn choose_discard<'a>(
             },
         ));
     }
-    let (record, kept) = cluster.kept_copy(disk, host).ok_or_else(|| {
+    let (record, kept) = decide::kept_copy(cluster, disk, host).ok_or_else(|| {
         ApiError::not_found(format!(
             "no copy of {disk} is kept on {host}. `tidewater disk show {disk}` lists its copies"
         ))
@@ -146,9 +149,13 @@ fn choose_source<'a>(
 ) -> ApiResult<(&'a CopyLocation, RecoveredFrom)> {
     let standby = record.standby.as_ref().map(|it| &it.location);
     let standby = standby.filter(|it| from.is_none_or(|from| it.host == *from));
-    if let Some(standby) = standby.filter(|it| cluster.is_seeded(record, it)) {
-        let (_, from) = described(standby, CopyRole::Standby, cluster.point_taken_at(standby));
-        let age_seconds = cluster.measured_lag(record, standby);
+    if let Some(standby) = standby.filter(|it| assess::is_seeded(cluster, record, it)) {
+        let (_, from) = described(
+            standby,
+            CopyRole::Standby,
+            assess::point_taken_at(cluster, standby),
+        );
+        let age_seconds = assess::measured_lag(cluster, record, standby);
         return Ok((
             standby,
             RecoveredFrom {
@@ -165,7 +172,8 @@ fn choose_source<'a>(
     // A restored registry retires a standby that it does not know, and that copy still has a point.
     let is_stale = |retired: &&Retired| {
         !retired.discard
-            && (retired.owned.is_some() || cluster.point_taken_at(&retired.location).is_some())
+            && (retired.owned.is_some()
+                || assess::point_taken_at(cluster, &retired.location).is_some())
     };
     let stale = record
         .retired

@@ -9,10 +9,12 @@ use utoipa_axum::routes;
 
 use super::creation::check_size;
 use super::host_tasks::{HostTaskHandle, HostTaskState};
+use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
+use crate::decide;
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
-use crate::view::Cluster;
+use crate::render;
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(resize_disk))
@@ -39,7 +41,11 @@ async fn resize_disk(
         false => Ok(()),
     };
     let grow = |cluster: &Cluster| {
-        let edit = cluster.revise(cluster.record(&disk)?, &[Change::Grow { size_bytes }])?;
+        let edit = decide::revise(
+            cluster,
+            cluster.record(&disk)?,
+            &[Change::Grow { size_bytes }],
+        )?;
         fit.clone().map(|()| (edit, ()))
     };
     controller.decide(&caller, grow).await?;
@@ -77,13 +83,11 @@ async fn resize_disk(
             })
     };
     controller.briefly(REPORT_TIMEOUT, standby_has_grown).await;
-    controller.read(|cluster| Ok(Json(cluster.disk(cluster.record(&disk)?))))
+    controller.read(|cluster| Ok(Json(render::disk(cluster, cluster.record(&disk)?))))
 }
 
 fn has_current_standby(cluster: &Cluster, record: &DiskRecord) -> bool {
-    cluster
-        .standby(record)
-        .is_some_and(|standby| standby.state == StandbyState::Current)
+    render::standby(cluster, record).is_some_and(|standby| standby.state == StandbyState::Current)
 }
 
 /// A standby that is down is not waited for.

@@ -10,8 +10,10 @@ use tidewater_ownership::HostName;
 use utoipa_axum::routes;
 
 use crate::controller::{Caller, Controller};
+use crate::decide;
 use crate::failure::ApiError;
 use crate::http::reply::{Reply, Routes, Shared, after, page};
+use crate::render;
 use crate::store::HostEntry;
 
 pub(super) fn routes() -> Routes {
@@ -33,7 +35,7 @@ async fn list_hosts(
     controller.await_hosts().await;
     let hosts = controller.read_current(|cluster| {
         if let Some(rack) = &filter.rack {
-            cluster.expect_rack(rack)?;
+            decide::expect_rack(cluster, rack)?;
         }
         let hosts = cluster.catalog.hosts.range(range);
         let hosts = hosts.filter(|(_, it)| {
@@ -44,7 +46,7 @@ async fn list_hosts(
         });
         Ok(page(
             &paging,
-            hosts.map(|(name, it)| cluster.host(name, it)),
+            hosts.map(|(name, it)| render::host(cluster, name, it)),
             |it| it.name.to_string(),
         ))
     });
@@ -99,7 +101,7 @@ async fn set_cordon(
             .edit()
             .replace(host, Some(entry), &changed)
             .note(note);
-        Ok((edit, cluster.host(host, &changed)))
+        Ok((edit, render::host(cluster, host, &changed)))
     });
     decision.await.map(Json)
 }

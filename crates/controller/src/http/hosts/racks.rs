@@ -7,8 +7,10 @@ use tidewater_ownership::HostName;
 use utoipa_axum::routes;
 
 use crate::controller::Caller;
+use crate::decide;
 use crate::failure::ApiError;
 use crate::http::reply::{Reply, Routes, Shared};
+use crate::render;
 use crate::store::RackEntry;
 
 pub(in crate::http) fn routes() -> Routes {
@@ -21,7 +23,7 @@ pub(in crate::http) fn routes() -> Routes {
 #[utoipa::path(get, path = "/v1/racks", tag = "hosts", responses((status = OK, body = [Rack])))]
 async fn list_racks(State(controller): Shared) -> Reply<Vec<Rack>> {
     controller
-        .read_current(|cluster| Ok(Json(cluster.racks())))
+        .read_current(|cluster| Ok(Json(render::racks(cluster))))
         .await
 }
 
@@ -38,7 +40,7 @@ async fn set_rack_uplink(
     let decision = controller.decide(&caller, |cluster| {
         // A cap outlasts its rack's last host, and can still be changed or lifted then.
         if !cluster.catalog.racks.contains_key(name) {
-            cluster.expect_rack(name)?;
+            decide::expect_rack(cluster, name)?;
         }
         let edit = match bytes_per_second {
             Some(0) => {
@@ -54,8 +56,7 @@ async fn set_rack_uplink(
             ),
             None => cluster.edit().delete::<RackEntry>(name),
         };
-        let hosts = cluster
-            .racks()
+        let hosts = render::racks(cluster)
             .iter()
             .find(|it| it.name == name)
             .map_or(0, |it| it.hosts);

@@ -6,12 +6,14 @@ use tidewater_api::Host;
 use tidewater_ownership::HostName;
 use utoipa_axum::routes;
 
+use crate::cluster::Cluster;
 use crate::controller::{CONFLICTS_MAX, Caller};
-use crate::duties::invalidate_restored;
+use crate::decide;
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{Reply, Routes, Shared};
+use crate::render;
+use crate::restore::invalidate_restored;
 use crate::store::{Heard, HighWaterMarksEntry, HostEntry, RegistryUpdate};
-use crate::view::Cluster;
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(remove_host))
@@ -60,7 +62,7 @@ async fn remove_host(
             .delete::<HighWaterMarksEntry>(&host);
         Ok((
             edit.note(format!("{host} is removed")),
-            cluster.host(&host, entry),
+            render::host(cluster, &host, entry),
         ))
     });
     decision.await.map(Json)
@@ -96,5 +98,5 @@ fn clearance(cluster: &Cluster, host: &HostName) -> ApiResult<Vec<RegistryUpdate
             record.name
         )));
     }
-    cluster.removal_steps(host)
+    decide::removal_steps(cluster, host)
 }

@@ -1,0 +1,65 @@
+//! What an evacuation has left to do.
+
+use std::collections::BTreeMap;
+
+use tidewater_api::MoveState;
+use tidewater_ownership::{DiskId, DiskRecord};
+
+use crate::cluster::Cluster;
+use crate::store::{EvacuationEntry, Versioned};
+
+#[derive(Debug, Default)]
+pub(crate) struct RemainingWork<'a> {
+    /// Owned by its hosts, or on their way to one.
+    pub disks: BTreeMap<DiskId, &'a Versioned<DiskRecord>>,
+    pub standbys: BTreeMap<DiskId, &'a Versioned<DiskRecord>>,
+}
+
+impl RemainingWork<'_> {
+    /// Each once, even if both the disk and its standby have to leave.
+    pub(crate) fn records(&self) -> impl Iterator<Item = &Versioned<DiskRecord>> {
+        let standbys = self
+            .standbys
+            .iter()
+            .filter(|(id, _)| !self.disks.contains_key(id));
+        self.disks.iter().chain(standbys).map(|(_, record)| *record)
+    }
+}
+
+pub(crate) fn remains<'a>(cluster: &'a Cluster, evacuation: &EvacuationEntry) -> RemainingWork<'a> {
+    let mut remains = RemainingWork::default();
+    for host in &evacuation.hosts {
+        for record in cluster
+            .catalog
+            .on_host(host)
+            .filter(|record| !record.deleted)
+        {
+            let is_coming = record
+                .moving
+                .as_ref()
+                .is_some_and(|job| job.to.host == *host);
+            if record.owner.host == *host || is_coming {
+                remains.disks.insert(record.id, record);
+            }
+            if record
+                .standby_locations()
+                .any(|location| location.host == *host)
+            {
+                remains.standbys.insert(record.id, record);
+            }
+        }
+    }
+    remains
+}
+
+/// Whether an operator aborted the evacuation's move of this disk, which then stays.
+pub(crate) fn is_spared(cluster: &Cluster, evacuation: &str, disk: DiskId) -> bool {
+    let latest = cluster
+        .catalog
+        .index
+        .evacuated
+        .get(evacuation)
+        .and_then(|all| all.get(&disk));
+    let ending = latest.and_then(|(_, id)| cluster.catalog.moves.get(id)?.ending.as_ref());
+    ending.is_some_and(|ending| ending.state == MoveState::Aborted)
+}

@@ -1,0 +1,125 @@
+//! Moves as operators see them. The registry says whether a move has ended, and how; only the
+//! states in between come from its source's report.
+
+use tidewater_api::MoveState;
+use tidewater_api::agent::{MoveReport, Phase};
+use tidewater_ownership as ownership;
+use tidewater_ownership::{DiskRecord, MoveStats};
+
+use crate::cluster::Cluster;
+use crate::fleet::{FRESH_SECONDS, Seconds};
+use crate::store::MoveEntry;
+
+/// Whether this leader admitted the record's move, or has been told of it by its source. One that
+/// has just restarted says nothing of it.
+pub(crate) fn has_heard_of_move(cluster: &Cluster, record: &DiskRecord) -> bool {
+    record
+        .moving
+        .as_ref()
+        .filter(|job| job.admitted)
+        .is_none_or(|job| {
+            cluster
+                .fleet
+                .progress
+                .get(&job.id)
+                .is_some_and(|progress| progress.is_heard)
+        })
+}
+
+pub(crate) fn move_state(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    job: &ownership::Move,
+) -> MoveState {
+    if !job.admitted {
+        return MoveState::Queued;
+    }
+    // A new epoch means that the source has started over since it reported.
+    let is_current = cluster
+        .presence(&record.owner.host)
+        .is_some_and(|it| it.is_fresh(cluster.now))
+        && cluster
+            .copy_report(&record.owner)
+            .is_some_and(|copy| copy.epochs.won == record.epoch);
+    match cluster
+        .move_report(record, job)
+        .filter(|_| is_current)
+        .map(|report| report.phase)
+    {
+        None | Some(Phase::Copying) => MoveState::Copying,
+        Some(Phase::Mirroring) => MoveState::Mirroring,
+        Some(Phase::Ready) => MoveState::Ready,
+        Some(Phase::Switching | Phase::HandedOver) => MoveState::Switching,
+    }
+}
+
+/// For how long the move has been without one of its ends.
+pub(crate) fn silent_seconds(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    job: &ownership::Move,
+) -> Seconds {
+    let Some(progress) = cluster.fleet.progress.get(&job.id).filter(|_| job.admitted) else {
+        return 0.0;
+    };
+    let now = cluster.now;
+    let heard = cluster
+        .presence(&record.owner.host)
+        .map_or(0.0, |source| source.received);
+    let (reported, last_word) = match cluster.move_report(record, job) {
+        Some(report) => (report.peer_silent_seconds, heard),
+        None => (0.0, progress.contact),
+    };
+    if now - last_word.max(cluster.fleet.listening_since) < FRESH_SECONDS {
+        reported
+    } else {
+        now - progress.contact.max(cluster.fleet.listening_since)
+    }
+}
+
+/// The highest figures that are known of a move, unless its figures are final.
+pub(crate) fn move_stats(cluster: &Cluster, entry: &MoveEntry) -> MoveStats {
+    let progress = cluster.fleet.progress.get(&entry.job.id);
+    let heard = progress
+        .map(|progress| progress.move_stats)
+        .unwrap_or_default();
+    match &entry.ending {
+        None => heard,
+        Some(ending) if ending.are_stats_final => ending.move_stats,
+        Some(ending) => ending.move_stats.higher(heard),
+    }
+}
+
+/// Whether this leader has had a report from the source of every current or recent move.
+pub(crate) fn has_heard_sources(cluster: &Cluster) -> bool {
+    let mut entries = cluster
+        .fleet
+        .progress
+        .keys()
+        .filter_map(|id| cluster.catalog.moves.get(id));
+    entries.all(|entry| cluster.presence(&entry.from).is_some())
+}
+
+pub(crate) fn is_unheard(cluster: &Cluster, entry: &MoveEntry) -> bool {
+    match cluster.under_way(entry) {
+        Some((record, _)) => !has_heard_of_move(cluster, record),
+        None => entry
+            .ending
+            .as_ref()
+            .is_some_and(|ending| ending.is_unheard),
+    }
+}
+
+pub(crate) fn bytes_remaining(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    job: &ownership::Move,
+) -> u64 {
+    // Until it has sent anything, a source may not have counted what there is to send.
+    let has_begun = |it: &&MoveReport| it.bytes_remaining > 0 || it.move_stats.bytes_sent > 0;
+    let report = cluster.move_report(record, job).filter(has_begun);
+    report.map_or_else(
+        || cluster.allocated_bytes(&record.owner),
+        |report| report.bytes_remaining,
+    )
+}

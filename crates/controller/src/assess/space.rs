@@ -1,0 +1,69 @@
+//! How short of space each host is, and what an operator should do about it.
+
+use tidewater_api::AlertKind;
+use tidewater_ownership::HostName;
+
+use crate::cluster::Cluster;
+
+/// A host is low on space below this share of free space. Kubernetes evicts at the same figure.
+const LOW_PERCENT: u64 = 10;
+
+/// The alert ends only at this share, so that a host near the limit does not raise it again and again.
+const RECOVERED_PERCENT: u64 = 12;
+
+/// With less than this, or than a hundredth of a small file system, a host counts as full. A file
+/// system refuses writes before its last block is gone, and XFS does so with about a megabyte left.
+const FULL_BYTES: u64 = 16 << 20;
+
+/// The alert that a file system's figures call for. `was_short` says whether one is firing already.
+pub(crate) fn shortage(free_bytes: u64, capacity_bytes: u64, was_short: bool) -> Option<AlertKind> {
+    let percent = if was_short {
+        RECOVERED_PERCENT
+    } else {
+        LOW_PERCENT
+    };
+    // A capacity of zero means that the agent could not measure it, and raises neither alert.
+    if free_bytes < FULL_BYTES.min(capacity_bytes / 100) {
+        Some(AlertKind::HostFull)
+    } else {
+        (free_bytes < capacity_bytes / 100 * percent).then_some(AlertKind::HostSpaceLow)
+    }
+}
+
+/// Whether `host` was low on space, or full, when it last reported.
+pub(crate) fn is_short_of_space(cluster: &Cluster, host: &HostName) -> bool {
+    let Some(presence) = cluster.presence(host) else {
+        return false;
+    };
+    shortage(presence.free_bytes, presence.capacity_bytes, false).is_some()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GIB: u64 = 1 << 30;
+
+    #[test]
+    fn a_host_is_low_on_space_before_it_is_full_and_recovers_with_a_margin() {
+        assert_eq!(shortage(110 * GIB, 1000 * GIB, false), None);
+        assert_eq!(
+            shortage(90 * GIB, 1000 * GIB, false),
+            Some(AlertKind::HostSpaceLow)
+        );
+        assert_eq!(
+            shortage(1 << 20, 1000 * GIB, true),
+            Some(AlertKind::HostFull)
+        );
+        assert_eq!(
+            shortage(110 * GIB, 1000 * GIB, true),
+            Some(AlertKind::HostSpaceLow)
+        );
+        assert_eq!(shortage(130 * GIB, 1000 * GIB, true), None);
+    }
+
+    #[test]
+    fn space_that_could_not_be_measured_raises_no_alert() {
+        assert_eq!(shortage(0, 0, false), None);
+    }
+}

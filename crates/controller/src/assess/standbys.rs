@@ -1,0 +1,163 @@
+//! What two hosts' reports say about a standby.
+
+use jiff::Timestamp;
+use tidewater_api::agent::StandbyReport;
+use tidewater_ownership::{CopyLocation, DiskRecord, Position};
+
+use crate::clock;
+use crate::cluster::Cluster;
+use crate::fleet::{LAG_SECONDS_MAX, ReportedPosition, UP_SECONDS, has_point};
+
+/// How long a former owner gets to report that it has become the standby.
+const SUCCESSOR_SECONDS: f64 = 1.5;
+
+/// What the present owner says, at the present epoch.
+pub(crate) fn standby_report<'a>(
+    cluster: &'a Cluster,
+    record: &DiskRecord,
+    standby: &CopyLocation,
+) -> Option<&'a StandbyReport> {
+    let report = cluster
+        .presence(&record.owner.host)?
+        .standbys
+        .get(&standby.copy)?;
+    (report.epoch == record.epoch).then_some(report)
+}
+
+pub(crate) fn standby_error<'a>(
+    cluster: &'a Cluster,
+    record: &DiskRecord,
+    standby: &CopyLocation,
+) -> Option<&'a String> {
+    let own = cluster
+        .copy_report(standby)
+        .and_then(|copy| copy.error.as_ref());
+    own.or_else(|| standby_report(cluster, record, standby)?.error.as_ref())
+}
+
+/// Whether it has a point. It knows best itself, unless its owner has later news.
+pub(crate) fn is_seeded(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> bool {
+    let report = standby_report(cluster, record, standby);
+    let says_owner = report.and_then(|report| report.seeded);
+    match cluster
+        .presence(&standby.host)
+        .zip(cluster.copy_report(standby))
+    {
+        Some((own, copy)) if has_point(copy) => {
+            own.is_fresh(cluster.now) || says_owner != Some(false)
+        }
+        Some((own, _)) => {
+            let caught_up_at = cluster
+                .fleet
+                .lags
+                .get(&standby.copy)
+                .and_then(|lag| lag.caught_up_at);
+            // That news stands even if the owner has restarted since, and says nothing.
+            says_owner != Some(false) && caught_up_at >= Some(own.received)
+        }
+        // A standby's position is witnessed only once it has a point.
+        None => says_owner.unwrap_or_else(|| cluster.high_water_mark(standby).is_some()),
+    }
+}
+
+/// Whether the standby is shown as seeding. That includes the moment after it gets its point,
+/// until its owner has had time to report the lag.
+pub(crate) fn is_seeding(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> bool {
+    let seeded_at = cluster
+        .fleet
+        .lags
+        .get(&standby.copy)
+        .and_then(|lag| lag.seeded_at);
+    let is_just_seeded = seeded_at.is_some_and(|at| cluster.now - at < UP_SECONDS);
+    !is_seeded(cluster, record, standby)
+        || (is_just_seeded && measured_lag(cluster, record, standby).is_none())
+}
+
+/// Whether the standby had a point, and has none now.
+pub(crate) fn has_lost_point(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    standby: &CopyLocation,
+) -> bool {
+    !is_seeded(cluster, record, standby) && had_point(cluster, standby) == Some(true)
+}
+
+/// Whether the roles have just been swapped, and the former owner has yet to say if it has a
+/// point. It does unless it crashed, which only it can tell.
+pub(crate) fn awaits_successor(cluster: &Cluster, record: &DiskRecord) -> bool {
+    record.standby.as_ref().is_some_and(|standby| {
+        let since = cluster
+            .fleet
+            .lags
+            .get(&standby.location.copy)
+            .and_then(|lag| lag.inherited_at);
+        since.is_some_and(|since| cluster.now - since < SUCCESSOR_SECONDS)
+            && cluster.is_up(&standby.location.host)
+            && cluster.copy_report(&standby.location).is_none()
+    })
+}
+
+fn had_point(cluster: &Cluster, standby: &CopyLocation) -> Option<bool> {
+    let known = cluster
+        .fleet
+        .lags
+        .get(&standby.copy)
+        .and_then(|lag| lag.had_point);
+    known.or(cluster.stored_high_water_mark(standby).map(|_| true))
+}
+
+pub(crate) fn is_caught_up(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> bool {
+    cluster
+        .presence(&record.owner.host)
+        .is_some_and(|owner| owner.is_fresh(cluster.now))
+        && standby_report(cluster, record, standby).is_some_and(|report| report.caught_up)
+        && cluster.is_up(&standby.host)
+        && measured_lag(cluster, record, standby).is_some_and(|lag| lag < LAG_SECONDS_MAX)
+}
+
+/// An upper bound on the standby's lag, if it has a point and a measurement holds for it.
+pub(crate) fn measured_lag(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    standby: &CopyLocation,
+) -> Option<f64> {
+    let own = cluster.copy_report(standby);
+    let own = own.map(|copy| ReportedPosition {
+        open_id: copy.open_id,
+        durable: copy.durable,
+    });
+    let seconds = cluster
+        .fleet
+        .lags
+        .get(&standby.copy)?
+        .seconds(cluster.now, own)?;
+    is_seeded(cluster, record, standby).then_some(seconds)
+}
+
+/// Whether a new leader has heard from the hosts that can tell it the lag of the record's
+/// standby: the owner, and the standby's host too if the owner has no figure.
+pub(crate) fn has_heard_of_lag(cluster: &Cluster, record: &DiskRecord) -> bool {
+    let has_reported = |location: &CopyLocation| {
+        let presence = cluster.presence(&location.host);
+        presence.is_some_and(|presence| presence.measured_since(cluster.fleet.listening_since))
+    };
+    has_reported(&record.owner)
+        && record.standby.as_ref().is_none_or(|standby| {
+            has_reported(&standby.location)
+                || measured_lag(cluster, record, &standby.location).is_some()
+        })
+}
+
+/// Whether the standby is known to have a point, and the registry does not say so yet.
+pub(crate) fn has_unrecorded_point(cluster: &Cluster, standby: &CopyLocation) -> bool {
+    cluster.stored_high_water_mark(standby).is_none()
+        && cluster.high_water_mark(standby) > Some(Position::default())
+}
+
+/// When the standby's point was taken, by its owner's wall clock.
+pub(crate) fn point_taken_at(cluster: &Cluster, standby: &CopyLocation) -> Option<Timestamp> {
+    cluster
+        .copy_report(standby)?
+        .point_taken_at
+        .map(clock::from_unix_millis)
+}

@@ -1,0 +1,210 @@
+//! The controller's state, and the read-only view of it that the other modules work from.
+//!
+//! The state has two parts. The *catalog* is a cache of the registry, which every controller keeps.
+//! The *fleet* is what the hosts have reported, which only the leader has and which is lost with
+//! it.
+
+use tidewater_api::OwnerWait;
+use tidewater_api::agent::{CopyReport, CopyState, MoveReport};
+use tidewater_ownership as ownership;
+use tidewater_ownership::{CopyLocation, DiskName, DiskRecord, HostName, MoveId, Position};
+
+use crate::failure::{ApiError, ApiResult};
+use crate::fleet::{Fleet, HostStatus, Seconds};
+use crate::store::{Catalog, EvacuationEntry, HostEntry, MoveEntry, RegistryUpdate, Versioned};
+
+/// Everything that a controller knows. It lives behind one lock, and is read through [`State::at`].
+#[derive(Debug)]
+pub(crate) struct State {
+    /// The cached registry. Only the registry watch changes it.
+    pub catalog: Catalog,
+    /// What the hosts have reported. It is empty unless this controller leads.
+    pub fleet: Fleet,
+    pub leading: bool,
+    /// Whether guests must use TLS, which the URIs that they are given have to say.
+    pub uses_tls: bool,
+}
+
+impl State {
+    /// The state of a controller that has not loaded the registry yet.
+    pub(crate) fn new(uses_tls: bool) -> Self {
+        let catalog = Catalog::default();
+        Self {
+            fleet: Fleet::new(&catalog),
+            catalog,
+            leading: false,
+            uses_tls,
+        }
+    }
+
+    /// The cluster as this state describes it at the time `now` on the fleet's clock.
+    pub(crate) fn at(&self, now: Seconds) -> Cluster<'_> {
+        Cluster {
+            catalog: &self.catalog,
+            fleet: &self.fleet,
+            now,
+            leading: self.leading,
+            uses_tls: self.uses_tls,
+        }
+    }
+
+    /// The cluster as this state describes it at present.
+    pub(crate) fn current(&self) -> Cluster<'_> {
+        self.at(self.fleet.now())
+    }
+}
+
+/// A read-only view of a [`State`] at one instant.
+///
+/// Its methods are the basic look-ups. Everything else is a function that takes a `Cluster`, does
+/// no I/O, and measures ages and timeouts from [`Cluster::now`].
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Cluster<'a> {
+    pub catalog: &'a Catalog,
+    pub fleet: &'a Fleet,
+    /// The instant of this view, on the fleet's monotonic clock.
+    pub now: Seconds,
+    pub leading: bool,
+    pub uses_tls: bool,
+}
+
+impl Cluster<'_> {
+    pub(crate) fn record(&self, name: &DiskName) -> ApiResult<&Versioned<DiskRecord>> {
+        self.catalog.named(name).ok_or_else(|| no_such_disk(name))
+    }
+
+    pub(crate) fn host_entry(&self, name: &HostName) -> ApiResult<&Versioned<HostEntry>> {
+        self.catalog.hosts.get(name).ok_or_else(|| {
+            ApiError::not_found(format!(
+                "there is no host {name}. `tidewater host list` shows those whose agents have joined"
+            ))
+        })
+    }
+
+    pub(crate) fn presence(&self, host: &HostName) -> Option<&HostStatus> {
+        self.fleet.hosts.get(host)
+    }
+
+    pub(crate) fn is_up(&self, host: &HostName) -> bool {
+        self.presence(host)
+            .is_some_and(|presence| presence.is_up(self.now))
+    }
+
+    /// How long this leader has been listening. Until a host has had time to report, its silence
+    /// means nothing.
+    pub(crate) fn seconds_listening(&self) -> Seconds {
+        self.now - self.fleet.listening_since
+    }
+
+    pub(crate) fn is_known_down(&self, host: &HostName) -> bool {
+        self.fleet.is_known_down(host, self.now)
+    }
+
+    /// The copy as its host last reported it, however long ago.
+    pub(crate) fn copy_report(&self, location: &CopyLocation) -> Option<&CopyReport> {
+        self.presence(&location.host)?.copies.get(&location.copy)
+    }
+
+    pub(crate) fn is_missing(&self, location: &CopyLocation) -> bool {
+        self.copy_report(location)
+            .is_some_and(|copy| copy.state == CopyState::Missing)
+    }
+
+    pub(crate) fn is_serving(&self, record: &DiskRecord) -> bool {
+        let state = self.copy_report(&record.owner).map(|copy| copy.state);
+        self.is_up(&record.owner.host) && state == Some(CopyState::Serving)
+    }
+
+    /// The wait that the owner's agent reports, and that only an order to that agent can end.
+    pub(crate) fn reported_wait(&self, record: &DiskRecord) -> Option<&OwnerWait> {
+        let wait = self.copy_report(&record.owner)?.waiting.as_ref();
+        wait.filter(|_| self.is_up(&record.owner.host))
+    }
+
+    /// Whether the owner can't serve, and won't by just waiting a moment.
+    pub(crate) fn is_owner_lost(&self, record: &DiskRecord) -> bool {
+        let state = self.copy_report(&record.owner).map(|copy| copy.state);
+        self.is_known_down(&record.owner.host)
+            || matches!(state, Some(CopyState::Missing | CopyState::Quarantined))
+    }
+
+    pub(crate) fn allocated_bytes(&self, location: &CopyLocation) -> u64 {
+        self.copy_report(location)
+            .map_or(0, |copy| copy.allocated_bytes)
+    }
+
+    /// The highest position at which the copy has been seen, by this leader or an earlier one.
+    pub(crate) fn high_water_mark(&self, location: &CopyLocation) -> Option<Position> {
+        self.stored_high_water_mark(location)
+            .max(self.fleet.high_water_marks.get(&location.copy).copied())
+    }
+
+    pub(crate) fn stored_high_water_mark(&self, location: &CopyLocation) -> Option<Position> {
+        self.catalog
+            .stored_high_water_marks
+            .get(&location.host)?
+            .0
+            .get(&location.copy)
+            .copied()
+    }
+
+    pub(crate) fn evacuation_entry(&self, id: &str) -> ApiResult<&Versioned<EvacuationEntry>> {
+        let missing = || {
+            ApiError::not_found(format!(
+                "there is no evacuation {id}. `tidewater evacuation list` shows them all"
+            ))
+        };
+        self.catalog.evacuations.get(id).ok_or_else(missing)
+    }
+
+    pub(crate) fn move_entry(&self, id: MoveId) -> ApiResult<&Versioned<MoveEntry>> {
+        self.catalog.moves.get(&id).ok_or_else(|| {
+            ApiError::not_found(format!(
+                "there is no move {id}. `tidewater move list` shows them all"
+            ))
+        })
+    }
+
+    /// The record and its move, unless that has ended.
+    pub(crate) fn under_way(
+        &self,
+        entry: &MoveEntry,
+    ) -> Option<(&Versioned<DiskRecord>, &ownership::Move)> {
+        let record = self.catalog.disks.get(&entry.disk)?;
+        Some((
+            record,
+            record
+                .moving
+                .as_ref()
+                .filter(|job| job.id == entry.job.id)?,
+        ))
+    }
+
+    pub(crate) fn moves_under_way(
+        &self,
+    ) -> impl Iterator<Item = (&Versioned<DiskRecord>, &ownership::Move)> {
+        let records = self.catalog.records(&self.catalog.index.moving);
+        records.filter_map(|record| Some((record, record.moving.as_ref()?)))
+    }
+
+    /// The source's latest word on this try of the move, if it is up.
+    pub(crate) fn move_report(
+        &self,
+        record: &DiskRecord,
+        job: &ownership::Move,
+    ) -> Option<&MoveReport> {
+        let report = self.presence(&record.owner.host)?.moves.get(&job.id)?;
+        (job.admitted && report.to == job.to.copy && self.is_up(&record.owner.host))
+            .then_some(report)
+    }
+
+    pub(crate) fn edit(&self) -> RegistryUpdate {
+        RegistryUpdate::new(self.catalog.generation.as_ref())
+    }
+}
+
+pub(crate) fn no_such_disk(name: &DiskName) -> ApiError {
+    ApiError::not_found(format!(
+        "there is no disk {name}. `tidewater disk list` shows those there are"
+    ))
+}

@@ -1,0 +1,157 @@
+//! Each host's share of its rack's uplink. All rates are in bytes per second.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use tidewater_api::MoveState;
+use tidewater_api::agent::RackGrant;
+use tidewater_ownership::{CopyLocation, DiskRecord, HostName, Move};
+
+use crate::assess;
+use crate::cluster::Cluster;
+use crate::planner::{Demand, share_uplink};
+
+/// What a host that sends nothing out of its capped rack may use until the next grant.
+const IDLE_GRANT_DIVISOR: u64 = 100;
+
+/// An idle forwarded guest keeps this small part of the cap, so that its next burst need not wait
+/// for a new grant. Forty such hosts in a rack cost its moves 4%.
+const FORWARDING_GRANT_DIVISOR: u64 = 1000;
+
+/// A steady stream gets half as much again as it uses, so that it can grow.
+fn steady(rate: u64) -> u64 {
+    rate.saturating_add(rate / 2).saturating_add(1 << 16)
+}
+
+/// For each capped rack, the share of every host that sends out of it.
+pub(crate) fn rack_grants(cluster: &Cluster) -> HashMap<HostName, u64> {
+    if cluster.catalog.racks.is_empty() {
+        return HashMap::new();
+    }
+    let mut demands = BTreeMap::<(&str, u64), BTreeMap<&HostName, Demand>>::new();
+    let mut want = |from, to, more: Demand| {
+        let Some((rack, cap)) = capped_rack(cluster, from) else {
+            return;
+        };
+        if cluster.catalog.rack_of(to) == Some(rack) {
+            return;
+        }
+        let entry = cluster.catalog.hosts.get(from);
+        let link = entry
+            .and_then(|it| it.registration.uplink_bytes_per_second)
+            .unwrap_or(cap);
+        let demand = demands
+            .entry((rack, cap))
+            .or_default()
+            .entry(from)
+            .or_default();
+        demand.standbys = demand.standbys.saturating_add(more.standbys).min(link);
+        demand.moves = demand.moves.saturating_add(more.moves).min(link);
+    };
+    let may_send = |owner| capped_rack(cluster, owner).is_some() && cluster.is_up(owner);
+    for (record, job) in cluster.moves_under_way() {
+        if job.admitted && may_send(&record.owner.host) {
+            want(
+                &record.owner.host,
+                &job.to.host,
+                move_demand(cluster, record, job),
+            );
+        }
+    }
+    let protected = cluster.catalog.records(&cluster.catalog.index.protected);
+    for record in protected.filter(|record| may_send(&record.owner.host)) {
+        for location in record.standby_locations() {
+            want(
+                &record.owner.host,
+                &location.host,
+                standby_demand(cluster, record, location),
+            );
+        }
+    }
+    for host in cluster.catalog.hosts.keys().filter(|host| may_send(host)) {
+        let floor = capped_rack(cluster, host).map_or(0, |(_, cap)| cap / FORWARDING_GRANT_DIVISOR);
+        for (peer, rate) in forwarding_demand(cluster, host) {
+            want(
+                host,
+                peer,
+                Demand {
+                    standbys: steady(rate).max(floor),
+                    moves: 0,
+                },
+            );
+        }
+    }
+    let shares = demands.into_iter().flat_map(|((_, cap), hosts)| {
+        let grants = share_uplink(cap, &hosts.values().copied().collect::<Vec<_>>());
+        hosts.into_keys().cloned().zip(grants)
+    });
+    shares.collect()
+}
+
+/// The registered hosts to which `host` forwards guests' traffic, and the rates that it wants.
+fn forwarding_demand<'a>(
+    cluster: &'a Cluster,
+    host: &HostName,
+) -> impl Iterator<Item = (&'a HostName, u64)> {
+    let demand = cluster
+        .presence(host)
+        .into_iter()
+        .flat_map(|host| &host.forwarding_demand);
+    let known = demand.filter(|(peer, _)| cluster.catalog.hosts.contains_key(*peer));
+    known.map(|(peer, rate)| (peer, *rate))
+}
+
+pub(crate) fn rack_grant<'a>(
+    cluster: &'a Cluster,
+    host: &'a HostName,
+    peers: impl Iterator<Item = &'a HostName>,
+) -> Option<RackGrant> {
+    let (rack, cap) = capped_rack(cluster, host)?;
+    let granted = cluster
+        .fleet
+        .grants
+        .get(host)
+        .copied()
+        .unwrap_or(cap / IDLE_GRANT_DIVISOR);
+    let forwarded = forwarding_demand(cluster, host).map(|(peer, _)| peer);
+    let peers: BTreeSet<_> = peers.chain(forwarded).collect();
+    let other_racks = peers
+        .into_iter()
+        .filter(|it| cluster.catalog.rack_of(it) != Some(rack));
+    Some(RackGrant {
+        bytes_per_second: granted.min(cap).max(1),
+        other_racks: other_racks.cloned().collect(),
+    })
+}
+
+/// The host's rack and its cap, if it has one.
+fn capped_rack<'a>(cluster: &'a Cluster, host: &HostName) -> Option<(&'a str, u64)> {
+    let rack = cluster.catalog.rack_of(host)?;
+    Some((
+        rack,
+        cluster.catalog.racks.get(rack)?.uplink_bytes_per_second,
+    ))
+}
+
+fn move_demand(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Demand {
+    let moves = match cluster.move_report(record, job) {
+        Some(report) if report.peer_silent_seconds >= 1.0 => steady(0),
+        Some(report) if assess::move_state(cluster, record, job) == MoveState::Ready => steady(
+            report
+                .copy_bytes_per_second
+                .max(report.dirty_bytes_per_second),
+        ),
+        _ => job.limit_bytes_per_second.unwrap_or(u64::MAX),
+    };
+    Demand { standbys: 0, moves }
+}
+
+/// A first seeding is bulk copy, and so counts as a move.
+fn standby_demand(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> Demand {
+    let (standbys, moves) = match assess::standby_report(cluster, record, standby) {
+        _ if !cluster.is_up(&standby.host) => (steady(0), 0),
+        Some(report) if report.caught_up => (steady(report.bytes_per_second), 0),
+        Some(report) if report.seeded == Some(true) => (u64::MAX, 0),
+        _ => (0, u64::MAX),
+    };
+    Demand { standbys, moves }
+}

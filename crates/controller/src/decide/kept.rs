@@ -1,0 +1,127 @@
+//! Copies that may hold flushed writes which their disk's owner lacks.
+//!
+//! Such a copy is *kept*: it serves nobody, raises an alert, can be recovered from, and is deleted
+//! only on an operator's order. Its disk's record lists it, even after the disk has been deleted.
+
+use tidewater_api::OwnerWait;
+use tidewater_api::agent::CopyState;
+use tidewater_ownership::{
+    Change, CopyLocation, DiskName, DiskRecord, Epoch, HostName, KeepReason, Retired,
+};
+
+use crate::changes::keep;
+use crate::cluster::Cluster;
+use crate::restore;
+use crate::store::Versioned;
+
+/// What the disk's owner is waiting for, unless that host has gone silent.
+pub(crate) fn owner_wait(cluster: &Cluster, record: &DiskRecord) -> Option<OwnerWait> {
+    cluster
+        .reported_wait(record)
+        .cloned()
+        .or_else(|| restore::wait_after_restore(cluster, record))
+}
+
+/// Whether the owner's copy is out of reach or unusable, so that any other copy of the disk may
+/// be the best that is left.
+pub(crate) fn may_lack_owner(cluster: &Cluster, record: &DiskRecord) -> bool {
+    let state = cluster.copy_report(&record.owner).map(|copy| copy.state);
+    cluster.is_owner_lost(record)
+        || state == Some(CopyState::Stale)
+        || owner_wait(cluster, record).is_some()
+}
+
+/// The changes that keep each replica which `after` no longer has, if the owner is waiting to
+/// learn whether that replica is newer.
+pub(super) fn keep_awaited_replicas(
+    cluster: &Cluster,
+    before: &DiskRecord,
+    after: &DiskRecord,
+) -> Vec<Change> {
+    let Some(wait) = cluster.reported_wait(before) else {
+        return Vec::new();
+    };
+    let dropped = before.replicas().filter(|replica| {
+        wait.hosts.contains(&replica.host)
+            && after.replicas().all(|remaining| remaining != *replica)
+            && after.keep_reason(replica.copy).is_none()
+    });
+    dropped
+        .map(|replica| keep(replica, before.epoch, KeepReason::AheadOfOwner))
+        .collect()
+}
+
+/// The changes that delete a disk. An operator who deletes a disk on a dead host has given it
+/// up for lost, and may want it if that host returns. So the newest copies on hosts that are
+/// down are kept.
+pub(crate) fn deletion(cluster: &Cluster, record: &DiskRecord) -> Vec<Change> {
+    let standbys = record
+        .standby_locations()
+        .filter(|_| may_lack_owner(cluster, record));
+    let newest = std::iter::once(&record.owner).chain(standbys);
+    let away = newest.filter(|location| {
+        record.epoch > Epoch::UNINITIALIZED
+            && !(record.is_written_off() && **location == record.owner)
+            && cluster.catalog.hosts.contains_key(&location.host)
+            && !cluster.is_up(&location.host)
+    });
+    let keeps = away.map(|location| keep(location, record.epoch, KeepReason::DeletedWhileAway));
+    std::iter::once(Change::Delete).chain(keeps).collect()
+}
+
+/// The change that keeps a deleted disk's last copy, if its host turns out to have been down.
+/// A host that has just died still counts as up when the disk is deleted.
+pub(crate) fn keep_unreached_copy(cluster: &Cluster, record: &DiskRecord) -> Option<Change> {
+    let host = &record.owner.host;
+    let is_unreached = record.deleted
+        && record.epoch > Epoch::UNINITIALIZED
+        && !record.is_written_off()
+        && record.retired.iter().any(|retired| {
+            retired.location == record.owner && retired.discard && retired.kept.is_none()
+        })
+        && cluster.catalog.hosts.contains_key(host)
+        && cluster.is_known_down(host);
+    is_unreached.then(|| keep(&record.owner, record.epoch, KeepReason::DeletedWhileAway))
+}
+
+/// Every kept copy, with its disk's record and the reason why it is kept.
+pub(crate) fn kept_copies<'a>(
+    cluster: &'a Cluster,
+) -> impl Iterator<Item = (&'a Versioned<DiskRecord>, &'a Retired, KeepReason)> {
+    cluster
+        .catalog
+        .records(&cluster.catalog.index.keeping)
+        .flat_map(|record| {
+            record
+                .kept_copies()
+                .map(move |(retired, reason)| (record, retired, reason))
+        })
+}
+
+/// The copy on `host` that is kept for a disk of this name, which may have been deleted. If
+/// there are several, this is the newest that the host still has.
+pub(crate) fn kept_copy<'a>(
+    cluster: &'a Cluster,
+    disk: &DiskName,
+    host: &HostName,
+) -> Option<(&'a Versioned<DiskRecord>, &'a Retired)> {
+    kept_copies(cluster)
+        .filter(|(record, retired, _)| record.name == *disk && retired.location.host == *host)
+        .map(|(record, retired, _)| (record, retired))
+        .max_by_key(|(record, retired)| {
+            (
+                !cluster.is_missing(&retired.location),
+                record.id,
+                retired.owned,
+            )
+        })
+}
+
+/// Whether the host of a kept copy still has it, as far as this leader can tell. A host that
+/// was removed has none until it returns.
+pub(crate) fn has_kept_copy(cluster: &Cluster, location: &CopyLocation) -> bool {
+    match cluster.presence(&location.host) {
+        Some(_) => cluster.copy_report(location).is_some() && !cluster.is_missing(location),
+        None => cluster.catalog.hosts.contains_key(&location.host),
+    }
+}

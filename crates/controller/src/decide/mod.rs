@@ -1,0 +1,29 @@
+//! Decisions: whether a change is allowed, and which registry update carries it out.
+//!
+//! Each function takes a [`Cluster`](crate::cluster::Cluster) and does no I/O. The HTTP handlers
+//! and the background tasks commit the updates that these functions return. An update is
+//! conditional on the entries that it was decided from, so a decision that has become outdated
+//! fails with a conflict.
+
+mod checks;
+mod grants;
+mod kept;
+mod move_stats;
+mod planner_input;
+mod promotion;
+mod removal;
+mod revise;
+
+pub(crate) use checks::{
+    check_disk_filter, check_move_filter, expect_host, expect_rack, expect_thawed, expect_up,
+    expect_usable,
+};
+pub(crate) use grants::{rack_grant, rack_grants};
+pub(crate) use kept::{
+    deletion, has_kept_copy, keep_unreached_copy, kept_copies, kept_copy, owner_wait,
+};
+pub(crate) use move_stats::{LAST_REPORT_TIMEOUT, awaits_last_report, final_tallies, late_tallies};
+pub(crate) use planner_input::{bare_sites, planner_disk, sites, snapshot};
+pub(crate) use promotion::{PromotionObstacle, check_promotion};
+pub(crate) use removal::{removal_steps, removed_hosts};
+pub(crate) use revise::{revise, revise_within};

@@ -1,0 +1,90 @@
+//! Decides when the statistics of an ended move are stored, and when they become final.
+//!
+//! A move ends by a compare-and-swap, and its source reports the last figures, such as the pause, a
+//! moment later. The stored figures may therefore still rise. They are made final before they are
+//! first shown, so an operator never sees the figures of an ended move change.
+
+use std::time::Duration;
+
+use tidewater_api::MoveState;
+use tidewater_ownership::MoveId;
+
+use crate::assess;
+use crate::cluster::Cluster;
+use crate::fleet::MoveProgress;
+use crate::store::{Ending, MoveEntry, RegistryUpdate, Versioned};
+
+/// How long a completed move is held back for its source's last report, which has the pause. The
+/// source sends that report as soon as it learns of the handoff.
+pub(crate) const LAST_REPORT_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// The ended moves whose figures a host's report could still raise.
+fn unsettled_moves<'a>(
+    cluster: &'a Cluster,
+) -> impl Iterator<Item = (&'a Versioned<MoveEntry>, &'a Ending)> {
+    cluster.fleet.progress.keys().filter_map(|id| {
+        let entry = cluster.catalog.moves.get(id)?;
+        Some((
+            entry,
+            entry
+                .ending
+                .as_ref()
+                .filter(|ending| !ending.are_stats_final)?,
+        ))
+    })
+}
+
+fn store_tally(
+    cluster: &Cluster,
+    entry: &Versioned<MoveEntry>,
+    ending: &Ending,
+    is_final: bool,
+) -> RegistryUpdate {
+    let ending = Ending {
+        move_stats: assess::move_stats(cluster, entry),
+        are_stats_final: is_final,
+        ..ending.clone()
+    };
+    let changed = MoveEntry {
+        ending: Some(ending),
+        ..entry.value.clone()
+    };
+    cluster.edit().replace(&entry.job.id, Some(entry), &changed)
+}
+
+/// Stores what has been heard of moves since they ended: only the source knows the pause.
+pub(crate) fn late_tallies(cluster: &Cluster) -> Vec<RegistryUpdate> {
+    let raised = unsettled_moves(cluster)
+        .filter(|(entry, end)| assess::move_stats(cluster, entry) != end.move_stats);
+    raised
+        .map(|(entry, ending)| store_tally(cluster, entry, ending, false))
+        .collect()
+}
+
+/// Fixes the figures of the ended moves for good, or only those of the move `only`.
+pub(crate) fn final_tallies(cluster: &Cluster, only: Option<MoveId>) -> Vec<RegistryUpdate> {
+    let moves = unsettled_moves(cluster);
+    let wanted = moves.filter(|(entry, _)| only.is_none_or(|id| id == entry.job.id));
+    wanted
+        .map(|(entry, ending)| store_tally(cluster, entry, ending, true))
+        .collect()
+}
+
+/// Whether any move, or the move `only`, has just completed and its source has yet to report.
+pub(crate) fn awaits_last_report(cluster: &Cluster, only: Option<MoveId>) -> bool {
+    let is_awaited = |progress: &MoveProgress| {
+        let deadline = progress
+            .ended
+            .map(|ended| ended + LAST_REPORT_TIMEOUT.as_secs_f64());
+        !progress.handed_over && deadline.is_some_and(|deadline| cluster.now < deadline)
+    };
+    unsettled_moves(cluster).any(|(entry, ending)| {
+        only.is_none_or(|id| id == entry.job.id)
+            && ending.state == MoveState::Completed
+            && cluster
+                .fleet
+                .progress
+                .get(&entry.job.id)
+                .is_some_and(is_awaited)
+    })
+}

@@ -1,0 +1,215 @@
+//! The cluster in the planner's terms.
+
+use std::collections::BTreeMap;
+
+use tidewater_api::{EvacuationState, MoveState};
+use tidewater_ownership::{DiskRecord, Epoch, HostName};
+
+use crate::assess;
+use crate::cluster::Cluster;
+use crate::planner::{Disk, Job, MoveStage, Order, Site, Sites};
+use crate::store::EvacuationEntry;
+
+/// These hosts, with what is on its way to them.
+pub(crate) fn sites<'a>(cluster: &Cluster, hosts: impl Iterator<Item = &'a HostName>) -> Sites {
+    let mut sites = bare_sites(cluster, hosts);
+    let mut expect = |host: &HostName, bytes: u64| {
+        if let Some(site) = sites.hosts.get_mut(host) {
+            site.incoming_bytes = site.incoming_bytes.saturating_add(bytes);
+        }
+    };
+    for (record, job) in cluster.moves_under_way() {
+        expect(&job.to.host, planner_disk(cluster, record).bytes_incoming());
+    }
+    for (copy, disk) in &cluster.fleet.seeding {
+        let Some(record) = cluster.catalog.disks.get(disk) else {
+            continue;
+        };
+        for location in record
+            .standby_locations()
+            .filter(|location| location.copy == *copy)
+        {
+            let lacking = cluster
+                .allocated_bytes(&record.owner)
+                .saturating_sub(cluster.allocated_bytes(location));
+            expect(&location.host, lacking);
+        }
+    }
+    mark_evacuating(
+        &mut sites,
+        cluster
+            .catalog
+            .active_evacuations()
+            .flat_map(|it| &it.hosts),
+    );
+    sites
+}
+
+pub(crate) fn bare_sites<'a>(
+    cluster: &Cluster,
+    hosts: impl Iterator<Item = &'a HostName>,
+) -> Sites {
+    let now = cluster.now;
+    let site = |host: &HostName| {
+        let (entry, presence) = (cluster.catalog.hosts.get(host)?, cluster.presence(host));
+        let other_traffic = presence.map_or(0, |presence| {
+            let standbys = presence.standbys.values().map(|it| it.bytes_per_second);
+            standbys.fold(presence.forwarded_bytes_per_second, u64::saturating_add)
+        });
+        let site = Site {
+            rack: entry.registration.rack.clone(),
+            up: presence.is_some_and(|it| it.is_up(now)) && !cluster.catalog.awaits(host),
+            cordoned: entry.cordoned,
+            evacuating: false,
+            capacity_bytes: presence.map_or(0, |it| it.capacity_bytes),
+            free_bytes: presence.map_or(0, |it| it.free_bytes),
+            incoming_bytes: 0,
+            copies: cluster.catalog.count_on(host) as u64,
+            uplink: entry.registration.uplink_bytes_per_second,
+            other_traffic,
+        };
+        Some((host.clone(), site))
+    };
+    let caps = cluster
+        .catalog
+        .racks
+        .iter()
+        .map(|(name, it)| (name.clone(), it.uplink_bytes_per_second));
+    Sites {
+        hosts: hosts.filter_map(site).collect(),
+        rack_uplinks: caps.collect(),
+    }
+}
+
+/// A disk by itself, with no evacuation's wishes.
+pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
+    let reusable = || {
+        record
+            .retired
+            .iter()
+            .filter(|retired| retired.is_expendable())
+    };
+    let seeds = reusable()
+        .filter(|retired| retired.owned.is_some())
+        .map(|it| &it.location);
+    let abandoned = reusable().filter(|retired| retired.owned.is_none());
+    let (owner, standby) = (cluster.copy_report(&record.owner), record.standby.as_ref());
+    let job = record.moving.as_ref().map(|job| Job {
+        to: job.to.host.clone(),
+        planned: job.evacuation.is_some(),
+        stage: match assess::move_state(cluster, record, job) {
+            MoveState::Queued => MoveStage::Queued,
+            MoveState::Ready | MoveState::Switching => MoveStage::Ready,
+            _ => MoveStage::Copying,
+        },
+        held: job.held,
+        rank: job.rank,
+        limit_bytes_per_second: job.limit_bytes_per_second,
+        bytes_remaining: assess::bytes_remaining(cluster, record, job),
+        bytes_per_second: cluster
+            .move_report(record, job)
+            .map_or(0, |it| it.copy_bytes_per_second),
+        seconds_admitted: cluster
+            .fleet
+            .progress
+            .get(&job.id)
+            .map_or(0.0, |it| cluster.now - it.since),
+        // While there was no leader, the destination may have had no orders.
+        silent_seconds: assess::silent_seconds(cluster, record, job)
+            .min(cluster.seconds_listening()),
+        waits_for_space: assess::is_short_of_space(cluster, &job.to.host)
+            && cluster
+                .move_report(record, job)
+                .is_some_and(|report| report.error.is_some()),
+    });
+    Disk {
+        id: record.id,
+        vm: record.vm.clone(),
+        owner: record.owner.host.clone(),
+        allocated_bytes: cluster.allocated_bytes(&record.owner),
+        write_bytes_per_second: owner.map_or(0, |it| it.write_bytes_per_second),
+        writes_per_second: owner.map_or(0, |it| it.writes_per_second),
+        flushes_per_second: owner.map_or(0, |it| it.flushes_per_second),
+        standby: standby.map(|it| it.location.host.clone()),
+        replacement: standby.and_then(|it| Some(it.replacement.as_ref()?.host.clone())),
+        seeds: seeds
+            .map(|location| (location.host.clone(), cluster.allocated_bytes(location)))
+            .collect(),
+        abandoned: abandoned
+            .map(|retired| retired.location.host.clone())
+            .collect(),
+        siblings: siblings_host(cluster, record),
+        order: None,
+        standby_must_leave: false,
+        job,
+    }
+}
+
+fn siblings_host(cluster: &Cluster, record: &DiskRecord) -> Option<HostName> {
+    let siblings = cluster
+        .catalog
+        .of_vm(record.vm.as_ref()?)
+        .filter(|it| it.id != record.id);
+    let hosts = siblings.map(|sibling| match &sibling.moving {
+        Some(job) if job.admitted => &job.to.host,
+        _ => &sibling.owner.host,
+    });
+    hosts
+        .filter(|host| **host != record.owner.host)
+        .min()
+        .cloned()
+}
+
+/// All that the planner needs for the evacuations under way, and for `proposed` as well.
+pub(crate) fn snapshot(
+    cluster: &Cluster,
+    proposed: Option<&EvacuationEntry>,
+) -> (Sites, Vec<Disk>) {
+    let mut sites = sites(cluster, cluster.catalog.hosts.keys());
+    mark_evacuating(&mut sites, proposed.iter().flat_map(|it| &it.hosts));
+    let moving = cluster
+        .moves_under_way()
+        .map(|(record, _)| (record.id, planner_disk(cluster, record)));
+    let mut disks: BTreeMap<_, _> = moving.collect();
+    for evacuation in cluster
+        .catalog
+        .active_evacuations()
+        .map(|it| &it.value)
+        .chain(proposed)
+    {
+        let paused = evacuation.state == EvacuationState::Paused;
+        let order = Order {
+            paused,
+            hold: evacuation.hold,
+            all_at_once: evacuation.all_at_once,
+        };
+        let remains = assess::remains(cluster, evacuation);
+        for (id, record) in remains.disks {
+            if evacuation.hosts.contains(&record.owner.host)
+                && record.epoch > Epoch::UNINITIALIZED
+                && !assess::is_spared(cluster, &evacuation.id, id)
+            {
+                disks
+                    .entry(id)
+                    .or_insert_with(|| planner_disk(cluster, record))
+                    .order = Some(order);
+            }
+        }
+        for (id, record) in remains.standbys.into_iter().filter(|_| !paused) {
+            disks
+                .entry(id)
+                .or_insert_with(|| planner_disk(cluster, record))
+                .standby_must_leave = true;
+        }
+    }
+    (sites, disks.into_values().collect())
+}
+
+fn mark_evacuating<'a>(sites: &mut Sites, hosts: impl Iterator<Item = &'a HostName>) {
+    for host in hosts {
+        sites
+            .hosts
+            .entry(host.clone())
+            .and_modify(|site| site.evacuating = true);
+    }
+}

@@ -1,0 +1,99 @@
+//! Taking a removed host out of the records that name it, without losing what only it may hold.
+
+use tidewater_ownership::{Change, DiskRecord, Epoch, HostName, KeepReason};
+
+use super::kept::{keep_unreached_copy, may_lack_owner};
+use crate::changes;
+use crate::changes::keep;
+use crate::cluster::Cluster;
+use crate::failure::{ApiError, ApiResult};
+use crate::store::{LostStandby, RegistryUpdate};
+
+/// The next step for each record that `host`, which is gone for good, must still leave.
+///
+/// The host stays named for its kept copies, as the missing owner of the disks that were written
+/// off, and as the destination of moves until these give up.
+pub(crate) fn removal_steps(cluster: &Cluster, host: &HostName) -> ApiResult<Vec<RegistryUpdate>> {
+    let mut edits = Vec::new();
+    for record in cluster.catalog.on_host(host) {
+        let changes = next_removal_changes(cluster, record, host);
+        if !changes.is_empty() {
+            let changed = changes::change(cluster, cluster.edit(), record, &changes, None);
+            let (mut edit, after) = changed.map_err(ApiError::conflict)?;
+            if record.standby.is_some() && after.standby.is_none() && !after.deleted {
+                edit = edit.put(&record.id, &LostStandby { host: host.clone() });
+            }
+            edits.push(edit);
+        }
+    }
+    Ok(edits)
+}
+
+/// The removed hosts that some record still names.
+pub(crate) fn removed_hosts<'a>(cluster: &'a Cluster) -> impl Iterator<Item = &'a HostName> {
+    cluster.catalog.heard.keys().filter(|host| {
+        !cluster.catalog.hosts.contains_key(host)
+            && cluster.catalog.is_removed(host)
+            && cluster.catalog.count_on(host) > 0
+    })
+}
+
+fn next_removal_changes(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> Vec<Change> {
+    if record.attached.contains(host) {
+        return vec![Change::Detach(host.clone())];
+    }
+    if record.owner.host == *host && !record.deleted && !record.is_written_off() {
+        return vec![match record.epoch {
+            Epoch::UNINITIALIZED => Change::Delete,
+            epoch => keep(&record.owner, epoch, KeepReason::HostRemoved),
+        }];
+    }
+    if let Some(keep) = keep_unreached_copy(cluster, record).filter(|_| record.owner.host == *host)
+    {
+        return vec![keep];
+    }
+    let may_be_newest = !record.deleted && may_lack_owner(cluster, record);
+    let mut retired = record
+        .retired
+        .iter()
+        .filter(|retired| retired.discard || retired.kept.is_none());
+    if let Some(retired) = retired.find(|retired| retired.location.host == *host) {
+        let copy = retired.location.copy;
+        return vec![match retired.owned {
+            _ if retired.discard => Change::Release { copy },
+            Some(owned) if may_be_newest => keep(&retired.location, owned, KeepReason::HostRemoved),
+            _ => Change::Discard { copy },
+        }];
+    }
+    let Some(standby) = &record.standby else {
+        return Vec::new();
+    };
+    if standby
+        .replacement
+        .as_ref()
+        .is_some_and(|location| location.host == *host)
+    {
+        return vec![Change::RehomeStandby(None)];
+    }
+    let is_destination = record
+        .moving
+        .as_ref()
+        .is_some_and(|job| record.is_promotion(job));
+    if standby.location.host != *host || is_destination {
+        return Vec::new();
+    }
+    let mut changes = vec![match &standby.replacement {
+        Some(replacement) => Change::ReplaceStandby {
+            with: replacement.copy,
+        },
+        None => Change::RemoveStandby,
+    }];
+    if may_be_newest {
+        changes.push(keep(
+            &standby.location,
+            record.epoch,
+            KeepReason::HostRemoved,
+        ));
+    }
+    changes
+}

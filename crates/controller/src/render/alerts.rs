@@ -1,0 +1,388 @@
+//! What needs an operator's attention, and what to do about it.
+
+use std::collections::BTreeMap;
+
+use jiff::{SignedDuration, Timestamp};
+use tidewater_api::agent::{CopyReport, CopyState};
+use tidewater_api::units::show_size;
+use tidewater_api::{AlertKind, MoveState};
+use tidewater_ownership::{CopyLocation, DiskId, DiskRecord, HostName, Role};
+
+use super::disks::explain;
+use super::standbys::lag_seconds;
+use crate::assess::shortage;
+use crate::cluster::Cluster;
+use crate::fleet::{AlertKey, LAG_SECONDS_MAX, UP_SECONDS};
+use crate::{assess, clock, decide, restore};
+
+const CERTIFICATE_NOTICE: SignedDuration = SignedDuration::from_hours(30 * 24);
+
+const STUCK_SECONDS: f64 = 60.0;
+
+/// The alerts whose conditions hold, each with its message.
+#[derive(Debug, Default)]
+pub(crate) struct Firing(pub BTreeMap<AlertKey, String>);
+
+impl Firing {
+    fn about_disk(
+        &mut self,
+        kind: AlertKind,
+        record: &DiskRecord,
+        host: &HostName,
+        message: String,
+    ) {
+        self.0.insert(
+            (kind, Some(record.name.clone()), Some(host.clone())),
+            message,
+        );
+    }
+
+    fn about_host(&mut self, kind: AlertKind, host: Option<&HostName>, message: String) {
+        self.0.insert((kind, None, host.cloned()), message);
+    }
+
+    fn about_certificate(&mut self, host: Option<&HostName>, expires_at: Option<Timestamp>) {
+        let is_near = |at: &Timestamp| at.duration_since(Timestamp::now()) < CERTIFICATE_NOTICE;
+        if let Some(at) = expires_at.filter(is_near) {
+            let location = host.map_or("the leading controller", HostName::as_str);
+            let advice = "Renew it in place with `tidewater tls issue`";
+            let message = format!("the certificate of {location} expires at {at}. {advice}");
+            self.about_host(AlertKind::CertificateExpiry, host, message);
+        }
+    }
+}
+
+fn advice_for_lost_owner(record: &DiskRecord, state: CopyState) -> String {
+    let (disk, host) = (&record.name, &record.owner.host);
+    if let Some(standby) = record.in_sync() {
+        return format!(
+            "It is being rebuilt from the standby on {}. To serve from there at once instead, run \
+             `tidewater standby promote {disk}`",
+            standby.host
+        );
+    }
+    let recover = format!("`tidewater disk recover {disk} --as NEW");
+    let mut ways = Vec::new();
+    if record.standby.is_some() {
+        ways.push(format!("from the standby's point with {recover}`"));
+    }
+    ways.push(match state {
+        CopyState::Quarantined | CopyState::Stale => {
+            format!("from this copy with {recover} --from {host}`")
+        }
+        _ => format!("from any stale copy with {recover} --from HOST`"),
+    });
+    format!(
+        "Unless its data can be put back, make a new, older disk {}",
+        ways.join(", or ")
+    )
+}
+
+/// Checks all but the standbys.
+pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing {
+    let mut firing = Firing::default();
+    firing.about_certificate(None, own_expiry);
+    for host in cluster.catalog.hosts.keys() {
+        check_host(cluster, host, &mut firing);
+    }
+    for (record, job) in cluster.moves_under_way() {
+        if assess::silent_seconds(cluster, record, job) >= STUCK_SECONDS
+            && assess::move_state(cluster, record, job) == MoveState::Copying
+        {
+            let (id, to) = (job.id, &job.to.host);
+            let message = format!(
+                "move {id} has had no contact between {} and {to} for over a minute. Check \
+                 both, or run `tidewater move abort {id}`",
+                record.owner.host
+            );
+            firing.about_disk(AlertKind::MoveStuck, record, to, message);
+        }
+    }
+    check_kept_copies(cluster, &mut firing);
+    check_lost_standbys(cluster, &mut firing);
+    // One that has reported may be waiting for what a silent one knows.
+    if let Some(first) = restore::awaited_hosts(cluster)
+        .min_by_key(|host| restore::post_restore_report(cluster, host).is_some())
+    {
+        let message = format!(
+            "the registry was restored, and the disks of {} hosts, such as {first}, are frozen \
+             until these report. Run `tidewater host remove` for any that is gone for good",
+            restore::awaited_hosts(cluster).count()
+        );
+        let message = match restore::disputes(cluster).next() {
+            Some((record, claimant)) => format!(
+                "{claimant} claims {}, and neither the registry nor its owner {} bears that \
+                 out. If you restored the registry, run `tidewater registry new-generation` to \
+                 have every host believed. If not, revoke and remove {claimant}",
+                record.name, record.owner.host
+            ),
+            None => message,
+        };
+        firing.about_host(AlertKind::RegistryFrozen, None, message);
+    }
+    firing
+}
+
+pub(crate) fn check_standbys(cluster: &Cluster, disks: &[DiskId], firing: &mut Firing) {
+    // In a cluster of one rack there is no better place for a standby.
+    let has_several_racks = cluster.catalog.has_several_racks();
+    for record in cluster.catalog.records(disks) {
+        if let Some(standby) = &record.standby {
+            check_standby(cluster, record, &standby.location, firing);
+            if has_several_racks {
+                check_standby_rack(cluster, record, &standby.location, firing);
+            }
+        }
+    }
+}
+
+fn check_standby_rack(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    standby: &CopyLocation,
+    firing: &mut Firing,
+) {
+    let (disk, owner, host) = (&record.name, &record.owner.host, &standby.host);
+    let owners_rack = cluster.catalog.rack_of(owner);
+    if let Some(rack) = cluster
+        .catalog
+        .rack_of(host)
+        .filter(|rack| owners_rack == Some(rack))
+    {
+        let message = format!(
+            "{disk} on {owner} and its standby on {host} are both in rack {rack}, so one \
+             failure could take both. Move the disk to another rack, or remove the standby and \
+             add it in another"
+        );
+        firing.about_disk(AlertKind::StandbySharesRack, record, host, message);
+    }
+}
+
+fn check_lost_standbys(cluster: &Cluster, firing: &mut Firing) {
+    for (id, lost) in &cluster.catalog.lost_standbys {
+        let Some(record) = cluster.catalog.disks.get(id) else {
+            continue;
+        };
+        let (disk, host) = (&record.name, &lost.host);
+        let message = format!(
+            "{disk} has had no standby since {host} was removed. Run `tidewater standby add \
+             {disk}`, or `tidewater standby remove {disk}` if it needs none"
+        );
+        firing.about_disk(AlertKind::StandbyLost, record, host, message);
+    }
+}
+
+fn check_kept_copies(cluster: &Cluster, firing: &mut Firing) {
+    for (record, retired, reason) in decide::kept_copies(cluster) {
+        if !decide::has_kept_copy(cluster, &retired.location) {
+            continue;
+        }
+        let disk = &record.name;
+        let host = &retired.location.host;
+        let message = format!(
+            "the copy of {disk} on {host} may hold flushed writes that no other copy has, \
+             because {}. Make a new disk of it with `tidewater disk recover {disk} --as NEW \
+             --from {host}`. It is kept until you run `tidewater disk discard-copy {disk} \
+             --host {host}`",
+            explain(reason)
+        );
+        firing.about_disk(AlertKind::CopyKept, record, host, message);
+    }
+}
+
+fn check_host(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
+    let is_expected = cluster
+        .catalog
+        .hosts
+        .get(host)
+        .is_some_and(|entry| entry.cordoned)
+        && !cluster.is_up(host)
+        && cluster.catalog.live_copies_on(host).next().is_none();
+    if cluster.is_known_down(host) && !is_expected {
+        let message = format!("{host} has stopped reporting. Check its agent and its network");
+        firing.about_host(AlertKind::HostDown, Some(host), message);
+    }
+    if let Some((kind, message)) = space_alert(cluster, host) {
+        firing.about_host(kind, Some(host), message);
+    }
+    let Some(presence) = cluster.presence(host) else {
+        return;
+    };
+    let expires_at = presence
+        .certificate_expires_at
+        .map(clock::from_unix_seconds);
+    firing.about_certificate(Some(host), expires_at);
+    for copy in restore::unknown_owners(cluster, host) {
+        let message = format!(
+            "{host} has a copy of {} that won epoch {}, and the registry knows nothing of it. \
+             If the registry was restored or rolled back, run `tidewater registry \
+             new-generation`. If not, revoke and remove {host}",
+            copy.name, copy.epochs.won
+        );
+        let key = (
+            AlertKind::CopyUnknown,
+            Some(copy.name.clone()),
+            Some(host.clone()),
+        );
+        firing.0.insert(key, message);
+    }
+    for copy in presence
+        .troubled
+        .iter()
+        .filter_map(|copy| presence.copies.get(copy))
+    {
+        check_copy(cluster, host, copy, firing);
+    }
+}
+
+fn check_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport, firing: &mut Firing) {
+    let Some(record) = cluster.catalog.disks.get(&copy.disk) else {
+        return;
+    };
+    let disk = &record.name;
+    if let Some(wait) =
+        decide::owner_wait(cluster, record).filter(|_| record.owner.copy == copy.copy)
+    {
+        let message = format!(
+            "{host} does not serve {disk}: it waits {wait}. Bring back what it waits for. If \
+             that is gone for good, `tidewater disk force-start {disk}` serves the copy on \
+             {host} as it is, which may lack flushed writes"
+        );
+        firing.about_disk(AlertKind::OwnerWaiting, record, host, message);
+    }
+    let advice = match record.role(copy.copy) {
+        Some(Role::Owner) => advice_for_lost_owner(record, copy.state),
+        Some(Role::Standby) => {
+            "If it does not catch up, remove the standby and add it again".to_owned()
+        }
+        Some(Role::Incoming) => {
+            "If it does not catch up, abort the move and start it again".to_owned()
+        }
+        _ => return,
+    };
+    let (kind, what) = match (copy.state, &copy.error) {
+        (CopyState::Quarantined, _) => (
+            AlertKind::CopyQuarantined,
+            "came back older than it was".to_owned(),
+        ),
+        (CopyState::Missing, Some(error)) if copy.cannot_open => {
+            let mut message = format!(
+                "the copy of {disk} on {host} cannot be opened: {error}. Its agent tries \
+                 again every few seconds, so "
+            );
+            if assess::is_short_of_space(cluster, host) {
+                message += &format!("first free some space on {host}");
+            } else {
+                message += &format!("first try to remove the cause. {advice}");
+            }
+            return firing.about_disk(AlertKind::CopyError, record, host, message);
+        }
+        (CopyState::Missing, _) => (AlertKind::CopyMissing, "is missing".to_owned()),
+        // Without an error it has just handed over, and the mirror is a moment behind.
+        (CopyState::Stale, Some(_)) if record.owner.copy == copy.copy => {
+            // Just after a restore, the copy that took over has had no time to report.
+            let since = cluster
+                .fleet
+                .generation_since
+                .max(cluster.fleet.listening_since);
+            if cluster.now - since < UP_SECONDS {
+                return;
+            }
+            let what = "is stale, and no host has reported the copy that took over from it";
+            (AlertKind::CopyStale, what.to_owned())
+        }
+        (_, Some(error)) if record.role(copy.copy) != Some(Role::Standby) => {
+            let message = format!("the copy of {disk} on {host} has failed: {error}");
+            return firing.about_disk(AlertKind::CopyError, record, host, message);
+        }
+        _ => return,
+    };
+    let message = format!("the copy of {disk} on {host} {what}. {advice}");
+    firing.about_disk(kind, record, host, message);
+}
+
+fn check_standby(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    standby: &CopyLocation,
+    firing: &mut Firing,
+) {
+    let (disk, owner, host) = (&record.name, &record.owner.host, &standby.host);
+    let is_seeded = !assess::is_seeding(cluster, record, standby);
+    let has_lost_point = assess::has_lost_point(cluster, record, standby);
+    if has_lost_point {
+        let message = format!(
+            "the standby of {disk} on {host} has lost its point, and protects nothing until it \
+             is seeded again. Find out what happened to that host's storage"
+        );
+        firing.about_disk(AlertKind::StandbyReseeding, record, host, message);
+    }
+    // A first seeding is expected to take long, as long as it is under way.
+    let counts =
+        is_seeded || has_lost_point || cluster.is_known_down(owner) || cluster.is_known_down(host);
+    // Only a lower figure ends an alert, not a fresh doubt about the present one.
+    let key = (
+        AlertKind::StandbyLag,
+        Some(disk.clone()),
+        Some(host.clone()),
+    );
+    let could_tell = cluster.fleet.alerts.contains_key(&key)
+        || cluster.seconds_listening() >= UP_SECONDS
+        || assess::has_heard_of_lag(cluster, record);
+    let lag_seconds = lag_seconds(cluster, record, standby);
+    let is_late = counts && could_tell && lag_seconds > LAG_SECONDS_MAX;
+    if is_late {
+        let how_far = match assess::measured_lag(cluster, record, standby) {
+            Some(seconds) => format!("may be {seconds:.1} s behind {owner}"),
+            None if is_seeded => format!("is behind {owner} by an unknown time"),
+            None => format!("has no point of the disk on {owner}"),
+        };
+        let message = format!(
+            "the standby of {disk} on {host} {how_far}. Check both hosts and the link between \
+             them"
+        );
+        firing.about_disk(AlertKind::StandbyLag, record, host, message);
+    }
+    // A connection that breaks for a moment is no news, but a standby's own trouble is.
+    let is_own = cluster
+        .copy_report(standby)
+        .is_some_and(|copy| copy.error.is_some());
+    let is_lasting = is_own || is_late || !(is_seeded || assess::awaits_successor(cluster, record));
+    if let Some(error) = assess::standby_error(cluster, record, standby).filter(|_| is_lasting) {
+        let message = format!("the standby of {disk} on {host} cannot advance: {error}");
+        firing.about_disk(AlertKind::StandbyError, record, host, message);
+    }
+}
+
+/// The alert about the free space of `host`, and its message, if one is due.
+pub(super) fn space_alert(cluster: &Cluster, host: &HostName) -> Option<(AlertKind, String)> {
+    let presence = cluster
+        .presence(host)
+        .filter(|_| !cluster.is_known_down(host))?;
+    let is_firing = |kind| {
+        cluster
+            .fleet
+            .alerts
+            .contains_key(&(kind, None, Some(host.clone())))
+    };
+    let was_short = is_firing(AlertKind::HostFull) || is_firing(AlertKind::HostSpaceLow);
+    let kind = shortage(presence.free_bytes, presence.capacity_bytes, was_short)?;
+    let problem = if kind == AlertKind::HostFull {
+        format!(
+            "the file system of {host} is full. Guests' writes that need new space fail, and \
+             standbys and moves to {host} wait"
+        )
+    } else {
+        format!(
+            "{host} is running out of space, with {} of {} free",
+            show_size(presence.free_bytes),
+            show_size(presence.capacity_bytes)
+        )
+    };
+    let advice = format!(
+        "Free space there, or move disks away with `tidewater move start DISK` or `tidewater \
+         evacuate --host {host}`. A moved disk frees its space with `tidewater disk \
+         discard-copy DISK --host {host}`"
+    );
+    Some((kind, format!("{problem}. {advice}")))
+}

@@ -1,0 +1,119 @@
+//! Disks as operators see them.
+
+use tidewater_api::agent::{CopyState, IMAGE_FILE, copy_directory};
+use tidewater_api::{CopyRole, Disk, DiskCopy};
+use tidewater_ownership::{CopyLocation, DiskRecord, HostName, KeepReason, Role};
+
+use super::standbys::standby;
+use crate::cluster::Cluster;
+use crate::decide;
+
+pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
+    let owner = cluster.copy_report(&record.owner);
+    let attachments = record.attachments();
+    let fenced = record
+        .attached
+        .iter()
+        .filter(|host| attachments.on(host).is_none());
+    Disk {
+        name: record.name.clone(),
+        id: record.id,
+        size_bytes: record.size_bytes,
+        epoch: record.epoch,
+        owner: record.owner.host.clone(),
+        attach_uri: uri(
+            cluster,
+            &record.owner.host,
+            format_args!("follow/{}", record.name),
+        ),
+        copies: record
+            .copies()
+            .filter_map(|part| copy(cluster, record, part))
+            .collect(),
+        standby: standby(cluster, record),
+        vm: record.vm.clone(),
+        attached: attachments
+            .live()
+            .iter()
+            .map(|attachment| attachment.host.clone())
+            .collect(),
+        fenced: fenced.cloned().collect(),
+        moving: record.moving.as_ref().map(|job| job.id),
+        serving: cluster.is_serving(record),
+        waiting: decide::owner_wait(cluster, record),
+        allocated_bytes: owner.map_or(0, |copy| copy.allocated_bytes),
+        write_bytes_per_second: owner
+            .filter(|_| cluster.is_up(&record.owner.host))
+            .map_or(0, |copy| copy.write_bytes_per_second),
+        recovered_from: None,
+    }
+}
+
+fn copy(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    (location, role): (&CopyLocation, Role),
+) -> Option<DiskCopy> {
+    let (role, epoch) = match role {
+        Role::Owner => (CopyRole::Owner, record.epoch),
+        Role::Incoming => (CopyRole::Incoming, record.epoch),
+        Role::Standby => (CopyRole::Standby, record.epoch),
+        Role::Retired if cluster.is_missing(location) => return None,
+        Role::Retired => (
+            CopyRole::Stale,
+            record
+                .retired
+                .iter()
+                .find(|it| it.location == *location)?
+                .owned?,
+        ),
+        Role::Discarded => return None,
+    };
+    let path = record.imported_path(location.copy).cloned().or_else(|| {
+        let data_directory = &cluster
+            .catalog
+            .hosts
+            .get(&location.host)?
+            .registration
+            .data_directory;
+        Some(copy_directory(data_directory, location.copy).join(IMAGE_FILE))
+    });
+    let problem = cluster.copy_report(location).and_then(|copy| {
+        copy.error.clone().or(match copy.state {
+            CopyState::Quarantined => Some("quarantined".to_owned()),
+            CopyState::Missing => Some("missing".to_owned()),
+            _ => None,
+        })
+    });
+    let kept = record.keep_reason(location.copy).map(explain);
+    let problem = problem.or(kept.map(|why| format!("kept, because {why}")));
+    Some(DiskCopy {
+        host: location.host.clone(),
+        role,
+        epoch,
+        uri: uri(cluster, &location.host, &record.name),
+        path: path.unwrap_or_default(),
+        problem,
+    })
+}
+
+/// The URI of one of `host`'s exports. Its scheme tells a client whether to use TLS.
+pub(crate) fn uri(cluster: &Cluster, host: &HostName, export: impl std::fmt::Display) -> String {
+    let address = cluster
+        .catalog
+        .hosts
+        .get(host)
+        .map(|it| it.registration.nbd_address.as_str());
+    let scheme = if cluster.uses_tls { "nbds" } else { "nbd" };
+    format!("{scheme}://{}/{export}", address.unwrap_or(host.as_str()))
+}
+
+/// Why a copy is kept, as a clause that follows "because".
+pub(super) fn explain(reason: KeepReason) -> &'static str {
+    match reason {
+        KeepReason::HostRemoved => "its host was removed while it may have had the newest data",
+        KeepReason::DeletedWhileAway => "the disk was deleted while its host was down",
+        KeepReason::Diverged => "it served the disk without the knowledge of the restored registry",
+        KeepReason::AheadOfOwner => "the owner's copy may have been rolled back to an older state",
+    }
+}

@@ -1,0 +1,162 @@
+//! Evacuations and their dry runs, as operators see them.
+
+use std::collections::{BTreeMap, HashSet};
+
+use tidewater_api::{Blocked, Evacuation, EvacuationState, Move, MoveState};
+use tidewater_ownership::{DiskRecord, HostName};
+
+use super::moves::show_move;
+use crate::assess::RemainingWork;
+use crate::changes::new_move;
+use crate::cluster::Cluster;
+use crate::planner::Wait;
+use crate::store::{EvacuationEntry, MoveEntry, Versioned};
+use crate::{assess, decide, planner};
+
+fn latest_moves<'a>(
+    cluster: &'a Cluster,
+    evacuation: &str,
+) -> impl Iterator<Item = &'a Versioned<MoveEntry>> {
+    let latest = cluster
+        .catalog
+        .index
+        .evacuated
+        .get(evacuation)
+        .into_iter()
+        .flatten();
+    latest.filter_map(|(_, (_, id))| cluster.catalog.moves.get(id))
+}
+
+pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuation {
+    let is_active = !entry.state.is_final();
+    // One that was cancelled or has failed must not pass for having emptied its hosts.
+    let remains = match entry.state {
+        EvacuationState::Completed => RemainingWork::default(),
+        _ => assess::remains(cluster, entry),
+    };
+    let moves = moves_of(cluster, entry, &remains);
+    let disks: Vec<_> = remains
+        .disks
+        .values()
+        .map(|record| decide::planner_disk(cluster, record))
+        .collect();
+    let sources: HashSet<&HostName> = disks.iter().map(|disk| &disk.owner).collect();
+    let destinations = disks.iter().filter_map(|disk| Some(&disk.job.as_ref()?.to));
+    let sites = decide::bare_sites(cluster, sources.into_iter().chain(destinations));
+    let bytes_remaining = disks.iter().map(planner::Disk::bytes_remaining);
+    Evacuation {
+        id: entry.id.clone(),
+        state: entry.state,
+        hosts: entry.hosts.clone(),
+        disks_left: remains.disks.len() as u64,
+        standbys_left: remains.standbys.len() as u64,
+        bytes_sent: moves
+            .iter()
+            .map(|it| it.bytes_sent)
+            .fold(0, u64::saturating_add),
+        bytes_remaining: bytes_remaining.fold(0, u64::saturating_add),
+        seconds_left: planner::seconds_left(&sites, &disks).filter(|_| is_active),
+        blocked: if is_active {
+            blocked(cluster, &entry.id, &remains)
+        } else {
+            Vec::new()
+        },
+        moves,
+        started_at: entry.started_at,
+        ended_at: entry.ended_at,
+        error: entry.error.clone(),
+    }
+}
+
+/// What the planner would do first, with nothing changed.
+pub(crate) fn rehearse(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuation {
+    let (sites, disks) = decide::snapshot(cluster, Some(entry));
+    let mut plan = planner::plan(sites.clone(), disks);
+    let remains = assess::remains(cluster, entry);
+    plan.disks
+        .retain(|disk| remains.disks.contains_key(&disk.id));
+    plan.disks
+        .sort_by_key(|disk| disk.job.as_ref().map(|job| job.rank));
+    let mut queued = Vec::new();
+    for disk in &mut plan.disks {
+        let record = remains
+            .disks
+            .get(&disk.id)
+            .filter(|record| record.moving.is_none());
+        queued.extend(record.and_then(|record| rehearse_move(cluster, record, disk)));
+    }
+    let bytes_remaining = plan.disks.iter().map(planner::Disk::bytes_remaining);
+    let homeless = plan.waiting.iter().filter_map(|(disk, wait)| {
+        let record = remains.disks.get(disk).or(remains.standbys.get(disk))?;
+        matches!(wait, Wait::NoDestination(_) | Wait::NoStandbyHost(_)).then(|| Blocked {
+            disk: record.name.clone(),
+            reason: wait.to_string(),
+        })
+    });
+    let mut rehearsal = Evacuation {
+        state: EvacuationState::Planned,
+        bytes_remaining: bytes_remaining.fold(0, u64::saturating_add),
+        seconds_left: planner::seconds_left(&sites, &plan.disks),
+        ..evacuation(cluster, entry)
+    };
+    rehearsal.moves.extend(queued);
+    rehearsal.blocked.extend(homeless);
+    rehearsal
+}
+
+/// The move that the plan has for `disk`. A destination that holds a stale copy or the standby
+/// is sent only what differs. That is not known beforehand, so the move is counted as what the
+/// copy there lacks in size, and the plan's own figure is lowered to match.
+fn rehearse_move(cluster: &Cluster, record: &DiskRecord, disk: &mut planner::Disk) -> Option<Move> {
+    let to = disk.job.as_ref()?.to.clone();
+    let bytes_remaining = disk.bytes_needed_on(&to);
+    disk.job.as_mut()?.bytes_remaining = bytes_remaining;
+    let waiting = (bytes_remaining < disk.allocated_bytes)
+        .then(|| format!("plus whatever differs from the copy that {to} has"));
+    let shown = show_move(
+        cluster,
+        &MoveEntry::new(record, new_move(record, &to), None),
+    );
+    Some(Move {
+        state: MoveState::Queued,
+        bytes_remaining,
+        waiting,
+        ..shown
+    })
+}
+
+/// Until it ends, these include the moves that operators have started themselves.
+fn moves_of(cluster: &Cluster, entry: &EvacuationEntry, remains: &RemainingWork) -> Vec<Move> {
+    let mut moves: BTreeMap<_, _> = latest_moves(cluster, &entry.id)
+        .map(|it| (it.disk, it))
+        .collect();
+    if !entry.state.is_final() {
+        let jobs = remains
+            .disks
+            .values()
+            .filter_map(|record| record.moving.as_ref());
+        let under_way = jobs.filter_map(|job| cluster.catalog.moves.get(&job.id));
+        moves.extend(under_way.map(|it| (it.disk, it)));
+    }
+    let mut moves: Vec<_> = moves.into_values().collect();
+    moves.sort_by_key(|entry| (entry.job.rank, entry.started_at));
+    moves
+        .into_iter()
+        .map(|entry| show_move(cluster, entry))
+        .collect()
+}
+
+fn blocked(cluster: &Cluster, evacuation: &str, remains: &RemainingWork) -> Vec<Blocked> {
+    let unmoved = remains.records().filter(|record| record.moving.is_none());
+    let blocked = unmoved.filter_map(|record| {
+        let reason = match assess::is_spared(cluster, evacuation, record.id) {
+            true => "its move was aborted",
+            false => cluster.fleet.waiting.get(&record.id)?,
+        };
+        Some(Blocked {
+            disk: record.name.clone(),
+            reason: reason.to_owned(),
+        })
+    });
+    blocked.collect()
+}

@@ -1,0 +1,92 @@
+//! Hosts, racks and the whole cluster as operators see them.
+
+use std::collections::BTreeMap;
+
+use tidewater_api::{Host, Rack, Status};
+use tidewater_ownership::{DiskRecord, HostName, Role};
+
+use crate::cluster::Cluster;
+use crate::store::HostEntry;
+use crate::{clock, restore};
+
+pub(crate) fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Host {
+    let (mut disks, mut standbys, mut incoming) = (0, 0, 0);
+    for (_, role) in cluster.catalog.live_copies_on(name) {
+        let is = |wanted| u64::from(role == wanted);
+        disks += is(Role::Owner);
+        standbys += is(Role::Standby);
+        incoming += is(Role::Incoming);
+    }
+    let (presence, up) = (cluster.presence(name), cluster.is_up(name));
+    let guests = presence
+        .iter()
+        .flat_map(|it| it.guests.values())
+        .map(|it| u64::from(*it))
+        .sum();
+    // An agent that has just started doesn't know yet whether its guests will be back.
+    let is_listening =
+        |record: &DiskRecord| presence.is_some_and(|it| it.sockets.contains_key(&record.name));
+    let knows_guests = cluster
+        .catalog
+        .on_host(name)
+        .all(|it| !it.attached.contains(name) || is_listening(it));
+    let registration = &entry.registration;
+    Host {
+        name: name.clone(),
+        rack: registration.rack.clone(),
+        up,
+        cordoned: entry.cordoned || cluster.catalog.evacuation_of(name).is_some(),
+        // A host that is only cut off from the controllers may still have its guests.
+        safe_to_power_off: up && knows_guests && disks + standbys + incoming + guests == 0,
+        disks,
+        standbys,
+        incoming,
+        guests,
+        capacity_bytes: presence.map_or(0, |it| it.capacity_bytes),
+        free_bytes: presence.map_or(0, |it| it.free_bytes),
+        uplink_bytes_per_second: registration.uplink_bytes_per_second,
+        peer_address: registration.peer_address.clone(),
+        nbd_address: registration.nbd_address.clone(),
+        last_report_seconds: presence.map(|it| cluster.now - it.received),
+        certificate_expires_at: presence
+            .and_then(|it| it.certificate_expires_at.map(clock::from_unix_seconds)),
+    }
+}
+
+pub(crate) fn racks(cluster: &Cluster) -> Vec<Rack> {
+    let mut sizes: BTreeMap<_, u64> = cluster.catalog.racks.keys().map(|name| (name, 0)).collect();
+    for host in cluster.catalog.hosts.values() {
+        *sizes.entry(&host.registration.rack).or_default() += 1;
+    }
+    let rack = |(name, hosts): (&String, u64)| Rack {
+        name: name.clone(),
+        uplink_bytes_per_second: cluster
+            .catalog
+            .racks
+            .get(name)
+            .map(|it| it.uplink_bytes_per_second),
+        hosts,
+    };
+    sizes.into_iter().map(rack).collect()
+}
+
+pub(crate) fn status(cluster: &Cluster, leader: &str) -> Status {
+    let mark = cluster.catalog.mark();
+    Status {
+        leader: leader.to_owned(),
+        generation: mark.generation,
+        revision: mark.revision,
+        awaited_hosts: restore::awaited_hosts(cluster).cloned().collect(),
+        hosts: cluster.catalog.hosts.len() as u64,
+        hosts_up: cluster
+            .catalog
+            .hosts
+            .keys()
+            .filter(|host| cluster.is_up(host))
+            .count() as u64,
+        disks: cluster.catalog.names.len() as u64,
+        standbys: cluster.catalog.index.protected.len() as u64,
+        moves: cluster.catalog.index.moving.len() as u64,
+        alerts: cluster.fleet.alerts.len() as u64,
+    }
+}

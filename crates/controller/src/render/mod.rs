@@ -1,0 +1,21 @@
+//! Builds what the controller tells others: API responses and alerts for operators, and orders for
+//! agents.
+//!
+//! Each function takes a [`Cluster`](crate::cluster::Cluster) and does no I/O. Nothing here changes
+//! the registry.
+
+mod alerts;
+mod disks;
+mod evacuations;
+mod hosts;
+mod moves;
+mod orders;
+mod standbys;
+
+pub(crate) use alerts::{Firing, check_standbys, firing};
+pub(crate) use disks::{disk, uri};
+pub(crate) use evacuations::{evacuation, rehearse};
+pub(crate) use hosts::{host, racks, status};
+pub(crate) use moves::show_move;
+pub(crate) use orders::orders;
+pub(crate) use standbys::{standby, standbys};

@@ -1,0 +1,111 @@
+//! Moves as operators see them.
+
+use tidewater_api::{Move, MoveState};
+use tidewater_ownership as ownership;
+use tidewater_ownership::DiskRecord;
+
+use crate::assess;
+use crate::cluster::Cluster;
+use crate::fleet::Seconds;
+use crate::store::MoveEntry;
+
+/// A shorter silence is not shown. A new stream that waits for the link counts as silent for its
+/// first 1.5 s, so this must be longer than that.
+const NO_CONTACT_SECONDS: Seconds = 2.0;
+
+pub(crate) fn show_move(cluster: &Cluster, entry: &MoveEntry) -> Move {
+    let under_way = cluster.under_way(entry);
+    let job = under_way.map_or(&entry.job, |(_, job)| job);
+    let move_stats = assess::move_stats(cluster, entry);
+    let ending = entry.ending.as_ref();
+    let mut shown = Move {
+        id: job.id,
+        disk: entry.name.clone(),
+        from: entry.from.clone(),
+        to: job.to.host.clone(),
+        state: ending.map_or(MoveState::Failed, |ending| ending.state),
+        passes: move_stats.passes,
+        bytes_sent: move_stats.bytes_sent,
+        bytes_remaining: 0,
+        is_unheard: assess::is_unheard(cluster, entry),
+        pause_ms: move_stats.pause_micros as f64 / 1000.0,
+        error: ending.and_then(|ending| ending.error.clone()),
+        held: job.held,
+        limit_bytes_per_second: job.limit_bytes_per_second,
+        copy_bytes_per_second: 0,
+        dirty_bytes_per_second: 0,
+        throttled: 0.0,
+        seconds_left: None,
+        waiting: None,
+        vm: entry.vm.clone(),
+        evacuation: job.evacuation.clone(),
+        started_at: entry.started_at,
+        ended_at: ending.map(|ending| ending.at),
+        dirty_map: Vec::new(),
+    };
+    let Some((record, job)) = under_way else {
+        return shown;
+    };
+    shown.state = assess::move_state(cluster, record, job);
+    shown.bytes_remaining = assess::bytes_remaining(cluster, record, job);
+    shown.waiting = why_waiting(cluster, record, job, shown.state);
+    if let Some(report) = cluster.move_report(record, job) {
+        let gain = report
+            .copy_bytes_per_second
+            .saturating_sub(report.dirty_bytes_per_second);
+        shown.seconds_left = (gain > 0).then(|| report.bytes_remaining as f64 / gain as f64);
+        shown.copy_bytes_per_second = report.copy_bytes_per_second;
+        shown.dirty_bytes_per_second = report.dirty_bytes_per_second;
+        shown.throttled = report.throttled;
+        shown.error.clone_from(&report.error);
+    }
+    shown
+}
+
+/// An agent gives its link to one move after another, so that each is over sooner.
+fn is_crowded_out(cluster: &Cluster, record: &DiskRecord, job: &ownership::Move) -> bool {
+    let own = cluster
+        .move_report(record, job)
+        .filter(|_| job.limit_bytes_per_second.is_none());
+    own.zip(cluster.presence(&record.owner.host))
+        .is_some_and(|(own, source)| {
+            source
+                .moves
+                .values()
+                .any(|it| it.copy_bytes_per_second / 10 > own.copy_bytes_per_second)
+        })
+}
+
+fn why_waiting(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    job: &ownership::Move,
+    state: MoveState,
+) -> Option<String> {
+    let silent_seconds = assess::silent_seconds(cluster, record, job);
+    if cluster.leading && cluster.is_known_down(&record.owner.host) {
+        Some(format!("{} is down", record.owner.host))
+    } else if cluster.leading && silent_seconds >= NO_CONTACT_SECONDS {
+        Some(format!(
+            "no contact with {} for {silent_seconds:.0} s",
+            job.to.host
+        ))
+    } else if cluster
+        .move_report(record, job)
+        .is_some_and(|report| report.is_yielding)
+    {
+        let (from, to) = (&record.owner.host, &job.to.host);
+        Some(format!(
+            "copying is slowed for guests that wait on the disk of {from} or {to}"
+        ))
+    } else if state == MoveState::Copying && is_crowded_out(cluster, record, job) {
+        Some(format!(
+            "other moves have the link of {} first",
+            record.owner.host
+        ))
+    } else {
+        let held = (job.held && state == MoveState::Ready)
+            .then(|| format!("held until `tidewater move complete {}`", job.id));
+        cluster.fleet.waiting.get(&record.id).cloned().or(held)
+    }
+}

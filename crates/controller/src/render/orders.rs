@@ -1,0 +1,98 @@
+//! What each host is told.
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use tidewater_api::agent::Orders;
+use tidewater_ownership::{CopyId, HostName, Position, Role};
+
+use crate::cluster::Cluster;
+use crate::decide;
+
+/// The token is a hash of the contents, so it means the same to the next leader.
+pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
+    let records: Vec<_> = cluster
+        .catalog
+        .on_host(host)
+        .map(|it| it.value.clone())
+        .collect();
+    let peers = cluster.catalog.peers(&records);
+    let host_tasks = cluster.fleet.host_tasks.get(host).into_iter().flatten();
+    let held = cluster
+        .presence(host)
+        .into_iter()
+        .flat_map(|it| it.copies.values());
+    let tombstones = &cluster.catalog.tombstones;
+    let (covered, spared): (Vec<_>, Vec<_>) = held
+        .filter_map(|copy| Some((copy.disk, tombstones.get(&copy.disk)?.covers(copy))))
+        .partition(|(_, is_covered)| *is_covered);
+    // An agent deletes all of its copies of a disk at once.
+    let deleted = covered.into_iter().map(|(disk, _)| disk);
+    let deleted = deleted.filter(|disk| spared.iter().all(|(other, _)| other != disk));
+    let owners = records.iter().map(|record| &record.owner);
+    let owners = owners
+        .filter(|owner| owner.host == *host)
+        .map(|owner| owner.copy);
+    let mut orders = Orders {
+        token: 0,
+        mark: cluster.catalog.mark(),
+        rack_grant: decide::rack_grant(cluster, host, peers.keys()),
+        high_water_marks: high_water_marks_on(cluster, host),
+        monitored: owners
+            .clone()
+            .filter(|copy| cluster.fleet.has_monitored(*copy, cluster.now))
+            .collect(),
+        seen_this_term: owners
+            .filter(|copy| cluster.fleet.has_heard_at_work(*copy))
+            .collect(),
+        host_tasks: host_tasks
+            .map(|(id, pending)| (*id, pending.host_task.clone()))
+            .collect(),
+        revoked: cluster
+            .catalog
+            .revocations
+            .values()
+            .map(|it| it.value.clone())
+            .collect(),
+        deleted: deleted.collect(),
+        records,
+        peers,
+    };
+    let mut hasher = DefaultHasher::new();
+    (
+        orders.mark.generation,
+        &orders.records,
+        &orders.deleted,
+        &orders.peers,
+    )
+        .hash(&mut hasher);
+    let grant = orders.rack_grant.as_ref();
+    grant
+        .map(|grant| (grant.bytes_per_second, &grant.other_racks))
+        .hash(&mut hasher);
+    orders
+        .host_tasks
+        .iter()
+        .for_each(|(id, _)| id.hash(&mut hasher));
+    orders.revoked.hash(&mut hasher);
+    orders.token = hasher.finish();
+    orders
+}
+
+fn high_water_marks_on(cluster: &Cluster, host: &HostName) -> BTreeMap<CopyId, Position> {
+    let mut witnessed = BTreeMap::new();
+    for record in cluster.catalog.on_host(host) {
+        for (location, role) in record
+            .copies()
+            .filter(|(location, _)| location.host == *host)
+        {
+            let replicas = record.standby_locations().filter(|_| role == Role::Owner);
+            let highest = replicas
+                .chain([location])
+                .filter_map(|it| cluster.high_water_mark(it))
+                .max();
+            witnessed.extend(highest.map(|position| (location.copy, position)));
+        }
+    }
+    witnessed
+}

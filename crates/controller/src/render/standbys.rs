@@ -1,0 +1,91 @@
+//! Standbys as operators see them.
+
+use tidewater_api::{DiskStandby, Standby, StandbyState, Standbys};
+use tidewater_ownership::{CopyLocation, DiskRecord, Mode};
+
+use crate::cluster::Cluster;
+use crate::{assess, decide};
+
+const WORST_SHOWN: usize = 100;
+
+/// Shown as the lag where none was measured. The API promises a number that is an upper bound,
+/// and no disk is this old: it is over 31 years.
+const UNKNOWN_LAG_SECONDS: f64 = 1e9;
+
+pub(crate) fn standbys(cluster: &Cluster) -> Standbys {
+    let records = cluster.catalog.records(&cluster.catalog.index.protected);
+    let mut all: Vec<_> = records
+        .filter_map(|it| {
+            Some(DiskStandby {
+                disk: it.name.clone(),
+                standby: standby(cluster, it)?,
+            })
+        })
+        .collect();
+    let count = |state| all.iter().filter(|it| it.standby.state == state).count() as u64;
+    let [seeding, current, behind] = [
+        StandbyState::Seeding,
+        StandbyState::Current,
+        StandbyState::Behind,
+    ]
+    .map(count);
+    let urgency = |DiskStandby { standby, .. }: &DiskStandby| match standby.state {
+        StandbyState::Seeding => -1.0,
+        StandbyState::Current | StandbyState::Behind => standby.lag_seconds,
+    };
+    all.sort_by(|one, other| urgency(other).total_cmp(&urgency(one)));
+    all.truncate(WORST_SHOWN);
+    Standbys {
+        seeding,
+        current,
+        behind,
+        worst: all,
+    }
+}
+
+pub(crate) fn standby(cluster: &Cluster, record: &DiskRecord) -> Option<Standby> {
+    let standby = record.standby.as_ref()?;
+    let location = &standby.location;
+    let report = assess::standby_report(cluster, record, location);
+    let is_listed = standby.mode == Mode::Async || standby.in_sync_from.is_some();
+    let state = if assess::is_seeding(cluster, record, location) {
+        StandbyState::Seeding
+    } else if is_listed && assess::is_caught_up(cluster, record, location) {
+        StandbyState::Current
+    } else {
+        StandbyState::Behind
+    };
+    let obstacle = decide::check_promotion(cluster, record, cluster.is_serving(record)).err();
+    Some(Standby {
+        host: location.host.clone(),
+        mode: standby.mode,
+        state,
+        lag_seconds: (lag_seconds(cluster, record, location) * 1000.0).ceil() / 1000.0,
+        lag_is_known: assess::measured_lag(cluster, record, location).is_some(),
+        can_promote: obstacle.is_none(),
+        promotion_obstacle: obstacle.map(|obstacle| obstacle.to_string()),
+        bytes_remaining: report.map_or(0, |report| report.bytes_remaining),
+        bytes_per_second: report
+            .filter(|_| cluster.is_up(&record.owner.host))
+            .map_or(0, |report| report.bytes_per_second),
+        moving_to: standby
+            .replacement
+            .as_ref()
+            .map(|location| location.host.clone()),
+        error: assess::standby_error(cluster, record, location).cloned(),
+    })
+}
+
+/// The number that is shown as [`Standby::lag_seconds`].
+pub(super) fn lag_seconds(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> f64 {
+    assess::measured_lag(cluster, record, standby).unwrap_or_else(|| {
+        let since = cluster
+            .fleet
+            .lags
+            .get(&standby.copy)
+            .map_or(0.0, |lag| lag.since);
+        let is_new = assess::is_seeding(cluster, record, standby)
+            && !assess::has_lost_point(cluster, record, standby);
+        cluster.now - since + if is_new { 0.0 } else { UNKNOWN_LAG_SECONDS }
+    })
+}

@@ -1,0 +1,134 @@
+//! Brings a disk record up to date with one reported copy, or rebuilds a record that the registry
+//! lacks.
+
+use tidewater_api::agent::{CopyReport, CopyState};
+use tidewater_ownership::{
+    Change, CopyLocation, DiskRecord, Epoch, HostName, KeepReason, OwnerEpoch, Validity,
+};
+
+use super::branches::branch_of_displaced_owner;
+use super::edits::{amend, origin_of, retirement, single_change};
+use super::lost_cas::owner_epoch;
+use crate::changes;
+use crate::changes::{keep, new_copy_on};
+use crate::cluster::Cluster;
+use crate::store::{NameEntry, RegistryUpdate};
+
+pub(super) fn adopt_copy(
+    cluster: &Cluster,
+    host: &HostName,
+    copy: &CopyReport,
+) -> Option<RegistryUpdate> {
+    let location = CopyLocation {
+        host: host.clone(),
+        copy: copy.copy,
+    };
+    let OwnerEpoch {
+        epoch: won,
+        no_loss_since,
+        ..
+    } = owner_epoch(cluster, copy);
+    let Some(record) = cluster.catalog.disks.get(&copy.disk) else {
+        return (won > Epoch::UNINITIALIZED).then(|| recreate(cluster, location, copy));
+    };
+    if record.keep_reason(copy.copy).is_some() {
+        return None;
+    }
+    // Even a copy that no longer serves: its epoch proves that the recorded owner must not.
+    if won > record.epoch && !record.deleted {
+        // A stale copy only stands in until the true owner reports, and guests are dropped on what
+        // the record says meanwhile. Nothing can serve on its word, unless it has a move to commit.
+        let may_commit = record.owner == location && record.moving.is_some();
+        let stands_in = copy.epochs.validity == Validity::Stale && !may_commit;
+        let no_loss_since = if stands_in {
+            record.no_loss_since
+        } else {
+            no_loss_since
+        };
+        let adopt = Change::Adopt {
+            owner: location,
+            epoch: won,
+            no_loss_since,
+            size_bytes: copy.size_bytes,
+        };
+        let branch = branch_of_displaced_owner(cluster, record, copy);
+        let kept = branch.map(|owned| keep(&record.owner, owned, KeepReason::Diverged));
+        let changes: Vec<_> = std::iter::once(adopt).chain(kept).collect();
+        return changes::change(cluster, cluster.edit(), record, &changes, None)
+            .ok()
+            .map(|(edit, _)| edit);
+    }
+    if copy.size_bytes > record.size_bytes && record.role(copy.copy).is_some() {
+        let grow = |record: &mut DiskRecord| record.size_bytes = copy.size_bytes;
+        return Some(amend(
+            cluster.edit(),
+            record,
+            "it has grown since the backup",
+            grow,
+        ));
+    }
+    let lacks_attachments = !record.attachments().includes(&copy.attachments);
+    if lacks_attachments && !record.deleted && record.role(copy.copy).is_some() {
+        return single_change(
+            cluster,
+            record,
+            Change::AdoptAttachments(copy.attachments.clone()),
+        );
+    }
+    let is_queued = record.moving.as_ref().is_some_and(|job| job.to == location);
+    if record.role(copy.copy).is_some() || is_queued || copy.state == CopyState::Missing {
+        return None;
+    }
+    let retired = retirement(cluster, location, copy, record.deleted);
+    let note = format!("a copy on {host} that is newer than the backup is retired");
+    Some(amend(cluster.edit(), record, &note, |record| {
+        record.retired.push(retired);
+        // The promotion that made this copy may yet be committed anew, and must not revive it.
+        if let Some(job) = record
+            .moving
+            .as_mut()
+            .filter(|job| job.successor == copy.copy)
+        {
+            job.successor = new_copy_on(host).copy;
+        }
+    }))
+}
+
+/// For a disk that was made after the backup.
+fn recreate(cluster: &Cluster, owner: CopyLocation, copy: &CopyReport) -> RegistryUpdate {
+    let origin = origin_of(copy);
+    let mut record = DiskRecord::new(copy.disk, copy.name.clone(), copy.size_bytes, origin, owner);
+    OwnerEpoch {
+        epoch: record.epoch,
+        no_loss_since: record.no_loss_since,
+        ..
+    } = owner_epoch(cluster, copy);
+    if copy.epochs.validity == Validity::Stale {
+        record.no_loss_since = Epoch::UNINITIALIZED;
+    }
+    record.owner_since = Some(record.epoch);
+    record.rebuilt_in = Some(cluster.catalog.mark().generation);
+    let Some(namesake) = cluster.catalog.named(&copy.name) else {
+        return cluster.edit().create(&record);
+    };
+    // The older of the two had been deleted. Its bytes are kept, under a name of its own.
+    let aside = |record: &DiskRecord| {
+        let name: String = record.name.as_str().chars().take(80).collect();
+        format!("{name}.{}", record.id.simple())
+            .parse()
+            .expect("a name with hex digits added")
+    };
+    if record.id < namesake.id {
+        record.name = aside(&record);
+        return cluster.edit().create(&record);
+    }
+    let name = aside(namesake);
+    let edit = cluster
+        .edit()
+        .replace(&record.id, None, &record)
+        .put(&record.name, &NameEntry(record.id));
+    let edit = edit.replace(&name, None, &NameEntry(namesake.id));
+    amend(edit, namesake, &format!("renamed to {name}"), |record| {
+        record.name = name
+    })
+}

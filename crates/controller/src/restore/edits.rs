@@ -1,0 +1,87 @@
+//! Helpers with which the repairs build their registry updates.
+
+use tidewater_api::agent::CopyReport;
+use tidewater_ownership::{Change, CopyLocation, DiskRecord, Epoch, Move, Origin, Retired};
+
+use super::lost_cas::{LostCasOutcome, verdict};
+use crate::cluster::Cluster;
+use crate::store::{RegistryUpdate, Versioned};
+use crate::{changes, clock};
+
+const ENDED: &str = "it had ended before the registry was restored from a backup";
+
+/// Ends a move that had ended after the backup, and would otherwise start again.
+pub(super) fn end_move(
+    cluster: &Cluster,
+    record: &Versioned<DiskRecord>,
+    job: &Move,
+) -> Option<RegistryUpdate> {
+    let ended = changes::change(
+        cluster,
+        cluster.edit(),
+        record,
+        &[Change::Abort(job.id)],
+        Some(ENDED),
+    );
+    ended.ok().map(|(edit, _)| edit)
+}
+
+/// The point of a standby that may have been promoted stays at hand for `disk recover`: its former
+/// owner's copy is deleted at once.
+pub(super) fn retirement(
+    cluster: &Cluster,
+    location: CopyLocation,
+    copy: &CopyReport,
+    discard: bool,
+) -> Retired {
+    let may_be_promoted =
+        copy.point_taken_at.is_some() && verdict(cluster, copy) == Some(LostCasOutcome::Unknown);
+    let last = if may_be_promoted {
+        copy.epochs.asked
+    } else {
+        copy.epochs.won
+    };
+    let owned = (last > Epoch::UNINITIALIZED).then_some(last);
+    Retired {
+        location,
+        owned,
+        since: clock::unix_seconds(),
+        discard,
+        kept: None,
+    }
+}
+
+pub(super) fn origin_of(copy: &CopyReport) -> Origin {
+    match copy.imported_path.clone() {
+        Some(path) => Origin::Import {
+            copy: copy.copy,
+            path,
+            is_declared_raw: false,
+        },
+        None => Origin::Zeroes,
+    }
+}
+
+pub(super) fn single_change(
+    cluster: &Cluster,
+    record: &Versioned<DiskRecord>,
+    change: Change,
+) -> Option<RegistryUpdate> {
+    changes::change(cluster, cluster.edit(), record, &[change], None)
+        .ok()
+        .map(|(edit, _)| edit)
+}
+
+/// For repairs that give no copy any right, and so need no [`Change`].
+pub(super) fn amend(
+    edit: RegistryUpdate,
+    read: &Versioned<DiskRecord>,
+    note: &str,
+    mend: impl FnOnce(&mut DiskRecord),
+) -> RegistryUpdate {
+    let mut record = read.value.clone();
+    record.version += 1;
+    mend(&mut record);
+    edit.replace(&read.id, Some(read), &record)
+        .note(format!("disk {}: {note}", read.name))
+}

@@ -1,0 +1,87 @@
+//! Bringing a restored registry up to what the hosts know.
+//!
+//! Each round mends what one host's report shows to be wrong. Once a round finds nothing, the
+//! host counts as heard, and its disks thaw. Until then no swap on them is judged.
+//!
+//! A disk stays frozen beyond that while a replica may have taken it from its recorded owner, which
+//! `view/rivals.rs` decides.
+
+use super::adopt::adopt_copy;
+use super::branches::{keep_copy, keep_despite_deletion, keep_unfounded_winner};
+use super::hosts::{awaited_hosts, post_restore_report};
+use super::invalidate::invalidate_restored;
+use super::lost_cas::{LostCasOutcome, verdict};
+use super::possible_owners::rule_out_possible_owners;
+use super::replicas::{replace_absent_replicas, replace_spent_replica};
+use super::trust::{ReportTrust, credit, disputes};
+use crate::cluster::Cluster;
+use crate::fleet::UP_SECONDS;
+use crate::store::{Heard, RegistryUpdate};
+
+pub(crate) fn adopt(cluster: &Cluster) -> Vec<RegistryUpdate> {
+    // These wait too: if the claim is true, they must not win an epoch.
+    let disputed: Vec<_> = disputes(cluster)
+        .map(|(record, _)| record.owner.host.clone())
+        .collect();
+    let contested = cluster.catalog.records(&cluster.catalog.index.contested);
+    let mut edits: Vec<_> = contested
+        .filter_map(|record| rule_out_possible_owners(cluster, record))
+        .collect();
+    for host in awaited_hosts(cluster) {
+        let Some(presence) = post_restore_report(cluster, host) else {
+            continue;
+        };
+        let (mut mends, mut is_pending) = (Vec::new(), disputed.contains(host));
+        for copy in presence.copies.values() {
+            if let Some(tombstone) = cluster.catalog.tombstones.get(&copy.disk) {
+                if !tombstone.covers(copy) {
+                    mends.push(keep_despite_deletion(cluster, host, copy, tombstone));
+                }
+                continue;
+            }
+            // A kept copy may have a higher epoch than the owner, so the owner gets time to report.
+            let is_early = copy.kept.is_some()
+                && !cluster.catalog.disks.contains_key(&copy.disk)
+                && cluster.seconds_listening() < UP_SECONDS;
+            if is_early || verdict(cluster, copy) == Some(LostCasOutcome::Pending) {
+                is_pending = true;
+                continue;
+            }
+            // This needs no credit: a host can put its own copy out of use in any case.
+            let kept = || keep_copy(cluster, host, copy);
+            let is_named = cluster.catalog.disks.get(&copy.disk).is_some_and(|record| {
+                record
+                    .copies()
+                    .any(|(location, _)| location.copy == copy.copy && location.host == *host)
+            });
+            if is_named
+                && let Some(mend) = kept().or_else(|| replace_spent_replica(cluster, host, copy))
+            {
+                mends.push(mend);
+                continue;
+            }
+            let Some(mend) = kept().or_else(|| adopt_copy(cluster, host, copy)) else {
+                continue;
+            };
+            match credit(cluster, host, copy) {
+                ReportTrust::Believed => mends.push(mend),
+                ReportTrust::Unfounded => {
+                    tracing::warn!(%host, disk = %copy.name, "its owner does not bear a report out");
+                    if is_named {
+                        mends.extend(keep_unfounded_winner(cluster, host, copy));
+                    }
+                }
+                ReportTrust::Pending | ReportTrust::Disputed => is_pending = true,
+            }
+        }
+        if mends.is_empty() && !is_pending {
+            mends = replace_absent_replicas(cluster, host, presence);
+        }
+        if mends.is_empty() && !is_pending {
+            mends =
+                invalidate_restored(cluster, host, Heard::In(cluster.catalog.mark().generation));
+        }
+        edits.extend(mends);
+    }
+    edits
+}

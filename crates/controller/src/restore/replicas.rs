@@ -1,0 +1,91 @@
+//! Replaces the replicas that a restored record names, but that can no longer serve as replicas.
+//!
+//! A *replica* is a copy that receives the owner's writes: a standby, or the destination of a move.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use tidewater_api::agent::CopyReport;
+use tidewater_ownership::{Change, CopyId, CopyLocation, DiskRecord, Epoch, HostName, Validity};
+
+use super::edits::{amend, end_move, retirement, single_change};
+use super::lost_cas::owner_epoch;
+use crate::clock;
+use crate::cluster::Cluster;
+use crate::fleet::HostStatus;
+use crate::store::{RegistryUpdate, Versioned};
+
+/// Gives new ids to the replicas that the records put on `host`, and that are not there. Its agent
+/// would make them again, and an empty copy would then pass for proof that the old one never won.
+pub(super) fn replace_absent_replicas(
+    cluster: &Cluster,
+    host: &HostName,
+    presence: &HostStatus,
+) -> Vec<RegistryUpdate> {
+    let replace = |record: &Versioned<DiskRecord>| {
+        let location = record.replicas().find(|location| location.host == *host)?;
+        let replacement = replacement_id(cluster, record, host);
+        let is_there =
+            presence.copies.contains_key(&location.copy) && !cluster.is_missing(location);
+        if is_there || location.copy == replacement {
+            return None;
+        }
+        single_change(
+            cluster,
+            record,
+            Change::Reseed {
+                location: location.clone(),
+                replacement,
+            },
+        )
+    };
+    cluster.catalog.on_host(host).filter_map(replace).collect()
+}
+
+/// The id of the copy that replaces a disk's replica on `host` in this generation. It is derived
+/// and not random, so that a later round can tell that the replacement has been made.
+fn replacement_id(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> CopyId {
+    let mut hasher = DefaultHasher::new();
+    (cluster.catalog.mark().generation, record.id, host).hash(&mut hasher);
+    CopyId(hasher.finish())
+}
+
+/// Takes a replica's part from a copy that has since owned the disk or been retired, and so will
+/// never take a stream again. A new copy on the same host takes that part, unless it is the
+/// destination of an operator's move: that move had ended.
+pub(super) fn replace_spent_replica(
+    cluster: &Cluster,
+    host: &HostName,
+    copy: &CopyReport,
+) -> Option<RegistryUpdate> {
+    let is_spent = copy.epochs.won > Epoch::UNINITIALIZED || copy.epochs.validity != Validity::Live;
+    let record = cluster.catalog.disks.get(&copy.disk);
+    let record =
+        record.filter(|record| is_spent && owner_epoch(cluster, copy).epoch <= record.epoch)?;
+    let location = CopyLocation {
+        host: host.clone(),
+        copy: copy.copy,
+    };
+    let job = record
+        .moving
+        .as_ref()
+        .filter(|job| job.to == location && job.evacuation.is_none());
+    if let Some(job) = job {
+        return end_move(cluster, record, job);
+    }
+    let replacement = replacement_id(cluster, record, host);
+    let reseed = Change::Reseed {
+        location: location.clone(),
+        replacement,
+    };
+    let mut mended = record.apply(&reseed, clock::unix_seconds()).ok()?.record;
+    mended
+        .retired
+        .retain(|retired| retired.location != location);
+    mended
+        .retired
+        .push(retirement(cluster, location, copy, false));
+    let note = format!("its replica on {host} has been something else since, and starts over");
+    Some(amend(cluster.edit(), record, &note, |record| {
+        *record = mended
+    }))
+}

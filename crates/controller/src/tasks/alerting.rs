@@ -1,0 +1,129 @@
+//! Keeping the alerts current, and pushing them to Alertmanagers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use jiff::Timestamp;
+use jiff::fmt::rfc2822::DateTimeParser;
+use reqwest::Url;
+use serde_json::{Value, json};
+use tidewater_api::Alert;
+use tokio::time::{Instant, sleep};
+
+use crate::controller::Controller;
+use crate::fleet::AlertKey;
+use crate::render;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// For one hold of the lock, about a millisecond. Reports wait for it, and every reader for them.
+const STANDBYS_AT_ONCE: usize = 256;
+const REPEAT_INTERVAL: Duration = Duration::from_secs(20);
+/// An Alertmanager ends an alert by itself, unless this or the next leader repeats it in time.
+const ALERT_LIFETIME: Duration = Duration::from_secs(90);
+const PUSH_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) async fn run(controller: &Controller) {
+    let check = async {
+        loop {
+            refresh_alerts(controller);
+            sleep(CHECK_INTERVAL).await;
+        }
+    };
+    let pushes = controller
+        .config
+        .alertmanagers
+        .iter()
+        .map(|url| push(controller, url));
+    tokio::join!(check, join_all(pushes));
+}
+
+pub(crate) fn refresh_alerts(controller: &Controller) {
+    let _turn = controller.alerting.lock();
+    controller.state.write().fleet.notice_pause();
+    let own_expiry = controller.security.expires_at();
+    let (mut firing, protected) = controller.read(|cluster| {
+        (
+            render::firing(cluster, own_expiry),
+            Vec::from_iter(cluster.catalog.index.protected.clone()),
+        )
+    });
+    for disks in protected.chunks(STANDBYS_AT_ONCE) {
+        controller.read(|cluster| render::check_standbys(cluster, disks, &mut firing));
+    }
+    super::events::set_alerts(&mut controller.state.write(), firing);
+}
+
+async fn push(controller: &Controller, base: &Url) {
+    let base = base.as_str().trim_end_matches('/');
+    let (mut pushed, mut pushed_at) = (BTreeMap::<AlertKey, Alert>::new(), Instant::now());
+    loop {
+        sleep(CHECK_INTERVAL / 2).await;
+        let is_due = !pushed.is_empty() && pushed_at.elapsed() >= REPEAT_INTERVAL;
+        let Some(firing) = controller.read(|cluster| {
+            let alerts = &cluster.fleet.alerts;
+            (is_due || !alerts.keys().eq(pushed.keys())).then(|| alerts.clone())
+        }) else {
+            continue;
+        };
+        let resolved = pushed.iter().filter(|(key, _)| !firing.contains_key(key));
+        let resolved: Vec<_> = resolved.map(|(_, alert)| alert).collect();
+        match post(controller, base, firing.values(), resolved).await {
+            Ok(()) => (pushed, pushed_at) = (firing, Instant::now()),
+            Err(error) => {
+                tracing::warn!(%error, "cannot push alerts");
+                sleep(PUSH_TIMEOUT).await;
+            }
+        }
+    }
+}
+
+/// Tells the Alertmanager at `base` which alerts are firing and which have been resolved.
+///
+/// An Alertmanager compares an alert's end with its own clock. The times are therefore taken from
+/// that clock: those of a controller that ran slow would resolve each alert as it arrived.
+async fn post(
+    controller: &Controller,
+    base: &str,
+    firing: impl IntoIterator<Item = &Alert>,
+    resolved: Vec<&Alert>,
+) -> reqwest::Result<()> {
+    let health = controller
+        .peers
+        .get(format!("{base}/-/healthy"))
+        .timeout(PUSH_TIMEOUT);
+    let now = date_of(&health.send().await?).unwrap_or_else(Timestamp::now);
+    let firing = firing
+        .into_iter()
+        .map(|alert| posting(alert, now, now + ALERT_LIFETIME));
+    let body: Vec<_> = firing
+        .chain(resolved.into_iter().map(|alert| posting(alert, now, now)))
+        .collect();
+    let request = controller
+        .peers
+        .post(format!("{base}/api/v2/alerts"))
+        .timeout(PUSH_TIMEOUT);
+    request.json(&body).send().await?.error_for_status()?;
+    Ok(())
+}
+
+/// The time on the server's clock, if its answer gives one.
+fn date_of(answer: &reqwest::Response) -> Option<Timestamp> {
+    DateTimeParser::new()
+        .parse_timestamp(answer.headers().get(reqwest::header::DATE)?)
+        .ok()
+}
+
+fn posting(alert: &Alert, now: Timestamp, ends_at: Timestamp) -> Value {
+    let mut labels =
+        json!({ "alertname": format!("tidewater_{}", alert.kind), "kind": alert.kind });
+    if let Some(disk) = &alert.disk {
+        labels["disk"] = json!(disk);
+    }
+    if let Some(host) = &alert.host {
+        labels["host"] = json!(host);
+    }
+    let annotations = json!({ "summary": alert.message });
+    let starts_at = alert.since.min(now);
+    json!({ "labels": labels, "annotations": annotations, "startsAt": starts_at, "endsAt": ends_at })
+}

@@ -1,0 +1,121 @@
+//! Leading, or knowing who does.
+
+use std::time::Duration;
+
+use tidewater_api::wire::base_url;
+use tokio::time::{sleep, timeout};
+
+use crate::controller::{Controller, Leader};
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Runs `lead` for each term of office.
+pub(super) async fn run<Term: Future<Output = ()>>(
+    controller: &Controller,
+    lead: impl Fn() -> Term,
+) {
+    // A controller stands only once it could serve orders.
+    let _ = controller
+        .cached_revision
+        .subscribe()
+        .wait_for(Option::is_some)
+        .await;
+    loop {
+        // A revoked controller can serve nobody, so it must not keep the others from leading.
+        tokio::select! {
+            biased;
+            () = until_own_certificate(controller, Certificate::Revoked) => {}
+            () = stand_for_election(controller, &lead) => {}
+        }
+        tracing::error!(
+            "this controller's certificate is revoked, so it will neither serve nor lead. Issue a \
+             new one into its --tls directory"
+        );
+        set_leading(controller, false);
+        until_own_certificate(controller, Certificate::Valid).await;
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Certificate {
+    Valid,
+    Revoked,
+}
+
+/// This polls, because a renewal is noticed only by looking at the files.
+async fn until_own_certificate(controller: &Controller, wanted: Certificate) {
+    let security = &controller.security;
+    let is_revoked = || {
+        security
+            .identity()
+            .is_some_and(|own| security.is_revoked(&own))
+    };
+    while is_revoked() != (wanted == Certificate::Revoked) {
+        sleep(LOOK_INTERVAL).await;
+    }
+}
+
+/// Never ends. Dropping it withdraws this controller from the election.
+async fn stand_for_election<Term: Future<Output = ()>>(
+    controller: &Controller,
+    lead: impl Fn() -> Term,
+) {
+    let campaign = controller.store.registry.campaign(&controller.address);
+    loop {
+        tokio::select! {
+            () = campaign.won() => {}
+            () = track_leader(controller) => {}
+        }
+        set_leading(controller, true);
+        tokio::select! {
+            () = campaign.lost() => {}
+            () = lead() => {}
+        }
+        set_leading(controller, false);
+    }
+}
+
+fn set_leading(controller: &Controller, leading: bool) {
+    tracing::info!(
+        "this controller {}",
+        if leading { "leads" } else { "no longer leads" }
+    );
+    let mut cluster = controller.state.write();
+    cluster.fleet = cluster.fleet.renewed(&cluster.catalog);
+    cluster.leading = leading;
+    controller.leader.send_replace(if leading {
+        Leader::This
+    } else {
+        Leader::Unknown
+    });
+}
+
+async fn track_leader(controller: &Controller) {
+    loop {
+        let elected = timeout(PROBE_TIMEOUT, controller.store.registry.leader()).await;
+        let leader = match elected {
+            Ok(Ok(Some(other)))
+                if other != controller.address && answers(controller, &other).await =>
+            {
+                Leader::Other(other)
+            }
+            _ => Leader::Unknown,
+        };
+        controller
+            .leader
+            .send_if_modified(|known| std::mem::replace(known, leader.clone()) != leader);
+        sleep(LOOK_INTERVAL).await;
+    }
+}
+
+async fn answers(controller: &Controller, address: &str) -> bool {
+    let url = format!("{}/healthz", base_url(address, &controller.security));
+    controller
+        .peers
+        .get(url)
+        .timeout(PROBE_TIMEOUT)
+        .send()
+        .await
+        .is_ok()
+}

@@ -1,0 +1,228 @@
+//! Reacts to changes in the cluster: updates the soft state, records events for operators, and
+//! works out which hosts and tasks have to be woken.
+//!
+//! Only the leader calls these functions, with the state's write lock held. They do no I/O.
+
+use std::collections::BTreeSet;
+
+use jiff::Timestamp;
+use tidewater_api::{Alert, Event, EventKind, MoveState};
+use tidewater_ownership::{DiskId, DiskRecord, Epoch, HostName, MoveId};
+
+use crate::assess;
+use crate::cluster::State;
+use crate::fleet::event;
+use crate::render::Firing;
+use crate::store::{CatalogChange, HostEntry};
+
+/// Who has to be woken after the catalog has changed.
+#[derive(Debug, Default)]
+pub(super) struct Wakeups {
+    /// The hosts whose orders may have changed.
+    pub hosts: BTreeSet<HostName>,
+    /// Whether every host's orders may have changed.
+    pub every_host: bool,
+    /// Whether the next round of planning should start early.
+    pub planner: bool,
+}
+
+/// Brings the soft state up to date with the changes of one transaction, which the catalog already
+/// contains.
+pub(super) fn apply_changes(state: &mut State, changes: Vec<CatalogChange>) -> Wakeups {
+    let mut wakeups = Wakeups::default();
+    for change in changes {
+        match change {
+            CatalogChange::Disk { id, before } => {
+                apply_disk_change(state, id, before.as_deref(), &mut wakeups);
+            }
+            CatalogChange::Host { name, before } => {
+                apply_host_change(state, name, before.as_deref(), &mut wakeups);
+            }
+            CatalogChange::MoveEnded(id) => {
+                let entry = state.catalog.moves.get(&id);
+                if let Some(ending) = entry.and_then(|entry| entry.ending.as_ref()) {
+                    announce_move(state, id, ending.state);
+                }
+            }
+            CatalogChange::Evacuation(id) => {
+                wakeups.planner = true;
+                if let Some(entry) = state.catalog.evacuations.get(&id) {
+                    let message = format!("evacuation {id} is {}", entry.state);
+                    state.fleet.events.push(Event {
+                        evacuation: Some(id),
+                        ..event(EventKind::Evacuation, entry.state, message)
+                    });
+                }
+            }
+            CatalogChange::Generation => {
+                state.fleet.generation_since = state.fleet.now();
+                wakeups.every_host = true;
+            }
+            CatalogChange::Racks | CatalogChange::Revocations => wakeups.every_host = true,
+            CatalogChange::Heard(host) => {
+                wakeups.hosts.insert(host);
+            }
+        }
+    }
+    wakeups
+}
+
+fn apply_host_change(
+    state: &mut State,
+    name: HostName,
+    before: Option<&HostEntry>,
+    wakeups: &mut Wakeups,
+) {
+    let after = state
+        .catalog
+        .hosts
+        .get(&name)
+        .map(|entry| &entry.registration);
+    // The orders of the hosts that share a disk with this host contain its address.
+    if before.map(|entry| &entry.registration) != after {
+        let peers = state
+            .catalog
+            .on_host(&name)
+            .flat_map(|record| record.hosts());
+        wakeups.hosts.extend(peers.cloned());
+    }
+    if after.is_none() {
+        state.fleet.hosts.remove(&name);
+        state.fleet.announced_up.remove(&name);
+    }
+    wakeups.hosts.insert(name);
+}
+
+fn apply_disk_change(
+    state: &mut State,
+    id: DiskId,
+    before: Option<&DiskRecord>,
+    wakeups: &mut Wakeups,
+) {
+    let after = state.catalog.disks.get(&id).map(|record| &record.value);
+    state.fleet.follow(before, after);
+    for record in before.into_iter().chain(after) {
+        wakeups.hosts.extend(record.hosts().cloned());
+        wakeups.planner |= record.moving.is_some();
+    }
+    let (Some(before), Some(after)) = (before, after) else {
+        return;
+    };
+    let what = if after.deleted && !before.deleted {
+        "deleted"
+    } else if before.epoch == Epoch::UNINITIALIZED && after.epoch > Epoch::UNINITIALIZED {
+        "created"
+    } else if before.is_rebuilding(after.owner.copy) {
+        "rebuilt"
+    } else if before.owner != after.owner {
+        "moved"
+    } else {
+        return;
+    };
+    let message = format!("disk {} was {what} ({})", after.name, after.owner.host);
+    state.fleet.events.push(Event {
+        disk: Some(after.name.clone()),
+        host: Some(after.owner.host.clone()),
+        vm: after.vm.clone(),
+        ..event(EventKind::Disk, what, message)
+    });
+}
+
+/// Records an event for each move and each host whose state differs from its last event.
+pub(super) fn announce(state: &mut State) {
+    let cluster = state.current();
+    let move_states: Vec<_> = cluster
+        .moves_under_way()
+        .map(|(record, job)| (job.id, assess::move_state(&cluster, record, job)))
+        .collect();
+    let has_changed = |host: &&HostName| {
+        if cluster.fleet.announced_up.contains(*host) {
+            cluster.is_known_down(host)
+        } else {
+            cluster.is_up(host)
+        }
+    };
+    let changed_hosts: Vec<_> = cluster
+        .fleet
+        .hosts
+        .keys()
+        .filter(has_changed)
+        .cloned()
+        .collect();
+
+    for (id, move_state) in move_states {
+        let progress = state.fleet.progress.get_mut(&id);
+        if progress
+            .is_some_and(|progress| progress.announced.replace(move_state) != Some(move_state))
+        {
+            announce_move(state, id, move_state);
+        }
+    }
+    for host in changed_hosts {
+        let was_up = state.fleet.announced_up.remove(&host);
+        if !was_up {
+            state.fleet.announced_up.insert(host.clone());
+        }
+        let what = if was_up { "down" } else { "up" };
+        let message = format!("{host} is {what}");
+        state.fleet.events.push(Event {
+            host: Some(host),
+            ..event(EventKind::Host, what, message)
+        });
+    }
+}
+
+fn announce_move(state: &mut State, id: MoveId, move_state: MoveState) {
+    let Some(entry) = state.catalog.moves.get(&id) else {
+        return;
+    };
+    let cluster = state.current();
+    let job = cluster.under_way(entry).map_or(&entry.job, |(_, job)| job);
+    let to = job.to.host.clone();
+    let message = format!(
+        "the move of {} from {} to {to} is {move_state}",
+        entry.name, entry.from
+    );
+    state.fleet.events.push(Event {
+        disk: Some(entry.name.clone()),
+        host: Some(to),
+        move_id: Some(id),
+        vm: entry.vm.clone(),
+        evacuation: entry.job.evacuation.clone(),
+        ..event(EventKind::Move, move_state, message)
+    });
+}
+
+/// Replaces the current alerts with `firing`. An alert that continues keeps its start time, and an
+/// alert that starts or ends is recorded as an event.
+pub(super) fn set_alerts(state: &mut State, firing: Firing) {
+    let mut former = std::mem::take(&mut state.fleet.alerts);
+    for (key, message) in firing.0 {
+        let since = former.remove(&key).map(|alert| alert.since);
+        let (kind, disk, host) = key.clone();
+        let alert = Alert {
+            kind,
+            disk,
+            host,
+            since: since.unwrap_or_else(Timestamp::now),
+            message,
+        };
+        if since.is_none() {
+            announce_alert(state, &alert, "firing");
+        }
+        state.fleet.alerts.insert(key, alert);
+    }
+    for alert in former.values() {
+        announce_alert(state, alert, "resolved");
+    }
+}
+
+fn announce_alert(state: &mut State, alert: &Alert, what: &str) {
+    tracing::warn!(kind = %alert.kind, state = what, "{}", alert.message);
+    let message = format!("{}: {}", alert.kind, alert.message);
+    state.fleet.events.push(Event {
+        disk: alert.disk.clone(),
+        host: alert.host.clone(),
+        ..event(EventKind::Alert, what, message)
+    });
+}

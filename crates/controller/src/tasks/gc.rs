@@ -1,0 +1,162 @@
+//! What can wait a while: final tallies, witnessed positions, and retention.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use jiff::SignedDuration;
+use tidewater_ownership::{Change, HostName, Position, Retired};
+use tidewater_registry::Transaction;
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, State};
+use crate::config::Config;
+use crate::controller::Controller;
+use crate::store::{
+    Entry, EvacuationEntry, HighWaterMarksEntry, MoveEntry, RegistryUpdate, RequestEntry, Tombstone,
+};
+use crate::{assess, clock, decide};
+
+const TICK: Duration = Duration::from_millis(500);
+const TICKS_PER_WITNESS: usize = 240;
+const TICKS_PER_RETENTION: usize = 4;
+const TICKS_PER_PRUNING: usize = 120;
+/// A request that is held up for longer than this could be obeyed twice.
+const KEEP_REQUESTS: SignedDuration = SignedDuration::from_hours(24);
+/// A copy that a rollback brings back later than this is not known to be of a deleted disk.
+const KEEP_TOMBSTONES: SignedDuration = SignedDuration::from_hours(90 * 24);
+
+pub(super) async fn run(controller: &Controller) {
+    for tick in 1_usize.. {
+        sleep(TICK).await;
+        forget_ended_moves(&mut controller.state.write());
+        let edits = controller.read(|cluster| {
+            let mut edits = decide::late_tallies(cluster);
+            // The next leader tells from the registry whether a standby that is down has a point.
+            let protected = cluster.catalog.records(&cluster.catalog.index.protected);
+            let newly_seeded: HashSet<_> = protected
+                .flat_map(|record| record.standby_locations())
+                .filter(|standby| assess::has_unrecorded_point(cluster, standby))
+                .map(|standby| &standby.host)
+                .collect();
+            // A few hosts in each tick, so that the registry sees no bursts.
+            // One that has fallen silent can't wait, since it won't tell the next leader itself.
+            let is_due = |&(index, host): &(usize, &HostName)| {
+                index % TICKS_PER_WITNESS == tick % TICKS_PER_WITNESS
+                    || newly_seeded.contains(host)
+                    || cluster
+                        .presence(host)
+                        .is_some_and(|it| !it.is_fresh(cluster.now))
+            };
+            let due = cluster.catalog.hosts.keys().enumerate().filter(is_due);
+            edits.extend(due.filter_map(|(_, host)| store_high_water_marks(cluster, host)));
+            if tick.is_multiple_of(TICKS_PER_RETENTION) {
+                edits.extend(expired_copies(cluster, &controller.config));
+            }
+            if tick.is_multiple_of(TICKS_PER_PRUNING) {
+                edits.extend(old_history(cluster, controller.config.keep_history));
+            }
+            edits
+        });
+        if let Err(error) = controller.commit_all(edits, "controller").await {
+            tracing::warn!(%error, "cannot keep house");
+        }
+    }
+}
+
+fn forget_ended_moves(State { catalog, fleet, .. }: &mut State) {
+    fleet.forget_ended_moves(catalog);
+}
+
+/// Never lower than what is stored, since that is part of what was witnessed.
+fn store_high_water_marks(cluster: &Cluster, host: &HostName) -> Option<RegistryUpdate> {
+    let live = cluster.catalog.live_copies_on(host);
+    let positions =
+        live.filter_map(|(location, _)| Some((location.copy, cluster.high_water_mark(location)?)));
+    let entry = HighWaterMarksEntry(
+        positions
+            .filter(|(_, at)| *at > Position::default())
+            .collect(),
+    );
+    let stored = cluster.catalog.stored_high_water_marks.get(host);
+    let is_same = stored.map_or(entry.0.is_empty(), |stored| stored.value == entry);
+    (!is_same).then(|| cluster.edit().replace(host, stored, &entry))
+}
+
+/// Nothing is discarded while the owner is not serving: it may be all that is left of the disk.
+fn expired_copies(cluster: &Cluster, config: &Config) -> Vec<RegistryUpdate> {
+    let now = clock::unix_seconds();
+    let is_expired = |retired: &&Retired| {
+        let keep = if retired.owned.is_some() {
+            config.keep_stale
+        } else {
+            config.keep_abandoned
+        };
+        retired.is_expendable() && now.saturating_sub(retired.since) > keep.unsigned_abs().as_secs()
+    };
+    let discards = cluster
+        .catalog
+        .records(&cluster.catalog.index.retaining)
+        .filter_map(|record| {
+            let copy = record.retired.iter().find(is_expired)?.location.copy;
+            cluster
+                .is_serving(record)
+                .then(|| decide::revise(cluster, record, &[Change::Discard { copy }]).ok())?
+        });
+    discards.collect()
+}
+
+fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
+    let catalog = &cluster.catalog;
+    let is_old =
+        |evacuation: &EvacuationEntry| evacuation.ended_at.is_some_and(|at| clock::age(at) > keep);
+    let evacuations = catalog
+        .evacuations
+        .values()
+        .filter(|it| is_old(it))
+        .map(|it| it.id.as_str());
+    // An evacuation's moves go with it.
+    let moves = catalog.moves.iter().filter(|(_, entry)| {
+        let evacuation = entry
+            .job
+            .evacuation
+            .as_ref()
+            .and_then(|id| catalog.evacuations.get(id));
+        entry
+            .ending
+            .as_ref()
+            .is_some_and(|ending| clock::age(ending.at) > keep)
+            && evacuation.is_none_or(|it| is_old(it))
+    });
+    let requests = catalog
+        .requests
+        .iter()
+        .filter(|(_, it)| clock::age(it.at) > KEEP_REQUESTS);
+    let tombstones = catalog
+        .tombstones
+        .iter()
+        .filter(|(_, it)| clock::age(it.at) > KEEP_TOMBSTONES);
+    let mut edits = deletions::<EvacuationEntry>(cluster, evacuations.collect());
+    edits.extend(deletions::<MoveEntry>(
+        cluster,
+        moves.map(|(id, _)| id).collect(),
+    ));
+    edits.extend(deletions::<RequestEntry>(
+        cluster,
+        requests.map(|(id, _)| id).collect(),
+    ));
+    edits.extend(deletions::<Tombstone>(
+        cluster,
+        tombstones.map(|(id, _)| id).collect(),
+    ));
+    edits
+}
+
+fn deletions<T: Entry>(cluster: &Cluster, ids: Vec<&T::Id>) -> Vec<RegistryUpdate> {
+    let batches = ids.chunks(Transaction::OPERATIONS_MAX - 1);
+    batches
+        .map(|ids| {
+            ids.iter()
+                .fold(cluster.edit(), |edit, id| edit.delete::<T>(id))
+        })
+        .collect()
+}

@@ -1,0 +1,58 @@
+//! Taking in the hosts' reports, as many as are waiting under one hold of the lock.
+//!
+//! Waiting for that lock blocks a thread. If each report did so itself, a large fleet would leave
+//! none to renew the leader's lease, and would slow down just when it has fallen behind.
+
+use tidewater_api::agent::{Receipt, Report};
+use tidewater_ownership::HostName;
+
+use crate::cluster::State;
+use crate::controller::Controller;
+use crate::inbox::IngestResult;
+
+pub(super) async fn run(controller: &Controller) {
+    loop {
+        controller.inbox.arrived.notified().await;
+        let state = &mut *controller.state.write();
+        let waiting = std::mem::take(&mut *controller.inbox.waiting.lock());
+        for (host, report, sender) in waiting {
+            let _ = sender.send(receive(controller, state, &host, report));
+        }
+    }
+}
+
+fn receive(
+    controller: &Controller,
+    state: &mut State,
+    host: &HostName,
+    report: Report,
+) -> IngestResult {
+    let State { catalog, fleet, .. } = state;
+    let wants_every_copy = report.changed_since.is_some()
+        && fleet
+            .hosts
+            .get(host)
+            .is_none_or(|earlier| !earlier.is_base_of(&report));
+    if !wants_every_copy {
+        if catalog
+            .hosts
+            .get(host)
+            .is_none_or(|it| it.registration != report.registration)
+            || catalog.is_removed(host)
+        {
+            return IngestResult::Returned(Box::new(report));
+        }
+        if fleet.apply_report(catalog, host, report) || catalog.awaits(host) {
+            controller.replan.notify_one();
+        }
+    }
+    let generation = catalog.mark().generation;
+    let lag_bounds = fleet.lag_bounds(host);
+    let stamp = fleet.stamp();
+    IngestResult::Answered(Receipt {
+        stamp,
+        wants_every_copy,
+        generation,
+        lag_bounds,
+    })
+}

@@ -1,0 +1,196 @@
+//! The leader's main loop: look at the cluster, decide, commit.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use tidewater_ownership::{Change, HostName, Move};
+use tidewater_registry::Revision;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{events, reconcile};
+use crate::changes::{new_copy_on, new_move};
+use crate::cluster::Cluster;
+use crate::controller::Controller;
+use crate::failure::{ApiError, ApiResult};
+use crate::fleet::FRESH_SECONDS;
+use crate::planner::{self, Decision, Disk, Sites, Step};
+use crate::restore::RestoreEvidence;
+use crate::store::RegistryUpdate;
+use crate::{decide, restore};
+
+const ROUND_INTERVAL_MAX: Duration = Duration::from_millis(250);
+const ROUND_INTERVAL_MIN: Duration = Duration::from_millis(25);
+/// Grants change at once by a third, this often by a tenth, and never by less.
+const REGRANT_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) async fn run(controller: &Controller) {
+    let mut granted_at = Instant::now();
+    loop {
+        if let Err(error) = plan_once(controller).await {
+            tracing::warn!(%error, "cannot plan");
+        }
+        events::announce(&mut controller.state.write());
+        regrant(controller, &mut granted_at);
+        sleep(ROUND_INTERVAL_MIN).await;
+        let _ = timeout(ROUND_INTERVAL_MAX, controller.replan.notified()).await;
+    }
+}
+
+pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
+    let _turn = controller.planning.lock().await;
+    let restore_evidence: Vec<_> = controller
+        .state
+        .write()
+        .fleet
+        .restore_evidence
+        .drain()
+        .map(|(_, it)| it)
+        .collect();
+    check_restore_evidence(controller, &restore_evidence).await?;
+    controller.state.write().fleet.notice_pause();
+    let stillborn = controller.read(reconcile::stillborn);
+    for (disk, reason) in &stillborn {
+        controller
+            .state
+            .write()
+            .fleet
+            .note_creation_failure(*disk, reason.clone());
+    }
+    let mut edits = controller.read(restore::adopt);
+    edits.extend(controller.read(|cluster| reconcile::edits(cluster, &stillborn)));
+
+    let mut waiting = HashMap::new();
+    if let Some((as_of, (sites, disks))) = controller.read(planner_input_if_due) {
+        // Outside the lock, which a guest's handoff may be waiting for.
+        let plan = planner::plan(sites, disks);
+        waiting.extend(
+            plan.waiting
+                .iter()
+                .map(|(disk, wait)| (*disk, wait.to_string())),
+        );
+        for together in &plan.decisions {
+            let edit = controller.read(|cluster| {
+                together.iter().try_fold(cluster.edit(), |edit, it| {
+                    carry_out(cluster, as_of, edit, it)
+                })
+            });
+            match edit {
+                Ok(edit) => edits.push(edit),
+                Err(why) => waiting.extend(together.iter().map(|it| (it.disk, why.to_string()))),
+            }
+        }
+    }
+    controller.state.write().fleet.waiting = waiting;
+    controller.commit_all(edits, "controller").await
+}
+
+/// Catches up, and begins a new generation if any of `restore_evidence`, all raised before the call, stands.
+pub(crate) async fn check_restore_evidence(
+    controller: &Controller,
+    restore_evidence: &[RestoreEvidence],
+) -> ApiResult<()> {
+    let proof = controller.read_current(|Cluster { catalog, .. }| {
+        let standing = restore_evidence.iter().find(|doubt| doubt.stands(catalog));
+        Ok(standing.map(|doubt| {
+            (
+                &doubt.host,
+                catalog.mark().generation.max(doubt.seen.generation),
+            )
+        }))
+    });
+    let Some((host, spoiled)) = proof.await? else {
+        return Ok(());
+    };
+    controller.store.begin_generation_for(host, spoiled).await?;
+    controller.catch_up().await
+}
+
+fn planner_input_if_due(cluster: &Cluster) -> Option<(Revision, (Sites, Vec<Disk>))> {
+    cluster.catalog.active_evacuations().next()?;
+    // A fresh leader would take hosts that have yet to report for dead ones.
+    let knows_hosts = cluster.seconds_listening() >= FRESH_SECONDS
+        || cluster.catalog.hosts.keys().all(|host| cluster.is_up(host));
+    knows_hosts.then(|| (cluster.catalog.revision, decide::snapshot(cluster, None)))
+}
+
+fn carry_out(
+    cluster: &Cluster,
+    as_of: Revision,
+    edit: RegistryUpdate,
+    decision: &Decision,
+) -> ApiResult<RegistryUpdate> {
+    let outdated = || ApiError::conflict("it has just changed, and is being planned again");
+    let record = cluster.catalog.disks.get(&decision.disk);
+    let record = record
+        .filter(|record| record.version <= as_of)
+        .ok_or_else(outdated)?;
+    // Replacing the replica that an owner waits for would end that wait without an operator's word.
+    if let Some(wait) = cluster.reported_wait(record) {
+        return Err(ApiError::conflict(format!("its owner waits {wait}")));
+    }
+    let evacuation = cluster
+        .catalog
+        .evacuation_of(&record.owner.host)
+        .filter(|it| it.version <= as_of);
+    let mut changes = Vec::new();
+    let mut job_id = record.moving.as_ref().map(|job| job.id);
+    for step in &decision.steps {
+        let id = evacuation.and(job_id).ok_or_else(outdated);
+        changes.push(match step {
+            Step::Start { to, rank, held } => {
+                let evacuation = evacuation.ok_or_else(outdated)?;
+                let job = Move {
+                    admitted: false,
+                    held: *held,
+                    rank: *rank,
+                    give_up_seconds: evacuation.give_up_seconds,
+                    evacuation: Some(evacuation.id.clone()),
+                    ..new_move(record, to)
+                };
+                job_id = Some(job.id);
+                Change::StartMove(job)
+            }
+            Step::Redirect(to) => Change::Redirect {
+                id: id?,
+                to: new_copy_on(to),
+            },
+            Step::Admit => Change::Admit(id?),
+            Step::ReleaseHold => Change::ReleaseHold(id?),
+            Step::RehomeStandby(to) => Change::RehomeStandby(Some(new_copy_on(to))),
+        });
+    }
+    // Nothing is started or admitted after a pause or a cancellation has been answered.
+    let edit = match evacuation {
+        Some(evacuation) => edit.expect(evacuation.id.as_str(), Some(evacuation)),
+        None => edit,
+    };
+    decide::revise_within(cluster, edit, record, &changes, None)
+}
+
+fn regrant(controller: &Controller, granted_at: &mut Instant) {
+    let changed: Vec<HostName> = {
+        let grants = controller.read(decide::rack_grants);
+        let current = &mut controller.state.write().fleet.grants;
+        let differs_by = |divisor: u64| {
+            grants.len() != current.len()
+                || grants.iter().any(|(host, new)| {
+                    current
+                        .get(host)
+                        .is_none_or(|old| old.abs_diff(*new) > new.max(old) / divisor)
+                })
+        };
+        let is_due = granted_at.elapsed() >= REGRANT_INTERVAL;
+        // All change together, so that a rack's grants never add up to more than its cap.
+        if !differs_by(if is_due { 10 } else { 3 }) {
+            return;
+        }
+        let former = std::mem::replace(current, grants);
+        let hosts = former.keys().chain(current.keys());
+        hosts
+            .filter(|host| former.get(*host) != current.get(*host))
+            .cloned()
+            .collect()
+    };
+    *granted_at = Instant::now();
+    controller.notify(&changed);
+}

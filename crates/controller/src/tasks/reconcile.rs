@@ -1,0 +1,274 @@
+//! Ending what cannot go on, and finishing what is done. It depends on no request staying alive,
+//! so a controller that dies midway leaves nothing behind.
+
+use jiff::Timestamp;
+use tidewater_api::EvacuationState;
+use tidewater_ownership::{Change, CopyLocation, DiskId, DiskRecord, KeepReason, Move, Role};
+
+use crate::changes::{keep, new_copy_on};
+use crate::cluster::Cluster;
+use crate::store::{EvacuationEntry, HostEntry, RegistryUpdate, Versioned};
+use crate::{assess, decide};
+
+const PROMOTION_STALL_SECONDS: f64 = 30.0;
+
+/// The unborn disks that will never be made, and why.
+pub(super) fn stillborn(cluster: &Cluster) -> Vec<(DiskId, String)> {
+    let uninitialized = cluster
+        .catalog
+        .records(&cluster.catalog.index.uninitialized);
+    let doomed = uninitialized
+        .filter(|it| cluster.catalog.freezing(it).is_none())
+        .filter_map(|record| {
+            let host = &record.owner.host;
+            let error = cluster
+                .copy_report(&record.owner)
+                .and_then(|copy| copy.error.clone());
+            let down = || {
+                cluster
+                    .is_known_down(host)
+                    .then(|| format!("{host} went down"))
+            };
+            Some((record.id, error.or_else(down)?))
+        });
+    doomed.collect()
+}
+
+pub(super) fn edits(cluster: &Cluster, stillborn: &[(DiskId, String)]) -> Vec<RegistryUpdate> {
+    let catalog = &cluster.catalog;
+    let mut edits = Vec::new();
+    // A refusal, as for a frozen disk, only means "not in this round".
+    for record in catalog.records(stillborn.iter().map(|(disk, _)| disk)) {
+        if catalog.index.uninitialized.contains(&record.id) {
+            edits.extend(decide::revise(cluster, record, &[Change::Delete]));
+        }
+    }
+    for (record, job) in cluster.moves_under_way() {
+        if let Some(reason) = why_abort(cluster, record, job) {
+            let abort = [Change::Abort(job.id)];
+            edits.extend(decide::revise_within(
+                cluster,
+                cluster.edit(),
+                record,
+                &abort,
+                Some(&reason),
+            ));
+        } else if let Some(reason) = why_fail(cluster, record, job) {
+            edits.extend(decide::revise(
+                cluster,
+                record,
+                &[Change::Fail { id: job.id, reason }],
+            ));
+        }
+    }
+    edits.extend(keep_replicas_ahead(cluster));
+    for record in catalog.records(&catalog.index.rehoming) {
+        let replacement = record
+            .standby
+            .as_ref()
+            .and_then(|it| it.replacement.as_ref());
+        if let Some(ready) = replacement.filter(|it| assess::is_caught_up(cluster, record, it)) {
+            edits.extend(decide::revise(
+                cluster,
+                record,
+                &[Change::ReplaceStandby { with: ready.copy }],
+            ));
+        }
+    }
+    for record in catalog.records(&catalog.index.deleted) {
+        if let Some(keep) = decide::keep_unreached_copy(cluster, record) {
+            edits.extend(decide::revise(cluster, record, &[keep]));
+        }
+    }
+    for host in decide::removed_hosts(cluster) {
+        match decide::removal_steps(cluster, host) {
+            Ok(steps) => edits.extend(steps),
+            Err(error) => tracing::warn!(%host, %error, "cannot clear up after a removed host"),
+        }
+    }
+    for record in to_rebuild(cluster) {
+        let copy = new_copy_on(&record.owner.host).copy;
+        edits.extend(decide::revise(cluster, record, &[Change::Rebuild { copy }]));
+    }
+    for evacuation in catalog.active_evacuations() {
+        let cordons = cordons(cluster, evacuation);
+        if cordons.is_empty() {
+            edits.extend(conclusion(cluster, evacuation));
+        }
+        edits.extend(cordons);
+    }
+    edits
+}
+
+/// Sets aside each replica that is ahead of an owner which an operator forced to start, so that a new
+/// replica can take its part. If nobody forced it, the owner stops instead, and the replica stays.
+fn keep_replicas_ahead(cluster: &Cluster) -> Vec<RegistryUpdate> {
+    let mut edits = Vec::new();
+    for (host, presence) in &cluster.fleet.hosts {
+        for report in presence
+            .troubled
+            .iter()
+            .filter_map(|copy| presence.copies.get(copy))
+        {
+            let Some(ahead) = report.ahead_of_owner.filter(|ahead| ahead.was_forced) else {
+                continue;
+            };
+            let Some(record) = cluster.catalog.disks.get(&report.disk) else {
+                continue;
+            };
+            let location = CopyLocation {
+                host: host.clone(),
+                copy: report.copy,
+            };
+            let is_replica = record.copies().any(|(named, role)| {
+                *named == location && matches!(role, Role::Standby | Role::Incoming)
+            });
+            if is_replica {
+                let change = keep(&location, ahead.held.epoch, KeepReason::AheadOfOwner);
+                edits.extend(decide::revise(cluster, record, &[change]));
+            }
+        }
+    }
+    edits
+}
+
+/// The disks whose owner is up and has lost its copy, while a standby has every write.
+fn to_rebuild<'a>(cluster: &'a Cluster) -> impl Iterator<Item = &'a Versioned<DiskRecord>> {
+    let hosts = cluster.fleet.hosts.values();
+    let troubled = hosts.flat_map(|host| host.troubled.iter().filter_map(|it| host.copies.get(it)));
+    troubled.filter_map(|copy| {
+        cluster.catalog.disks.get(&copy.disk).filter(|record| {
+            record.owner.copy == copy.copy
+                && record.in_sync().is_some()
+                && record.rebuilding.is_none()
+                && cluster.is_up(&record.owner.host)
+                && cluster.is_owner_lost(record)
+        })
+    })
+}
+
+fn why_abort(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String> {
+    if job.may_fail_over {
+        return why_promotion_fails(cluster, record, job);
+    }
+    let id = job.evacuation.as_ref()?;
+    if cluster
+        .catalog
+        .evacuations
+        .get(id)
+        .is_none_or(|it| it.state.is_final())
+    {
+        return Some("its evacuation was cancelled".to_owned());
+    }
+    let mut siblings = cluster.catalog.of_vm(record.vm.as_ref()?);
+    let spared =
+        siblings.find(|it| it.moving.is_none() && assess::is_spared(cluster, id, it.id))?;
+    Some(format!(
+        "the move of {}, a disk of the same VM, was aborted",
+        spared.name
+    ))
+}
+
+fn why_promotion_fails(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String> {
+    let advanced = cluster
+        .fleet
+        .progress
+        .get(&job.id)?
+        .advanced
+        .max(cluster.fleet.listening_since);
+    if cluster.is_owner_lost(record) && record.in_sync().is_none() {
+        let owner = &record.owner.host;
+        Some(format!(
+            "{owner} does not serve it, and the standby may lack flushed writes"
+        ))
+    } else if cluster.is_known_down(&job.to.host) {
+        Some(format!("{} went down", job.to.host))
+    } else if cluster.now - advanced >= PROMOTION_STALL_SECONDS {
+        Some(format!(
+            "the handoff made no progress for {PROMOTION_STALL_SECONDS} s"
+        ))
+    } else {
+        None
+    }
+}
+
+fn why_fail(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String> {
+    // Without its destination the owner would stop waiting, and only an operator may decide that.
+    if cluster.reported_wait(record).is_some() {
+        return None;
+    }
+    let seconds = job.give_up_seconds;
+    if assess::silent_seconds(cluster, record, job) < seconds.max(1) as f64 {
+        return None;
+    }
+    let (from, to) = (&record.owner.host, &job.to.host);
+    let error = cluster
+        .move_report(record, job)
+        .and_then(|report| report.error.as_ref());
+    let cause = error.map(|error| format!(" ({error})")).unwrap_or_default();
+    Some(format!(
+        "gave up after {seconds} s without contact between {from} and {to}{cause}"
+    ))
+}
+
+/// The cordons outlast the evacuation, since its hosts are about to be powered off.
+fn cordons(cluster: &Cluster, evacuation: &Versioned<EvacuationEntry>) -> Vec<RegistryUpdate> {
+    let cordon = |host| {
+        let entry = cluster
+            .catalog
+            .hosts
+            .get(host)
+            .filter(|entry| !entry.cordoned)?;
+        let cordoned = HostEntry {
+            cordoned: true,
+            ..entry.value.clone()
+        };
+        let edit = cluster
+            .edit()
+            .expect(evacuation.id.as_str(), Some(evacuation));
+        Some(
+            edit.replace(host, Some(entry), &cordoned)
+                .note(format!("{host} is cordoned")),
+        )
+    };
+    evacuation.hosts.iter().filter_map(cordon).collect()
+}
+
+fn conclusion(
+    cluster: &Cluster,
+    evacuation: &Versioned<EvacuationEntry>,
+) -> Option<RegistryUpdate> {
+    let id = evacuation.id.as_str();
+    let remains = assess::remains(cluster, evacuation);
+    let stays = |record: &&Versioned<DiskRecord>| {
+        record.moving.is_none() && assess::is_spared(cluster, id, record.id)
+    };
+    let is_certain = evacuation
+        .hosts
+        .iter()
+        .all(|host| !cluster.catalog.awaits(host));
+    if !is_certain || !remains.standbys.is_empty() || !remains.disks.values().all(stays) {
+        return None;
+    }
+    let error = remains.disks.values().next().map(|first| {
+        let count = remains.disks.len();
+        format!(
+            "{count} disks, such as {}, stay because their moves were aborted",
+            first.name
+        )
+    });
+    let state = if error.is_some() {
+        EvacuationState::Failed
+    } else {
+        EvacuationState::Completed
+    };
+    let ended_at = Some(Timestamp::now());
+    let ended = EvacuationEntry {
+        state,
+        error,
+        ended_at,
+        ..evacuation.value.clone()
+    };
+    let edit = cluster.edit().replace(id, Some(evacuation), &ended);
+    Some(edit.note(format!("evacuation {id} is {state}")))
+}
