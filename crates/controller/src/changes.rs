@@ -62,9 +62,9 @@ pub(crate) fn new_move(record: &DiskRecord, to: &HostName) -> Move {
 }
 
 /// [`RegistryUpdate::change`], with what this controller has heard of the moves.
-pub(crate) fn change(
+pub(crate) fn apply_to_record(
     cluster: &Cluster,
-    edit: RegistryUpdate,
+    update: RegistryUpdate,
     record: &Versioned<DiskRecord>,
     changes: &[Change],
     reason: Option<&str>,
@@ -81,7 +81,7 @@ pub(crate) fn change(
             .moves
             .get(&id)
             .and_then(|entry| cluster.under_way(entry))
-            .is_none_or(|(record, _)| assess::has_heard_of_move(cluster, record)),
+            .is_none_or(|(record, _)| assess::is_move_reported(cluster, record)),
     };
-    edit.change(cluster.catalog, record, changes, reason, heard)
+    update.change(cluster.catalog, record, changes, reason, heard)
 }

@@ -81,13 +81,13 @@ impl Cluster<'_> {
         })
     }
 
-    pub(crate) fn presence(&self, host: &HostName) -> Option<&HostStatus> {
+    pub(crate) fn host_status(&self, host: &HostName) -> Option<&HostStatus> {
         self.fleet.hosts.get(host)
     }
 
     pub(crate) fn is_up(&self, host: &HostName) -> bool {
-        self.presence(host)
-            .is_some_and(|presence| presence.is_up(self.now))
+        self.host_status(host)
+            .is_some_and(|status| status.is_up(self.now))
     }
 
     /// How long this leader has been listening. Until a host has had time to report, its silence
@@ -102,7 +102,7 @@ impl Cluster<'_> {
 
     /// The copy as its host last reported it, however long ago.
     pub(crate) fn copy_report(&self, location: &CopyLocation) -> Option<&CopyReport> {
-        self.presence(&location.host)?.copies.get(&location.copy)
+        self.host_status(&location.host)?.copies.get(&location.copy)
     }
 
     pub(crate) fn is_missing(&self, location: &CopyLocation) -> bool {
@@ -193,12 +193,12 @@ impl Cluster<'_> {
         record: &DiskRecord,
         job: &ownership::Move,
     ) -> Option<&MoveReport> {
-        let report = self.presence(&record.owner.host)?.moves.get(&job.id)?;
+        let report = self.host_status(&record.owner.host)?.moves.get(&job.id)?;
         (job.admitted && report.to == job.to.copy && self.is_up(&record.owner.host))
             .then_some(report)
     }
 
-    pub(crate) fn edit(&self) -> RegistryUpdate {
+    pub(crate) fn new_update(&self) -> RegistryUpdate {
         RegistryUpdate::new(self.catalog.generation.as_ref())
     }
 }

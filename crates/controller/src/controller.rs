@@ -48,7 +48,7 @@ pub(crate) struct Controller {
     pub confirmed_at: Mutex<Option<Instant>>,
     pub leader: watch::Sender<Leader>,
     /// Rung when a host's orders may have changed.
-    bells: Mutex<HashMap<HostName, watch::Sender<()>>>,
+    order_watchers: Mutex<HashMap<HostName, watch::Sender<()>>>,
     pub suspect_restore: Notify,
     pub replan: Notify,
     /// Held for a round of planning, so that two rounds don't spend the same budget.
@@ -100,7 +100,7 @@ impl Controller {
             cached_revision: watch::Sender::new(None),
             confirmed_at: Mutex::new(None),
             leader: watch::Sender::new(Leader::Unknown),
-            bells: Mutex::default(),
+            order_watchers: Mutex::default(),
             suspect_restore: Notify::new(),
             replan: Notify::new(),
             planning: tokio::sync::Mutex::new(()),
@@ -129,10 +129,10 @@ impl Controller {
     }
 
     pub(crate) async fn reach(&self, revision: Revision) -> ApiResult<()> {
-        let mut mirrored = self.cached_revision.subscribe();
+        let mut cached = self.cached_revision.subscribe();
         match timeout(
             CATCH_UP_TIMEOUT,
-            mirrored.wait_for(|now| *now >= Some(revision)),
+            cached.wait_for(|now| *now >= Some(revision)),
         )
         .await
         {
@@ -162,12 +162,12 @@ impl Controller {
         let deadline = Instant::now() + LAST_REPORT_TIMEOUT;
         for _ in 0..CONFLICTS_MAX {
             let time_left = deadline.saturating_duration_since(Instant::now());
-            self.briefly(time_left, |cluster| {
+            self.wait_at_most(time_left, |cluster| {
                 !decide::awaits_last_report(cluster, only)
             })
             .await;
             let seen = self.read(|cluster| {
-                let unstored = decide::final_tallies(cluster, only);
+                let unstored = decide::finalize_stats(cluster, only);
                 if unstored.is_empty() {
                     Ok(look(cluster))
                 } else {
@@ -194,7 +194,7 @@ impl Controller {
     ) -> ApiResult<T> {
         for _ in 0..CONFLICTS_MAX {
             self.catch_up().await?;
-            let (mut edit, verdict) = {
+            let (mut update, outcome) = {
                 let state = self.state.read();
                 let cluster = state.current();
                 if let Some(earlier) = caller
@@ -207,32 +207,32 @@ impl Controller {
                         });
                 }
                 match decision(&cluster) {
-                    Ok((edit, result)) => (edit, Ok(result)),
+                    Ok((update, result)) => (update, Ok(result)),
                     Err(refusal)
-                        if refusal.is_verdict() && caller.is_retry && caller.request.is_some() =>
+                        if refusal.is_refusal() && caller.is_retry && caller.request.is_some() =>
                     {
-                        (cluster.edit(), Err(refusal))
+                        (cluster.new_update(), Err(refusal))
                     }
                     Err(failure) => return Err(failure),
                 }
             };
             if let Some(id) = &caller.request {
-                let verdict = match &verdict {
+                let outcome = match &outcome {
                     Ok(result) => Ok(serde_json::to_value(result).map_err(ApiError::invalid)?),
                     Err(refusal) => Err(refusal.0.clone()),
                 };
-                edit = edit.replace(
+                update = update.replace(
                     id,
                     None,
                     &RequestEntry {
                         at: Timestamp::now(),
-                        cas_result: verdict,
+                        cas_result: outcome,
                     },
                 );
             }
-            if let Some(revision) = self.store.commit(edit, &caller.name).await? {
+            if let Some(revision) = self.store.commit(update, &caller.name).await? {
                 self.reach(revision).await?;
-                return verdict;
+                return outcome;
             }
         }
         Err(ApiError::unavailable(
@@ -241,10 +241,10 @@ impl Controller {
     }
 
     /// Commits each edit that still can be. What conflicts is for the next round to decide again.
-    pub(crate) async fn commit_all(&self, edits: Vec<RegistryUpdate>, by: &str) -> ApiResult<()> {
-        let commits: Vec<_> = edits
+    pub(crate) async fn commit_all(&self, updates: Vec<RegistryUpdate>, by: &str) -> ApiResult<()> {
+        let commits: Vec<_> = updates
             .into_iter()
-            .map(|edit| self.store.commit(edit, by))
+            .map(|update| self.store.commit(update, by))
             .collect();
         let outcomes = stream::iter(commits)
             .buffer_unordered(COMMITS_AT_ONCE)
@@ -256,26 +256,26 @@ impl Controller {
     }
 
     pub(crate) async fn until<T>(&self, mut look: impl FnMut(&Cluster) -> Option<T>) -> T {
-        let mut mirrored = self.cached_revision.subscribe();
+        let mut cached = self.cached_revision.subscribe();
         loop {
             if let Some(found) = self.read(&mut look) {
                 return found;
             }
             tokio::select! {
-                _ = mirrored.changed() => sleep(LOOK_INTERVAL_MIN).await,
+                _ = cached.changed() => sleep(LOOK_INTERVAL_MIN).await,
                 () = sleep(LOOK_INTERVAL) => {}
             }
         }
     }
 
     /// Waits for `condition`, but for no longer than `patience`. Returns whether it holds.
-    pub(crate) async fn briefly(
+    pub(crate) async fn wait_at_most(
         &self,
-        patience: Duration,
+        limit: Duration,
         condition: impl Fn(&Cluster) -> bool,
     ) -> bool {
         timeout(
-            patience,
+            limit,
             self.until(|cluster| condition(cluster).then_some(())),
         )
         .await
@@ -301,17 +301,17 @@ impl Controller {
                 .iter()
                 .chain(&cluster.catalog.index.protected);
             cluster.catalog.records(busy).all(|record| {
-                assess::has_heard_of_lag(cluster, record)
-                    && assess::has_heard_of_move(cluster, record)
+                assess::is_lag_reported(cluster, record)
+                    && assess::is_move_reported(cluster, record)
             })
         })
         .await;
     }
 
     /// Likewise, before moves are shown: only their sources know what they have sent.
-    pub(crate) async fn await_tallies(&self) {
+    pub(crate) async fn await_move_stats(&self) {
         self.await_figures().await;
-        self.await_reports(assess::has_heard_sources).await;
+        self.await_reports(assess::have_sources_reported).await;
     }
 
     /// Gives the source of move `id` time to tell a fresh leader what the move has sent.
@@ -322,7 +322,7 @@ impl Controller {
                 .moves
                 .get(&id)
                 .and_then(|entry| cluster.under_way(entry));
-            under_way.is_none_or(|(record, _)| assess::has_heard_of_move(cluster, record))
+            under_way.is_none_or(|(record, _)| assess::is_move_reported(cluster, record))
         })
         .await;
     }
@@ -349,7 +349,7 @@ impl Controller {
 
     /// Only for hosts that are registered, which bounds the table.
     pub(crate) fn subscribe(&self, host: &HostName) -> watch::Receiver<()> {
-        self.bells
+        self.order_watchers
             .lock()
             .entry(host.clone())
             .or_default()
@@ -357,17 +357,17 @@ impl Controller {
     }
 
     pub(crate) fn notify<'a>(&self, hosts: impl IntoIterator<Item = &'a HostName>) {
-        let bells = self.bells.lock();
+        let order_watchers = self.order_watchers.lock();
         hosts
             .into_iter()
-            .filter_map(|host| bells.get(host))
-            .for_each(|bell| bell.send_replace(()));
+            .filter_map(|host| order_watchers.get(host))
+            .for_each(|watcher| watcher.send_replace(()));
     }
 
-    pub(crate) fn ring_all(&self) {
-        self.bells
+    pub(crate) fn notify_all(&self) {
+        self.order_watchers
             .lock()
             .values()
-            .for_each(|bell| bell.send_replace(()));
+            .for_each(|watcher| watcher.send_replace(()));
     }
 }

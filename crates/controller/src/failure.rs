@@ -39,7 +39,7 @@ impl ApiError {
         })
     }
 
-    pub(crate) fn is_verdict(&self) -> bool {
+    pub(crate) fn is_refusal(&self) -> bool {
         self.0.kind != ProblemKind::Unavailable
     }
 }

@@ -24,8 +24,8 @@ pub(crate) enum IngestResult {
 }
 
 impl Inbox {
-    pub(crate) async fn hand_in(&self, host: &HostName, report: Report) -> ApiResult<IngestResult> {
-        let (sender, reception) = oneshot::channel();
+    pub(crate) async fn submit(&self, host: &HostName, report: Report) -> ApiResult<IngestResult> {
+        let (sender, result) = oneshot::channel();
         {
             let mut waiting = self.waiting.lock();
             if waiting.len() < WAITING_MAX {
@@ -35,7 +35,7 @@ impl Inbox {
             }
         }
         self.arrived.notify_one();
-        reception
+        result
             .await
             .map_err(|_| ApiError::unavailable("too many reports are waiting"))
     }

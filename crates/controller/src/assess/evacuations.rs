@@ -26,8 +26,11 @@ impl RemainingWork<'_> {
     }
 }
 
-pub(crate) fn remains<'a>(cluster: &'a Cluster, evacuation: &EvacuationEntry) -> RemainingWork<'a> {
-    let mut remains = RemainingWork::default();
+pub(crate) fn remaining_work<'a>(
+    cluster: &'a Cluster,
+    evacuation: &EvacuationEntry,
+) -> RemainingWork<'a> {
+    let mut remaining = RemainingWork::default();
     for host in &evacuation.hosts {
         for record in cluster
             .catalog
@@ -39,17 +42,17 @@ pub(crate) fn remains<'a>(cluster: &'a Cluster, evacuation: &EvacuationEntry) ->
                 .as_ref()
                 .is_some_and(|job| job.to.host == *host);
             if record.owner.host == *host || is_coming {
-                remains.disks.insert(record.id, record);
+                remaining.disks.insert(record.id, record);
             }
             if record
                 .standby_locations()
                 .any(|location| location.host == *host)
             {
-                remains.standbys.insert(record.id, record);
+                remaining.standbys.insert(record.id, record);
             }
         }
     }
-    remains
+    remaining
 }
 
 /// Whether an operator aborted the evacuation's move of this disk, which then stays.

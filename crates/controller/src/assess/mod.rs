@@ -9,13 +9,13 @@ mod moves;
 mod space;
 mod standbys;
 
-pub(crate) use evacuations::{RemainingWork, is_spared, remains};
+pub(crate) use evacuations::{RemainingWork, is_spared, remaining_work};
 pub(crate) use moves::{
-    bytes_remaining, has_heard_of_move, has_heard_sources, is_unheard, move_state, move_stats,
+    bytes_remaining, have_sources_reported, is_move_reported, is_unheard, move_state, move_stats,
     silent_seconds,
 };
 pub(crate) use space::{is_short_of_space, shortage};
 pub(crate) use standbys::{
-    awaits_successor, has_heard_of_lag, has_lost_point, has_unrecorded_point, is_caught_up,
+    awaits_successor, has_lost_point, has_unrecorded_point, is_caught_up, is_lag_reported,
     is_seeded, is_seeding, measured_lag, point_taken_at, standby_error, standby_report,
 };

@@ -12,7 +12,7 @@ use crate::store::MoveEntry;
 
 /// Whether this leader admitted the record's move, or has been told of it by its source. One that
 /// has just restarted says nothing of it.
-pub(crate) fn has_heard_of_move(cluster: &Cluster, record: &DiskRecord) -> bool {
+pub(crate) fn is_move_reported(cluster: &Cluster, record: &DiskRecord) -> bool {
     record
         .moving
         .as_ref()
@@ -36,7 +36,7 @@ pub(crate) fn move_state(
     }
     // A new epoch means that the source has started over since it reported.
     let is_current = cluster
-        .presence(&record.owner.host)
+        .host_status(&record.owner.host)
         .is_some_and(|it| it.is_fresh(cluster.now))
         && cluster
             .copy_report(&record.owner)
@@ -64,13 +64,13 @@ pub(crate) fn silent_seconds(
     };
     let now = cluster.now;
     let heard = cluster
-        .presence(&record.owner.host)
+        .host_status(&record.owner.host)
         .map_or(0.0, |source| source.received);
-    let (reported, last_word) = match cluster.move_report(record, job) {
+    let (reported, last_report) = match cluster.move_report(record, job) {
         Some(report) => (report.peer_silent_seconds, heard),
         None => (0.0, progress.contact),
     };
-    if now - last_word.max(cluster.fleet.listening_since) < FRESH_SECONDS {
+    if now - last_report.max(cluster.fleet.listening_since) < FRESH_SECONDS {
         reported
     } else {
         now - progress.contact.max(cluster.fleet.listening_since)
@@ -91,18 +91,18 @@ pub(crate) fn move_stats(cluster: &Cluster, entry: &MoveEntry) -> MoveStats {
 }
 
 /// Whether this leader has had a report from the source of every current or recent move.
-pub(crate) fn has_heard_sources(cluster: &Cluster) -> bool {
+pub(crate) fn have_sources_reported(cluster: &Cluster) -> bool {
     let mut entries = cluster
         .fleet
         .progress
         .keys()
         .filter_map(|id| cluster.catalog.moves.get(id));
-    entries.all(|entry| cluster.presence(&entry.from).is_some())
+    entries.all(|entry| cluster.host_status(&entry.from).is_some())
 }
 
 pub(crate) fn is_unheard(cluster: &Cluster, entry: &MoveEntry) -> bool {
     match cluster.under_way(entry) {
-        Some((record, _)) => !has_heard_of_move(cluster, record),
+        Some((record, _)) => !is_move_reported(cluster, record),
         None => entry
             .ending
             .as_ref()

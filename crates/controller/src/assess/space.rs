@@ -32,10 +32,10 @@ pub(crate) fn shortage(free_bytes: u64, capacity_bytes: u64, was_short: bool) ->
 
 /// Whether `host` was low on space, or full, when it last reported.
 pub(crate) fn is_short_of_space(cluster: &Cluster, host: &HostName) -> bool {
-    let Some(presence) = cluster.presence(host) else {
+    let Some(status) = cluster.host_status(host) else {
         return false;
     };
-    shortage(presence.free_bytes, presence.capacity_bytes, false).is_some()
+    shortage(status.free_bytes, status.capacity_bytes, false).is_some()
 }
 
 #[cfg(test)]

@@ -18,7 +18,7 @@ pub(crate) fn standby_report<'a>(
     standby: &CopyLocation,
 ) -> Option<&'a StandbyReport> {
     let report = cluster
-        .presence(&record.owner.host)?
+        .host_status(&record.owner.host)?
         .standbys
         .get(&standby.copy)?;
     (report.epoch == record.epoch).then_some(report)
@@ -40,7 +40,7 @@ pub(crate) fn is_seeded(cluster: &Cluster, record: &DiskRecord, standby: &CopyLo
     let report = standby_report(cluster, record, standby);
     let says_owner = report.and_then(|report| report.seeded);
     match cluster
-        .presence(&standby.host)
+        .host_status(&standby.host)
         .zip(cluster.copy_report(standby))
     {
         Some((own, copy)) if has_point(copy) => {
@@ -108,7 +108,7 @@ fn had_point(cluster: &Cluster, standby: &CopyLocation) -> Option<bool> {
 
 pub(crate) fn is_caught_up(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> bool {
     cluster
-        .presence(&record.owner.host)
+        .host_status(&record.owner.host)
         .is_some_and(|owner| owner.is_fresh(cluster.now))
         && standby_report(cluster, record, standby).is_some_and(|report| report.caught_up)
         && cluster.is_up(&standby.host)
@@ -136,10 +136,10 @@ pub(crate) fn measured_lag(
 
 /// Whether a new leader has heard from the hosts that can tell it the lag of the record's
 /// standby: the owner, and the standby's host too if the owner has no figure.
-pub(crate) fn has_heard_of_lag(cluster: &Cluster, record: &DiskRecord) -> bool {
+pub(crate) fn is_lag_reported(cluster: &Cluster, record: &DiskRecord) -> bool {
     let has_reported = |location: &CopyLocation| {
-        let presence = cluster.presence(&location.host);
-        presence.is_some_and(|presence| presence.measured_since(cluster.fleet.listening_since))
+        let status = cluster.host_status(&location.host);
+        status.is_some_and(|status| status.measured_since(cluster.fleet.listening_since))
     };
     has_reported(&record.owner)
         && record.standby.as_ref().is_none_or(|standby| {

@@ -76,7 +76,7 @@ pub(crate) fn check_move_filter(cluster: &Cluster, filter: &MoveFilter) -> ApiRe
     Ok(())
 }
 
-pub(crate) fn expect_thawed(cluster: &Cluster, record: &DiskRecord) -> ApiResult<()> {
+pub(crate) fn expect_unfrozen(cluster: &Cluster, record: &DiskRecord) -> ApiResult<()> {
     cluster.catalog.freezing(record).map_or(Ok(()), |host| {
         if !cluster.catalog.awaits(host) && cluster.is_up(host) {
             return Err(ApiError::conflict(format!(

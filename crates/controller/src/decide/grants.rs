@@ -93,7 +93,7 @@ fn forwarding_demand<'a>(
     host: &HostName,
 ) -> impl Iterator<Item = (&'a HostName, u64)> {
     let demand = cluster
-        .presence(host)
+        .host_status(host)
         .into_iter()
         .flat_map(|host| &host.forwarding_demand);
     let known = demand.filter(|(peer, _)| cluster.catalog.hosts.contains_key(*peer));

@@ -120,7 +120,7 @@ pub(crate) fn kept_copy<'a>(
 /// Whether the host of a kept copy still has it, as far as this leader can tell. A host that
 /// was removed has none until it returns.
 pub(crate) fn has_kept_copy(cluster: &Cluster, location: &CopyLocation) -> bool {
-    match cluster.presence(&location.host) {
+    match cluster.host_status(&location.host) {
         Some(_) => cluster.copy_report(location).is_some() && !cluster.is_missing(location),
         None => cluster.catalog.hosts.contains_key(&location.host),
     }

@@ -19,7 +19,7 @@ use crate::store::{Ending, MoveEntry, RegistryUpdate, Versioned};
 pub(crate) const LAST_REPORT_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// The ended moves whose figures a host's report could still raise.
-fn unsettled_moves<'a>(
+fn moves_with_open_stats<'a>(
     cluster: &'a Cluster,
 ) -> impl Iterator<Item = (&'a Versioned<MoveEntry>, &'a Ending)> {
     cluster.fleet.progress.keys().filter_map(|id| {
@@ -34,7 +34,7 @@ fn unsettled_moves<'a>(
     })
 }
 
-fn store_tally(
+fn store_stats(
     cluster: &Cluster,
     entry: &Versioned<MoveEntry>,
     ending: &Ending,
@@ -49,24 +49,26 @@ fn store_tally(
         ending: Some(ending),
         ..entry.value.clone()
     };
-    cluster.edit().replace(&entry.job.id, Some(entry), &changed)
+    cluster
+        .new_update()
+        .replace(&entry.job.id, Some(entry), &changed)
 }
 
 /// Stores what has been heard of moves since they ended: only the source knows the pause.
-pub(crate) fn late_tallies(cluster: &Cluster) -> Vec<RegistryUpdate> {
-    let raised = unsettled_moves(cluster)
+pub(crate) fn store_late_stats(cluster: &Cluster) -> Vec<RegistryUpdate> {
+    let raised = moves_with_open_stats(cluster)
         .filter(|(entry, end)| assess::move_stats(cluster, entry) != end.move_stats);
     raised
-        .map(|(entry, ending)| store_tally(cluster, entry, ending, false))
+        .map(|(entry, ending)| store_stats(cluster, entry, ending, false))
         .collect()
 }
 
 /// Fixes the figures of the ended moves for good, or only those of the move `only`.
-pub(crate) fn final_tallies(cluster: &Cluster, only: Option<MoveId>) -> Vec<RegistryUpdate> {
-    let moves = unsettled_moves(cluster);
+pub(crate) fn finalize_stats(cluster: &Cluster, only: Option<MoveId>) -> Vec<RegistryUpdate> {
+    let moves = moves_with_open_stats(cluster);
     let wanted = moves.filter(|(entry, _)| only.is_none_or(|id| id == entry.job.id));
     wanted
-        .map(|(entry, ending)| store_tally(cluster, entry, ending, true))
+        .map(|(entry, ending)| store_stats(cluster, entry, ending, true))
         .collect()
 }
 
@@ -78,7 +80,7 @@ pub(crate) fn awaits_last_report(cluster: &Cluster, only: Option<MoveId>) -> boo
             .map(|ended| ended + LAST_REPORT_TIMEOUT.as_secs_f64());
         !progress.handed_over && deadline.is_some_and(|deadline| cluster.now < deadline)
     };
-    unsettled_moves(cluster).any(|(entry, ending)| {
+    moves_with_open_stats(cluster).any(|(entry, ending)| {
         only.is_none_or(|id| id == entry.job.id)
             && ending.state == MoveState::Completed
             && cluster

@@ -51,18 +51,18 @@ pub(crate) fn bare_sites<'a>(
 ) -> Sites {
     let now = cluster.now;
     let site = |host: &HostName| {
-        let (entry, presence) = (cluster.catalog.hosts.get(host)?, cluster.presence(host));
-        let other_traffic = presence.map_or(0, |presence| {
-            let standbys = presence.standbys.values().map(|it| it.bytes_per_second);
-            standbys.fold(presence.forwarded_bytes_per_second, u64::saturating_add)
+        let (entry, status) = (cluster.catalog.hosts.get(host)?, cluster.host_status(host));
+        let other_traffic = status.map_or(0, |status| {
+            let standbys = status.standbys.values().map(|it| it.bytes_per_second);
+            standbys.fold(status.forwarded_bytes_per_second, u64::saturating_add)
         });
         let site = Site {
             rack: entry.registration.rack.clone(),
-            up: presence.is_some_and(|it| it.is_up(now)) && !cluster.catalog.awaits(host),
+            up: status.is_some_and(|it| it.is_up(now)) && !cluster.catalog.awaits(host),
             cordoned: entry.cordoned,
             evacuating: false,
-            capacity_bytes: presence.map_or(0, |it| it.capacity_bytes),
-            free_bytes: presence.map_or(0, |it| it.free_bytes),
+            capacity_bytes: status.map_or(0, |it| it.capacity_bytes),
+            free_bytes: status.map_or(0, |it| it.free_bytes),
             incoming_bytes: 0,
             copies: cluster.catalog.count_on(host) as u64,
             uplink: entry.registration.uplink_bytes_per_second,
@@ -161,7 +161,7 @@ fn siblings_host(cluster: &Cluster, record: &DiskRecord) -> Option<HostName> {
 }
 
 /// All that the planner needs for the evacuations under way, and for `proposed` as well.
-pub(crate) fn snapshot(
+pub(crate) fn planner_input(
     cluster: &Cluster,
     proposed: Option<&EvacuationEntry>,
 ) -> (Sites, Vec<Disk>) {
@@ -183,8 +183,8 @@ pub(crate) fn snapshot(
             hold: evacuation.hold,
             all_at_once: evacuation.all_at_once,
         };
-        let remains = assess::remains(cluster, evacuation);
-        for (id, record) in remains.disks {
+        let remaining = assess::remaining_work(cluster, evacuation);
+        for (id, record) in remaining.disks {
             if evacuation.hosts.contains(&record.owner.host)
                 && record.epoch > Epoch::UNINITIALIZED
                 && !assess::is_spared(cluster, &evacuation.id, id)
@@ -195,7 +195,7 @@ pub(crate) fn snapshot(
                     .order = Some(order);
             }
         }
-        for (id, record) in remains.standbys.into_iter().filter(|_| !paused) {
+        for (id, record) in remaining.standbys.into_iter().filter(|_| !paused) {
             disks
                 .entry(id)
                 .or_insert_with(|| planner_disk(cluster, record))

@@ -89,10 +89,10 @@ pub(crate) fn check_promotion<'a>(
 /// run ahead of the standby's own, so this can be told only from one made after the owner's last.
 fn is_rolled_back(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> bool {
     let owner_heard_at = cluster
-        .presence(&record.owner.host)
+        .host_status(&record.owner.host)
         .map_or(0.0, |owner| owner.received);
     cluster
-        .presence(&standby.host)
+        .host_status(&standby.host)
         .is_some_and(|host| host.measured_since(owner_heard_at))
         && cluster
             .copy_report(standby)

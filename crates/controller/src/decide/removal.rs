@@ -14,19 +14,20 @@ use crate::store::{LostStandby, RegistryUpdate};
 /// The host stays named for its kept copies, as the missing owner of the disks that were written
 /// off, and as the destination of moves until these give up.
 pub(crate) fn removal_steps(cluster: &Cluster, host: &HostName) -> ApiResult<Vec<RegistryUpdate>> {
-    let mut edits = Vec::new();
+    let mut updates = Vec::new();
     for record in cluster.catalog.on_host(host) {
         let changes = next_removal_changes(cluster, record, host);
         if !changes.is_empty() {
-            let changed = changes::change(cluster, cluster.edit(), record, &changes, None);
-            let (mut edit, after) = changed.map_err(ApiError::conflict)?;
+            let changed =
+                changes::apply_to_record(cluster, cluster.new_update(), record, &changes, None);
+            let (mut update, after) = changed.map_err(ApiError::conflict)?;
             if record.standby.is_some() && after.standby.is_none() && !after.deleted {
-                edit = edit.put(&record.id, &LostStandby { host: host.clone() });
+                update = update.put(&record.id, &LostStandby { host: host.clone() });
             }
-            edits.push(edit);
+            updates.push(update);
         }
     }
-    Ok(edits)
+    Ok(updates)
 }
 
 /// The removed hosts that some record still names.

@@ -2,7 +2,7 @@
 
 use tidewater_ownership::{Change, CopyLocation, DiskRecord, Role};
 
-use super::checks::expect_thawed;
+use super::checks::expect_unfrozen;
 use super::kept::{keep_awaited_replicas, may_lack_owner};
 use crate::changes;
 use crate::cluster::Cluster;
@@ -14,18 +14,18 @@ pub(crate) fn revise(
     record: &Versioned<DiskRecord>,
     changes: &[Change],
 ) -> ApiResult<RegistryUpdate> {
-    revise_within(cluster, cluster.edit(), record, changes, None)
+    revise_within(cluster, cluster.new_update(), record, changes, None)
 }
 
 /// Adds `changes` to `edit`. A move that they abort is given `reason`.
 pub(crate) fn revise_within(
     cluster: &Cluster,
-    mut edit: RegistryUpdate,
+    mut update: RegistryUpdate,
     record: &Versioned<DiskRecord>,
     changes: &[Change],
     reason: Option<&str>,
 ) -> ApiResult<RegistryUpdate> {
-    expect_thawed(cluster, record)?;
+    expect_unfrozen(cluster, record)?;
     let refuse = |why| ApiError::conflict(format!("cannot change disk {}: {why}", record.name));
     let mut changes = changes.to_vec();
     let apply = |record: DiskRecord, change| record.apply(change, 0).map(|applied| applied.record);
@@ -43,7 +43,7 @@ pub(crate) fn revise_within(
     };
     for (new, _) in after.copies().filter(is_new) {
         // A cordon that lands first makes this conflict, so no evacuation overlooks the copy.
-        edit = edit.expect(&new.host, Some(cluster.host_entry(&new.host)?));
+        update = update.expect(&new.host, Some(cluster.host_entry(&new.host)?));
         // The new copy takes over these bytes as its seed, unless they may be all that is left.
         let seeds = after.retired.iter().filter(|retired| {
             retired.location.host == new.host
@@ -54,7 +54,8 @@ pub(crate) fn revise_within(
             copy: seed.location.copy,
         }));
     }
-    let (edit, after) = changes::change(cluster, edit, record, &changes, reason).map_err(refuse)?;
+    let (update, after) =
+        changes::apply_to_record(cluster, update, record, &changes, reason).map_err(refuse)?;
     for (location, _) in after.copies().filter(|(_, role)| *role == Role::Discarded) {
         if let Some(recovery) = cluster.catalog.recovery_from(location.copy) {
             return Err(ApiError::conflict(format!(
@@ -63,5 +64,5 @@ pub(crate) fn revise_within(
             )));
         }
     }
-    Ok(edit)
+    Ok(update)
 }

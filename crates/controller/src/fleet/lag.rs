@@ -24,7 +24,7 @@ pub(crate) struct ReportedPosition {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Figure {
+struct Measurement {
     complete_until: Seconds,
     of: ReportedPosition,
 }
@@ -32,9 +32,9 @@ struct Figure {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Lag {
     /// The best that an owner has reported to this leader.
-    figure: Option<Figure>,
+    measurement: Option<Measurement>,
     /// What an earlier leader knew, as the standby's host has kept it.
-    relayed: Option<Figure>,
+    relayed: Option<Measurement>,
     /// Where the standby last told its owner that it stands.
     told_owner: Option<ReportedPosition>,
     /// When the standby was added, or else when this leader took office.
@@ -51,7 +51,7 @@ pub(crate) struct Lag {
 
 impl ReportedPosition {
     /// Within one opening a copy loses nothing, so a lower position is only older news.
-    fn bears_out(self, measured: Self) -> bool {
+    fn confirms(self, measured: Self) -> bool {
         self.open_id == measured.open_id || self.durable >= measured.durable
     }
 }
@@ -69,15 +69,15 @@ impl Lag {
     /// For a former owner that becomes the standby: it has all that the old standby had.
     pub(super) fn inherited(self, now: Seconds) -> Self {
         Self {
-            figure: self.figure.or(self.relayed),
+            measurement: self.measurement.or(self.relayed),
             inherited_at: Some(now),
             ..Self::new(now)
         }
     }
 
     /// The owner reports that the standby has a point, and stands at `footing`.
-    pub(super) fn observe_footing(&mut self, footing: ReportedPosition, now: Seconds) {
-        self.told_owner = Some(footing);
+    pub(super) fn observe_position(&mut self, position: ReportedPosition, now: Seconds) {
+        self.told_owner = Some(position);
         if self.had_point == Some(false) {
             self.seeded_at.get_or_insert(now);
         }
@@ -89,7 +89,7 @@ impl Lag {
             open_id: bound.open_id,
             durable: bound.durable,
         };
-        self.relayed = Some(Figure {
+        self.relayed = Some(Measurement {
             complete_until: measured - bound.seconds.max(0.0),
             of,
         });
@@ -97,7 +97,7 @@ impl Lag {
 
     /// The owner's figure, for the standby's host to keep.
     pub(super) fn to_relay(self, now: Seconds) -> Option<LagBound> {
-        let Figure { complete_until, of } = self.figure?;
+        let Measurement { complete_until, of } = self.measurement?;
         Some(LagBound {
             seconds: now - complete_until,
             open_id: of.open_id,
@@ -109,33 +109,37 @@ impl Lag {
     pub(super) fn observe(&mut self, measured: Seconds, lag_seconds: f64, of: ReportedPosition) {
         let complete_until = measured - lag_seconds.max(0.0);
         let is_better =
-            |known: Figure| known.complete_until > complete_until && of.bears_out(known.of);
-        if !self.figure.is_some_and(is_better) {
-            self.figure = Some(Figure { complete_until, of });
+            |known: Measurement| known.complete_until > complete_until && of.confirms(known.of);
+        if !self.measurement.is_some_and(is_better) {
+            self.measurement = Some(Measurement { complete_until, of });
         }
     }
 
     /// The lag at `now`, or `None` if no measurement holds for the standby as it is now. `own` is
     /// the standby's latest word to the leader, if there is any.
     pub(crate) fn seconds(&self, now: Seconds, own: Option<ReportedPosition>) -> Option<f64> {
-        let holds = |figure: &Figure| {
+        let holds = |measurement: &Measurement| {
             own.iter()
                 .chain(&self.told_owner)
-                .all(|footing| footing.bears_out(figure.of))
+                .all(|position| position.confirms(measurement.of))
         };
-        let figure = self.figure.filter(holds).or(self.relayed.filter(holds))?;
-        Some((now - figure.complete_until).max(0.0))
+        let measurement = self
+            .measurement
+            .filter(holds)
+            .or(self.relayed.filter(holds))?;
+        Some((now - measurement.complete_until).max(0.0))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
     use tidewater_ownership::Sequence;
 
-    fn at(opening: u64, sequence: u64) -> ReportedPosition {
+    use super::*;
+
+    fn at(open_id: u64, sequence: u64) -> ReportedPosition {
         ReportedPosition {
-            open_id: opening,
+            open_id,
             durable: Position {
                 sequence: Sequence(sequence),
                 ..Position::default()
@@ -180,7 +184,7 @@ mod tests {
     fn a_rollback_that_only_the_owner_has_seen_makes_the_lag_unknown() {
         let mut lag = Lag::new(0.0);
         lag.observe(10.0, 0.0, at(1, 9));
-        lag.observe_footing(at(2, 4), 11.0);
+        lag.observe_position(at(2, 4), 11.0);
         assert_eq!(lag.seconds(11.0, Some(at(1, 9))), None);
     }
 

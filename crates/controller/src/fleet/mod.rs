@@ -45,7 +45,7 @@ pub(crate) struct Fleet {
     pub seeding: HashMap<CopyId, DiskId>,
     pub high_water_marks: HashMap<CopyId, Position>,
     /// A time at which each copy was at work, as an owner that serves or as a replica.
-    at_work: HashMap<CopyId, Seconds>,
+    active_at: HashMap<CopyId, Seconds>,
     pub host_tasks: HashMap<HostName, BTreeMap<u64, PendingHostTask>>,
     /// Why the latest disks that could not be made were deleted.
     creation_failures: VecDeque<(DiskId, String)>,
@@ -133,7 +133,7 @@ impl Fleet {
             lags: HashMap::new(),
             seeding: HashMap::new(),
             high_water_marks: HashMap::new(),
-            at_work: HashMap::new(),
+            active_at: HashMap::new(),
             host_tasks: HashMap::new(),
             creation_failures: VecDeque::new(),
             grants: HashMap::new(),
@@ -185,10 +185,7 @@ impl Fleet {
     /// Until a host has had time to report, its silence means nothing.
     pub(crate) fn is_known_down(&self, host: &HostName, now: Seconds) -> bool {
         now - self.listening_since >= UP_SECONDS
-            && self
-                .hosts
-                .get(host)
-                .is_none_or(|presence| !presence.is_up(now))
+            && self.hosts.get(host).is_none_or(|status| !status.is_up(now))
     }
 
     pub(crate) fn stamp(&self) -> MonotonicTimestamp {
@@ -241,24 +238,24 @@ impl Fleet {
             let before = previous.and_then(|previous| previous.moves.get(&report.id));
             before.is_none_or(|before| before.phase != report.phase)
         });
-        self.hear_copies(catalog, host, &report.copies);
+        self.apply_copy_reports(catalog, host, &report.copies);
         let lag_bounds = std::mem::take(&mut report.lag_bounds);
-        let presence = HostStatus::new(report, now, measured, self.hosts.remove(host));
-        let stillborn = presence.troubled.iter().any(|copy| {
-            presence
+        let status = HostStatus::new(report, now, measured, self.hosts.remove(host));
+        let failed_creations = status.troubled.iter().any(|copy| {
+            status
                 .copies
                 .get(copy)
                 .is_some_and(|it| catalog.index.uninitialized.contains(&it.disk))
         });
-        self.note_copies_at_work(catalog, host, &presence);
-        self.hear_standbys(catalog, host, &presence);
-        self.hear_lag_bounds(catalog, host, &presence, lag_bounds);
-        self.hear_moves(catalog, host, &presence);
-        self.hosts.insert(host.clone(), presence);
-        changed_phase || stillborn
+        self.note_active_copies(catalog, host, &status);
+        self.apply_standby_reports(catalog, host, &status);
+        self.apply_lag_bounds(catalog, host, &status, lag_bounds);
+        self.apply_move_reports(catalog, host, &status);
+        self.hosts.insert(host.clone(), status);
+        changed_phase || failed_creations
     }
 
-    fn hear_copies(&mut self, catalog: &Catalog, host: &HostName, copies: &[CopyReport]) {
+    fn apply_copy_reports(&mut self, catalog: &Catalog, host: &HostName, copies: &[CopyReport]) {
         for report in copies {
             let Some(record) = catalog.disks.get(&report.disk) else {
                 continue;
@@ -283,7 +280,7 @@ impl Fleet {
                 Some(Role::Owner) => self.raise_high_water_mark(report.copy, report.durable),
                 Some(Role::Incoming) => {
                     self.raise_high_water_mark(report.copy, report.durable);
-                    self.hear_destination(record, report.bytes_received);
+                    self.apply_destination_count(record, report.bytes_received);
                 }
                 Some(Role::Retired | Role::Discarded) | None => {}
             }
@@ -291,13 +288,13 @@ impl Fleet {
     }
 
     /// An owner that has yet to serve does not count, since it may have just been rolled back.
-    fn note_copies_at_work(&mut self, catalog: &Catalog, host: &HostName, presence: &HostStatus) {
-        let Some(measured) = presence.measured else {
+    fn note_active_copies(&mut self, catalog: &Catalog, host: &HostName, status: &HostStatus) {
+        let Some(measured) = status.measured else {
             return;
         };
-        for report in presence.copies.values() {
+        for report in status.copies.values() {
             if self
-                .at_work
+                .active_at
                 .get(&report.copy)
                 .is_some_and(|heard| *heard >= self.listening_since)
             {
@@ -306,7 +303,7 @@ impl Fleet {
             let Some(record) = catalog.disks.get(&report.disk) else {
                 continue;
             };
-            let is_at_work = record.copies().any(|(location, role)| {
+            let is_active = record.copies().any(|(location, role)| {
                 let is_working = matches!(
                     (role, report.state),
                     (Role::Owner, CopyState::Serving)
@@ -314,15 +311,15 @@ impl Fleet {
                 );
                 location.copy == report.copy && location.host == *host && is_working
             });
-            if is_at_work {
-                self.at_work.insert(report.copy, measured);
+            if is_active {
+                self.active_at.insert(report.copy, measured);
             }
         }
     }
 
     /// Whether this leader has heard `copy` at work since it took office and last loaded the registry.
-    pub(crate) fn has_heard_at_work(&self, copy: CopyId) -> bool {
-        self.at_work.contains_key(&copy)
+    pub(crate) fn has_seen_active(&self, copy: CopyId) -> bool {
+        self.active_at.contains_key(&copy)
     }
 
     /// Whether this leader has heard `copy` at work, and has been listening without a pause since.
@@ -330,13 +327,13 @@ impl Fleet {
         let is_awake = now - self.last_awake <= FRESH_SECONDS;
         is_awake
             && self
-                .at_work
+                .active_at
                 .get(&copy)
                 .is_some_and(|heard| *heard >= self.listening_since)
     }
 
     /// The destination's count stands in for that of a source which is out of reach.
-    fn hear_destination(&mut self, record: &DiskRecord, bytes_sent: u64) {
+    fn apply_destination_count(&mut self, record: &DiskRecord, bytes_sent: u64) {
         let progress = record
             .moving
             .as_ref()
@@ -351,48 +348,48 @@ impl Fleet {
         }
     }
 
-    fn hear_standbys(&mut self, catalog: &Catalog, host: &HostName, presence: &HostStatus) {
-        for report in presence.standbys.values() {
-            let speaks_for_it = catalog.disks.get(&report.disk).is_some_and(|record| {
+    fn apply_standby_reports(&mut self, catalog: &Catalog, host: &HostName, status: &HostStatus) {
+        for report in status.standbys.values() {
+            let is_from_owner = catalog.disks.get(&report.disk).is_some_and(|record| {
                 record.owner.host == *host
                     && record.epoch == report.epoch
                     && record.role(report.copy) == Some(Role::Standby)
             });
-            if !speaks_for_it || report.seeded != Some(true) {
+            if !is_from_owner || report.seeded != Some(true) {
                 continue;
             }
             self.raise_high_water_mark(report.copy, report.durable);
             let lag = self.lags.entry(report.copy).or_default();
-            let footing = ReportedPosition {
+            let position = ReportedPosition {
                 open_id: report.open_id,
                 durable: report.durable,
             };
-            lag.observe_footing(footing, presence.received);
-            let Some(measured) = presence.measured else {
+            lag.observe_position(position, status.received);
+            let Some(measured) = status.measured else {
                 continue;
             };
             if report.caught_up {
                 lag.caught_up_at = Some(measured);
             }
             if let Some(lag_seconds) = report.lag_seconds {
-                lag.observe(measured, lag_seconds, footing);
+                lag.observe(measured, lag_seconds, position);
             }
         }
     }
 
     /// Takes in the lags that `host` has kept for the standbys that it holds.
-    fn hear_lag_bounds(
+    fn apply_lag_bounds(
         &mut self,
         catalog: &Catalog,
         host: &HostName,
-        presence: &HostStatus,
+        status: &HostStatus,
         bounds: BTreeMap<CopyId, LagBound>,
     ) {
-        let Some(measured) = presence.measured else {
+        let Some(measured) = status.measured else {
             return;
         };
         for (copy, bound) in bounds {
-            let record = presence
+            let record = status
                 .copies
                 .get(&copy)
                 .and_then(|own| catalog.disks.get(&own.disk));
@@ -415,14 +412,14 @@ impl Fleet {
             .hosts
             .get(host)
             .into_iter()
-            .flat_map(|presence| presence.copies.keys());
+            .flat_map(|status| status.copies.keys());
         copies
             .filter_map(|copy| Some((*copy, self.lags.get(copy)?.to_relay(now)?)))
             .collect()
     }
 
-    fn hear_moves(&mut self, catalog: &Catalog, host: &HostName, presence: &HostStatus) {
-        for report in presence.moves.values() {
+    fn apply_move_reports(&mut self, catalog: &Catalog, host: &HostName, status: &HostStatus) {
+        for report in status.moves.values() {
             let is_source = catalog
                 .moves
                 .get(&report.id)
@@ -431,14 +428,14 @@ impl Fleet {
                 continue;
             };
             if report.move_stats.bytes_sent > progress.move_stats.bytes_sent {
-                progress.advanced = presence.received;
+                progress.advanced = status.received;
             }
             progress.move_stats = progress.move_stats.higher(report.move_stats);
             progress.is_heard = true;
             progress.handed_over |= report.phase == Phase::HandedOver;
             progress.contact = progress
                 .since
-                .max(presence.received - report.peer_silent_seconds);
+                .max(status.received - report.peer_silent_seconds);
         }
     }
 
@@ -492,7 +489,7 @@ impl Fleet {
             }
             if role.is_none() {
                 self.high_water_marks.remove(&location.copy);
-                self.at_work.remove(&location.copy);
+                self.active_at.remove(&location.copy);
             }
         }
     }

@@ -41,7 +41,7 @@ async fn report(
 ) -> Reply<Receipt> {
     let mut report = parse(&host, &body)?;
     for _ in 0..CONFLICTS_MAX {
-        report = match controller.inbox.hand_in(&host, report).await? {
+        report = match controller.inbox.submit(&host, report).await? {
             IngestResult::Answered(receipt) => return Ok(Json(receipt)),
             IngestResult::Returned(report) => *report,
         };
@@ -112,7 +112,7 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         cordoned: known.is_some_and(|it| it.cordoned),
     };
     let mut edit = cluster
-        .edit()
+        .new_update()
         .replace(host, known, &entry)
         .note(format!("{host} joins as {new:?}"));
     let generation = cluster.catalog.mark().generation;
@@ -165,7 +165,7 @@ async fn orders(
     let is_ready = |it: &Cluster| it.catalog.hosts.contains_key(&host) && !it.catalog.awaits(&host);
     let unheard = || ApiError::unavailable(format!("it waits for a report from {host}"));
     if !controller
-        .briefly(deadline - Instant::now(), is_ready)
+        .wait_at_most(deadline - Instant::now(), is_ready)
         .await
     {
         return Err(unheard());

@@ -69,7 +69,7 @@ async fn swap(
         }
         let changes = std::slice::from_ref(&request.change);
         let applied = controller.read(|cluster| {
-            changes::change(
+            changes::apply_to_record(
                 cluster,
                 RegistryUpdate::new(Some(&generation)),
                 &record,

@@ -23,16 +23,16 @@ pub(super) async fn await_sizes(controller: &Controller, disk: &DiskName, to: Op
         };
         let fits = |host| {
             cluster
-                .presence(host)
+                .host_status(host)
                 .is_none_or(|it| it.free_bytes >= record.size_bytes)
         };
         let owner = cluster
-            .presence(&record.owner.host)
+            .host_status(&record.owner.host)
             .filter(|_| cluster.is_up(&record.owner.host));
         owner.is_none_or(|owner| owner.received > asked_at)
             || to.map_or_else(|| cluster.fleet.hosts.keys().all(fits), fits)
     };
-    controller.briefly(REPORT_TIMEOUT, is_known).await;
+    controller.wait_at_most(REPORT_TIMEOUT, is_known).await;
 }
 
 pub(super) fn choose(

@@ -33,7 +33,7 @@ pub(super) fn routes() -> Routes {
 #[utoipa::path(get, path = "/v1/evacuations", tag = "evacuations", responses((status = OK, body = [Evacuation])))]
 async fn list_evacuations(State(controller): Shared) -> Reply<Vec<Evacuation>> {
     controller.catch_up().await?;
-    controller.await_tallies().await;
+    controller.await_move_stats().await;
     let all = controller.read_moves(None, |cluster| {
         let entries = cluster.catalog.evacuations.values();
         Ok(entries
@@ -53,7 +53,7 @@ async fn list_evacuations(State(controller): Shared) -> Reply<Vec<Evacuation>> {
     responses((status = OK, body = Evacuation)))]
 async fn show_evacuation(State(controller): Shared, Path(id): Path<String>) -> Reply<Evacuation> {
     controller.catch_up().await?;
-    controller.await_tallies().await;
+    controller.await_move_stats().await;
     controller
         .read_moves(None, |cluster| {
             Ok(Json(render::evacuation(
@@ -76,10 +76,7 @@ async fn evacuate(
     if request.dry_run {
         return controller
             .read_current(|cluster| {
-                Ok(Json(render::rehearse(
-                    cluster,
-                    &propose(cluster, &request)?,
-                )))
+                Ok(Json(render::dry_run(cluster, &propose(cluster, &request)?)))
             })
             .await;
     }
@@ -91,14 +88,14 @@ async fn evacuate(
             .filter_map(|it| Some((it, cluster.catalog.evacuation_of(it)?)));
         if let Some((host, other)) = others.next() {
             if entry.hosts.iter().all(|host| other.hosts.contains(host)) {
-                return Ok((cluster.edit(), other.id.clone()));
+                return Ok((cluster.new_update(), other.id.clone()));
             }
             let id = &other.id;
             return Err(ApiError::conflict(format!(
                 "{host} is already part of evacuation {id}. Leave it out"
             )));
         }
-        if let Some(Blocked { disk, reason }) = render::rehearse(cluster, &entry).blocked.first() {
+        if let Some(Blocked { disk, reason }) = render::dry_run(cluster, &entry).blocked.first() {
             return Err(ApiError::conflict(format!(
                 "cannot evacuate {disk}, since {reason}"
             )));
@@ -106,7 +103,7 @@ async fn evacuate(
         let note = format!("evacuation {} of {:?} is ordered", entry.id, entry.hosts);
         Ok((
             cluster
-                .edit()
+                .new_update()
                 .replace(entry.id.as_str(), None, &entry)
                 .note(note),
             entry.id,
@@ -196,7 +193,7 @@ async fn cancel_evacuation(
 ) -> Reply<Evacuation> {
     set_state(&controller, &caller, &id, EvacuationState::Cancelled).await?;
     let edits = controller.read(|cluster| {
-        let standbys = assess::remains(cluster, cluster.evacuation_entry(&id)?)
+        let standbys = assess::remaining_work(cluster, cluster.evacuation_entry(&id)?)
             .standbys
             .into_values();
         // The request may be a repeat, and a later evacuation may want the standby to leave.
@@ -236,7 +233,7 @@ async fn set_state(
             ended_at,
             ..entry.value.clone()
         };
-        let edit = cluster.edit().replace(id, Some(entry), &changed);
+        let edit = cluster.new_update().replace(id, Some(entry), &changed);
         Ok((edit.note(format!("evacuation {id} is {state}")), ()))
     });
     decision.await

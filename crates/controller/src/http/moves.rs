@@ -41,7 +41,7 @@ async fn list_moves(
         ))
     })?;
     controller.catch_up().await?;
-    controller.await_tallies().await;
+    controller.await_move_stats().await;
     let listed = controller.read_moves(None, |cluster| {
         decide::check_move_filter(cluster, &filter)?;
         let catalog = &cluster.catalog;
@@ -76,7 +76,7 @@ async fn list_moves(
     responses((status = OK, body = Move)))]
 async fn show_move(State(controller): Shared, Path(id): Path<MoveId>) -> Reply<Move> {
     controller.catch_up().await?;
-    controller.await_tallies().await;
+    controller.await_move_stats().await;
     shown(&controller, id).await
 }
 
@@ -220,7 +220,7 @@ async fn steer(
             ));
         }
         match render::show_move(cluster, entry).state {
-            state if wanted.contains(&state) => Ok((cluster.edit(), ())),
+            state if wanted.contains(&state) => Ok((cluster.new_update(), ())),
             MoveState::Completed => Err(ApiError::conflict(format!(
                 "move {id} has already handed {} over to {}. To undo that, start a move back",
                 entry.name, entry.job.to.host
@@ -231,6 +231,6 @@ async fn steer(
         }
     });
     decision.await?;
-    controller.await_tallies().await;
+    controller.await_move_stats().await;
     shown(controller, id).await
 }

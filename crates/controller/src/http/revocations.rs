@@ -167,7 +167,9 @@ fn decide(
         }
     }
 
-    let mut edit = cluster.edit().replace(id.as_str(), earlier, &revocation);
+    let mut edit = cluster
+        .new_update()
+        .replace(id.as_str(), earlier, &revocation);
     if let Some(caller) = caller {
         // Of two operators who revoke each other at the same moment, only one may succeed.
         let caller_id = entry_id(caller.role, &caller.name);

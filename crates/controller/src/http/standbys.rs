@@ -92,7 +92,7 @@ async fn remove_standby(
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
         if record.standby.is_none() && cluster.catalog.lost_standbys.contains_key(&record.id) {
-            let edit = cluster.edit().expect(&record.id, Some(record));
+            let edit = cluster.new_update().expect(&record.id, Some(record));
             let note = format!("{disk} needs no standby");
             return Ok((edit.delete::<LostStandby>(&record.id).note(note), ()));
         }
@@ -128,7 +128,7 @@ async fn promote_standby(
     let (asked_at, heir) = controller.read_current(as_asked).await?;
     let is_alive = |cluster: &Cluster, record: &DiskRecord| {
         let has_reported = cluster
-            .presence(&record.owner.host)
+            .host_status(&record.owner.host)
             .is_some_and(|it| it.measured_since(asked_at));
         cluster.is_serving(record) && (record.moving.is_none() || has_reported)
     };
@@ -137,13 +137,13 @@ async fn promote_standby(
             is_alive(cluster, record) || cluster.is_owner_lost(record) || record.standby.is_none()
         })
     };
-    controller.briefly(OWNER_TIMEOUT, is_clear).await;
+    controller.wait_at_most(OWNER_TIMEOUT, is_clear).await;
 
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
         // Another request has promoted it meanwhile. Going on would promote the old owner back.
         if Some(record.owner.copy) == heir {
-            return Ok((cluster.edit(), None));
+            return Ok((cluster.new_update(), None));
         }
         promotion(cluster, record, is_alive(cluster, record)).map(|(edit, id)| (edit, Some(id)))
     });
@@ -183,7 +183,7 @@ fn promotion(
         ApiError::conflict(format!("cannot promote {disk}: {obstacle}{advice}"))
     })?;
     if let Some(job) = record.moving.as_ref().filter(|job| job.may_fail_over) {
-        return Ok((cluster.edit(), job.id));
+        return Ok((cluster.new_update(), job.id));
     }
     let in_the_way = record.moving.as_ref().map(|job| Change::Abort(job.id));
     let job = Move {
@@ -198,7 +198,7 @@ fn promotion(
         .collect();
     let reason = Some("the standby was promoted instead");
     Ok((
-        decide::revise_within(cluster, cluster.edit(), record, &changes, reason)?,
+        decide::revise_within(cluster, cluster.new_update(), record, &changes, reason)?,
         id,
     ))
 }

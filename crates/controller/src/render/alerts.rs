@@ -205,12 +205,10 @@ fn check_host(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
     if let Some((kind, message)) = space_alert(cluster, host) {
         firing.about_host(kind, Some(host), message);
     }
-    let Some(presence) = cluster.presence(host) else {
+    let Some(status) = cluster.host_status(host) else {
         return;
     };
-    let expires_at = presence
-        .certificate_expires_at
-        .map(clock::from_unix_seconds);
+    let expires_at = status.certificate_expires_at.map(clock::from_unix_seconds);
     firing.about_certificate(Some(host), expires_at);
     for copy in restore::unknown_owners(cluster, host) {
         let message = format!(
@@ -226,10 +224,10 @@ fn check_host(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
         );
         firing.0.insert(key, message);
     }
-    for copy in presence
+    for copy in status
         .troubled
         .iter()
-        .filter_map(|copy| presence.copies.get(copy))
+        .filter_map(|copy| status.copies.get(copy))
     {
         check_copy(cluster, host, copy, firing);
     }
@@ -328,7 +326,7 @@ fn check_standby(
     );
     let could_tell = cluster.fleet.alerts.contains_key(&key)
         || cluster.seconds_listening() >= UP_SECONDS
-        || assess::has_heard_of_lag(cluster, record);
+        || assess::is_lag_reported(cluster, record);
     let lag_seconds = lag_seconds(cluster, record, standby);
     let is_late = counts && could_tell && lag_seconds > LAG_SECONDS_MAX;
     if is_late {
@@ -356,8 +354,8 @@ fn check_standby(
 
 /// The alert about the free space of `host`, and its message, if one is due.
 pub(super) fn space_alert(cluster: &Cluster, host: &HostName) -> Option<(AlertKind, String)> {
-    let presence = cluster
-        .presence(host)
+    let status = cluster
+        .host_status(host)
         .filter(|_| !cluster.is_known_down(host))?;
     let is_firing = |kind| {
         cluster
@@ -366,7 +364,7 @@ pub(super) fn space_alert(cluster: &Cluster, host: &HostName) -> Option<(AlertKi
             .contains_key(&(kind, None, Some(host.clone())))
     };
     let was_short = is_firing(AlertKind::HostFull) || is_firing(AlertKind::HostSpaceLow);
-    let kind = shortage(presence.free_bytes, presence.capacity_bytes, was_short)?;
+    let kind = shortage(status.free_bytes, status.capacity_bytes, was_short)?;
     let problem = if kind == AlertKind::HostFull {
         format!(
             "the file system of {host} is full. Guests' writes that need new space fail, and \
@@ -375,8 +373,8 @@ pub(super) fn space_alert(cluster: &Cluster, host: &HostName) -> Option<(AlertKi
     } else {
         format!(
             "{host} is running out of space, with {} of {} free",
-            show_size(presence.free_bytes),
-            show_size(presence.capacity_bytes)
+            show_size(status.free_bytes),
+            show_size(status.capacity_bytes)
         )
     };
     let advice = format!(

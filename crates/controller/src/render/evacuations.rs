@@ -30,12 +30,12 @@ fn latest_moves<'a>(
 pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuation {
     let is_active = !entry.state.is_final();
     // One that was cancelled or has failed must not pass for having emptied its hosts.
-    let remains = match entry.state {
+    let remaining = match entry.state {
         EvacuationState::Completed => RemainingWork::default(),
-        _ => assess::remains(cluster, entry),
+        _ => assess::remaining_work(cluster, entry),
     };
-    let moves = moves_of(cluster, entry, &remains);
-    let disks: Vec<_> = remains
+    let moves = moves_of(cluster, entry, &remaining);
+    let disks: Vec<_> = remaining
         .disks
         .values()
         .map(|record| decide::planner_disk(cluster, record))
@@ -48,8 +48,8 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuati
         id: entry.id.clone(),
         state: entry.state,
         hosts: entry.hosts.clone(),
-        disks_left: remains.disks.len() as u64,
-        standbys_left: remains.standbys.len() as u64,
+        disks_left: remaining.disks.len() as u64,
+        standbys_left: remaining.standbys.len() as u64,
         bytes_sent: moves
             .iter()
             .map(|it| it.bytes_sent)
@@ -57,7 +57,7 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuati
         bytes_remaining: bytes_remaining.fold(0, u64::saturating_add),
         seconds_left: planner::seconds_left(&sites, &disks).filter(|_| is_active),
         blocked: if is_active {
-            blocked(cluster, &entry.id, &remains)
+            blocked(cluster, &entry.id, &remaining)
         } else {
             Vec::new()
         },
@@ -69,45 +69,45 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuati
 }
 
 /// What the planner would do first, with nothing changed.
-pub(crate) fn rehearse(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuation {
-    let (sites, disks) = decide::snapshot(cluster, Some(entry));
+pub(crate) fn dry_run(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuation {
+    let (sites, disks) = decide::planner_input(cluster, Some(entry));
     let mut plan = planner::plan(sites.clone(), disks);
-    let remains = assess::remains(cluster, entry);
+    let remaining = assess::remaining_work(cluster, entry);
     plan.disks
-        .retain(|disk| remains.disks.contains_key(&disk.id));
+        .retain(|disk| remaining.disks.contains_key(&disk.id));
     plan.disks
         .sort_by_key(|disk| disk.job.as_ref().map(|job| job.rank));
     let mut queued = Vec::new();
     for disk in &mut plan.disks {
-        let record = remains
+        let record = remaining
             .disks
             .get(&disk.id)
             .filter(|record| record.moving.is_none());
-        queued.extend(record.and_then(|record| rehearse_move(cluster, record, disk)));
+        queued.extend(record.and_then(|record| dry_run_move(cluster, record, disk)));
     }
     let bytes_remaining = plan.disks.iter().map(planner::Disk::bytes_remaining);
-    let homeless = plan.waiting.iter().filter_map(|(disk, wait)| {
-        let record = remains.disks.get(disk).or(remains.standbys.get(disk))?;
+    let unplaced = plan.waiting.iter().filter_map(|(disk, wait)| {
+        let record = remaining.disks.get(disk).or(remaining.standbys.get(disk))?;
         matches!(wait, Wait::NoDestination(_) | Wait::NoStandbyHost(_)).then(|| Blocked {
             disk: record.name.clone(),
             reason: wait.to_string(),
         })
     });
-    let mut rehearsal = Evacuation {
+    let mut planned = Evacuation {
         state: EvacuationState::Planned,
         bytes_remaining: bytes_remaining.fold(0, u64::saturating_add),
         seconds_left: planner::seconds_left(&sites, &plan.disks),
         ..evacuation(cluster, entry)
     };
-    rehearsal.moves.extend(queued);
-    rehearsal.blocked.extend(homeless);
-    rehearsal
+    planned.moves.extend(queued);
+    planned.blocked.extend(unplaced);
+    planned
 }
 
 /// The move that the plan has for `disk`. A destination that holds a stale copy or the standby
 /// is sent only what differs. That is not known beforehand, so the move is counted as what the
 /// copy there lacks in size, and the plan's own figure is lowered to match.
-fn rehearse_move(cluster: &Cluster, record: &DiskRecord, disk: &mut planner::Disk) -> Option<Move> {
+fn dry_run_move(cluster: &Cluster, record: &DiskRecord, disk: &mut planner::Disk) -> Option<Move> {
     let to = disk.job.as_ref()?.to.clone();
     let bytes_remaining = disk.bytes_needed_on(&to);
     disk.job.as_mut()?.bytes_remaining = bytes_remaining;
@@ -126,12 +126,12 @@ fn rehearse_move(cluster: &Cluster, record: &DiskRecord, disk: &mut planner::Dis
 }
 
 /// Until it ends, these include the moves that operators have started themselves.
-fn moves_of(cluster: &Cluster, entry: &EvacuationEntry, remains: &RemainingWork) -> Vec<Move> {
+fn moves_of(cluster: &Cluster, entry: &EvacuationEntry, remaining: &RemainingWork) -> Vec<Move> {
     let mut moves: BTreeMap<_, _> = latest_moves(cluster, &entry.id)
         .map(|it| (it.disk, it))
         .collect();
     if !entry.state.is_final() {
-        let jobs = remains
+        let jobs = remaining
             .disks
             .values()
             .filter_map(|record| record.moving.as_ref());
@@ -146,8 +146,8 @@ fn moves_of(cluster: &Cluster, entry: &EvacuationEntry, remains: &RemainingWork)
         .collect()
 }
 
-fn blocked(cluster: &Cluster, evacuation: &str, remains: &RemainingWork) -> Vec<Blocked> {
-    let unmoved = remains.records().filter(|record| record.moving.is_none());
+fn blocked(cluster: &Cluster, evacuation: &str, remaining: &RemainingWork) -> Vec<Blocked> {
+    let unmoved = remaining.records().filter(|record| record.moving.is_none());
     let blocked = unmoved.filter_map(|record| {
         let reason = match assess::is_spared(cluster, evacuation, record.id) {
             true => "its move was aborted",

@@ -17,15 +17,15 @@ pub(crate) fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Hos
         standbys += is(Role::Standby);
         incoming += is(Role::Incoming);
     }
-    let (presence, up) = (cluster.presence(name), cluster.is_up(name));
-    let guests = presence
+    let (status, up) = (cluster.host_status(name), cluster.is_up(name));
+    let guests = status
         .iter()
         .flat_map(|it| it.guests.values())
         .map(|it| u64::from(*it))
         .sum();
     // An agent that has just started doesn't know yet whether its guests will be back.
     let is_listening =
-        |record: &DiskRecord| presence.is_some_and(|it| it.sockets.contains_key(&record.name));
+        |record: &DiskRecord| status.is_some_and(|it| it.sockets.contains_key(&record.name));
     let knows_guests = cluster
         .catalog
         .on_host(name)
@@ -42,13 +42,13 @@ pub(crate) fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Hos
         standbys,
         incoming,
         guests,
-        capacity_bytes: presence.map_or(0, |it| it.capacity_bytes),
-        free_bytes: presence.map_or(0, |it| it.free_bytes),
+        capacity_bytes: status.map_or(0, |it| it.capacity_bytes),
+        free_bytes: status.map_or(0, |it| it.free_bytes),
         uplink_bytes_per_second: registration.uplink_bytes_per_second,
         peer_address: registration.peer_address.clone(),
         nbd_address: registration.nbd_address.clone(),
-        last_report_seconds: presence.map(|it| cluster.now - it.received),
-        certificate_expires_at: presence
+        last_report_seconds: status.map(|it| cluster.now - it.received),
+        certificate_expires_at: status
             .and_then(|it| it.certificate_expires_at.map(clock::from_unix_seconds)),
     }
 }

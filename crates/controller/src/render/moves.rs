@@ -67,7 +67,7 @@ fn is_crowded_out(cluster: &Cluster, record: &DiskRecord, job: &ownership::Move)
     let own = cluster
         .move_report(record, job)
         .filter(|_| job.limit_bytes_per_second.is_none());
-    own.zip(cluster.presence(&record.owner.host))
+    own.zip(cluster.host_status(&record.owner.host))
         .is_some_and(|(own, source)| {
             source
                 .moves

@@ -19,7 +19,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
     let peers = cluster.catalog.peers(&records);
     let host_tasks = cluster.fleet.host_tasks.get(host).into_iter().flatten();
     let held = cluster
-        .presence(host)
+        .host_status(host)
         .into_iter()
         .flat_map(|it| it.copies.values());
     let tombstones = &cluster.catalog.tombstones;
@@ -43,7 +43,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
             .filter(|copy| cluster.fleet.has_monitored(*copy, cluster.now))
             .collect(),
         seen_this_term: owners
-            .filter(|copy| cluster.fleet.has_heard_at_work(*copy))
+            .filter(|copy| cluster.fleet.has_seen_active(*copy))
             .collect(),
         host_tasks: host_tasks
             .map(|(id, pending)| (*id, pending.host_task.clone()))
@@ -80,7 +80,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
 }
 
 fn high_water_marks_on(cluster: &Cluster, host: &HostName) -> BTreeMap<CopyId, Position> {
-    let mut witnessed = BTreeMap::new();
+    let mut marks = BTreeMap::new();
     for record in cluster.catalog.on_host(host) {
         for (location, role) in record
             .copies()
@@ -91,8 +91,8 @@ fn high_water_marks_on(cluster: &Cluster, host: &HostName) -> BTreeMap<CopyId, P
                 .chain([location])
                 .filter_map(|it| cluster.high_water_mark(it))
                 .max();
-            witnessed.extend(highest.map(|position| (location.copy, position)));
+            marks.extend(highest.map(|position| (location.copy, position)));
         }
     }
-    witnessed
+    marks
 }

@@ -7,8 +7,8 @@ use tidewater_ownership::{
 };
 
 use super::branches::branch_of_displaced_owner;
-use super::edits::{amend, origin_of, retirement, single_change};
 use super::lost_cas::owner_epoch;
+use super::updates::{amend, origin_of, retirement, single_change};
 use crate::changes;
 use crate::changes::{keep, new_copy_on};
 use crate::cluster::Cluster;
@@ -54,14 +54,14 @@ pub(super) fn adopt_copy(
         let branch = branch_of_displaced_owner(cluster, record, copy);
         let kept = branch.map(|owned| keep(&record.owner, owned, KeepReason::Diverged));
         let changes: Vec<_> = std::iter::once(adopt).chain(kept).collect();
-        return changes::change(cluster, cluster.edit(), record, &changes, None)
+        return changes::apply_to_record(cluster, cluster.new_update(), record, &changes, None)
             .ok()
-            .map(|(edit, _)| edit);
+            .map(|(update, _)| update);
     }
     if copy.size_bytes > record.size_bytes && record.role(copy.copy).is_some() {
         let grow = |record: &mut DiskRecord| record.size_bytes = copy.size_bytes;
         return Some(amend(
-            cluster.edit(),
+            cluster.new_update(),
             record,
             "it has grown since the backup",
             grow,
@@ -81,7 +81,7 @@ pub(super) fn adopt_copy(
     }
     let retired = retirement(cluster, location, copy, record.deleted);
     let note = format!("a copy on {host} that is newer than the backup is retired");
-    Some(amend(cluster.edit(), record, &note, |record| {
+    Some(amend(cluster.new_update(), record, &note, |record| {
         record.retired.push(retired);
         // The promotion that made this copy may yet be committed anew, and must not revive it.
         if let Some(job) = record
@@ -108,8 +108,8 @@ fn recreate(cluster: &Cluster, owner: CopyLocation, copy: &CopyReport) -> Regist
     }
     record.owner_since = Some(record.epoch);
     record.rebuilt_in = Some(cluster.catalog.mark().generation);
-    let Some(namesake) = cluster.catalog.named(&copy.name) else {
-        return cluster.edit().create(&record);
+    let Some(same_name) = cluster.catalog.named(&copy.name) else {
+        return cluster.new_update().create(&record);
     };
     // The older of the two had been deleted. Its bytes are kept, under a name of its own.
     let aside = |record: &DiskRecord| {
@@ -118,17 +118,17 @@ fn recreate(cluster: &Cluster, owner: CopyLocation, copy: &CopyReport) -> Regist
             .parse()
             .expect("a name with hex digits added")
     };
-    if record.id < namesake.id {
+    if record.id < same_name.id {
         record.name = aside(&record);
-        return cluster.edit().create(&record);
+        return cluster.new_update().create(&record);
     }
-    let name = aside(namesake);
-    let edit = cluster
-        .edit()
+    let name = aside(same_name);
+    let update = cluster
+        .new_update()
         .replace(&record.id, None, &record)
         .put(&record.name, &NameEntry(record.id));
-    let edit = edit.replace(&name, None, &NameEntry(namesake.id));
-    amend(edit, namesake, &format!("renamed to {name}"), |record| {
+    let update = update.replace(&name, None, &NameEntry(same_name.id));
+    amend(update, same_name, &format!("renamed to {name}"), |record| {
         record.name = name
     })
 }

@@ -9,9 +9,9 @@ use tidewater_ownership::{
     CopyLocation, DiskRecord, Epoch, HostName, KeepReason, Retired, Role, Validity,
 };
 
-use super::edits::{origin_of, retirement, single_change};
 use super::hosts::post_restore_report;
 use super::possible_owners::serves_alone;
+use super::updates::{origin_of, retirement, single_change};
 use crate::changes::keep;
 use crate::cluster::Cluster;
 use crate::store::{RegistryUpdate, Tombstone, Versioned};
@@ -27,8 +27,8 @@ pub(crate) fn branch_of_displaced_owner(
     if owner.copy == winner.copy || record.is_written_off() {
         return None;
     }
-    if let Some(presence) = post_restore_report(cluster, &owner.host) {
-        let copy = presence.copies.get(&owner.copy)?;
+    if let Some(status) = post_restore_report(cluster, &owner.host) {
+        let copy = status.copies.get(&owner.copy)?;
         let is_branch = serves_alone(copy)
             || (has_last_writes(copy) && !winner.predecessors.include(copy.copy, copy.epochs.won));
         return is_branch.then_some(copy.epochs.won);
@@ -150,13 +150,13 @@ pub(super) fn keep_despite_deletion(
         kept,
         ..retirement(cluster, location, copy, false)
     });
-    let edit = cluster
-        .edit()
+    let update = cluster
+        .new_update()
         .expect(&copy.disk, Some(tombstone))
         .delete::<Tombstone>(&copy.disk);
     let note = format!(
         "the copy of the deleted disk {} on {host} is kept",
         copy.name
     );
-    edit.replace(&record.id, None, &record).note(note)
+    update.replace(&record.id, None, &record).note(note)
 }

@@ -30,9 +30,9 @@ impl Win {
             return false;
         };
         let generation = catalog.mark().generation;
-        let is_news =
+        let is_unrecorded =
             self.epoch > record.epoch || record.has_diverged(self.copy, self.epoch, generation);
-        if !is_news {
+        if !is_unrecorded {
             return false;
         }
         let part = record
@@ -62,10 +62,10 @@ impl RestoreEvidence {
             seen: report.seen,
             wins,
         })
-        .filter(|doubt| doubt.stands(catalog))
+        .filter(|evidence| evidence.still_holds(catalog))
     }
 
-    pub(crate) fn stands(&self, catalog: &Catalog) -> bool {
+    pub(crate) fn still_holds(&self, catalog: &Catalog) -> bool {
         let has_won_more = self
             .wins
             .iter()

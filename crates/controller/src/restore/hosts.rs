@@ -20,6 +20,6 @@ pub(crate) fn post_restore_report<'a>(
     host: &HostName,
 ) -> Option<&'a HostStatus> {
     cluster
-        .presence(host)
+        .host_status(host)
         .filter(|it| it.measured_since(cluster.fleet.generation_since))
 }

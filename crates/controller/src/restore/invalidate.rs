@@ -3,8 +3,8 @@
 
 use tidewater_ownership::{Change, DiskRecord, Epoch, HostName};
 
-use super::edits::{amend, end_move, single_change};
 use super::possible_owners::{POSSIBLE_OWNERS_MAX, reported_possible_owners};
+use super::updates::{amend, end_move, single_change};
 use crate::changes::new_copy_on;
 use crate::cluster::Cluster;
 use crate::fleet::HostStatus;
@@ -21,21 +21,21 @@ pub(crate) fn invalidate_restored(
         .catalog
         .on_host(host)
         .filter(|record| record.owner.host == *host);
-    let mends: Vec<_> = owned
-        .filter_map(|it| distrust_record(cluster, it, cluster.presence(host)))
+    let repairs: Vec<_> = owned
+        .filter_map(|it| invalidate_record(cluster, it, cluster.host_status(host)))
         .collect();
-    if !mends.is_empty() {
-        return mends;
+    if !repairs.is_empty() {
+        return repairs;
     }
     vec![
         cluster
-            .edit()
+            .new_update()
             .put(host, &heard)
             .note(format!("the records agree with {host} again")),
     ]
 }
 
-fn distrust_record(
+fn invalidate_record(
     cluster: &Cluster,
     record: &Versioned<DiskRecord>,
     owner: Option<&HostStatus>,
@@ -57,7 +57,7 @@ fn distrust_record(
         .is_some_and(|standby| standby.in_sync_from.is_some())
     {
         return Some(amend(
-            cluster.edit(),
+            cluster.new_update(),
             record,
             "its standby is no longer listed in sync",
             |record| {
@@ -69,7 +69,7 @@ fn distrust_record(
         ));
     }
     let mut unlisted = reported_possible_owners(cluster, record);
-    unlisted.retain(|rival| !record.possible_owners.contains(rival));
+    unlisted.retain(|candidate| !record.possible_owners.contains(candidate));
     let has_resumed = record
         .resumed_from(cluster.catalog.mark().generation)
         .is_some();
@@ -79,7 +79,7 @@ fn distrust_record(
         && !has_resumed
     {
         let note = "a replica may have taken it over since the backup";
-        return Some(amend(cluster.edit(), record, note, |record| {
+        return Some(amend(cluster.new_update(), record, note, |record| {
             record.possible_owners.extend(unlisted)
         }));
     }

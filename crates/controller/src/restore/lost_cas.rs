@@ -24,12 +24,12 @@ pub(crate) enum LostCasOutcome {
 }
 
 /// `None` unless `copy` has made such a bid.
-pub(crate) fn verdict(cluster: &Cluster, copy: &CopyReport) -> Option<LostCasOutcome> {
-    let (memory, record) = (copy.epochs, cluster.catalog.disks.get(&copy.disk));
+pub(crate) fn lost_cas_outcome(cluster: &Cluster, copy: &CopyReport) -> Option<LostCasOutcome> {
+    let (epochs, record) = (copy.epochs, cluster.catalog.disks.get(&copy.disk));
     let recorded = record.map_or(Epoch::UNINITIALIZED, |record| record.epoch);
-    if memory.won > Epoch::UNINITIALIZED
-        || memory.asked <= recorded
-        || memory.validity == Validity::Stale
+    if epochs.won > Epoch::UNINITIALIZED
+        || epochs.asked <= recorded
+        || epochs.validity == Validity::Stale
         || record.is_some_and(|it| it.deleted || it.role(copy.copy) == Some(Role::Owner))
     {
         return None;
@@ -38,20 +38,20 @@ pub(crate) fn verdict(cluster: &Cluster, copy: &CopyReport) -> Option<LostCasOut
     let copies = hosts()
         .filter_map(|host| post_restore_report(cluster, host))
         .flat_map(|it| it.copies.values());
-    let kin: Vec<_> = copies.filter(|it| it.disk == copy.disk).collect();
+    let copies_of_disk: Vec<_> = copies.filter(|it| it.disk == copy.disk).collect();
 
-    let heard = kin
+    let heard = copies_of_disk
         .iter()
         .filter_map(|it| it.last_heard)
         .max_by_key(|it| it.epoch);
-    let last_won = kin
+    let last_won = copies_of_disk
         .iter()
         .map(|it| it.epochs.won)
         .fold(recorded, Epoch::max);
     let is_source = |it: &&CopyReport| {
         matches!(it.state, CopyState::Serving | CopyState::Closed)
             && it.epochs.won > Epoch::UNINITIALIZED
-            && it.epochs.won.0 >= memory.asked.0 - 1
+            && it.epochs.won.0 >= epochs.asked.0 - 1
     };
     // A registry that started empty knows only the hosts that have come so far.
     let has_heard_all = cluster.seconds_listening() >= UP_SECONDS
@@ -59,7 +59,7 @@ pub(crate) fn verdict(cluster: &Cluster, copy: &CopyReport) -> Option<LostCasOut
     Some(
         match heard.filter(|it| it.owner == copy.copy && it.epoch > last_won) {
             Some(owner_epoch) => LostCasOutcome::Won(owner_epoch),
-            None if kin.iter().any(is_source) => LostCasOutcome::Moot,
+            None if copies_of_disk.iter().any(is_source) => LostCasOutcome::Moot,
             None if has_heard_all => LostCasOutcome::Unknown,
             None => LostCasOutcome::Pending,
         },
@@ -68,7 +68,7 @@ pub(crate) fn verdict(cluster: &Cluster, copy: &CopyReport) -> Option<LostCasOut
 
 /// The last epoch that `copy` has won, whether or not it knows.
 pub(crate) fn owner_epoch(cluster: &Cluster, copy: &CopyReport) -> OwnerEpoch {
-    if let Some(LostCasOutcome::Won(owner_epoch)) = verdict(cluster, copy) {
+    if let Some(LostCasOutcome::Won(owner_epoch)) = lost_cas_outcome(cluster, copy) {
         return owner_epoch;
     }
     let epoch = copy.epochs.won;

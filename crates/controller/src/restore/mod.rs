@@ -57,7 +57,6 @@
 
 mod adopt;
 mod branches;
-mod edits;
 mod evidence;
 mod hosts;
 mod invalidate;
@@ -66,10 +65,11 @@ mod possible_owners;
 mod repair;
 mod replicas;
 mod trust;
+mod updates;
 
 pub(crate) use evidence::RestoreEvidence;
 pub(crate) use hosts::{awaited_hosts, post_restore_report};
 pub(crate) use invalidate::invalidate_restored;
 pub(crate) use possible_owners::{overrule_wait, unknown_owners, wait_after_restore};
-pub(crate) use repair::adopt;
+pub(crate) use repair::repair_records;
 pub(crate) use trust::disputes;

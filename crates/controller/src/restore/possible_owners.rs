@@ -10,8 +10,8 @@ use tidewater_api::OwnerWait;
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_ownership::{CopyLocation, DiskRecord, Epoch, HostName, Validity};
 
-use super::edits::amend;
 use super::hosts::{awaited_hosts, post_restore_report};
+use super::updates::amend;
 use crate::cluster::Cluster;
 use crate::fleet::UP_SECONDS;
 use crate::store::{RegistryUpdate, Versioned};
@@ -31,37 +31,41 @@ pub(crate) fn reported_possible_owners(
         .flat_map(|copy| &copy.possible_owners);
     reported
         .take(POSSIBLE_OWNERS_MAX)
-        .filter(|rival| may_have_won(cluster, record, rival))
+        .filter(|candidate| may_have_won(cluster, record, candidate))
         .cloned()
         .collect()
 }
 
 /// Whether `rival` may have taken the disk from the recorded owner. If it has done so and still
 /// has the copy, its host's report changes the owner before that host counts as heard.
-pub(crate) fn may_have_won(cluster: &Cluster, record: &DiskRecord, rival: &CopyLocation) -> bool {
+pub(crate) fn may_have_won(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    candidate: &CopyLocation,
+) -> bool {
     // An owner that cannot serve needs no holding back, and its disk must be free to delete.
     let owner_state = cluster.copy_report(&record.owner).map(|copy| copy.state);
     let is_owner_unusable = matches!(
         owner_state,
         Some(CopyState::Missing | CopyState::Quarantined | CopyState::Stale)
     );
-    if is_owner_unusable || cluster.catalog.was_removed_since_restore(&rival.host) {
+    if is_owner_unusable || cluster.catalog.was_removed_since_restore(&candidate.host) {
         return false;
     }
-    let presence =
-        post_restore_report(cluster, &rival.host).filter(|_| !cluster.catalog.awaits(&rival.host));
-    let Some(presence) = presence else {
+    let status = post_restore_report(cluster, &candidate.host)
+        .filter(|_| !cluster.catalog.awaits(&candidate.host));
+    let Some(status) = status else {
         return true;
     };
-    if presence
+    if status
         .copies
-        .get(&rival.copy)
+        .get(&candidate.copy)
         .is_some_and(|copy| copy.state != CopyState::Missing)
     {
         return false;
     }
     // The copy is gone. It may have won, passed the disk on to any host, and been deleted.
-    let has_seen_later_owner = presence.copies.values().any(|copy| {
+    let has_seen_later_owner = status.copies.values().any(|copy| {
         copy.disk == record.id && copy.kept.is_none() && copy.durable.epoch > record.epoch
     });
     // A registry that started empty cannot tell which hosts have yet to report.
@@ -82,7 +86,10 @@ pub(crate) fn wait_after_restore(cluster: &Cluster, record: &DiskRecord) -> Opti
         return None;
     }
     let named = record.copies().map(|(location, _)| &location.host);
-    let possible_owners = record.possible_owners.iter().map(|rival| &rival.host);
+    let possible_owners = record
+        .possible_owners
+        .iter()
+        .map(|candidate| &candidate.host);
     let hosts: BTreeSet<_> = named
         .filter(|host| cluster.catalog.awaits(host))
         .chain(possible_owners)
@@ -116,13 +123,13 @@ pub(crate) fn unknown_owners<'a>(
     cluster: &'a Cluster,
     host: &HostName,
 ) -> impl Iterator<Item = &'a CopyReport> {
-    let is_settled = !cluster.catalog.awaits(host) && cluster.seconds_listening() >= UP_SECONDS;
-    let presence = cluster
-        .presence(host)
-        .filter(|_| is_settled && cluster.is_up(host));
-    presence
+    let has_had_time = !cluster.catalog.awaits(host) && cluster.seconds_listening() >= UP_SECONDS;
+    let status = cluster
+        .host_status(host)
+        .filter(|_| has_had_time && cluster.is_up(host));
+    status
         .into_iter()
-        .flat_map(|presence| presence.copies.values())
+        .flat_map(|status| status.copies.values())
         .filter(|copy| {
             let won = copy.epochs.won;
             if won == Epoch::UNINITIALIZED || copy.epochs.validity != Validity::Live {
@@ -149,10 +156,10 @@ pub(super) fn rule_out_possible_owners(
     record: &Versioned<DiskRecord>,
 ) -> Option<RegistryUpdate> {
     let mut remaining = record.possible_owners.clone();
-    remaining.retain(|rival| may_have_won(cluster, record, rival));
+    remaining.retain(|candidate| may_have_won(cluster, record, candidate));
     let note = "a replica has turned out not to have taken it over";
     (remaining != record.possible_owners).then(|| {
-        amend(cluster.edit(), record, note, |record| {
+        amend(cluster.new_update(), record, note, |record| {
             record.possible_owners = remaining
         })
     })
@@ -161,7 +168,7 @@ pub(super) fn rule_out_possible_owners(
 /// Lets the recorded owner win an epoch without the hosts that have yet to report.
 pub(crate) fn overrule_wait(cluster: &Cluster, record: &Versioned<DiskRecord>) -> RegistryUpdate {
     let note = "its owner no longer waits for the hosts that have not reported since the restore";
-    amend(cluster.edit(), record, note, |record| {
+    amend(cluster.new_update(), record, note, |record| {
         record.resume(cluster.catalog.mark().generation)
     })
 }

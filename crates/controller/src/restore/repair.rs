@@ -10,32 +10,32 @@ use super::adopt::adopt_copy;
 use super::branches::{keep_copy, keep_despite_deletion, keep_unfounded_winner};
 use super::hosts::{awaited_hosts, post_restore_report};
 use super::invalidate::invalidate_restored;
-use super::lost_cas::{LostCasOutcome, verdict};
+use super::lost_cas::{LostCasOutcome, lost_cas_outcome};
 use super::possible_owners::rule_out_possible_owners;
 use super::replicas::{replace_absent_replicas, replace_spent_replica};
-use super::trust::{ReportTrust, credit, disputes};
+use super::trust::{ReportTrust, disputes, report_trust};
 use crate::cluster::Cluster;
 use crate::fleet::UP_SECONDS;
 use crate::store::{Heard, RegistryUpdate};
 
-pub(crate) fn adopt(cluster: &Cluster) -> Vec<RegistryUpdate> {
+pub(crate) fn repair_records(cluster: &Cluster) -> Vec<RegistryUpdate> {
     // These wait too: if the claim is true, they must not win an epoch.
     let disputed: Vec<_> = disputes(cluster)
         .map(|(record, _)| record.owner.host.clone())
         .collect();
     let contested = cluster.catalog.records(&cluster.catalog.index.contested);
-    let mut edits: Vec<_> = contested
+    let mut updates: Vec<_> = contested
         .filter_map(|record| rule_out_possible_owners(cluster, record))
         .collect();
     for host in awaited_hosts(cluster) {
-        let Some(presence) = post_restore_report(cluster, host) else {
+        let Some(status) = post_restore_report(cluster, host) else {
             continue;
         };
-        let (mut mends, mut is_pending) = (Vec::new(), disputed.contains(host));
-        for copy in presence.copies.values() {
+        let (mut repairs, mut is_pending) = (Vec::new(), disputed.contains(host));
+        for copy in status.copies.values() {
             if let Some(tombstone) = cluster.catalog.tombstones.get(&copy.disk) {
                 if !tombstone.covers(copy) {
-                    mends.push(keep_despite_deletion(cluster, host, copy, tombstone));
+                    repairs.push(keep_despite_deletion(cluster, host, copy, tombstone));
                 }
                 continue;
             }
@@ -43,7 +43,7 @@ pub(crate) fn adopt(cluster: &Cluster) -> Vec<RegistryUpdate> {
             let is_early = copy.kept.is_some()
                 && !cluster.catalog.disks.contains_key(&copy.disk)
                 && cluster.seconds_listening() < UP_SECONDS;
-            if is_early || verdict(cluster, copy) == Some(LostCasOutcome::Pending) {
+            if is_early || lost_cas_outcome(cluster, copy) == Some(LostCasOutcome::Pending) {
                 is_pending = true;
                 continue;
             }
@@ -55,33 +55,33 @@ pub(crate) fn adopt(cluster: &Cluster) -> Vec<RegistryUpdate> {
                     .any(|(location, _)| location.copy == copy.copy && location.host == *host)
             });
             if is_named
-                && let Some(mend) = kept().or_else(|| replace_spent_replica(cluster, host, copy))
+                && let Some(repair) = kept().or_else(|| replace_spent_replica(cluster, host, copy))
             {
-                mends.push(mend);
+                repairs.push(repair);
                 continue;
             }
-            let Some(mend) = kept().or_else(|| adopt_copy(cluster, host, copy)) else {
+            let Some(repair) = kept().or_else(|| adopt_copy(cluster, host, copy)) else {
                 continue;
             };
-            match credit(cluster, host, copy) {
-                ReportTrust::Believed => mends.push(mend),
+            match report_trust(cluster, host, copy) {
+                ReportTrust::Believed => repairs.push(repair),
                 ReportTrust::Unfounded => {
                     tracing::warn!(%host, disk = %copy.name, "its owner does not bear a report out");
                     if is_named {
-                        mends.extend(keep_unfounded_winner(cluster, host, copy));
+                        repairs.extend(keep_unfounded_winner(cluster, host, copy));
                     }
                 }
                 ReportTrust::Pending | ReportTrust::Disputed => is_pending = true,
             }
         }
-        if mends.is_empty() && !is_pending {
-            mends = replace_absent_replicas(cluster, host, presence);
+        if repairs.is_empty() && !is_pending {
+            repairs = replace_absent_replicas(cluster, host, status);
         }
-        if mends.is_empty() && !is_pending {
-            mends =
+        if repairs.is_empty() && !is_pending {
+            repairs =
                 invalidate_restored(cluster, host, Heard::In(cluster.catalog.mark().generation));
         }
-        edits.extend(mends);
+        updates.extend(repairs);
     }
-    edits
+    updates
 }

@@ -7,8 +7,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use tidewater_api::agent::CopyReport;
 use tidewater_ownership::{Change, CopyId, CopyLocation, DiskRecord, Epoch, HostName, Validity};
 
-use super::edits::{amend, end_move, retirement, single_change};
 use super::lost_cas::owner_epoch;
+use super::updates::{amend, end_move, retirement, single_change};
 use crate::clock;
 use crate::cluster::Cluster;
 use crate::fleet::HostStatus;
@@ -19,13 +19,12 @@ use crate::store::{RegistryUpdate, Versioned};
 pub(super) fn replace_absent_replicas(
     cluster: &Cluster,
     host: &HostName,
-    presence: &HostStatus,
+    status: &HostStatus,
 ) -> Vec<RegistryUpdate> {
     let replace = |record: &Versioned<DiskRecord>| {
         let location = record.replicas().find(|location| location.host == *host)?;
         let replacement = replacement_id(cluster, record, host);
-        let is_there =
-            presence.copies.contains_key(&location.copy) && !cluster.is_missing(location);
+        let is_there = status.copies.contains_key(&location.copy) && !cluster.is_missing(location);
         if is_there || location.copy == replacement {
             return None;
         }
@@ -77,15 +76,15 @@ pub(super) fn replace_spent_replica(
         location: location.clone(),
         replacement,
     };
-    let mut mended = record.apply(&reseed, clock::unix_seconds()).ok()?.record;
-    mended
+    let mut repaired = record.apply(&reseed, clock::unix_seconds()).ok()?.record;
+    repaired
         .retired
         .retain(|retired| retired.location != location);
-    mended
+    repaired
         .retired
         .push(retirement(cluster, location, copy, false));
     let note = format!("its replica on {host} has been something else since, and starts over");
-    Some(amend(cluster.edit(), record, &note, |record| {
-        *record = mended
+    Some(amend(cluster.new_update(), record, &note, |record| {
+        *record = repaired
     }))
 }

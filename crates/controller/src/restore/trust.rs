@@ -21,7 +21,7 @@ pub(crate) enum ReportTrust {
     Disputed,
 }
 
-pub(crate) fn credit(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> ReportTrust {
+pub(crate) fn report_trust(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> ReportTrust {
     let Some(record) = contested(cluster, host, copy) else {
         return ReportTrust::Believed;
     };
@@ -58,7 +58,7 @@ pub(crate) fn credit(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> R
     let is_possible_owner = is_same_disk
         && noted
             .chain(&record.possible_owners)
-            .any(|rival| rival.copy == copy.copy && rival.host == *host);
+            .any(|candidate| candidate.copy == copy.copy && candidate.host == *host);
     match owner.copies.get(&record.owner.copy).map(|it| it.state) {
         None | Some(CopyState::Stale | CopyState::Missing) => ReportTrust::Believed,
         _ if is_standby || is_possible_owner => ReportTrust::Believed,
@@ -76,11 +76,11 @@ pub(crate) fn disputes<'a>(
 ) -> impl Iterator<Item = (&'a DiskRecord, &'a HostName)> {
     awaited_hosts(cluster).flat_map(move |host| {
         let copies = cluster
-            .presence(host)
+            .host_status(host)
             .into_iter()
             .flat_map(|it| it.copies.values());
         let disputed =
-            copies.filter(move |copy| credit(cluster, host, copy) == ReportTrust::Disputed);
+            copies.filter(move |copy| report_trust(cluster, host, copy) == ReportTrust::Disputed);
         disputed.filter_map(move |copy| Some((contested(cluster, host, copy)?, host)))
     })
 }

@@ -39,7 +39,7 @@ pub(super) async fn run(controller: &Controller) {
 }
 
 pub(crate) fn refresh_alerts(controller: &Controller) {
-    let _turn = controller.alerting.lock();
+    let _guard = controller.alerting.lock();
     controller.state.write().fleet.notice_pause();
     let own_expiry = controller.security.expires_at();
     let (mut firing, protected) = controller.read(|cluster| {

@@ -29,8 +29,8 @@ pub(super) async fn run(controller: &Controller) {
     for tick in 1_usize.. {
         sleep(TICK).await;
         forget_ended_moves(&mut controller.state.write());
-        let edits = controller.read(|cluster| {
-            let mut edits = decide::late_tallies(cluster);
+        let updates = controller.read(|cluster| {
+            let mut updates = decide::store_late_stats(cluster);
             // The next leader tells from the registry whether a standby that is down has a point.
             let protected = cluster.catalog.records(&cluster.catalog.index.protected);
             let newly_seeded: HashSet<_> = protected
@@ -44,20 +44,20 @@ pub(super) async fn run(controller: &Controller) {
                 index % TICKS_PER_WITNESS == tick % TICKS_PER_WITNESS
                     || newly_seeded.contains(host)
                     || cluster
-                        .presence(host)
+                        .host_status(host)
                         .is_some_and(|it| !it.is_fresh(cluster.now))
             };
             let due = cluster.catalog.hosts.keys().enumerate().filter(is_due);
-            edits.extend(due.filter_map(|(_, host)| store_high_water_marks(cluster, host)));
+            updates.extend(due.filter_map(|(_, host)| store_high_water_marks(cluster, host)));
             if tick.is_multiple_of(TICKS_PER_RETENTION) {
-                edits.extend(expired_copies(cluster, &controller.config));
+                updates.extend(expired_copies(cluster, &controller.config));
             }
             if tick.is_multiple_of(TICKS_PER_PRUNING) {
-                edits.extend(old_history(cluster, controller.config.keep_history));
+                updates.extend(old_history(cluster, controller.config.keep_history));
             }
-            edits
+            updates
         });
-        if let Err(error) = controller.commit_all(edits, "controller").await {
+        if let Err(error) = controller.commit_all(updates, "controller").await {
             tracing::warn!(%error, "cannot keep house");
         }
     }
@@ -79,7 +79,7 @@ fn store_high_water_marks(cluster: &Cluster, host: &HostName) -> Option<Registry
     );
     let stored = cluster.catalog.stored_high_water_marks.get(host);
     let is_same = stored.map_or(entry.0.is_empty(), |stored| stored.value == entry);
-    (!is_same).then(|| cluster.edit().replace(host, stored, &entry))
+    (!is_same).then(|| cluster.new_update().replace(host, stored, &entry))
 }
 
 /// Nothing is discarded while the owner is not serving: it may be all that is left of the disk.
@@ -135,20 +135,20 @@ fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
         .tombstones
         .iter()
         .filter(|(_, it)| clock::age(it.at) > KEEP_TOMBSTONES);
-    let mut edits = deletions::<EvacuationEntry>(cluster, evacuations.collect());
-    edits.extend(deletions::<MoveEntry>(
+    let mut updates = deletions::<EvacuationEntry>(cluster, evacuations.collect());
+    updates.extend(deletions::<MoveEntry>(
         cluster,
         moves.map(|(id, _)| id).collect(),
     ));
-    edits.extend(deletions::<RequestEntry>(
+    updates.extend(deletions::<RequestEntry>(
         cluster,
         requests.map(|(id, _)| id).collect(),
     ));
-    edits.extend(deletions::<Tombstone>(
+    updates.extend(deletions::<Tombstone>(
         cluster,
         tombstones.map(|(id, _)| id).collect(),
     ));
-    edits
+    updates
 }
 
 fn deletions<T: Entry>(cluster: &Cluster, ids: Vec<&T::Id>) -> Vec<RegistryUpdate> {
@@ -156,7 +156,7 @@ fn deletions<T: Entry>(cluster: &Cluster, ids: Vec<&T::Id>) -> Vec<RegistryUpdat
     batches
         .map(|ids| {
             ids.iter()
-                .fold(cluster.edit(), |edit, id| edit.delete::<T>(id))
+                .fold(cluster.new_update(), |update, id| update.delete::<T>(id))
         })
         .collect()
 }

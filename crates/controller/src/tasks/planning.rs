@@ -37,7 +37,7 @@ pub(super) async fn run(controller: &Controller) {
 }
 
 pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
-    let _turn = controller.planning.lock().await;
+    let _guard = controller.planning.lock().await;
     let restore_evidence: Vec<_> = controller
         .state
         .write()
@@ -48,16 +48,16 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
         .collect();
     check_restore_evidence(controller, &restore_evidence).await?;
     controller.state.write().fleet.notice_pause();
-    let stillborn = controller.read(reconcile::stillborn);
-    for (disk, reason) in &stillborn {
+    let failed_creations = controller.read(reconcile::failed_creations);
+    for (disk, reason) in &failed_creations {
         controller
             .state
             .write()
             .fleet
             .note_creation_failure(*disk, reason.clone());
     }
-    let mut edits = controller.read(restore::adopt);
-    edits.extend(controller.read(|cluster| reconcile::edits(cluster, &stillborn)));
+    let mut updates = controller.read(restore::repair_records);
+    updates.extend(controller.read(|cluster| reconcile::reconcile(cluster, &failed_creations)));
 
     let mut waiting = HashMap::new();
     if let Some((as_of, (sites, disks))) = controller.read(planner_input_if_due) {
@@ -69,19 +69,21 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
                 .map(|(disk, wait)| (*disk, wait.to_string())),
         );
         for together in &plan.decisions {
-            let edit = controller.read(|cluster| {
-                together.iter().try_fold(cluster.edit(), |edit, it| {
-                    carry_out(cluster, as_of, edit, it)
-                })
+            let update = controller.read(|cluster| {
+                together
+                    .iter()
+                    .try_fold(cluster.new_update(), |update, it| {
+                        carry_out(cluster, as_of, update, it)
+                    })
             });
-            match edit {
-                Ok(edit) => edits.push(edit),
+            match update {
+                Ok(update) => updates.push(update),
                 Err(why) => waiting.extend(together.iter().map(|it| (it.disk, why.to_string()))),
             }
         }
     }
     controller.state.write().fleet.waiting = waiting;
-    controller.commit_all(edits, "controller").await
+    controller.commit_all(updates, "controller").await
 }
 
 /// Catches up, and begins a new generation if any of `restore_evidence`, all raised before the call, stands.
@@ -90,18 +92,23 @@ pub(crate) async fn check_restore_evidence(
     restore_evidence: &[RestoreEvidence],
 ) -> ApiResult<()> {
     let proof = controller.read_current(|Cluster { catalog, .. }| {
-        let standing = restore_evidence.iter().find(|doubt| doubt.stands(catalog));
-        Ok(standing.map(|doubt| {
+        let standing = restore_evidence
+            .iter()
+            .find(|evidence| evidence.still_holds(catalog));
+        Ok(standing.map(|evidence| {
             (
-                &doubt.host,
-                catalog.mark().generation.max(doubt.seen.generation),
+                &evidence.host,
+                catalog.mark().generation.max(evidence.seen.generation),
             )
         }))
     });
-    let Some((host, spoiled)) = proof.await? else {
+    let Some((host, outdated)) = proof.await? else {
         return Ok(());
     };
-    controller.store.begin_generation_for(host, spoiled).await?;
+    controller
+        .store
+        .begin_generation_for(host, outdated)
+        .await?;
     controller.catch_up().await
 }
 
@@ -110,13 +117,18 @@ fn planner_input_if_due(cluster: &Cluster) -> Option<(Revision, (Sites, Vec<Disk
     // A fresh leader would take hosts that have yet to report for dead ones.
     let knows_hosts = cluster.seconds_listening() >= FRESH_SECONDS
         || cluster.catalog.hosts.keys().all(|host| cluster.is_up(host));
-    knows_hosts.then(|| (cluster.catalog.revision, decide::snapshot(cluster, None)))
+    knows_hosts.then(|| {
+        (
+            cluster.catalog.revision,
+            decide::planner_input(cluster, None),
+        )
+    })
 }
 
 fn carry_out(
     cluster: &Cluster,
     as_of: Revision,
-    edit: RegistryUpdate,
+    update: RegistryUpdate,
     decision: &Decision,
 ) -> ApiResult<RegistryUpdate> {
     let outdated = || ApiError::conflict("it has just changed, and is being planned again");
@@ -160,11 +172,11 @@ fn carry_out(
         });
     }
     // Nothing is started or admitted after a pause or a cancellation has been answered.
-    let edit = match evacuation {
-        Some(evacuation) => edit.expect(evacuation.id.as_str(), Some(evacuation)),
-        None => edit,
+    let update = match evacuation {
+        Some(evacuation) => update.expect(evacuation.id.as_str(), Some(evacuation)),
+        None => update,
     };
-    decide::revise_within(cluster, edit, record, &changes, None)
+    decide::revise_within(cluster, update, record, &changes, None)
 }
 
 fn regrant(controller: &Controller, granted_at: &mut Instant) {

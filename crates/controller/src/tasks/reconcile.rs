@@ -13,11 +13,11 @@ use crate::{assess, decide};
 const PROMOTION_STALL_SECONDS: f64 = 30.0;
 
 /// The unborn disks that will never be made, and why.
-pub(super) fn stillborn(cluster: &Cluster) -> Vec<(DiskId, String)> {
+pub(super) fn failed_creations(cluster: &Cluster) -> Vec<(DiskId, String)> {
     let uninitialized = cluster
         .catalog
         .records(&cluster.catalog.index.uninitialized);
-    let doomed = uninitialized
+    let failed = uninitialized
         .filter(|it| cluster.catalog.freezing(it).is_none())
         .filter_map(|record| {
             let host = &record.owner.host;
@@ -31,44 +31,47 @@ pub(super) fn stillborn(cluster: &Cluster) -> Vec<(DiskId, String)> {
             };
             Some((record.id, error.or_else(down)?))
         });
-    doomed.collect()
+    failed.collect()
 }
 
-pub(super) fn edits(cluster: &Cluster, stillborn: &[(DiskId, String)]) -> Vec<RegistryUpdate> {
+pub(super) fn reconcile(
+    cluster: &Cluster,
+    failed_creations: &[(DiskId, String)],
+) -> Vec<RegistryUpdate> {
     let catalog = &cluster.catalog;
-    let mut edits = Vec::new();
+    let mut updates = Vec::new();
     // A refusal, as for a frozen disk, only means "not in this round".
-    for record in catalog.records(stillborn.iter().map(|(disk, _)| disk)) {
+    for record in catalog.records(failed_creations.iter().map(|(disk, _)| disk)) {
         if catalog.index.uninitialized.contains(&record.id) {
-            edits.extend(decide::revise(cluster, record, &[Change::Delete]));
+            updates.extend(decide::revise(cluster, record, &[Change::Delete]));
         }
     }
     for (record, job) in cluster.moves_under_way() {
         if let Some(reason) = why_abort(cluster, record, job) {
             let abort = [Change::Abort(job.id)];
-            edits.extend(decide::revise_within(
+            updates.extend(decide::revise_within(
                 cluster,
-                cluster.edit(),
+                cluster.new_update(),
                 record,
                 &abort,
                 Some(&reason),
             ));
         } else if let Some(reason) = why_fail(cluster, record, job) {
-            edits.extend(decide::revise(
+            updates.extend(decide::revise(
                 cluster,
                 record,
                 &[Change::Fail { id: job.id, reason }],
             ));
         }
     }
-    edits.extend(keep_replicas_ahead(cluster));
+    updates.extend(keep_replicas_ahead(cluster));
     for record in catalog.records(&catalog.index.rehoming) {
         let replacement = record
             .standby
             .as_ref()
             .and_then(|it| it.replacement.as_ref());
         if let Some(ready) = replacement.filter(|it| assess::is_caught_up(cluster, record, it)) {
-            edits.extend(decide::revise(
+            updates.extend(decide::revise(
                 cluster,
                 record,
                 &[Change::ReplaceStandby { with: ready.copy }],
@@ -77,38 +80,38 @@ pub(super) fn edits(cluster: &Cluster, stillborn: &[(DiskId, String)]) -> Vec<Re
     }
     for record in catalog.records(&catalog.index.deleted) {
         if let Some(keep) = decide::keep_unreached_copy(cluster, record) {
-            edits.extend(decide::revise(cluster, record, &[keep]));
+            updates.extend(decide::revise(cluster, record, &[keep]));
         }
     }
     for host in decide::removed_hosts(cluster) {
         match decide::removal_steps(cluster, host) {
-            Ok(steps) => edits.extend(steps),
+            Ok(steps) => updates.extend(steps),
             Err(error) => tracing::warn!(%host, %error, "cannot clear up after a removed host"),
         }
     }
     for record in to_rebuild(cluster) {
         let copy = new_copy_on(&record.owner.host).copy;
-        edits.extend(decide::revise(cluster, record, &[Change::Rebuild { copy }]));
+        updates.extend(decide::revise(cluster, record, &[Change::Rebuild { copy }]));
     }
     for evacuation in catalog.active_evacuations() {
         let cordons = cordons(cluster, evacuation);
         if cordons.is_empty() {
-            edits.extend(conclusion(cluster, evacuation));
+            updates.extend(conclusion(cluster, evacuation));
         }
-        edits.extend(cordons);
+        updates.extend(cordons);
     }
-    edits
+    updates
 }
 
 /// Sets aside each replica that is ahead of an owner which an operator forced to start, so that a new
 /// replica can take its part. If nobody forced it, the owner stops instead, and the replica stays.
 fn keep_replicas_ahead(cluster: &Cluster) -> Vec<RegistryUpdate> {
-    let mut edits = Vec::new();
-    for (host, presence) in &cluster.fleet.hosts {
-        for report in presence
+    let mut updates = Vec::new();
+    for (host, status) in &cluster.fleet.hosts {
+        for report in status
             .troubled
             .iter()
-            .filter_map(|copy| presence.copies.get(copy))
+            .filter_map(|copy| status.copies.get(copy))
         {
             let Some(ahead) = report.ahead_of_owner.filter(|ahead| ahead.was_forced) else {
                 continue;
@@ -125,11 +128,11 @@ fn keep_replicas_ahead(cluster: &Cluster) -> Vec<RegistryUpdate> {
             });
             if is_replica {
                 let change = keep(&location, ahead.held.epoch, KeepReason::AheadOfOwner);
-                edits.extend(decide::revise(cluster, record, &[change]));
+                updates.extend(decide::revise(cluster, record, &[change]));
             }
         }
     }
-    edits
+    updates
 }
 
 /// The disks whose owner is up and has lost its copy, while a standby has every write.
@@ -223,11 +226,12 @@ fn cordons(cluster: &Cluster, evacuation: &Versioned<EvacuationEntry>) -> Vec<Re
             cordoned: true,
             ..entry.value.clone()
         };
-        let edit = cluster
-            .edit()
+        let update = cluster
+            .new_update()
             .expect(evacuation.id.as_str(), Some(evacuation));
         Some(
-            edit.replace(host, Some(entry), &cordoned)
+            update
+                .replace(host, Some(entry), &cordoned)
                 .note(format!("{host} is cordoned")),
         )
     };
@@ -239,7 +243,7 @@ fn conclusion(
     evacuation: &Versioned<EvacuationEntry>,
 ) -> Option<RegistryUpdate> {
     let id = evacuation.id.as_str();
-    let remains = assess::remains(cluster, evacuation);
+    let remaining = assess::remaining_work(cluster, evacuation);
     let stays = |record: &&Versioned<DiskRecord>| {
         record.moving.is_none() && assess::is_spared(cluster, id, record.id)
     };
@@ -247,11 +251,11 @@ fn conclusion(
         .hosts
         .iter()
         .all(|host| !cluster.catalog.awaits(host));
-    if !is_certain || !remains.standbys.is_empty() || !remains.disks.values().all(stays) {
+    if !is_certain || !remaining.standbys.is_empty() || !remaining.disks.values().all(stays) {
         return None;
     }
-    let error = remains.disks.values().next().map(|first| {
-        let count = remains.disks.len();
+    let error = remaining.disks.values().next().map(|first| {
+        let count = remaining.disks.len();
         format!(
             "{count} disks, such as {}, stay because their moves were aborted",
             first.name
@@ -269,6 +273,6 @@ fn conclusion(
         ended_at,
         ..evacuation.value.clone()
     };
-    let edit = cluster.edit().replace(id, Some(evacuation), &ended);
-    Some(edit.note(format!("evacuation {id} is {state}")))
+    let update = cluster.new_update().replace(id, Some(evacuation), &ended);
+    Some(update.note(format!("evacuation {id} is {state}")))
 }

@@ -64,32 +64,32 @@ async fn load(controller: &Controller) -> ApiResult<Watch> {
     }
     *controller.confirmed_at.lock() = Some(Instant::now());
     controller.cached_revision.send_replace(Some(revision));
-    controller.ring_all();
+    controller.notify_all();
     Ok(controller.store.registry.watch("", listing.revision))
 }
 
 fn apply(controller: &Controller, changes: Changes) {
     let mut cluster = controller.state.write();
     for transaction in changes.chunk_by(|one, next| one.revision == next.revision) {
-        let news = transaction.iter().filter_map(|change| {
+        let applied = transaction.iter().filter_map(|change| {
             cluster
                 .catalog
                 .apply(&change.key, change.value.as_deref(), change.revision)
         });
-        let news: Vec<_> = news.collect();
-        if news
+        let applied: Vec<_> = applied.collect();
+        if applied
             .iter()
-            .any(|news| matches!(news, CatalogChange::Revocations))
+            .any(|applied| matches!(applied, CatalogChange::Revocations))
         {
             revoke(controller, &cluster.catalog);
         }
         if cluster.leading {
-            let stir = super::events::apply_changes(&mut cluster, news);
-            controller.notify(&stir.hosts);
-            if stir.every_host {
-                controller.ring_all();
+            let wakeups = super::events::apply_changes(&mut cluster, applied);
+            controller.notify(&wakeups.hosts);
+            if wakeups.every_host {
+                controller.notify_all();
             }
-            if stir.planner {
+            if wakeups.planner {
                 controller.replan.notify_one();
             }
         }

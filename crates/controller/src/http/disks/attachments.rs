@@ -32,7 +32,7 @@ async fn attach_disk(
     let decision = controller.decide(&caller, |cluster| {
         let entry = cluster.host_entry(&host)?;
         decide::expect_up(cluster, &host)?;
-        let edit = cluster.edit().expect(&host, Some(entry));
+        let edit = cluster.new_update().expect(&host, Some(entry));
         let attach = Change::Attach(host.clone(), mode);
         Ok((
             decide::revise_within(cluster, edit, cluster.record(&disk)?, &[attach], None)?,
@@ -44,7 +44,7 @@ async fn attach_disk(
         let outcome = ready_attachment(cluster, &disk, &host);
         !outcome.is_err_and(|failure| failure.0.kind == ProblemKind::Unavailable)
     };
-    controller.briefly(REPORT_TIMEOUT, is_settled).await;
+    controller.wait_at_most(REPORT_TIMEOUT, is_settled).await;
     controller.read(|cluster| ready_attachment(cluster, &disk, &host).map(Json))
 }
 
@@ -61,7 +61,7 @@ fn ready_attachment(cluster: &Cluster, disk: &DiskName, host: &HostName) -> ApiR
             ))
         })?;
     let socket = cluster
-        .presence(host)
+        .host_status(host)
         .filter(|presence| presence.attachments.get(disk) == Some(&number))
         .and_then(|presence| presence.sockets.get(disk).cloned())
         .ok_or_else(|| ApiError::unavailable(format!("{host} has yet to make the socket")))?
@@ -122,10 +122,10 @@ async fn detach_disk(
     let asked_at = controller.read(|cluster| cluster.fleet.now());
     // A guest that has only just come, or just left, is in no report yet.
     let is_vacant = |cluster: &Cluster| {
-        let presence = cluster.presence(&host).filter(|_| cluster.is_up(&host));
+        let presence = cluster.host_status(&host).filter(|_| cluster.is_up(&host));
         presence.is_none_or(|it| it.measured_since(asked_at) && !it.guests.contains_key(&disk))
     };
-    let is_vacant = controller.briefly(REPORT_TIMEOUT, is_vacant).await;
+    let is_vacant = controller.wait_at_most(REPORT_TIMEOUT, is_vacant).await;
     // The refusal is part of the decision, so that a retry gets the verdict of an earlier try.
     let decision = controller.decide(&caller, |cluster| {
         if !is_vacant {
@@ -142,6 +142,6 @@ async fn detach_disk(
         record
             .is_none_or(|record| !cluster.is_up(&record.owner.host) || is_enforced(cluster, record))
     };
-    controller.briefly(REPORT_TIMEOUT, is_settled).await;
+    controller.wait_at_most(REPORT_TIMEOUT, is_settled).await;
     controller.read(|cluster| Ok(Json(render::disk(cluster, cluster.record(&disk)?))))
 }

@@ -142,9 +142,9 @@ pub(super) fn insertion(cluster: &Cluster, record: &DiskRecord) -> ApiResult<Reg
             )));
         }
     }
-    decide::expect_thawed(cluster, record)?;
+    decide::expect_unfrozen(cluster, record)?;
     Ok(cluster
-        .edit()
+        .new_update()
         .expect(host, Some(cluster.host_entry(host)?))
         .create(record))
 }
@@ -182,6 +182,6 @@ pub(in crate::http) async fn once_serving(
             .named(name)
             .is_none_or(|record| it.is_serving(record))
     };
-    controller.briefly(SERVING_TIMEOUT, is_serving).await;
+    controller.wait_at_most(SERVING_TIMEOUT, is_serving).await;
     controller.disk_after_role_change(name).await
 }

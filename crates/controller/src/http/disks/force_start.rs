@@ -43,7 +43,7 @@ async fn force_start_disk(
         // The registry itself holds an owner back after a restore. Any other wait is the agent's.
         let edit = match restore::wait_after_restore(cluster, record) {
             Some(_) => overrule_wait(cluster, record),
-            None => cluster.edit(),
+            None => cluster.new_update(),
         };
         Ok((
             edit,
@@ -73,7 +73,7 @@ async fn force_start_disk(
             .record(&disk)
             .is_ok_and(|record| cluster.is_serving(record))
     };
-    controller.briefly(REPORT_TIMEOUT, is_serving).await;
+    controller.wait_at_most(REPORT_TIMEOUT, is_serving).await;
     controller
         .read_current(|cluster| Ok(render::disk(cluster, cluster.record(&disk)?)))
         .await

@@ -26,13 +26,13 @@ pub(super) async fn await_guest_counts(controller: &Controller, disk: &DiskName)
     let late_host = |cluster: &Cluster| {
         let is_late = |host: &&HostName| {
             cluster
-                .presence(host)
+                .host_status(host)
                 .is_some_and(|presence| !presence.measured_since(asked_at))
         };
         hosts_up(cluster).find(is_late).cloned()
     };
     controller
-        .briefly(FRESH_REPORTS_TIMEOUT, |cluster| {
+        .wait_at_most(FRESH_REPORTS_TIMEOUT, |cluster| {
             late_host(cluster).is_none()
         })
         .await;
@@ -42,7 +42,7 @@ pub(super) async fn await_guest_counts(controller: &Controller, disk: &DiskName)
         )));
     }
     controller
-        .briefly(DISCONNECT_TIMEOUT, |cluster| {
+        .wait_at_most(DISCONNECT_TIMEOUT, |cluster| {
             guest_host(cluster, disk).is_none()
         })
         .await;
@@ -76,7 +76,7 @@ fn expect_detached(record: &DiskRecord) -> ApiResult<()> {
 /// that is only paused or cut off keeps its forwarded sessions open, and an agent that died does not.
 fn guest_host<'a>(cluster: &'a Cluster, disk: &DiskName) -> Option<&'a HostName> {
     hosts_up(cluster).find_map(|host| {
-        let presence = cluster.presence(host)?;
+        let presence = cluster.host_status(host)?;
         if presence.guests.contains_key(disk) {
             return Some(host);
         }

@@ -121,7 +121,7 @@ async fn delete_disk(
             .flat_map(|it| it.copies());
         left.all(|(location, role)| role != Role::Discarded || !cluster.is_up(&location.host))
     };
-    controller.briefly(REPORT_TIMEOUT, is_released).await;
+    controller.wait_at_most(REPORT_TIMEOUT, is_released).await;
     // If the owner's host has turned out to be down, this keeps its copy before the host can return.
     let is_unreached = controller.read(|cluster| {
         let record = cluster.catalog.disks.get(&deleted.id);

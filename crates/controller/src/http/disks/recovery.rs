@@ -44,7 +44,9 @@ async fn recover_disk(
         let report = kept.and_then(|(_, retired)| cluster.copy_report(&retired.location));
         report.is_none_or(|copy| matches!(copy.state, CopyState::Stale | CopyState::Missing))
     };
-    controller.briefly(REPORT_TIMEOUT, has_stood_down).await;
+    controller
+        .wait_at_most(REPORT_TIMEOUT, has_stood_down)
+        .await;
     let decision = controller.decide(&caller, |cluster| {
         if let Some(host) = &request.from {
             decide::expect_host(cluster, host)?;

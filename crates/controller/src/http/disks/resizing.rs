@@ -82,7 +82,9 @@ async fn resize_disk(
                     && has_current_standby(cluster, record)
             })
     };
-    controller.briefly(REPORT_TIMEOUT, standby_has_grown).await;
+    controller
+        .wait_at_most(REPORT_TIMEOUT, standby_has_grown)
+        .await;
     controller.read(|cluster| Ok(Json(render::disk(cluster, cluster.record(&disk)?))))
 }
 

@@ -98,7 +98,7 @@ async fn set_cordon(
             if cordoned { "cordoned" } else { "uncordoned" }
         );
         let edit = cluster
-            .edit()
+            .new_update()
             .replace(host, Some(entry), &changed)
             .note(note);
         Ok((edit, render::host(cluster, host, &changed)))

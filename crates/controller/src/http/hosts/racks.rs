@@ -48,13 +48,13 @@ async fn set_rack_uplink(
                     "an uplink of 0 would stop every move. Give a higher one",
                 ));
             }
-            Some(uplink_bytes_per_second) => cluster.edit().put(
+            Some(uplink_bytes_per_second) => cluster.new_update().put(
                 name,
                 &RackEntry {
                     uplink_bytes_per_second,
                 },
             ),
-            None => cluster.edit().delete::<RackEntry>(name),
+            None => cluster.new_update().delete::<RackEntry>(name),
         };
         let hosts = render::racks(cluster)
             .iter()

@@ -46,7 +46,7 @@ async fn remove_host(
                 "copies keep being placed on {host}"
             )));
         }
-        let mut edit = cluster.edit().expect(&host, Some(entry));
+        let mut edit = cluster.new_update().expect(&host, Some(entry));
         if !cluster.catalog.is_removed(&host) {
             let generation = cluster.catalog.mark().generation;
             edit = edit.put(

@@ -3,7 +3,7 @@
 use tidewater_api::agent::CopyReport;
 use tidewater_ownership::{Change, CopyLocation, DiskRecord, Epoch, Move, Origin, Retired};
 
-use super::lost_cas::{LostCasOutcome, verdict};
+use super::lost_cas::{LostCasOutcome, lost_cas_outcome};
 use crate::cluster::Cluster;
 use crate::store::{RegistryUpdate, Versioned};
 use crate::{changes, clock};
@@ -16,14 +16,14 @@ pub(super) fn end_move(
     record: &Versioned<DiskRecord>,
     job: &Move,
 ) -> Option<RegistryUpdate> {
-    let ended = changes::change(
+    let ended = changes::apply_to_record(
         cluster,
-        cluster.edit(),
+        cluster.new_update(),
         record,
         &[Change::Abort(job.id)],
         Some(ENDED),
     );
-    ended.ok().map(|(edit, _)| edit)
+    ended.ok().map(|(update, _)| update)
 }
 
 /// The point of a standby that may have been promoted stays at hand for `disk recover`: its former
@@ -34,8 +34,8 @@ pub(super) fn retirement(
     copy: &CopyReport,
     discard: bool,
 ) -> Retired {
-    let may_be_promoted =
-        copy.point_taken_at.is_some() && verdict(cluster, copy) == Some(LostCasOutcome::Unknown);
+    let may_be_promoted = copy.point_taken_at.is_some()
+        && lost_cas_outcome(cluster, copy) == Some(LostCasOutcome::Unknown);
     let last = if may_be_promoted {
         copy.epochs.asked
     } else {
@@ -67,21 +67,22 @@ pub(super) fn single_change(
     record: &Versioned<DiskRecord>,
     change: Change,
 ) -> Option<RegistryUpdate> {
-    changes::change(cluster, cluster.edit(), record, &[change], None)
+    changes::apply_to_record(cluster, cluster.new_update(), record, &[change], None)
         .ok()
-        .map(|(edit, _)| edit)
+        .map(|(update, _)| update)
 }
 
 /// For repairs that give no copy any right, and so need no [`Change`].
 pub(super) fn amend(
-    edit: RegistryUpdate,
+    update: RegistryUpdate,
     read: &Versioned<DiskRecord>,
     note: &str,
-    mend: impl FnOnce(&mut DiskRecord),
+    repair: impl FnOnce(&mut DiskRecord),
 ) -> RegistryUpdate {
     let mut record = read.value.clone();
     record.version += 1;
-    mend(&mut record);
-    edit.replace(&read.id, Some(read), &record)
+    repair(&mut record);
+    update
+        .replace(&read.id, Some(read), &record)
         .note(format!("disk {}: {note}", read.name))
 }
