@@ -70,7 +70,7 @@ to a third were jumps of clocks. At that rate eight clusters would make 3,000 fa
 - **That a file system works again when its device does.** On ext4 under Linux 7.3, blocks of a sparse file whose writes had failed gave read errors
   after they left the cache, with direct I/O too, until they were rewritten or the file system was mounted anew. It showed as moves
   that were stuck for good, and it happens without Tidewater: in 30 files of 30, and on XFS in none of 5. So on ext4 the fault ends with a reboot.
-  An operator will meet the same thing. A move that takes its seed from such a file retries until it is given up.
+  An operator will meet the same thing. A move that takes its seed from such a file retried until it was given up; see [unreadable-blocks](unreadable-blocks.md).
 - **That evicting the cache does not wait for the device.** It waited for minutes behind slow reads, on the thread that should have ended the fault.
 
 ## What is still left out

@@ -105,6 +105,19 @@ fn a_move_onto_garbage_leaves_holes_empty_and_sparse() {
 }
 
 #[test]
+fn a_move_onto_a_stale_image_rewrites_the_blocks_that_cannot_be_read() {
+    seeds(0..20, || {
+        let mut world = World::new(512, 0..512, Limits::default());
+        world.write(0..256);
+        // One bad sector lies where the source has data, and one where it has a hole.
+        let destination = world.disk(Some(Destination));
+        destination.make_unreadable([80, 400].into_iter());
+        world.hand_over(Destination);
+        assert!(world.volume(None).image().read(0..64 * BLOCK_BYTES).is_ok());
+    });
+}
+
+#[test]
 fn a_standby_lives_through_a_move_and_is_sent_only_what_it_lacks() {
     tell(|world| {
         fill(world);

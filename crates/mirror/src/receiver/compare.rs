@@ -29,9 +29,16 @@ pub(crate) fn by_hash(
     let mut their = their.chunks(HASH_BYTES);
     for piece in pieces(bytes, PIECE_BYTES) {
         let seed = replica.read_seed(piece.clone());
-        let ours = seed
-            .clone()
-            .map_or_else(|| replica.read(piece.clone()), Ok)?;
+        let ours = match seed.clone().map_or_else(|| replica.read(piece.clone()), Ok) {
+            Err(error) if is_unreadable(&error) => {
+                let blocks = BlockRange::covering(piece);
+                // The hashes of this piece are skipped.
+                (blocks.start..blocks.end).zip(&mut their).for_each(drop);
+                add(differing, blocks);
+                continue;
+            }
+            result => result?,
+        };
         let find = |(block, theirs): (&[u8], &[u8])| {
             let has_hash = |block| hashes(key, block).all(|ours| ours == theirs);
             match seed {
@@ -66,7 +73,13 @@ pub(crate) fn with_zeroes(
 ) -> io::Result<()> {
     for data in volume.image().data_in(bytes) {
         for piece in pieces(data?, PIECE_BYTES) {
-            let data = volume.replica().read(piece.clone())?;
+            let data = match volume.replica().read(piece.clone()) {
+                Err(error) if is_unreadable(&error) => {
+                    add(differing, BlockRange::covering(piece));
+                    continue;
+                }
+                result => result?,
+            };
             for edit in WriteOp::sparse(piece.start, &data).filter(|it| !it.payload().is_empty()) {
                 add(differing, BlockRange::covering(edit.bytes()));
             }
@@ -84,4 +97,13 @@ fn add(runs: &mut Runs, run: BlockRange) {
         }
         _ => runs.push(run),
     }
+}
+
+/// Returns whether `error` says that the device or the file system cannot produce some blocks.
+///
+/// Such blocks count as different, so the owner sends them again. Ending the stream would not help,
+/// because ext4 keeps failing reads of blocks whose writes once failed, until they are rewritten.
+fn is_unreadable(error: &io::Error) -> bool {
+    const EIO: i32 = 5;
+    error.raw_os_error() == Some(EIO)
 }

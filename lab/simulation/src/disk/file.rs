@@ -27,6 +27,19 @@ impl Handle {
         Ok(self.with(work))
     }
 
+    fn is_unreadable(&self, bytes: ByteRange) -> bool {
+        let state = self.disk.0.lock();
+        let mut sectors = state.unreadable_sectors.iter();
+        self.name == *IMAGE && sectors.any(|sector| bytes.contains(&(sector * SECTOR_BYTES)))
+    }
+
+    fn make_readable(&self, bytes: ByteRange) {
+        if self.name == *IMAGE {
+            let sectors = &mut self.disk.0.lock().unreadable_sectors;
+            sectors.retain(|sector| !bytes.contains(&(sector * SECTOR_BYTES)));
+        }
+    }
+
     fn take_room(&self, bytes: ByteRange) -> io::Result<()> {
         if !self.disk.is_full() {
             return Ok(());
@@ -44,6 +57,10 @@ impl fmt::Display for Handle {
 
 impl File for Handle {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        const EIO: i32 = 5;
+        if self.is_unreadable(offset..offset + buffer.len() as u64) {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
         self.operate(|inode| inode.read(buffer, offset))
     }
 
@@ -59,6 +76,7 @@ impl File for Handle {
         trace!("  {self}: write {offset}..{end}: {result:?}");
         if result.is_ok() {
             self.with(|inode| inode.write(&data, offset));
+            self.make_readable(offset..end);
         } else if was_up {
             let reached = fastrand::u64(offset..end) / SECTOR_BYTES * SECTOR_BYTES;
             self.with(|inode| inode.write(&data[..index(reached.saturating_sub(offset))], offset));
@@ -68,7 +86,9 @@ impl File for Handle {
 
     fn punch(&self, bytes: ByteRange) -> io::Result<()> {
         trace!("  {self}: punch {bytes:?}");
-        self.operate(|inode| inode.punch(bytes))
+        self.operate(|inode| inode.punch(bytes.clone()))?;
+        self.make_readable(bytes);
+        Ok(())
     }
 
     fn allocate(&self, bytes: ByteRange) -> io::Result<()> {

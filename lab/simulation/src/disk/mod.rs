@@ -52,6 +52,8 @@ struct State {
     has_dropped_writes: bool,
     hides_cache_identity: bool,
     fails_syncs: bool,
+    /// The sectors of the image that cannot be read until they are rewritten.
+    unreadable_sectors: Vec<u64>,
     /// Whether the disk is still full when its host starts again.
     stays_full: bool,
 }
@@ -139,6 +141,12 @@ impl Disk {
     /// Behaves from now on like Linux before 6.8, which cannot tell whether a page cache was kept.
     pub fn hide_cache_identity(&self) {
         self.0.lock().hides_cache_identity = true;
+    }
+
+    /// Fails every read of these sectors of the image with `EIO` until they are rewritten, as ext4
+    /// does with blocks whose writes have failed.
+    pub fn make_unreadable(&self, sectors: impl Iterator<Item = u64>) {
+        self.0.lock().unreadable_sectors.extend(sectors);
     }
 
     /// Fails every sync of a file until [`Disk::heal`], as a device that rejects writes does.
