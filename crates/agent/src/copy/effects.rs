@@ -78,7 +78,6 @@ impl CopyTask {
             return;
         }
         tracing::info!(%epoch, "serving");
-        copy.status.send_modify(|status| status.standby_seed = None);
         self.set_local_role(LocalRole::Owner { no_loss_since });
         self.must_reconcile = true;
         copy.volume.sync_acks().release();

@@ -13,6 +13,7 @@ use tidewater_volume::{MoveBaseline, Volume};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
+use super::seed::SeedSlot;
 use super::task::Command;
 use super::waiting::PeerWait;
 use crate::context::{Context, RecordCache};
@@ -31,6 +32,8 @@ pub(crate) struct LocalCopy {
     pub(super) status: watch::Sender<CopyStatus>,
     /// The inbound stream's thread writes this for every frame, so it is kept out of the status.
     pub(super) received: watch::Sender<Received>,
+    /// The thread that sends a cutover writes this, even if the handoff has been cancelled.
+    pub(super) standby_seed: SeedSlot,
     /// Tells the task and all of its streams to end.
     pub(super) stopped: CancellationToken,
     /// Fires once the task and all of its streams have ended.
@@ -48,8 +51,6 @@ pub(super) struct CopyStatus {
     /// The replicas that this owner mirrors to.
     pub outgoing: BTreeMap<CopyId, Outgoing>,
     pub outgoing_move: Option<OutgoingMove>,
-    /// What this image is to the new owner, if the last cutover succeeded.
-    pub standby_seed: Option<StandbySeed>,
     /// Set once this replica has refused an owner that lacks writes which the replica holds.
     pub ahead_of_owner: Option<ReplicaAhead>,
     /// What a starting owner is waiting for.
@@ -155,7 +156,7 @@ impl LocalCopy {
 
     /// Returns what a standby that takes over this image may assume, if the last cutover succeeded.
     pub(crate) fn standby_seed(&self) -> Option<StandbySeed> {
-        self.status.borrow().standby_seed
+        self.standby_seed.get(self.volume.epochs().won)
     }
 
     pub(super) fn mirror(&self, peer: CopyId) -> Option<Arc<Mirror>> {

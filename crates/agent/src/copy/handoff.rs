@@ -158,7 +158,10 @@ impl OutgoingMove {
     }
 }
 
-async fn run(copy: &LocalCopy, operation: HandoffOperation) -> Result<HandoffResult, HandoffAbort> {
+async fn run(
+    copy: &Arc<LocalCopy>,
+    operation: HandoffOperation,
+) -> Result<HandoffResult, HandoffAbort> {
     match operation {
         HandoffOperation::Prepare(attempt) => prepare(copy, attempt).await?,
         HandoffOperation::Throttle(attempt) => {
@@ -219,7 +222,7 @@ async fn drain(copy: &LocalCopy) -> Result<(), HandoffAbort> {
     Ok(())
 }
 
-async fn cut_over(copy: &LocalCopy, attempt: Attempt) -> Result<HandoffEvent, HandoffAbort> {
+async fn cut_over(copy: &Arc<LocalCopy>, attempt: Attempt) -> Result<HandoffEvent, HandoffAbort> {
     let outgoing_move = outgoing_move(copy, attempt)?;
     let record = copy.record_cache.record().ok_or(HandoffAbort::Superseded)?;
     let job = attempt.move_in(&record).ok_or(HandoffAbort::Superseded)?;
@@ -230,15 +233,19 @@ async fn cut_over(copy: &LocalCopy, attempt: Attempt) -> Result<HandoffEvent, Ha
             .map_or(Duration::ZERO, |at| at.elapsed()),
     );
     // Listing what the standbys lack takes locks that another thread may hold during I/O.
-    let ordered = unblock(move || {
-        outgoing_move
+    let source = Arc::clone(copy);
+    let sent = unblock(move || {
+        let (seed, answer) = outgoing_move
             .mirror
-            .send_cutover(attempt, move_stats, successor)
-    })
-    .await;
-    let (standby_seed, answer) = ordered.map_err(command_failed)?;
-    copy.status
-        .send_modify(|status| status.standby_seed = standby_seed);
+            .send_cutover(attempt, move_stats, successor)?;
+        // The new owner's record can cancel this operation before the thread returns, so the seed
+        // is stored here. If the image is taken over even sooner, it is compared by hash instead.
+        if let Some(seed) = seed {
+            source.standby_seed.store(attempt.from, seed);
+        }
+        Ok(answer)
+    });
+    let answer = sent.await.map_err(command_failed)?;
     let claimed = answer.await.map_err(|_| HandoffAbort::StreamEnded)?;
     let known = copy.record_cache.record().ok_or(HandoffAbort::Superseded)?;
     Ok(HandoffEvent::Answered {

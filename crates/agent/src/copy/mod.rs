@@ -28,6 +28,7 @@ mod outbound;
 mod rebuild;
 mod reconcile;
 mod report;
+mod seed;
 mod standby;
 mod startup;
 mod task;

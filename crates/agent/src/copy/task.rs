@@ -19,6 +19,7 @@ use super::handoff::{HandoffResult, ThrottleGuard};
 use super::inbound::{InboundStream, Refused};
 use super::operation::Operation;
 use super::outbound::Streams;
+use super::seed::SeedSlot;
 use super::startup::Finding;
 use super::{attachments, rebuild, standby};
 use crate::context::{CachedRecord, Context, RecordCache};
@@ -107,6 +108,7 @@ pub(crate) fn start(context: &Arc<Context>, news: &RecordCache, volume: Volume) 
         commands: sender,
         status: watch::Sender::default(),
         received: watch::Sender::default(),
+        standby_seed: SeedSlot::default(),
         stopped: CancellationToken::new(),
         finished: CancellationToken::new(),
     });
