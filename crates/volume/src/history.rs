@@ -14,7 +14,7 @@ use tidewater_ownership::{Epoch, FileEvidence, Position, Restart, RestartHistory
 
 use crate::fingerprint::{Fingerprint, was_state_restored_in_place};
 use crate::state::Identity;
-use crate::storage::{Directory, Slot, is_corrupt};
+use crate::storage::{Directory, LazySlot, Slot, is_corrupt};
 
 const HISTORY_FILE: &str = "history";
 
@@ -30,8 +30,8 @@ pub(crate) struct HistoryFile {
     directory: Arc<dyn Directory>,
     /// The fingerprint of the files that are open. It does not change while they are.
     fingerprint: Fingerprint,
-    /// Held over a store. `None` until the file exists.
-    slot: Mutex<Option<Slot<Contents>>>,
+    /// Held while the file is written.
+    slot: Mutex<LazySlot<Contents>>,
     /// Reading this never waits for a sync.
     stored: Mutex<Option<Contents>>,
     /// Where a starting owner found its copy, and why it may serve, until it has won an epoch.
@@ -52,7 +52,7 @@ impl HistoryFile {
         let file = Self {
             directory: Arc::clone(directory),
             fingerprint: Fingerprint::take(&**directory, identity),
-            slot: slot.into(),
+            slot: Mutex::new(slot.into()),
             stored: stored.into(),
             starting: None.into(),
         };
@@ -110,18 +110,16 @@ impl HistoryFile {
             restarts,
         };
         let mut slot = self.slot.lock();
-        match &mut *slot {
-            Some(_) if self.stored.lock().as_ref() == Some(&contents) => return Ok(()),
-            Some(slot) => slot.store_large(&contents)?,
-            None => {
-                *slot = Some(Slot::create(
-                    &*self.directory,
-                    Path::new(HISTORY_FILE),
-                    &contents,
-                )?);
-            }
+        if slot.is_open() && self.stored.lock().as_ref() == Some(&contents) {
+            return Ok(());
         }
+        slot.store(&*self.directory, Path::new(HISTORY_FILE), &contents)?;
         *self.stored.lock() = Some(contents);
         Ok(())
+    }
+
+    /// Waits for a store that is under way, and refuses later ones.
+    pub(crate) fn close(&self) {
+        *self.slot.lock() = LazySlot::Closed;
     }
 }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{CopyId, CopyLocation, HostName, KeepReason, MoveId, Predecessors};
 
-use crate::storage::{Directory, Slot};
+use crate::storage::{Directory, Slot, closed};
 
 const NOTES_FILE: &str = "notes";
 /// Older versions noted only the last host that the copy was about to hand over to.
@@ -65,7 +65,7 @@ pub struct NotesFile {
     directory: Arc<dyn Directory>,
     durable: Mutex<Notes>,
     /// Held while the file is replaced, so that no update overwrites a later one.
-    writing: Mutex<()>,
+    is_closed: Mutex<bool>,
 }
 
 impl NotesFile {
@@ -88,7 +88,7 @@ impl NotesFile {
         Ok(Self {
             directory: Arc::clone(directory),
             durable: Mutex::new(notes),
-            writing: Mutex::new(()),
+            is_closed: Mutex::new(false),
         })
     }
 
@@ -99,13 +99,21 @@ impl NotesFile {
 
     /// Makes `change` durable. A change that alters nothing costs no I/O.
     pub fn update(&self, change: impl FnOnce(&mut Notes)) -> io::Result<()> {
-        let _writing = self.writing.lock();
+        let is_closed = self.is_closed.lock();
         let mut notes = self.get();
         change(&mut notes);
         if notes != self.get() {
+            if *is_closed {
+                return Err(closed());
+            }
             Slot::create(&*self.directory, Path::new(NOTES_FILE), &notes)?;
             *self.durable.lock() = notes;
         }
         Ok(())
+    }
+
+    /// Waits for an update that is under way, and refuses every later change.
+    pub(crate) fn close(&self) {
+        *self.is_closed.lock() = true;
     }
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_device::DISK_BYTES_MAX;
 use tidewater_ownership::{CopyId, DiskId, DiskName, DurableEpochs, Epoch, Position, Sequence};
 
-use crate::storage::{Directory, Slot, corrupt, reuse_or_create};
+use crate::storage::{Directory, Slot, closed, corrupt, reuse_or_create};
 
 pub(crate) const IDENTITY_FILE: &str = "identity";
 pub(crate) const STATE_FILE: &str = "state";
@@ -114,7 +114,8 @@ impl State {
 #[derive(Debug)]
 pub(crate) struct StateFile {
     directory: Arc<dyn Directory>,
-    slot: Mutex<Slot<State>>,
+    /// Held while the state is stored. It is `None` once the copy has been closed.
+    slot: Mutex<Option<Slot<State>>>,
     durable: Mutex<State>,
     failure: OnceLock<String>,
 }
@@ -148,7 +149,7 @@ impl StateFile {
         }
         Ok(Self {
             directory: Arc::clone(directory),
-            slot: slot.into(),
+            slot: Mutex::new(Some(slot)),
             durable: Mutex::new(state),
             failure: OnceLock::new(),
         })
@@ -174,17 +175,39 @@ impl StateFile {
         if self.failure().is_some() {
             state.cache = Cache::Lost;
         }
-        if state != self.get() {
-            slot.store(&state).inspect_err(|error| {
-                self.failure
-                    .get_or_init(|| format!("storing the copy's state failed: {error}"));
-                if state.cache == Cache::Lost {
-                    self.create_loss_marker();
-                }
-            })?;
-            *self.durable.lock() = state;
+        let stored = self.get();
+        if state == stored {
+            return Ok(());
         }
+        let Some(slot) = &mut *slot else {
+            // A copy that could not be flushed when it was closed may still learn of a failed sync.
+            if matches!(stored.cache, Cache::Held(_)) && state.cache == Cache::Lost {
+                self.create_loss_marker();
+            }
+            return Err(closed());
+        };
+        slot.store(&state).inspect_err(|error| {
+            self.failure
+                .get_or_init(|| format!("storing the copy's state failed: {error}"));
+            if state.cache == Cache::Lost {
+                self.create_loss_marker();
+            }
+        })?;
+        *self.durable.lock() = state;
         Ok(())
+    }
+
+    /// Waits for an update that is under way, and refuses every later change.
+    pub(crate) fn close(&self) {
+        *self.slot.lock() = None;
+    }
+
+    /// Fails if the copy has been closed. It may wait for a sync.
+    pub(crate) fn check_open(&self) -> io::Result<()> {
+        match *self.slot.lock() {
+            Some(_) => Ok(()),
+            None => Err(closed()),
+        }
     }
 
     /// Leaves [`LOSS_MARKER_FILE`] for the next opening of the copy, unless it is there already.

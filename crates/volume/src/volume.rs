@@ -427,6 +427,7 @@ impl Volume {
     /// Starts tracking writes, unless that is under way, and runs `with` before it can stop.
     pub fn track<T>(&self, with: impl FnOnce(&Arc<Tracker>) -> io::Result<T>) -> io::Result<T> {
         let _switching = self.switching.lock();
+        self.state.check_open()?;
         self.image.check()?;
         let tracker = match self.tracker() {
             Some(tracker) => tracker,
@@ -468,6 +469,7 @@ impl Volume {
     pub fn grow(&self, size_bytes: u64) -> io::Result<()> {
         let _switching = self.switching.lock();
         assert!(size_bytes >= self.size_bytes(), "a disk never shrinks");
+        self.state.check_open()?;
         self.image.lengthen(size_bytes)?;
         self.replica.grow(size_bytes, || {
             self.state.update(|state| state.size_bytes = size_bytes)?;
@@ -490,9 +492,21 @@ impl Volume {
         self.backpressure.release();
     }
 
-    /// Call with the gate drained for good. The next start will know whether anything was lost.
+    /// Flushes the copy and records whether any write was lost. The gate must be drained for good.
+    ///
+    /// Afterwards the copy's small files refuse every change, even if this fails. The directory may
+    /// then be opened anew, and a thread that was stalled must not put older state over the new.
     pub fn close(&self) -> io::Result<()> {
+        let _switching = self.switching.lock();
         self.attachments.close();
+        self.notes.close();
+        self.history.close();
+        let result = self.flush_and_record_losses();
+        self.state.close();
+        result
+    }
+
+    fn flush_and_record_losses(&self) -> io::Result<()> {
         self.replica.sever_readers();
         let flushed = self
             .replica

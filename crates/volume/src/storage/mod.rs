@@ -24,6 +24,7 @@ pub use local::{ImportedFile, LocalDirectory, OtherUsers};
 pub use records::{Reader, Writer};
 pub(crate) use reserve::Reservation;
 pub use reserve::{RESERVE_FILE, Reserve, WithReserve};
+pub(crate) use slot::LazySlot;
 pub use slot::Slot;
 
 /// Files that this version wrote carry this number, and no others are read.
@@ -187,6 +188,11 @@ pub(crate) fn corrupt(what: impl std::fmt::Display) -> io::Error {
         io::ErrorKind::InvalidData,
         format!("corrupt metadata: {what}"),
     )
+}
+
+/// Returns the error for a change to the files of a copy that has been closed.
+pub(crate) fn closed() -> io::Error {
+    io::Error::other("the copy has been closed")
 }
 
 pub(crate) fn is_corrupt(error: &io::Error) -> bool {

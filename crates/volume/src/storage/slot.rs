@@ -18,7 +18,7 @@ use crc_fast::crc32_iscsi as crc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Directory, FORMAT_VERSION, File, corrupt};
+use super::{Directory, FORMAT_VERSION, File, closed, corrupt};
 
 const MAGIC: u32 = u32::from_le_bytes(*b"TIDE");
 const HEADER_BYTES: usize = 24;
@@ -115,6 +115,42 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         }
         self.file.write_at(&[&copy], COPY_BYTES as u64)?;
         self.file.sync()
+    }
+}
+
+/// A [`Slot`] whose file is created by the first store, and that can be closed.
+#[derive(Debug)]
+pub(crate) enum LazySlot<T> {
+    Absent,
+    Open(Slot<T>),
+    /// The directory may be deleted or opened anew by now, so a late store must not touch it.
+    Closed,
+}
+
+impl<T> From<Option<Slot<T>>> for LazySlot<T> {
+    fn from(slot: Option<Slot<T>>) -> Self {
+        slot.map_or(Self::Absent, Self::Open)
+    }
+}
+
+impl<T: Serialize + DeserializeOwned> LazySlot<T> {
+    pub(crate) fn is_open(&self) -> bool {
+        matches!(self, Self::Open(_))
+    }
+
+    /// Makes `value` durable in the file `name`. An existing file is overwritten in place.
+    pub(crate) fn store(
+        &mut self,
+        directory: &dyn Directory,
+        name: &Path,
+        value: &T,
+    ) -> io::Result<()> {
+        match self {
+            Self::Absent => *self = Self::Open(Slot::create(directory, name, value)?),
+            Self::Open(slot) => slot.store_large(value)?,
+            Self::Closed => return Err(closed()),
+        }
+        Ok(())
     }
 }
 
