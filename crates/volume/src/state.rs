@@ -93,6 +93,18 @@ pub(crate) enum Staging {
 }
 
 impl State {
+    /// Panics if an epoch, the sequence number or the size is lower than in `earlier`.
+    ///
+    /// The positions of the checkpoint and of the recovery point are not checked, because a replica
+    /// gives them up when its staging area is damaged or its sender starts over.
+    fn assert_follows(&self, earlier: &Self) {
+        self.epochs.assert_follows(&earlier.epochs);
+        assert!(
+            self.sequence >= earlier.sequence && self.size_bytes >= earlier.size_bytes,
+            "a copy's sequence number and size never fall, but {self:?} follows {earlier:?}"
+        );
+    }
+
     /// A standby is where its point is. The checkpoints of a catch-up run ahead of that, but it
     /// can neither serve nor be promoted with what they cover.
     pub(crate) fn position(&self) -> Position {
@@ -186,6 +198,7 @@ impl StateFile {
             }
             return Err(closed());
         };
+        state.assert_follows(&stored);
         slot.store(&state).inspect_err(|error| {
             self.failure
                 .get_or_init(|| format!("storing the copy's state failed: {error}"));
