@@ -135,12 +135,24 @@ impl Replica {
         })
     }
 
-    /// The sender is starting from nothing, so the checkpoint no longer means anything.
+    /// Makes sure that no stream resumes from the stored checkpoint. Call this when the sender
+    /// starts its first pass over.
+    ///
+    /// A copy that has asked for a later epoch than its sender's keeps the checkpoint's position, under
+    /// the number 0, from which no stream resumes. Its commit of the handoff may still take effect. If
+    /// it then started as the owner from position zero, its replicas would take that for a rollback.
     pub fn forget_checkpoint(&self) -> io::Result<()> {
         // The image may come from an earlier copy whose sync failed. Pages that were never written
         // look clean, and would compare equal.
         self.image.file().evict(0..self.image.size_bytes());
-        self.state.update(|state| state.checkpoint = None)
+        self.state.update(|state| {
+            let may_win = state.epochs.asked > state.epochs.fence;
+            state.checkpoint = state.checkpoint.filter(|_| may_win).map(|old| Checkpoint {
+                lineage: 0,
+                number: 0,
+                position: old.position,
+            });
+        })
     }
 
     /// What follows, until the next point, may be of any length.
