@@ -120,13 +120,8 @@ impl Campaign {
     }
 
     async fn until(&self, leading: bool) {
-        if self
-            .0
-            .clone()
-            .wait_for(|now| *now == leading)
-            .await
-            .is_err()
-        {
+        let mut leadership = self.0.clone();
+        if leadership.wait_for(|now| *now == leading).await.is_err() {
             // The result is final, and it is the other one.
             std::future::pending().await
         }

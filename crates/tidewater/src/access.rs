@@ -41,36 +41,40 @@ impl Access {
     }
 
     pub(crate) fn security(&self) -> anyhow::Result<Security> {
-        let inherited = (
-            env::var_os("TIDEWATER_TLS")
+        let flags = Choice {
+            tls: self.tls.clone(),
+            insecure: self.insecure,
+        };
+        let environment = Choice {
+            tls: env::var_os("TIDEWATER_TLS")
                 .filter(|value| !value.is_empty())
                 .map(PathBuf::from),
-            env::var("TIDEWATER_INSECURE").is_ok_and(|value| value == "1" || value == "true"),
-        );
-        Ok(
-            match certificates((self.tls.clone(), self.insecure), inherited)? {
-                Some(directory) => Security::load(directory)?,
-                None => Security::insecure(),
-            },
-        )
+            insecure: env::var("TIDEWATER_INSECURE")
+                .is_ok_and(|value| value == "1" || value == "true"),
+        };
+        match certificates(flags, environment)? {
+            Some(directory) => Ok(Security::load(directory)?),
+            None => Ok(Security::insecure()),
+        }
     }
 }
 
 /// A `--tls` directory, and whether `--insecure` was asked for.
-type Choice = (Option<PathBuf>, bool);
+struct Choice {
+    tls: Option<PathBuf>,
+    insecure: bool,
+}
 
 /// A flag overrides the environment. Nothing is ever insecure by default, or by a tie.
-fn certificates(flags: Choice, inherited: Choice) -> Result<Option<PathBuf>, BadUsage> {
-    let problem = match (flags, inherited) {
-        ((Some(directory), false), _) | ((None, false), (Some(directory), false)) => {
-            return Ok(Some(directory));
-        }
-        ((None, true), _) | ((None, false), (None, true)) => return Ok(None),
-        ((Some(_), true), _) => "--tls and --insecure contradict each other: give only one",
-        ((None, false), (Some(_), true)) => {
-            "TIDEWATER_TLS and TIDEWATER_INSECURE contradict each other: unset one"
-        }
-        ((None, false), (None, false)) => {
+fn certificates(flags: Choice, environment: Choice) -> Result<Option<PathBuf>, BadUsage> {
+    let has_flag = flags.tls.is_some() || flags.insecure;
+    let choice = if has_flag { flags } else { environment };
+    let problem = match (choice.tls, choice.insecure) {
+        (Some(directory), false) => return Ok(Some(directory)),
+        (None, true) => return Ok(None),
+        (Some(_), true) if has_flag => "--tls and --insecure contradict each other: give only one",
+        (Some(_), true) => "TIDEWATER_TLS and TIDEWATER_INSECURE contradict each other: unset one",
+        (None, false) => {
             "give --tls DIR (`tidewater tls issue` makes one), or --insecure to do without TLS \
              and authentication"
         }
@@ -93,16 +97,17 @@ mod tests {
     #[test]
     fn only_an_unopposed_request_turns_tls_off() {
         let directory = || Some(PathBuf::from("certificates"));
+        let choice = |tls, insecure| Choice { tls, insecure };
         assert_eq!(
-            certificates((directory(), false), (None, true)).unwrap(),
+            certificates(choice(directory(), false), choice(None, true)).unwrap(),
             directory()
         );
         assert_eq!(
-            certificates((None, true), (directory(), false)).unwrap(),
+            certificates(choice(None, true), choice(directory(), false)).unwrap(),
             None
         );
-        assert!(certificates((None, false), (None, false)).is_err());
-        assert!(certificates((None, false), (directory(), true)).is_err());
-        assert!(certificates((directory(), true), (None, false)).is_err());
+        assert!(certificates(choice(None, false), choice(None, false)).is_err());
+        assert!(certificates(choice(None, false), choice(directory(), true)).is_err());
+        assert!(certificates(choice(directory(), true), choice(None, false)).is_err());
     }
 }

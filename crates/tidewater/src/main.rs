@@ -33,25 +33,25 @@ fn main() -> ExitCode {
     exit::conclude(outcome, &output)
 }
 
-fn run(
-    Arguments {
+fn run(arguments: Arguments, output: &Output) -> anyhow::Result<()> {
+    let Arguments {
         command, access, ..
-    }: Arguments,
-    output: &Output,
-) -> anyhow::Result<()> {
+    } = arguments;
     match command {
         Command::Operate(command) => {
             let client = access.client()?;
             run_on(Builder::new_current_thread(), command.run(&client, output))
         }
         Command::Controller(daemon) => {
-            let (security, config) = (access.security()?, daemon.prepare());
+            let security = access.security()?;
+            let config = daemon.prepare();
             let serve =
                 async { Ok(tidewater_controller::run(config, security, stop_requested()?).await?) };
             run_on(Builder::new_multi_thread(), serve)
         }
         Command::Agent(daemon) => {
-            let (controllers, security) = (access.controllers()?, access.security()?);
+            let controllers = access.controllers()?;
+            let security = access.security()?;
             let config = daemon.prepare();
             let serve = async {
                 Ok(tidewater_agent::run(config, controllers, security, stop_requested()?).await?)

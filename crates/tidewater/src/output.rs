@@ -58,12 +58,16 @@ impl Output {
     /// A script that has had no answer gets the error as its one value.
     pub(crate) fn print_error_as_json(&self, message: &str) {
         if self.json && !self.answered.get() {
-            let _ = self.answer(&serde_json::json!({ "error": message }), "");
+            let value = serde_json::json!({ "error": message });
+            if let Err(error) = self.answer(&value, "") {
+                remark(format_args!("cannot write to stdout: {error}"));
+            }
         }
     }
 }
 
 /// A line for whoever is watching. If nobody is, the work goes on.
 pub(crate) fn remark(text: impl Display) {
-    let _ = writeln!(io::stderr(), "{text}");
+    // A failure to write to stderr has nowhere to be reported, and `eprintln!` would panic on it.
+    let _unreportable = writeln!(io::stderr(), "{text}");
 }

@@ -107,7 +107,8 @@ fn keep_until(directory: &Path, text: &str) -> (Child, String) {
 /// How many processes have `directory` in their arguments.
 fn processes_in(directory: &Path) -> usize {
     let processes = fs::read_dir("/proc").unwrap().flatten();
-    let arguments = processes.filter_map(|it| fs::read_to_string(it.path().join("cmdline")).ok());
+    let arguments =
+        processes.filter_map(|entry| fs::read_to_string(entry.path().join("cmdline")).ok());
     arguments
         .filter(|arguments| arguments.contains(directory.to_str().unwrap()))
         .count()

@@ -193,7 +193,8 @@ fn request(
 
 /// Sets a certificate's validity period, its common name and its exact time of issue.
 fn describe(request: &mut CertificateParams, name: &str, validity: Duration) {
-    let (now, issued_at) = (SystemTime::now(), Timestamp::now());
+    let now = SystemTime::now();
+    let issued_at = Timestamp::now();
     request.not_before = (now - BACKDATING).into();
     request.not_after = (now + validity).into();
     request.distinguished_name = DistinguishedName::new();

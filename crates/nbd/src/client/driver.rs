@@ -112,7 +112,12 @@ async fn send(
     let mut cookie = 0;
     loop {
         // Only this loop takes places, so the one that it waited for stays free.
-        drop(in_flight.permits.acquire().await);
+        let permit = in_flight
+            .permits
+            .acquire()
+            .await
+            .expect("the semaphore is never closed");
+        drop(permit);
         let Some(first) = queue.recv().await else {
             return Ok(());
         };
@@ -157,9 +162,10 @@ async fn receive(
             .map(|(command, _)| *command);
         let command = sent.ok_or_else(|| violation("a reply answers no request"))?;
         let outcome = replies::read_body(&mut reader, header, &command, allocation_id).await?;
-        if let Some((_, reply_sender)) = in_flight.calls.lock().remove(&header.cookie) {
-            // The caller may have given up.
-            let _ = reply_sender.send(outcome);
+        if let Some((_, reply_sender)) = in_flight.calls.lock().remove(&header.cookie)
+            && reply_sender.send(outcome).is_err()
+        {
+            tracing::trace!(?command, "the caller stopped waiting for an NBD reply");
         }
         in_flight.permits.add_permits(1);
     }

@@ -111,10 +111,8 @@ async fn ask(connection: &mut Connection, option: u32, payload: &[u8]) -> io::Re
     while replies.len() < REPLIES_PER_OPTION_MAX {
         let answers_option = connection.read_u64().await? == magic::OPTION_REPLY
             && connection.read_u32().await? == option;
-        let (kind, length) = (
-            connection.read_u32().await?,
-            connection.read_u32().await? as usize,
-        );
+        let kind = connection.read_u32().await?;
+        let length = connection.read_u32().await? as usize;
         if !answers_option || length > OPTION_BYTES_MAX {
             break;
         }

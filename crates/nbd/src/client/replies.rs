@@ -52,10 +52,11 @@ pub(super) async fn read_header(reader: &mut (impl AsyncRead + Unpin)) -> io::Re
 /// The outer error ends the connection. The inner one is the server's answer.
 pub(super) async fn read_body(
     reader: &mut (impl AsyncRead + Unpin),
-    Header { form, .. }: Header,
+    header: Header,
     command: &Command,
     allocation_id: Option<u32>,
 ) -> io::Result<Result<Reply, Error>> {
+    let form = header.form;
     let expects_content = matches!(command.kind, command::READ | command::BLOCK_STATUS);
     Ok(match form {
         Form::Simple { error_number: 0 }
@@ -71,7 +72,8 @@ pub(super) async fn read_body(
             length: length @ ..=ERROR_BYTES_MAX,
         } => {
             let mut body = &read_exactly(reader, length).await?[..];
-            let (number, _message_bytes) = (body.try_get_u32()?, body.try_get_u16()?);
+            let number = body.try_get_u32()?;
+            let _message_bytes = body.try_get_u16()?;
             Err(command.error(number, &String::from_utf8_lossy(body)))
         }
         Form::Chunk {
@@ -106,7 +108,8 @@ pub(super) async fn read_body(
 fn decode_extents(mut body: &[u8], mut uncovered: u32) -> io::Result<Vec<Extent>> {
     let mut extents = Vec::new();
     loop {
-        let (length, state) = (body.try_get_u32()?.min(uncovered), body.try_get_u32()?);
+        let length = body.try_get_u32()?.min(uncovered);
+        let state = body.try_get_u32()?;
         if length == 0 || !u64::from(length).is_multiple_of(SECTOR_BYTES) {
             return Err(violation(format!("an extent of {length} bytes")));
         }

@@ -43,7 +43,11 @@ impl Budget {
     pub(super) fn shrink_to(&mut self, bytes: usize) {
         let spare = self.borrowed_bytes.saturating_sub(beyond_allowance(bytes));
         if spare > 0 {
-            POOL_BYTES.fetch_add(spare, Ordering::Relaxed);
+            let free_bytes = POOL_BYTES.fetch_add(spare, Ordering::Relaxed);
+            debug_assert!(
+                free_bytes + spare <= SHARED_BUFFER_BYTES,
+                "more memory was returned to the pool than was borrowed"
+            );
             self.borrowed_bytes -= spare;
         }
     }

@@ -107,7 +107,8 @@ async fn read_option(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<(u32, 
     if stream.read_u64().await? != magic::OPTION {
         return Err(violation("an option has the wrong magic number"));
     }
-    let (option, length) = (stream.read_u32().await?, stream.read_u32().await? as usize);
+    let option = stream.read_u32().await?;
+    let length = stream.read_u32().await? as usize;
     if length > OPTION_BYTES_MAX {
         return Err(violation(format!("option {option} claims {length} bytes")));
     }

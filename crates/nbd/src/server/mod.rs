@@ -60,7 +60,8 @@ pub async fn serve_stream(
     exports: Arc<impl Exports>,
 ) -> io::Result<()> {
     let client_flags = handshake::greet(&mut stream).await?;
-    let (catalogue, peer) = (Catalogue::new(exports), Peer::Anonymous);
+    let catalogue = Catalogue::new(exports);
+    let peer = Peer::Anonymous;
     match handshake::haggle(&mut stream, client_flags, Tls::Refused, &peer, &catalogue).await? {
         Outcome::Agreed(Agreement { export, dialect }) => {
             transmission::run(stream, &export.device, dialect, std::future::pending()).await
@@ -98,9 +99,10 @@ async fn negotiate<E: Exports>(
 
 async fn serve_on_own_thread(
     connection: Connection,
-    Agreement { export, dialect }: Agreement<impl tidewater_device::BlockDevice>,
+    agreement: Agreement<impl tidewater_device::BlockDevice>,
     security: &Security,
 ) {
+    let Agreement { export, dialect } = agreement;
     let span = tracing::info_span!("nbd", export = export.name);
     let thread_name = format!("nbd {}", export.name);
     let revoked = security.revoked(connection.peer());

@@ -144,7 +144,10 @@ where
         start: impl Fn(Piece, Request) -> Running,
     ) -> bool {
         let load = self.load();
-        let (Ok(stream), false) = (&mut self.stream, self.client_finished) else {
+        if self.client_finished {
+            return false;
+        }
+        let Ok(stream) = &mut self.stream else {
             return false;
         };
         let Poll::Ready(arrival) = self.reader.poll_next(context, stream, load) else {

@@ -25,7 +25,8 @@ async fn a_thousand_callers_at_once_each_get_their_own_answer() {
             (DISK_BYTES, false)
         );
         let callers = (0..1000).map(|slot| {
-            let (offset, length) = (slot << 16, 512 * random.u32(1..=128));
+            let offset = slot << 16;
+            let length = 512 * random.u32(1..=128);
             let data = noise(&mut random, length);
             async move {
                 let write = Request::Write {
@@ -154,7 +155,8 @@ async fn a_revoked_guest_is_cut_off_and_stays_out() {
 #[tokio::test]
 async fn a_call_abandoned_halfway_leaves_the_connection_usable() {
     let server = Server::insecure().await;
-    let (client, disk) = (server.client("db").await, server.disk("db"));
+    let client = server.client("db").await;
+    let disk = server.disk("db");
     disk.stalled.send_replace(true);
     tokio::select! {
         _ = client.execute(Request::Flush) => panic!("the disk is stalled"),
@@ -183,11 +185,9 @@ async fn a_reply_that_does_not_fit_its_request_ends_the_connection() {
         .concat()
     };
     let chunk = |kind: u16, length: u32, body: &[u8]| {
-        let (kind, cookie, length) = (
-            kind.to_be_bytes(),
-            1_u64.to_be_bytes(),
-            length.to_be_bytes(),
-        );
+        let kind = kind.to_be_bytes();
+        let cookie = 1_u64.to_be_bytes();
+        let length = length.to_be_bytes();
         [
             &[0x66, 0x8e, 0x33, 0xef, 0, 1][..],
             &kind,

@@ -35,11 +35,9 @@ pub(crate) fn option(option: u32, payload: &[u8]) -> Vec<u8> {
 
 pub(crate) fn request(kind: u16, offset: u64, length: u32) -> Vec<u8> {
     let magic_and_flags = [0x25, 0x60, 0x95, 0x13, 0, 0];
-    let (kind, offset, length) = (
-        kind.to_be_bytes(),
-        offset.to_be_bytes(),
-        length.to_be_bytes(),
-    );
+    let kind = kind.to_be_bytes();
+    let offset = offset.to_be_bytes();
+    let length = length.to_be_bytes();
     [&magic_and_flags[..], &kind, b"a cookie", &offset, &length].concat()
 }
 
@@ -74,10 +72,8 @@ impl Raw {
     /// The kind of the next reply to an option.
     pub(crate) async fn option_reply(&mut self) -> u32 {
         self.take(12).await;
-        let (kind, length) = (
-            self.0.read_u32().await.unwrap(),
-            self.0.read_u32().await.unwrap(),
-        );
+        let kind = self.0.read_u32().await.unwrap();
+        let length = self.0.read_u32().await.unwrap();
         self.take(length as usize).await;
         kind
     }

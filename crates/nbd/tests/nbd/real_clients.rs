@@ -65,7 +65,8 @@ fn libnbd_uri(server: &Server, export: &str, certificates: &str) -> String {
 
 /// A sparse image with noise scattered over it.
 fn scattered_image(server: &Server) -> String {
-    let (path, mut random) = (server.path("image"), seeded());
+    let path = server.path("image");
+    let mut random = seeded();
     let image = std::fs::File::create(&path).unwrap();
     image.set_len(DISK_BYTES).unwrap();
     for _ in 0..40 {
@@ -149,11 +150,9 @@ async fn qemu_and_libnbd_both_see_the_holes() {
 #[tokio::test]
 async fn an_image_copied_in_by_one_tool_comes_out_the_same_by_another() {
     let server = Server::insecure().await;
-    let (image, copy, uri) = (
-        scattered_image(&server),
-        server.path("copy"),
-        server.uri("db"),
-    );
+    let image = scattered_image(&server);
+    let copy = server.path("copy");
+    let uri = server.uri("db");
     run(
         "qemu-img",
         &[
@@ -200,7 +199,8 @@ async fn a_guests_directory_suits_qemu_and_libnbd_as_it_is() {
         .await
         .unwrap();
 
-    let (image, copy) = (scattered_image(&server), server.path("copy"));
+    let image = scattered_image(&server);
+    let copy = server.path("copy");
     let uri = libnbd_uri(&server, "db", &certificates);
     run("nbdcopy", &[&image, &uri]).await;
     run("nbdcopy", &[&uri, &copy]).await;
@@ -209,7 +209,8 @@ async fn a_guests_directory_suits_qemu_and_libnbd_as_it_is() {
 
 #[tokio::test]
 async fn under_tls_only_the_right_certificate_or_the_unix_socket_opens_a_disk() {
-    let (server, elsewhere) = (Server::with_tls().await, Server::with_tls().await);
+    let server = Server::with_tls().await;
+    let elsewhere = Server::with_tls().await;
     let size = async |uri: String| attempt("nbdinfo", &["--size", &uri]).await;
     let own = server.guest_certificate("db");
     size(libnbd_uri(&server, "db", &own)).await.unwrap();
@@ -239,7 +240,8 @@ async fn under_tls_only_the_right_certificate_or_the_unix_socket_opens_a_disk() 
 
 #[tokio::test]
 async fn a_client_that_demands_tls_is_refused_by_an_insecure_server() {
-    let (server, elsewhere) = (Server::insecure().await, Server::with_tls().await);
+    let server = Server::insecure().await;
+    let elsewhere = Server::with_tls().await;
     let uri = libnbd_uri(&server, "db", &elsewhere.guest_certificate("db"));
     let said = attempt("nbdinfo", &["--size", &uri]).await.unwrap_err();
     assert!(said.contains("refused TLS"), "{said}");

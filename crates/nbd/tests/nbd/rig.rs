@@ -261,10 +261,8 @@ impl Server {
 }
 
 fn issue(directory: &TempDir, role: Role, name: &str) -> PathBuf {
-    let (authority, out) = (
-        directory.path().join("authority"),
-        directory.path().join(name),
-    );
+    let authority = directory.path().join("authority");
+    let out = directory.path().join(name);
     authority::issue(
         &authority,
         role,

@@ -23,8 +23,9 @@ struct Link {
 }
 
 fn link(disk: &Disk) -> Link {
-    let ((stream, far), (stop, stopped), disk) =
-        (duplex(64 << 10), oneshot::channel(), disk.clone());
+    let (stream, far) = duplex(64 << 10);
+    let (stop, stopped) = oneshot::channel();
+    let disk = disk.clone();
     let server = tokio::spawn(async move { transmit(far, &disk, stopped.map(drop)).await });
     Link {
         stream,
@@ -187,7 +188,8 @@ async fn a_client_that_never_reads_stops_being_read_and_cannot_delay_a_stop() {
 
 #[tokio::test]
 async fn requests_survive_arriving_and_leaving_a_byte_at_a_time() {
-    let ((near, far), disk) = (duplex(1), Disk::default());
+    let (near, far) = duplex(1);
+    let disk = Disk::default();
     let guest = async { assert_usable(&Client::over(near), 1024).await };
     let (served, ()) = tokio::join!(transmit(far, &disk, pending()), guest);
     served.unwrap();

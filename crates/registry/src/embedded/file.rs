@@ -163,11 +163,9 @@ fn conditions_hold(
     transaction: &Transaction,
 ) -> Result<bool, redb::Error> {
     for (key, expected) in &transaction.conditions {
-        if entries
-            .get(key.as_str())?
-            .map(|record| Revision(record.value().0))
-            != *expected
-        {
+        let record = entries.get(key.as_str())?;
+        let version = record.map(|record| Revision(record.value().0));
+        if version != *expected {
             return Ok(false);
         }
     }
@@ -197,7 +195,8 @@ fn apply(
     Ok(changes)
 }
 
-fn entry(key: &str, (version, value): (u64, &[u8])) -> Entry {
+fn entry(key: &str, record: (u64, &[u8])) -> Entry {
+    let (version, value) = record;
     Entry {
         key: key.to_owned(),
         value: Bytes::copy_from_slice(value),

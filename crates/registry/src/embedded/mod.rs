@@ -111,7 +111,8 @@ impl Registry for Embedded {
     }
 
     fn watch(&self, prefix: &str, after: Revision) -> Watch {
-        let (file, history) = (Arc::downgrade(&self.file), self.history.clone());
+        let file = Arc::downgrade(&self.file);
+        let history = self.history.clone();
         let state = (Some(file), history, prefix.to_owned(), after);
         Watch::new(stream::unfold(
             state,
@@ -166,8 +167,9 @@ fn write(file: &StoreFile, mut queue: mpsc::Receiver<Request>, history: &watch::
         };
         history.send_modify(|history| history.extend(changes));
         for (reply, outcome) in replies.into_iter().zip(outcomes) {
-            // The caller may have stopped waiting.
-            let _ = reply.send(outcome);
+            if reply.send(outcome).is_err() {
+                tracing::trace!(?outcome, "the caller stopped waiting for a transaction");
+            }
         }
     }
 }
@@ -190,7 +192,11 @@ struct JoinOnDrop(Option<JoinHandle<()>>);
 
 impl Drop for JoinOnDrop {
     fn drop(&mut self) {
-        // A panic in the writer has been printed, and its callers told.
-        let _ = self.0.take().map(JoinHandle::join);
+        // The panic's own message has been printed, and the waiting callers have had errors.
+        if let Some(writer) = self.0.take()
+            && writer.join().is_err()
+        {
+            tracing::error!("the registry's writer thread panicked");
+        }
     }
 }

@@ -202,7 +202,8 @@ impl<'a, M: Method> Race<'a, M> {
     }
 
     fn attempt(&mut self) {
-        let (index, request) = (self.next_member, self.request.clone());
+        let index = self.next_member;
+        let request = self.request.clone();
         let member = &self.cluster.members[index];
         self.attempts
             .push(Box::pin(async move { (index, member.call(request).await) }));

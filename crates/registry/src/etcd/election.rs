@@ -34,8 +34,9 @@ pub(super) fn campaign(cluster: Arc<Cluster>, advertised: String) -> Campaign {
             () = candidate.run(&leadership) => {}
         }
         if let Some(lease) = candidate.lease {
-            // If this fails, the lease runs out.
-            let _ = candidate.cluster.ask(LeaseRevoke { lease }).await;
+            if let Err(error) = candidate.cluster.ask(LeaseRevoke { lease }).await {
+                tracing::debug!(%error, "cannot revoke the leader's lease, so it is left to expire");
+            }
         }
     });
     Campaign(leading)
@@ -56,7 +57,10 @@ impl Candidate {
         loop {
             term_end = match term_end {
                 Some(end) => timeout_at(end, self.renew()).await.ok().flatten(),
-                None => self.poll().await.ok().flatten(),
+                None => self.poll().await.unwrap_or_else(|error| {
+                    tracing::debug!(%error, "cannot take part in the election");
+                    None
+                }),
             };
             let leading = term_end.is_some();
             leadership.send_if_modified(|led| std::mem::replace(led, leading) != leading);
@@ -69,8 +73,9 @@ impl Candidate {
     async fn renew(&mut self) -> Option<Instant> {
         loop {
             sleep(POLL_INTERVAL).await;
-            if let Ok(term_end) = self.poll().await {
-                return term_end;
+            match self.poll().await {
+                Ok(term_end) => return term_end,
+                Err(error) => tracing::debug!(%error, "cannot renew the leader's lease"),
             }
         }
     }
@@ -82,13 +87,10 @@ impl Candidate {
         let leading = match holder {
             None => self.acquire(0).await?,
             Some(holder) if Some(holder.lease) == self.lease => {
-                self.cluster
-                    .ask(LeaseKeepAlive {
-                        lease: holder.lease,
-                    })
-                    .await?
-                    .ttl_seconds
-                    > 0
+                let request = LeaseKeepAlive {
+                    lease: holder.lease,
+                };
+                self.cluster.ask(request).await?.ttl_seconds > 0
             }
             Some(holder) if self.newly_started && holder.value == self.advertised.as_bytes() => {
                 self.acquire(holder.mod_revision).await?

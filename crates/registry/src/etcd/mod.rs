@@ -46,7 +46,8 @@ impl Registry for Etcd {
     }
 
     async fn list(&self, prefix: &str) -> Result<Listing, Error> {
-        let (key, range_end) = (keys::encode(prefix), keys::end_of(prefix));
+        let key = keys::encode(prefix);
+        let range_end = keys::end_of(prefix);
         let mut request = Range {
             key,
             range_end,

@@ -120,7 +120,8 @@ impl Watcher {
     }
 }
 
-fn change(Event { deleted, entry }: Event) -> Change {
+fn change(event: Event) -> Change {
+    let Event { deleted, entry } = event;
     let value = (!deleted).then(|| entry.value.into());
     Change {
         key: keys::decode(&entry.key),

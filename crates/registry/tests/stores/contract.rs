@@ -151,7 +151,8 @@ async fn a_long_listing_is_of_one_instant(store: &Store) {
         for _ in 0..3 {
             let listing = store.list("disk/").await.expect("list");
             assert!(listing.entries.iter().map(|entry| &entry.key).eq(&keys));
-            let (first, last) = (listing.entries[0].version, listing.entries[39_999].version);
+            let first = listing.entries[0].version;
+            let last = listing.entries[39_999].version;
             assert!(
                 first == last && first <= listing.revision,
                 "{first}, {last}"

@@ -46,7 +46,8 @@ async fn swaps_go_on_and_answers_stay_true_while_members_are_killed_and_paused()
     let mut clients = JoinSet::new();
     for client in 0..6 {
         let store = open_through(&etcd, client % 3).await;
-        let (running, wins) = (running.clone(), wins.clone());
+        let running = running.clone();
+        let wins = wins.clone();
         clients.spawn(async move {
             let mut answers = Vec::new();
             while running.load(SeqCst) {
@@ -108,10 +109,8 @@ async fn swaps_go_on_and_answers_stay_true_while_members_are_killed_and_paused()
 async fn one_call_gets_past_a_member_that_is_paused() {
     let mut etcd = Etcd::start(3);
     let follower = (etcd.leader() + 1) % 3;
-    let (swapper, creator) = (
-        open_through(&etcd, follower).await,
-        open_through(&etcd, follower).await,
-    );
+    let swapper = open_through(&etcd, follower).await;
+    let creator = open_through(&etcd, follower).await;
     let mut watch = open_through(&etcd, follower)
         .await
         .watch("", put(&creator, "a", "0").await);
@@ -133,7 +132,8 @@ async fn one_call_gets_past_a_member_that_is_paused() {
 /// To a client, the last member of a ruined cluster is just like one that is cut off.
 #[tokio::test]
 async fn one_call_gets_past_a_member_that_is_cut_off() {
-    let (mut ruined, healthy) = (Etcd::start(3), Etcd::start(1));
+    let mut ruined = Etcd::start(3);
+    let healthy = Etcd::start(1);
     let version = put(&open(&healthy.url()).await, "a", "1").await;
     ruined.kill(1);
     ruined.kill(2);

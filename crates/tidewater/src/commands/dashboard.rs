@@ -38,11 +38,12 @@ struct Relay {
 
 impl Dashboard {
     pub(crate) async fn run(self, access: &Access, output: &Output) -> anyhow::Result<()> {
-        let (security, stop) = (access.security()?, stop_requested()?);
+        let security = access.security()?;
+        let stop = stop_requested()?;
         let controllers = access
             .controllers()?
             .iter()
-            .map(|it| base_url(it, &security))
+            .map(|address| base_url(address, &security))
             .collect();
         let relay = Relay {
             http: http_client(&security),
@@ -69,7 +70,7 @@ fn may_relay(host: &str, path: &str) -> bool {
     // Any other path might be a way of spelling the registry's backup.
     let is_plain = path
         .bytes()
-        .all(|it| it.is_ascii_alphanumeric() || b"/.-_".contains(&it));
+        .all(|byte| byte.is_ascii_alphanumeric() || b"/.-_".contains(&byte));
     is_local && is_plain && !path.contains("/registry")
 }
 
@@ -78,7 +79,10 @@ async fn relay_request(State(relay): State<Arc<Relay>>, headers: HeaderMap, uri:
         .get(header::HOST)
         .and_then(|host| host.to_str().ok())
         .unwrap_or_default();
-    let Some(target) = uri.path_and_query().filter(|it| may_relay(host, it.path())) else {
+    let Some(target) = uri
+        .path_and_query()
+        .filter(|target| may_relay(host, target.path()))
+    else {
         return StatusCode::FORBIDDEN.into_response();
     };
     let mut failure = String::new();

@@ -114,11 +114,16 @@ async fn follow(
         return output.show(&evacuation);
     }
     let mut hook = exec.map(|command| Hook::new(client.clone(), command));
-    let waited = wait::until_ended(client, &mut evacuation, waiting.patience, |evacuation| {
-        if let Some(hook) = &mut hook {
-            hook.run_for_ready(&evacuation.moves);
-        }
-    })
+    let waited = wait::until_ended(
+        client,
+        &mut evacuation,
+        waiting.silence_timeout,
+        |evacuation| {
+            if let Some(hook) = &mut hook {
+                hook.run_for_ready(&evacuation.moves);
+            }
+        },
+    )
     .await;
     output.show(&evacuation)?;
     waited?;

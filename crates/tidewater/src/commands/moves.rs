@@ -77,7 +77,8 @@ impl MoveCommand {
                 give_up,
                 waiting,
             } => {
-                let (limit_bytes_per_second, give_up_seconds) = (limit, give_up.seconds());
+                let limit_bytes_per_second = limit;
+                let give_up_seconds = give_up.seconds();
                 let request = StartMove {
                     disk,
                     to,
@@ -115,7 +116,7 @@ impl MoveCommand {
         if !waiting.wait {
             return output.show(&job);
         }
-        let waited = wait::until_ended(client, &mut job, waiting.patience, |_| ()).await;
+        let waited = wait::until_ended(client, &mut job, waiting.silence_timeout, |_| ()).await;
         output.show(&job)?;
         waited?;
         ensure!(

@@ -43,6 +43,6 @@ pub(crate) struct Waiting {
     #[arg(long)]
     pub(super) wait: bool,
     /// While waiting, exit 3 if no controller has answered for this long
-    #[arg(long, value_name = "TIME", default_value = "90s", value_parser = parse_duration)]
-    pub(super) patience: Duration,
+    #[arg(long = "patience", value_name = "TIME", default_value = "90s", value_parser = parse_duration)]
+    pub(super) silence_timeout: Duration,
 }

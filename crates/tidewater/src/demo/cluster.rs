@@ -14,6 +14,8 @@ use tempfile::TempDir;
 use tidewater_api::{Client, HostFilter};
 use tidewater_transport::{Role, Security, authority};
 
+use crate::output::remark;
+
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const LOG_LINES_SHOWN: usize = 8;
 
@@ -34,8 +36,12 @@ struct Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        let _ = self.child.kill();
-        let _ = self.child.wait();
+        if let Err(error) = self.child.kill().and_then(|()| self.child.wait()) {
+            remark(format_args!(
+                "cannot stop the demo's process {}: {error}",
+                self.name
+            ));
+        }
     }
 }
 
@@ -58,11 +64,13 @@ impl Cluster {
         };
         authority::init(&cluster.path("authority"))?;
 
-        let (controller, uplink) = (cluster.controller.to_string(), format!("{uplink}B"));
+        let controller = cluster.controller.to_string();
+        let uplink = format!("{uplink}B");
         let flags = ["controller", "--listen", &controller, "--store"];
         cluster.spawn(Role::Controller, "controller", &flags)?;
         for ((name, rack), pair) in hosts.iter().zip(addresses[1..].chunks(2)) {
-            let (listen, nbd) = (pair[0].to_string(), pair[1].to_string());
+            let listen = pair[0].to_string();
+            let nbd = pair[1].to_string();
             let flags = [
                 ["agent", "--name", name, "--rack", rack].as_slice(),
                 &[
@@ -109,10 +117,8 @@ impl Cluster {
     /// A directory for `--tls`.
     pub(super) fn issue(&self, role: Role, name: &str) -> Result<PathBuf> {
         let out = self.path(&format!("tls/{role}-{name}"));
-        let (address, validity) = (
-            [self.controller.ip().to_string()],
-            authority::DEFAULT_VALIDITY,
-        );
+        let address = [self.controller.ip().to_string()];
+        let validity = authority::DEFAULT_VALIDITY;
         authority::issue(
             &self.path("authority"),
             role,

@@ -60,7 +60,8 @@ pub(super) struct Guest {
 
 impl Guest {
     pub(super) fn new(pattern: Pattern, pieces: usize, security: Security) -> Self {
-        let (seed, versions) = (fastrand::u64(..), vec![0; pieces * PIECE_BLOCKS]);
+        let seed = fastrand::u64(..);
+        let versions = vec![0; pieces * PIECE_BLOCKS];
         Self {
             pattern,
             security,
@@ -142,7 +143,8 @@ impl Guest {
         // A write that fails ends the demo, so only acknowledged ones are ever verified.
         self.writes += 1;
         self.versions[blocks.clone()].fill(self.writes);
-        let (request, sent_at) = (self.write_of(blocks), Instant::now());
+        let request = self.write_of(blocks);
+        let sent_at = Instant::now();
         disk.execute(request).await?;
         self.slowest_write = self.slowest_write.max(sent_at.elapsed());
         if self.pattern == Pattern::FlushHeavy {

@@ -89,7 +89,8 @@ impl Demo {
         let hosts = client.hosts(&HostFilter::default()).await?;
         let pieces = self.data.clamp(1, DISK_BYTES).div_ceil(PIECE_BYTES.into());
         let disk_data_bytes = pieces * u64::from(PIECE_BYTES);
-        let (size, data) = (show_size(DISK_BYTES), show_size(disk_data_bytes));
+        let size = show_size(DISK_BYTES);
+        let data = show_size(disk_data_bytes);
         remark(format_args!(
             "Making three {size} disks on {SOURCE}, with {data} over each."
         ));
@@ -135,7 +136,8 @@ async fn boot(
     pattern: Pattern,
     pieces: u64,
 ) -> Result<Machine> {
-    let (disk, host) = (name.parse::<DiskName>()?, SOURCE.parse()?);
+    let disk = name.parse::<DiskName>()?;
+    let host = SOURCE.parse()?;
     let request = CreateDisk {
         name: disk.clone(),
         size_bytes: DISK_BYTES,
@@ -164,7 +166,9 @@ fn migrate_guests(evacuation: &Evacuation, machines: &[Machine], hosts: &[Host])
         .filter(|job| job.state == MoveState::Completed)
     {
         let machine = machines.iter().find(|machine| machine.disk == job.disk);
-        if let (Some(machine), Some(host)) = (machine, hosts.iter().find(|it| it.name == job.to)) {
+        if let (Some(machine), Some(host)) =
+            (machine, hosts.iter().find(|host| host.name == job.to))
+        {
             let uri = format!("nbds://{}/follow/{}", host.nbd_address, job.disk);
             machine
                 .attach_uri

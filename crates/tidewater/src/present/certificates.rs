@@ -19,12 +19,11 @@ pub(crate) struct ListedCertificate {
 }
 
 impl From<Issued> for ListedCertificate {
-    fn from(
-        Issued {
+    fn from(issued: Issued) -> Self {
+        let Issued {
             identity,
             expires_at,
-        }: Issued,
-    ) -> Self {
+        } = issued;
         Self {
             role: identity.role,
             name: identity.name,

@@ -38,7 +38,8 @@ impl Row for Disk {
 
 impl ForPeople for Disk {
     fn for_people(&self) -> String {
-        let (size, used) = (show_size(self.size_bytes), show_size(self.allocated_bytes));
+        let size = show_size(self.size_bytes);
+        let used = show_size(self.allocated_bytes);
         let fenced: Vec<_> = self.fenced.iter().map(|host| host.as_str()).collect();
         let attached: Vec<_> = self.attached.iter().map(|host| host.as_str()).collect();
         let origin = self.recovered_from.as_ref().map(|from| {

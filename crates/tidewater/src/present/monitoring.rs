@@ -10,7 +10,8 @@ impl Row for Alert {
     const WHEN_NONE: &str = "No alerts are firing.";
 
     fn cells(&self) -> Vec<String> {
-        let (disk, host) = (or_dash(self.disk.as_ref()), or_dash(self.host.as_ref()));
+        let disk = or_dash(self.disk.as_ref());
+        let host = or_dash(self.host.as_ref());
         cells![self.kind, disk, host, moment(self.since), self.message]
     }
 }

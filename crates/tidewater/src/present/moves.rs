@@ -13,7 +13,8 @@ impl Row for Move {
     const WHEN_NONE: &str = "No moves.";
 
     fn cells(&self) -> Vec<String> {
-        let (sent, left) = (show_sent(self), show_size(self.bytes_remaining));
+        let sent = show_sent(self);
+        let left = show_size(self.bytes_remaining);
         cells![
             self.id,
             self.disk,
@@ -62,7 +63,8 @@ pub(crate) fn move_note(job: &Move) -> String {
     match job.state {
         MoveState::Ready if job.held => format!("held: `tidewater move complete {}`", job.id),
         MoveState::Copying | MoveState::Mirroring => {
-            let (copying, dirtying) = (job.copy_bytes_per_second, job.dirty_bytes_per_second);
+            let copying = job.copy_bytes_per_second;
+            let dirtying = job.dirty_bytes_per_second;
             let mut note = format!("copy {}, dirty {}", show_rate(copying), show_rate(dirtying));
             note.extend(
                 job.seconds_left

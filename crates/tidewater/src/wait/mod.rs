@@ -41,7 +41,8 @@ pub(crate) async fn until_ended<J: Job>(
     silence_timeout: Duration,
     mut observe: impl FnMut(&J),
 ) -> anyhow::Result<()> {
-    let (changed, subject) = (Notify::new(), job.clone());
+    let changed = Notify::new();
+    let subject = job.clone();
     let poll = async {
         let mut progress = ProgressDisplay::new(format!("Waiting for {} {}.", J::NOUN, job.id()));
         let mut answered_at = Instant::now();
@@ -50,7 +51,10 @@ pub(crate) async fn until_ended<J: Job>(
             progress.show(job.lines());
             let (_, ()) = tokio::join!(timeout(REFRESH, changed.notified()), sleep(POLL_GAP_MIN));
             match job.latest(client).await {
-                Ok(latest) => (*job, answered_at) = (latest, Instant::now()),
+                Ok(latest) => {
+                    *job = latest;
+                    answered_at = Instant::now();
+                }
                 Err(ClientError::Unknown(_)) if answered_at.elapsed() < silence_timeout => {
                     progress.remark("No controller answers. Still waiting.");
                 }
@@ -63,7 +67,8 @@ pub(crate) async fn until_ended<J: Job>(
         outcome = poll => outcome,
         never = listen(client, &subject, &changed) => match never {},
     };
-    let (noun, id) = (J::NOUN, subject.id());
+    let noun = J::NOUN;
+    let id = subject.id();
     outcome.with_context(|| format!("stopped waiting; `tidewater {noun} show {id} --wait` resumes"))
 }
 
@@ -130,7 +135,7 @@ impl Job for Evacuation {
         detail.extend(
             self.blocked
                 .first()
-                .map(|it| format!("; {}: {}", it.disk, it.reason)),
+                .map(|blocked| format!("; {}: {}", blocked.disk, blocked.reason)),
         );
         let whole = Line {
             subject: "evacuation".to_owned(),
