@@ -1,7 +1,18 @@
-//! The Network Block Device protocol, over [`tidewater_device::BlockDevice`].
+//! A server and a client for the Network Block Device (NBD) protocol.
 //!
-//! [`serve`] is a whole server. Agents that forward I/O to each other agree on a disk in their own
-//! way, and then use only the transmission phase: [`transmit`] and [`Client::over`].
+//! A connection has two phases. In the *handshake*, the client and the server negotiate options,
+//! which the specification calls haggling, and the client chooses an *export*, which is a named
+//! disk. In the *transmission phase*, the client sends requests, and the server runs them on a
+//! [`tidewater_device::BlockDevice`] and replies in any order.
+//!
+//! [`serve`] is a complete server for guests, and [`Client::connect`] is a complete client. An
+//! agent that forwards I/O to another agent selects the disk with a handshake of its own, and then
+//! uses only the transmission phase: [`transmit`] on one side and [`Client::over`] on the other.
+//!
+//! Neither side trusts the other, and memory stays bounded whatever the other side sends.
+//! `journal/nbd.md` and `journal/hang-ups.md` give the measurements and the reasons for the design.
+
+#![warn(missing_docs)]
 
 mod client;
 mod outbox;

@@ -1,4 +1,5 @@
-//! Messages on their way to a socket: many to a system call, and payloads never copied.
+//! A queue of messages to be written to a socket. It writes many messages in one system call, and
+//! never copies their payloads.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
@@ -8,18 +9,25 @@ use std::task::{Context, Poll, ready};
 use bytes::{Buf, Bytes};
 use tokio::io::AsyncWrite;
 
+/// The longest header. A request's header and a structured read reply's both have this length.
 const HEADER_BYTES_MAX: usize = 28;
+/// The most headers and bodies in one vectored write. That is room for two of the server's batches
+/// of 16 replies.
 const SLICES_PER_WRITE: usize = 64;
 
+/// One message: a header, and a body that may be empty.
 #[derive(Debug)]
 pub(crate) struct Frame {
     header: [u8; HEADER_BYTES_MAX],
     unsent_header: std::ops::Range<usize>,
+    /// The part of the body that has not been sent.
     body: Bytes,
+    /// The body's original length.
     body_bytes: usize,
 }
 
 impl Frame {
+    /// Builds a frame. `write_header` may write at most [`HEADER_BYTES_MAX`] bytes.
     pub(crate) fn new(write_header: impl FnOnce(&mut &mut [u8]), body: Bytes) -> Self {
         let mut header = [0; HEADER_BYTES_MAX];
         let mut unused = &mut header[..];
@@ -38,6 +46,7 @@ impl Frame {
     }
 }
 
+/// The frames that have not been completely written, in order. The caller bounds their number.
 #[derive(Debug, Default)]
 pub(crate) struct Outbox {
     frames: VecDeque<Frame>,
@@ -54,12 +63,12 @@ impl Outbox {
         self.frames.len()
     }
 
-    /// A body is held in full until its last byte has gone.
+    /// Returns the memory that the bodies use. A body counts in full until its last byte is sent.
     pub(crate) fn held_bytes(&self) -> usize {
         self.held_bytes
     }
 
-    /// Ready once everything is written and flushed.
+    /// Writes as much as the stream accepts. Is ready once everything is written and flushed.
     pub(crate) fn poll_send(
         &mut self,
         context: &mut Context<'_>,
@@ -85,6 +94,7 @@ impl Outbox {
         Pin::new(stream).poll_flush(context)
     }
 
+    /// Removes the bytes that a write has sent from the front of the queue.
     fn advance(&mut self, mut sent_bytes: usize) {
         while let Some(frame) = self.frames.front_mut() {
             let of_header = sent_bytes.min(frame.unsent_header.len());

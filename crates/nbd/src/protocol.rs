@@ -1,4 +1,5 @@
-//! The protocol's numbers, and the request header. Everything on the wire is big-endian.
+//! The constants of the NBD specification, the request header, and the mapping of error numbers.
+//! All integers on the wire are big-endian.
 
 use std::io;
 
@@ -89,23 +90,25 @@ pub(crate) mod chunk {
     pub(crate) const ERROR: u16 = 1 << 15 | 1;
 }
 
-/// The one metadata context: which ranges are holes.
+/// `base:allocation`, the only metadata context that is offered. It says which ranges are holes.
 pub(crate) mod allocation {
     pub(crate) const NAME: &[u8] = b"base:allocation";
     pub(crate) const ID: u32 = 1;
-    /// Unallocated, and reads as zeroes.
+    /// The state of an extent that is unallocated and reads as zeroes.
     pub(crate) const HOLE: u32 = 0b11;
     pub(crate) const EXTENT_BYTES: usize = 8;
 }
 
-/// The protocol's longest string.
+/// The longest string that the specification allows.
 pub(crate) const STRING_BYTES_MAX: usize = 4096;
-/// Enough for any option or option reply that we understand.
+/// The longest option or option reply that is accepted. Any that this crate understands fits.
 pub(crate) const OPTION_BYTES_MAX: usize = 4 * STRING_BYTES_MAX;
 
-/// One system call takes in this much: 15 writes of 4 KiB, or any realistic number of reads.
-/// Larger payloads bypass the buffer.
+/// The size of a connection's read buffer. One system call can fill it with 15 writes of 4 KiB, or
+/// with any realistic number of reads. Larger payloads bypass the buffer.
 pub(crate) const RECEIVE_BUFFER_BYTES: usize = 64 << 10;
+/// The most requests that one connection has in progress, on either side. The value is a judgement,
+/// well above the queue depth of 32 at which the server was measured.
 pub(crate) const REQUESTS_IN_FLIGHT_MAX: usize = 256;
 
 /// A request's header. A write's payload follows it.
@@ -113,6 +116,7 @@ pub(crate) const REQUESTS_IN_FLIGHT_MAX: usize = 256;
 pub(crate) struct Command {
     pub flags: u16,
     pub kind: u16,
+    /// A number that the client chooses, and that the reply repeats.
     pub cookie: u64,
     pub offset: u64,
     pub length: u32,
@@ -147,6 +151,7 @@ impl Command {
         self.flags & flag != 0
     }
 
+    /// Returns the error for a command whose type, flags or range cannot be accepted.
     pub(crate) fn invalid(&self) -> Error {
         Error::Invalid {
             offset: self.offset,
@@ -154,7 +159,7 @@ impl Command {
         }
     }
 
-    /// What an error number in the reply to this command means.
+    /// Converts the error number and message in the reply to this command into a device error.
     pub(crate) fn error(&self, number: u32, message: &str) -> Error {
         match number {
             EPERM => Error::NotOwner,
@@ -189,22 +194,23 @@ pub(crate) fn error_number(error: &Error, is_for_agent: bool) -> u32 {
     }
 }
 
-/// The other side broke the protocol, so nothing that follows on the connection can be trusted.
+/// Returns the error for a peer that broke the protocol. Nothing that follows on the connection can
+/// be trusted, so the caller must close it.
 pub(crate) fn violation(what: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, what.into())
 }
 
-/// The length field for something that we built, and have bounded.
+/// Converts the length of a message that this crate has built, and has already bounded.
 pub(crate) fn length_field(bytes: usize) -> u32 {
     u32::try_from(bytes).expect("no message is near 4 GiB")
 }
 
-/// `bytes` after their length.
+/// Returns `bytes` preceded by their length in 32 bits.
 pub(crate) fn prefixed(bytes: &[u8]) -> Vec<u8> {
     [&length_field(bytes.len()).to_be_bytes(), bytes].concat()
 }
 
-/// As much of a message for people as the protocol allows.
+/// Cuts an error message to the longest string that the protocol allows.
 pub(crate) fn abridged(message: &str) -> &[u8] {
     &message.as_bytes()[..message.floor_char_boundary(STRING_BYTES_MAX)]
 }

@@ -1,18 +1,19 @@
-//! How a store fails, and whether the caller can know that nothing changed.
+//! The registry's errors, which say whether a failed request may have changed the store.
 
 use std::path::PathBuf;
 
-/// Why a request got no answer. Only [`Error::OutcomeUnknown`] can have changed anything.
+/// Why a request failed. Only after [`Error::OutcomeUnknown`] can it have changed anything.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// Certainly not applied, and it never will be. Asking again may work.
+    /// The request was not applied, and never will be. A retry may succeed.
     #[error("the registry is unavailable ({0}). Nothing was changed; try again once it is back")]
     Unavailable(String),
-    /// Certainly not applied. Asking again will not help.
+    /// The request was not applied, and a retry would be refused too.
     #[error("the registry refused the request: {0}. Nothing was changed")]
     Refused(String),
-    /// The transaction may have been applied, or may be applied later, at most once, at any
-    /// moment at which its conditions hold. Only a swap of the same key rules that out.
+    /// The transaction may have been applied. It may also be applied later, at most once, at any
+    /// moment at which its conditions hold. To rule that out, the caller must commit another
+    /// transaction that changes a key in those conditions.
     #[error(
         "the registry did not confirm a change ({0}). It may still take effect; \
          look at the current state before trying again"
@@ -30,30 +31,40 @@ impl Error {
 /// Why a store could not be opened, or a backup written.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
+    /// The location is neither a directory nor a valid list of etcd's addresses.
     #[error("{0:?} names no store: give a directory, or etcd://IP:PORT[,IP:PORT...]")]
     Location(String),
+    /// Another process has locked the embedded store in this directory.
     #[error(
         "the store in {0} is in use by another process. Stop that one, choose another \
          directory, or keep the store in etcd to run several controllers"
     )]
     InUse(PathBuf),
+    /// The embedded store was written in a format that this version cannot read.
     #[error(
         "the store in {directory} has format {found}, and this version reads format \
          {supported}. Run the version of Tidewater that wrote it"
     )]
     Format {
+        /// The store's directory.
         directory: PathBuf,
+        /// The format of the store's file.
         found: u64,
+        /// The format that this version reads.
         supported: u64,
     },
+    /// A backup was to be written to this directory, which already holds a store.
     #[error("{0} already holds a store. Write the backup to a new directory")]
     Occupied(PathBuf),
+    /// The embedded store's file could not be read or written, or is damaged.
     #[error(
         "cannot use the store in {directory}: {cause}. Check the directory's permissions and \
          free space; if the file is damaged, restore a backup"
     )]
     Storage {
+        /// The store's directory.
         directory: PathBuf,
+        /// The error from the database or the operating system.
         cause: Box<dyn std::error::Error + Send + Sync>,
     },
 }

@@ -1,7 +1,12 @@
-//! The store for what must be decided once: versioned keys, swapped atomically.
+//! The registry: a key-value store with versioned keys and atomic compare-and-swap transactions.
 //!
-//! It knows nothing of disks. [`open`] gives a [`Registry`] that is either embedded in this
-//! process, for one controller, or kept in etcd, for several. Both pass one test suite.
+//! Controllers keep in it whatever must be decided exactly once, such as which host owns a disk.
+//! This crate itself knows nothing about disks. [`open`] returns a [`Registry`] that is either
+//! embedded in this process, for a single controller, or kept in etcd, for several. Both stores
+//! pass one test suite. `journal/registry.md` gives the measurements and the reasons for the
+//! design.
+
+#![warn(missing_docs)]
 
 mod embedded;
 mod error;
@@ -16,10 +21,11 @@ pub use error::{Error, OpenError};
 pub use registry::{Campaign, Change, Changes, Entry, Listing, Registry, Relist, Status, Watch};
 pub use transaction::{Outcome, Revision, Transaction};
 
-/// Opens `DIR`, creating it if need be, or `etcd://IP:PORT[,IP:PORT...]`.
+/// Opens the store at `location`. That is either a directory for the embedded store, which is
+/// created if necessary, or `etcd://IP:PORT[,IP:PORT...]`.
 ///
-/// etcd is not contacted until the first request. With `tls`, each member's certificate must
-/// name its IP address. The embedded store has no use for `tls`.
+/// etcd is not contacted until the first request. With `tls`, each member's certificate must name
+/// its IP address. The embedded store ignores `tls`.
 pub async fn open(
     location: &str,
     tls: Option<rustls::ClientConfig>,

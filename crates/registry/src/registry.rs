@@ -1,4 +1,4 @@
-//! The contract that both stores keep.
+//! The [`Registry`] trait, which both stores implement, and the types that it returns.
 
 use std::fmt;
 
@@ -12,84 +12,107 @@ use crate::{
     transaction::{Outcome, Revision, Transaction},
 };
 
-/// Versioned keys and values. Reads and transactions are linearizable.
+/// A store of versioned keys and values. Reads and transactions are linearizable.
+///
+/// To change a key, a caller reads it, and commits a [`Transaction`] on condition that its version
+/// is unchanged. To keep a cache, a caller lists a prefix, and watches from the listing's revision.
 ///
 /// Dropping the future of a [`commit`](Self::commit) leaves its outcome unknown.
 #[async_trait]
 pub trait Registry: fmt::Debug + Send + Sync {
+    /// Returns the key's entry, or `None` if the key does not exist.
     async fn get(&self, key: &str) -> Result<Option<Entry>, Error>;
 
-    /// Every entry under `prefix` at one revision, in key order.
+    /// Returns every entry under `prefix` as of one revision, in key order.
     async fn list(&self, prefix: &str) -> Result<Listing, Error>;
 
+    /// Applies all of the transaction's writes durably if its conditions hold, and otherwise none.
     async fn commit(&self, transaction: Transaction) -> Result<Outcome, Error>;
 
-    /// Every change under `prefix` that is later than `after`, usually a listing's revision.
+    /// Follows the changes under `prefix` that are later than `after`, which is usually the
+    /// revision of a listing.
     fn watch(&self, prefix: &str, after: Revision) -> Watch;
 
-    /// Stands for leader until the campaign is dropped. `advertised` must be unique to the
-    /// candidate, like its address: a new campaign that finds its own value in office takes it
-    /// for its previous life's, and succeeds it at once.
+    /// Enters the election for leader, until the campaign is dropped.
+    ///
+    /// `advertised` must be unique to the candidate, as its address is. If a new campaign finds
+    /// that the leader advertises the same value, it assumes that this process has restarted, and
+    /// takes over without waiting for the old lease to expire.
     fn campaign(&self, advertised: &str) -> Campaign;
 
-    /// What the current leader advertised.
+    /// Returns the value that the current leader advertised, or `None` if there is no leader.
     async fn leader(&self) -> Result<Option<String>, Error>;
 
+    /// Returns the store's revision and identity, from which a caller can detect a restore.
     async fn status(&self) -> Result<Status, Error>;
 }
 
+/// A key with its current value.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
+    /// The whole key, including any prefix that was asked for.
     pub key: String,
+    /// The value, which the registry does not interpret.
     pub value: Bytes,
     /// The revision that last wrote this key.
     pub version: Revision,
 }
 
+/// A consistent snapshot of the entries under one prefix.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Listing {
+    /// The entries, in key order.
     pub entries: Vec<Entry>,
+    /// The store's revision at the snapshot.
     pub revision: Revision,
 }
 
+/// Which store this is, and how far its history has reached.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
+    /// The store's current revision.
     pub revision: Revision,
-    /// The same across restarts. It differs in a [`backup`](crate::backup), in a copy of the
-    /// embedded store's file, even one that is put back over the original, and in an etcd cluster
-    /// with another id.
+    /// A name for this instance of the store, which stays the same across restarts. It differs in a
+    /// [`backup`](crate::backup), in a copy of the embedded store's file, even one that is put back
+    /// over the original, and in an etcd cluster with another id.
     ///
-    /// Not every rollback changes it: a file system snapshot does not, nor does an etcd snapshot
-    /// restored under the same peer URLs and cluster token. Those show only as a lower revision.
+    /// Not every restore changes it. A file system snapshot does not, and neither does an etcd
+    /// snapshot that is restored under the same peer URLs and cluster token. Those show only as a
+    /// lower revision.
     pub identity: String,
 }
 
+/// One key's change, as a [`Watch`] reports it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Change {
+    /// The key that changed.
     pub key: String,
-    /// `None` if the key was deleted.
+    /// The new value, or `None` if the key was deleted.
     pub value: Option<Bytes>,
+    /// The revision of the transaction that made the change.
     pub revision: Revision,
 }
 
-/// Whole transactions' changes, oldest first. Never empty.
+/// The changes of one or more whole transactions, oldest first. A watch never returns none.
 pub type Changes = Vec<Change>;
 
-/// A watch cannot go on without a gap.
+/// A watch cannot continue without missing changes. The caller must list again, and start a new
+/// watch from that listing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the registry no longer has the history to follow; list again and watch from there")]
 pub struct Relist;
 
-/// Changes in order, none missed and none repeated. It waits out the store's outages.
+/// A stream of changes in order, with none missed and none repeated. While the store is
+/// unavailable, the watch waits and does not fail.
 pub struct Watch(BoxStream<'static, Changes>);
 
 impl Watch {
-    /// The stream ends where the watcher must list again.
+    /// Wraps a store's stream of changes. The end of that stream is reported as [`Relist`].
     pub(crate) fn new(changes: impl Stream<Item = Changes> + Send + 'static) -> Self {
         Self(changes.fuse().boxed())
     }
 
-    /// Waits for the next changes. Safe to cancel. [`Relist`] is final.
+    /// Waits for the next changes. It is safe to cancel. After [`Relist`], every call returns that.
     pub async fn next(&mut self) -> Result<Changes, Relist> {
         self.0.next().await.ok_or(Relist)
     }
@@ -101,10 +124,11 @@ impl fmt::Debug for Watch {
     }
 }
 
-/// A standing candidacy: after a loss it runs again. Dropping the last clone resigns.
+/// A candidacy for leader, which stays in the election after losing it. Dropping the last clone
+/// withdraws the candidacy, and gives up the leadership.
 ///
-/// Leadership saves duplicate work and is no lock: a paused leader learns late that it was
-/// replaced. Whatever must happen once needs a transaction's conditions.
+/// Leadership only avoids duplicate work. It is not a lock, because a leader that was paused learns
+/// late that it has been replaced. Whatever must happen only once needs a transaction's conditions.
 #[derive(Clone, Debug)]
 pub struct Campaign(pub(crate) watch::Receiver<bool>);
 
@@ -122,7 +146,7 @@ impl Campaign {
     async fn until(&self, leading: bool) {
         let mut leadership = self.0.clone();
         if leadership.wait_for(|now| *now == leading).await.is_err() {
-            // The result is final, and it is the other one.
+            // The election's task has ended in the opposite state, which will never change.
             std::future::pending().await
         }
     }

@@ -1,4 +1,5 @@
-//! Writes that land together, and only if what they were decided from is unchanged.
+//! Transactions: writes that are applied together, and only if the keys that the caller read are
+//! unchanged.
 
 use std::{collections::BTreeMap, fmt};
 
@@ -17,11 +18,11 @@ impl fmt::Display for Revision {
     }
 }
 
-/// What became of a transaction that the store answered.
+/// The definite result of a transaction.
 #[must_use]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// Durable. The revision is the new version of every key that was put.
+    /// The writes are durable. The revision is the new version of every key that was put.
     Committed(Revision),
     /// A condition did not hold. Nothing was written, and nothing will be.
     Conflict,
@@ -31,9 +32,10 @@ pub enum Outcome {
 #[must_use]
 #[derive(Clone, Debug, Default)]
 pub struct Transaction {
-    /// A key, and its version or `None` for "absent".
+    /// Each key that is tested, with the version that it must have, or `None` if it must be absent.
     pub(crate) conditions: Vec<(String, Option<Revision>)>,
-    /// A key, and its new value or `None` for "delete". A later write replaces an earlier one.
+    /// Each key that is written, with its new value, or `None` to delete it. A later write to a key
+    /// replaces an earlier one.
     pub(crate) writes: BTreeMap<String, Option<Bytes>>,
 }
 
@@ -43,6 +45,7 @@ impl Transaction {
     /// The most key and value bytes in one transaction: safely under etcd's default limit.
     pub const BYTES_MAX: usize = 1 << 20;
 
+    /// Starts a transaction with no conditions and no writes.
     pub fn new() -> Self {
         Self::default()
     }
@@ -58,17 +61,20 @@ impl Transaction {
         self
     }
 
+    /// Sets `key` to `value`, and creates the key if necessary.
     pub fn put(mut self, key: impl Into<String>, value: impl Into<Bytes>) -> Self {
         self.writes.insert(key.into(), Some(value.into()));
         self
     }
 
+    /// Deletes `key`. Deleting a key that does not exist changes nothing.
     pub fn delete(mut self, key: impl Into<String>) -> Self {
         self.writes.insert(key.into(), None);
         self
     }
 
-    /// Both stores apply the same checks, so that what works embedded also works on etcd.
+    /// Refuses a transaction that etcd could not run. Both stores call this, so that whatever works
+    /// on the embedded store also works on etcd.
     pub(crate) fn validate(&self) -> Result<(), Error> {
         let operations = self.conditions.len().max(self.writes.len());
         let condition_bytes = self.conditions.iter().map(|(key, _)| key.len());
@@ -85,7 +91,7 @@ impl Transaction {
                 Self::BYTES_MAX,
             )));
         }
-        // etcd would take this for "absent".
+        // etcd would read a version of 0 as the condition that the key is absent.
         match self
             .conditions
             .iter()

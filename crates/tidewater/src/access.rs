@@ -1,4 +1,4 @@
-//! Finding the cluster, and choosing between TLS and none.
+//! The global flags that say where the cluster is, and whether to use TLS.
 
 use std::env;
 use std::path::PathBuf;
@@ -15,14 +15,14 @@ pub(crate) const EVERY_COMMAND: &str = "For every command";
 #[derive(Debug, Args)]
 #[command(next_help_heading = EVERY_COMMAND)]
 pub(crate) struct Access {
-    /// The controllers, with commas between
+    /// The controllers' addresses, separated by commas
     #[arg(long = "controller", env = "TIDEWATER_CONTROLLER", global = true)]
     #[arg(value_name = "IP:PORT", value_delimiter = ',', value_parser = address)]
     controllers: Vec<String>,
     /// A directory made by `tidewater tls issue` [env: TIDEWATER_TLS]
     #[arg(long, global = true, value_name = "DIR")]
     tls: Option<PathBuf>,
-    /// No TLS and no authentication [env: TIDEWATER_INSECURE=1]
+    /// Use no TLS and no authentication [env: TIDEWATER_INSECURE=1]
     #[arg(long, global = true)]
     insecure: bool,
 }
@@ -40,6 +40,7 @@ impl Access {
         Ok(self.controllers.clone())
     }
 
+    /// Loads the credentials that the flags or the environment name.
     pub(crate) fn security(&self) -> anyhow::Result<Security> {
         let flags = Choice {
             tls: self.tls.clone(),
@@ -59,13 +60,16 @@ impl Access {
     }
 }
 
-/// A `--tls` directory, and whether `--insecure` was asked for.
+/// The choice of security that one source makes: either the flags or the environment.
 struct Choice {
     tls: Option<PathBuf>,
     insecure: bool,
 }
 
-/// A flag overrides the environment. Nothing is ever insecure by default, or by a tie.
+/// Returns the `--tls` directory to use, or `None` to run without TLS.
+///
+/// A flag overrides the environment. Making no choice, or both choices, is an error, so that a
+/// command never runs without TLS unless that was clearly requested.
 fn certificates(flags: Choice, environment: Choice) -> Result<Option<PathBuf>, BadUsage> {
     let has_flag = flags.tls.is_some() || flags.insecure;
     let choice = if has_flag { flags } else { environment };

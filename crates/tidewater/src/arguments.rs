@@ -1,4 +1,4 @@
-//! The top of the command line.
+//! The top level of the command line: the global flags and the list of commands.
 
 use clap::{Parser, Subcommand};
 
@@ -18,7 +18,7 @@ pub(crate) struct Arguments {
     pub(crate) command: Command,
     #[command(flatten)]
     pub(crate) access: Access,
-    /// Print one JSON value
+    /// Print the result as one JSON value
     #[arg(long, global = true, help_heading = EVERY_COMMAND)]
     pub(crate) json: bool,
 }
@@ -33,12 +33,12 @@ pub(crate) enum Command {
     Agent(Daemon<tidewater_agent::Config>),
     #[command(flatten)]
     Operate(OperatorCommand),
-    /// Let a browser on this machine see the dashboard, with no certificate of its own
+    /// Serve the dashboard to a browser on this machine, which then needs no certificate
     Dashboard(Dashboard),
-    /// Back the registry up, and restore it
+    /// Back up and restore the registry
     #[command(subcommand)]
     Registry(RegistryCommand),
-    /// Make the cluster's authority, and issue and revoke certificates
+    /// Create the cluster's certificate authority, and issue and revoke certificates
     #[command(subcommand)]
     Tls(TlsCommand),
     #[command(flatten)]

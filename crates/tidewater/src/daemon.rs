@@ -1,4 +1,4 @@
-//! What the controller and the agent both need from their process.
+//! The process setup that the controller and the agent share: logging, panics, limits and signals.
 
 use std::io::{self, IsTerminal};
 use std::{panic, process};
@@ -13,7 +13,7 @@ use tracing_subscriber::EnvFilter;
 pub(crate) struct Daemon<Config: Args> {
     #[command(flatten)]
     config: Config,
-    /// How to log to stderr. RUST_LOG says how much
+    /// The format of the log on stderr. RUST_LOG sets the level
     #[arg(
         long,
         env = "TIDEWATER_LOG_FORMAT",
@@ -30,7 +30,7 @@ enum LogFormat {
 }
 
 impl<Config: Args> Daemon<Config> {
-    /// Sets the process up, and gives back the daemon's own flags.
+    /// Sets up logging, the panic hook and the limit on open files. Returns the daemon's own flags.
     pub(crate) fn prepare(self) -> Config {
         log_to_stderr(self.log_format);
         abort_on_panic();
@@ -54,7 +54,7 @@ fn log_to_stderr(format: LogFormat) {
     let logger = tracing_subscriber::fmt()
         .with_env_filter(filter.from_env_lossy())
         .with_writer(io::stderr)
-        // Reporting that stderr is full or closed, to stderr, would panic.
+        // If stderr is full or closed, the logger would report that to stderr, and panic.
         .log_internal_errors(false);
     match format {
         LogFormat::Text => logger
@@ -65,7 +65,8 @@ fn log_to_stderr(format: LogFormat) {
     }
 }
 
-/// As in release builds: recovery from a crash is tested, and a process that has lost a task is not.
+/// Makes a panic abort the process, as it does in release builds. Recovery from a crash is tested,
+/// whereas a process that has lost one of its tasks is not.
 fn abort_on_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |details| {
@@ -74,7 +75,8 @@ fn abort_on_panic() {
     }));
 }
 
-/// Ends at SIGTERM or SIGINT. Both are caught from this call on, not from the first poll.
+/// Returns a future that ends at SIGTERM or SIGINT. The signals are caught from this call onward,
+/// even before the future is first polled.
 pub(crate) fn stop_requested() -> io::Result<impl Future<Output = ()> + Send + use<>> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;

@@ -1,4 +1,4 @@
-//! How an outcome becomes an exit code.
+//! The exit codes, and how a command's result is turned into one.
 
 use std::process::ExitCode;
 
@@ -6,16 +6,18 @@ use tidewater_api::ClientError;
 
 use crate::output::{Output, remark};
 
+/// The command was refused, or it failed and will not succeed by itself later.
 const REFUSED: u8 = 1;
 const BAD_USAGE: u8 = 2;
+/// No controller confirmed the result, so the command may or may not have taken effect.
 const OUTCOME_UNKNOWN: u8 = 3;
 
-/// A mistake on the command line that its parser cannot see.
+/// A mistake on the command line that clap cannot detect. It gives exit code 2.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub(crate) struct BadUsage(pub(crate) String);
 
-/// Ends with help, or with what is wrong with the command line.
+/// Exits after clap has declined the command line, and prints the help, the version or the error.
 pub(crate) fn unparsed(error: &clap::Error) -> ! {
     if error.use_stderr() {
         let json = std::env::args_os().any(|argument| argument == "--json");
@@ -24,6 +26,7 @@ pub(crate) fn unparsed(error: &clap::Error) -> ! {
     error.exit()
 }
 
+/// Prints the command's error, if it failed, and returns its exit code.
 pub(crate) fn conclude(outcome: anyhow::Result<()>, output: &Output) -> ExitCode {
     let Err(error) = outcome else {
         return ExitCode::SUCCESS;

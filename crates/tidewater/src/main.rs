@@ -1,4 +1,14 @@
-//! The one binary: the two daemons, the operator's commands, and the demo.
+//! The `tidewater` program: the controller and agent daemons, the operator's commands, and the
+//! demo.
+//!
+//! `arguments` defines the top of the command line, and each module in `commands` defines and runs
+//! a group of subcommands. Most of them make one call to a controller's API. `output` prints the
+//! result as JSON, or as the text that `present` renders, and `exit` chooses the exit code.
+//!
+//! Doc comments on clap's types and fields become help text and man pages, so notes for maintainers
+//! on those types are ordinary comments.
+
+#![warn(missing_docs)]
 
 mod access;
 mod arguments;
@@ -20,7 +30,8 @@ use crate::arguments::{Arguments, Command};
 use crate::daemon::stop_requested;
 use crate::output::Output;
 
-/// Outlasts the gap between an agent's reports, each of which may need helper threads.
+/// How long an idle thread of the blocking pool is kept. It is longer than the second between an
+/// agent's reports, so that each report reuses the threads of the last one.
 const HELPER_KEEP_ALIVE: Duration = Duration::from_millis(1500);
 
 fn main() -> ExitCode {
@@ -72,6 +83,7 @@ fn run(arguments: Arguments, output: &Output) -> anyhow::Result<()> {
     }
 }
 
+/// Builds a runtime, and runs `work` on it to the end.
 fn run_on(
     mut runtime: Builder,
     work: impl Future<Output = anyhow::Result<()>>,
@@ -81,7 +93,7 @@ fn run_on(
         .enable_all()
         .build()?;
     let outcome = runtime.block_on(work);
-    // A name that is still being resolved must not keep the process alive.
+    // Do not wait for blocking tasks, such as a slow DNS lookup, before exiting.
     runtime.shutdown_background();
     outcome
 }

@@ -1,4 +1,5 @@
-//! The answer on stdout: text for people, or exactly one JSON value.
+//! A command's output. Stdout carries only the result, as text for people or as exactly one JSON
+//! value. Progress and errors go to stderr.
 
 use std::cell::Cell;
 use std::fmt::Display;
@@ -6,14 +7,16 @@ use std::io::{self, Write};
 
 use serde::Serialize;
 
-/// How a value looks without `--json`.
+/// Renders a value as the text that is printed without `--json`.
 pub(crate) trait ForPeople {
     fn for_people(&self) -> String;
 }
 
+/// Prints a command's result in the format that the operator chose.
 #[derive(Debug)]
 pub(crate) struct Output {
     json: bool,
+    /// Whether a result has been printed, after which an error must not add a second JSON value.
     answered: Cell<bool>,
 }
 
@@ -25,11 +28,12 @@ impl Output {
         }
     }
 
+    /// Prints a value that can render itself as text.
     pub(crate) fn show(&self, value: &(impl Serialize + ForPeople)) -> anyhow::Result<()> {
         self.answer(value, value.for_people())
     }
 
-    /// Prints `value` for a script, or else `text`.
+    /// Prints `value` with `--json`, and `text` otherwise.
     pub(crate) fn answer(&self, value: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
         self.answered.set(true);
         let line = if self.json {
@@ -44,7 +48,7 @@ impl Output {
         }
     }
 
-    /// Prints one of a stream of values, and says whether anyone is still reading.
+    /// Prints one value of a stream. Returns false once stdout no longer accepts output.
     pub(crate) fn stream(&self, value: &(impl Serialize + ForPeople)) -> anyhow::Result<bool> {
         self.answered.set(true);
         let line = if self.json {
@@ -55,7 +59,8 @@ impl Output {
         Ok(writeln!(io::stdout(), "{line}").is_ok())
     }
 
-    /// A script that has had no answer gets the error as its one value.
+    /// With `--json`, prints the error as the command's one value, unless a result has been
+    /// printed.
     pub(crate) fn print_error_as_json(&self, message: &str) {
         if self.json && !self.answered.get() {
             let value = serde_json::json!({ "error": message });
@@ -66,7 +71,7 @@ impl Output {
     }
 }
 
-/// A line for whoever is watching. If nobody is, the work goes on.
+/// Prints a line on stderr. The command continues even if stderr is closed.
 pub(crate) fn remark(text: impl Display) {
     // A failure to write to stderr has nowhere to be reported, and `eprintln!` would panic on it.
     let _unreportable = writeln!(io::stderr(), "{text}");

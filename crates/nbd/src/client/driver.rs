@@ -1,4 +1,7 @@
-//! The task that owns a client's connection. When it ends, so does every call that is waiting.
+//! The background task that owns a client's connection.
+//!
+//! One loop sends the queued requests, and another matches replies to them by cookie. When either
+//! loop ends, the task ends, and every call that is still waiting fails.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -21,6 +24,7 @@ const RANGE_BYTES_MAX: u64 = (1 << 32) - 4096;
 
 type ReplySender = oneshot::Sender<Result<Reply, Error>>;
 
+/// A request that is queued for sending, and the channel for its reply.
 #[derive(Debug)]
 pub(super) struct Call {
     command: Command,
@@ -28,14 +32,16 @@ pub(super) struct Call {
     reply_sender: ReplySender,
 }
 
-/// The calls that have been sent, by cookie.
+/// The requests that have been sent and have had no reply, by cookie.
 struct InFlight {
     calls: Mutex<HashMap<u64, (Command, ReplySender)>>,
+    /// One permit for each further request that may be sent.
     permits: Semaphore,
 }
 
 impl Call {
-    /// Refuses only what the protocol cannot carry. The rest is for the server to judge.
+    /// Translates a request into an NBD command. Only a request that the protocol cannot carry is
+    /// refused here. The server checks everything else.
     pub(super) fn new(request: Request, reply_sender: ReplySender) -> Result<Self, Error> {
         let fua_flag = |fua| if fua { command_flag::FUA } else { 0 };
         let mut payload = Bytes::new();
@@ -82,6 +88,8 @@ impl Call {
     }
 }
 
+/// Runs the connection until it fails or the client is dropped. `allocation_id` is the number that
+/// the server gave to the `base:allocation` context.
 pub(super) async fn drive(
     stream: impl AsyncRead + AsyncWrite,
     mut queue: mpsc::Receiver<Call>,
@@ -111,7 +119,8 @@ async fn send(
     let mut outbox = Outbox::default();
     let mut cookie = 0;
     loop {
-        // Only this loop takes places, so the one that it waited for stays free.
+        // Wait until there is room for a request. Only this loop takes permits, so the permit is
+        // still free after it is released here.
         let permit = in_flight
             .permits
             .acquire()

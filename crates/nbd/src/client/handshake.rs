@@ -1,4 +1,4 @@
-//! From a URI to a connection in its transmission phase.
+//! The client's handshake, which turns a URI into a connection in its transmission phase.
 
 use std::io::{self, ErrorKind};
 use std::time::Duration;
@@ -16,14 +16,19 @@ use crate::protocol::{
     prefixed, violation,
 };
 
+/// The port that IANA has assigned to NBD.
 const DEFAULT_PORT: u16 = 10809;
+/// The time allowed for connecting and for the whole handshake. The server allows the same.
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// A bound on what a hostile server can send. The options in use need at most a few replies.
 const REPLIES_PER_OPTION_MAX: usize = 16;
 
+/// What the server said about the export in the handshake.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Export {
     pub size_bytes: u64,
     pub read_only: bool,
+    /// The server's number for the `base:allocation` context, if it offers that.
     pub allocation_id: Option<u32>,
 }
 
@@ -72,6 +77,7 @@ async fn greet(connection: &mut Connection) -> io::Result<()> {
         .await
 }
 
+/// Asks for structured replies and `base:allocation`, and then selects the export.
 async fn choose(connection: &mut Connection, name: &[u8]) -> io::Result<Export> {
     ask(connection, option::STRUCTURED_REPLY, &[]).await?;
 

@@ -1,4 +1,5 @@
-//! The client: many requests in flight on one connection, to a server that it does not trust.
+//! The NBD client. It keeps many requests in flight on one connection, and does not trust the
+//! server.
 
 mod driver;
 mod handshake;
@@ -16,8 +17,11 @@ use self::driver::Call;
 use self::handshake::Export;
 use crate::protocol::{REQUESTS_IN_FLIGHT_MAX, allocation};
 
-/// A task on the runtime that made the client drives its connection. Dropping the client ends
-/// that task, which closes the socket.
+/// A connection to one export.
+///
+/// Any number of tasks may call [`Client::execute`] at once. A background task, on the runtime that
+/// created the client, owns the socket. Dropping the client ends that task and closes the socket.
+/// The client never reconnects: once the connection is lost, every request fails.
 #[derive(Debug)]
 pub struct Client {
     calls: mpsc::Sender<Call>,
@@ -25,12 +29,14 @@ pub struct Client {
     export: Export,
 }
 
+/// Why a request failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClientError {
-    /// The server's answer. `EPERM` arrives as [`Error::NotOwner`].
+    /// The server replied with an error, or the request cannot be expressed in NBD. `EPERM` arrives
+    /// as [`Error::NotOwner`].
     #[error(transparent)]
     Device(#[from] Error),
-    /// The request may have taken effect, and may yet.
+    /// The connection was lost. The request may have taken effect, or may still do so.
     #[error("the NBD connection was lost before the answer came")]
     Disconnected,
 }
@@ -45,7 +51,7 @@ impl Client {
         Ok(Self::start(connection, export))
     }
 
-    /// Talks to [`crate::transmit`], with no handshake.
+    /// Starts a client with no handshake, on a stream whose other end runs [`crate::transmit`].
     pub fn over(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> Self {
         let export = Export {
             size_bytes: 0,
@@ -65,16 +71,19 @@ impl Client {
         }
     }
 
-    /// As told in the handshake: zero, after [`Client::over`].
+    /// Returns the export's size as of the handshake. It is zero for a client from
+    /// [`Client::over`].
     pub fn size_bytes(&self) -> u64 {
         self.export.size_bytes
     }
 
+    /// Whether the server said in the handshake that the export is read-only.
     pub fn is_read_only(&self) -> bool {
         self.export.read_only
     }
 
-    /// Dropping the future leaves the connection usable, but may not stop the request.
+    /// Sends a request and waits for its reply. Dropping the future leaves the connection usable,
+    /// but the request may still take effect.
     pub async fn execute(&self, request: Request) -> Result<Reply, ClientError> {
         let (reply_sender, reply_receiver) = oneshot::channel();
         let call = Call::new(request, reply_sender)?;
@@ -90,11 +99,12 @@ impl Client {
         }
     }
 
+    /// Whether the connection is still open, as far as the client knows.
     pub fn is_connected(&self) -> bool {
         !self.calls.is_closed()
     }
 
-    /// Ends once the connection is lost, even while it is idle.
+    /// Waits until the connection is lost. This is noticed even while no request is in flight.
     pub async fn disconnected(&self) {
         self.calls.closed().await;
     }

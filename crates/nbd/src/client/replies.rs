@@ -1,6 +1,8 @@
-//! Reads replies. What is allocated for one follows from the request, never from the server's word.
+//! The client's decoding of replies.
 //!
-//! Reads are sent with "do not fragment", and a reply must be a single chunk, as our server's are.
+//! The memory for a reply is bounded by the request or by a constant, so a server cannot make the
+//! client allocate more by stating a large length. Reads are sent with the "do not fragment" flag,
+//! and every structured reply must be a single chunk, as those of this crate's server are.
 
 use std::io;
 
@@ -10,9 +12,11 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::protocol::{Command, STRING_BYTES_MAX, allocation, chunk, command, magic, violation};
 
+/// The longest block status reply that is accepted. This crate's server sends about 16 KiB at most.
 const STATUS_BYTES_MAX: usize = 1 << 20;
 const ERROR_BYTES_MAX: usize = size_of::<u32>() + size_of::<u16>() + STRING_BYTES_MAX;
 
+/// The start of a reply, which says what request it belongs to and what follows.
 #[derive(Clone, Copy)]
 pub(super) struct Header {
     pub cookie: u64,
@@ -49,7 +53,8 @@ pub(super) async fn read_header(reader: &mut (impl AsyncRead + Unpin)) -> io::Re
     })
 }
 
-/// The outer error ends the connection. The inner one is the server's answer.
+/// Reads the rest of the reply to `command`. The outer error means that the connection must be
+/// closed. The inner one is an error that the server reported for this request.
 pub(super) async fn read_body(
     reader: &mut (impl AsyncRead + Unpin),
     header: Header,
@@ -105,6 +110,7 @@ pub(super) async fn read_body(
     })
 }
 
+/// Decodes a block status reply, and cuts it off at the `uncovered` bytes that were asked about.
 fn decode_extents(mut body: &[u8], mut uncovered: u32) -> io::Result<Vec<Extent>> {
     let mut extents = Vec::new();
     loop {
@@ -125,7 +131,7 @@ fn decode_extents(mut body: &[u8], mut uncovered: u32) -> io::Result<Vec<Extent>
     }
 }
 
-/// Reads into an allocation of just that size, without zeroing it first.
+/// Reads exactly `length` bytes into a new allocation, without zeroing it first.
 pub(super) async fn read_exactly(
     reader: &mut (impl AsyncRead + Unpin),
     length: usize,

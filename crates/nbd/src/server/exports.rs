@@ -1,4 +1,4 @@
-//! What a server offers, to whom, and how many times over.
+//! The interface through which a server finds its disks, and the limits on connections to them.
 
 use std::collections::HashMap;
 use std::io;
@@ -9,21 +9,25 @@ use parking_lot::Mutex;
 use tidewater_device::BlockDevice;
 use tidewater_transport::{ClientCertProof, Identity, Role};
 
-/// For each identity, so that one guest cannot take the places of the others.
+/// The most connections that one identity may have to one export, so that one guest cannot use up
+/// the listener's limit. The value is a judgement.
 pub const CONNECTIONS_PER_EXPORT_MAX: usize = 128;
-/// For each listener.
+/// The most connections that one listener serves. An idle connection was measured at 74 KiB of
+/// memory and five file descriptors (see `journal/nbd.md`).
 const CONNECTIONS_MAX: usize = 2048;
 
+/// The disks that a server offers. The implementation decides which client may open which disk.
 pub trait Exports: Send + Sync + 'static {
+    /// The device that serves one connection.
     type Device: BlockDevice;
 
-    /// The names that `peer` may know of.
+    /// Returns the names of the exports that `peer` may see.
     fn list(&self, peer: &Peer) -> Vec<String>;
 
-    /// Makes the device for one connection, or for one question about the export's size.
+    /// Opens the device for one connection, or for a client that only asks about the export.
     ///
-    /// This runs on the listener's runtime, and is cancelled if the handshake times out. The
-    /// device is then used on another thread.
+    /// This runs on the listener's runtime, and is cancelled if the handshake times out. The device
+    /// is then used on another thread.
     fn open(
         &self,
         name: &str,
@@ -40,14 +44,16 @@ pub trait Exports: Send + Sync + 'static {
 /// What is known about a client.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Peer {
-    /// It was allowed to open the socket's file.
+    /// The client came over a Unix socket, so it had permission to open the socket's file.
     Unix,
-    /// It came over TCP, to a server that runs without TLS.
+    /// The client came over TCP, and has shown no certificate.
     Anonymous,
+    /// The client proved this identity under TLS. The proof can be passed on to another host.
     Authenticated(Identity, ClientCertProof),
 }
 
 impl Peer {
+    /// Returns the identity that the client proved, if it used TLS.
     pub fn identity(&self) -> Option<&Identity> {
         match self {
             Self::Unix | Self::Anonymous => None,
@@ -59,10 +65,13 @@ impl Peer {
 /// Why an export was not opened. The client is shown the message.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
+    /// There is no export of that name.
     #[error("{0}")]
     NotFound(String),
+    /// The client is not allowed to open the export.
     #[error("{0}")]
     Forbidden(String),
+    /// The export cannot be opened now, but a later attempt may succeed.
     #[error("{0}")]
     Unavailable(String),
 }
@@ -79,19 +88,21 @@ struct ConnectionCounts {
     by_user: HashMap<User, usize>,
 }
 
+/// The key under which connections are counted: an export, and the identity that uses it.
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct User {
     export: String,
     identity: Option<String>,
 }
 
+/// An open export. It counts toward the connection limits until it is dropped.
 pub(super) struct Opened<Device> {
     pub device: Device,
     pub name: String,
     _counted: CountedConnection,
 }
 
-/// One connection's entry in the census.
+/// One connection's entry in [`ConnectionCounts`], which is removed when this is dropped.
 struct CountedConnection {
     user: User,
     counts: Arc<Mutex<ConnectionCounts>>,
@@ -114,7 +125,7 @@ impl<E: Exports> Catalogue<E> {
     }
 
     pub(super) async fn open(&self, name: &str, peer: &Peer) -> Result<Opened<E::Device>, Refusal> {
-        // A guest has one disk, by however many names.
+        // A guest can reach its one disk under several export names, which share one limit.
         let guest = peer
             .identity()
             .filter(|identity| identity.role == Role::Guest);

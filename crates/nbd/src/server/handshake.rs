@@ -1,7 +1,7 @@
-//! The fixed newstyle handshake.
+//! The server's side of the handshake, in the form that the specification calls fixed newstyle.
 //!
-//! Nothing is read ahead, so bytes sent in the clear behind `STARTTLS` reach the TLS layer, which
-//! rejects them, and are never taken for options sent under it.
+//! The stream is never read ahead. Plaintext that follows `STARTTLS` therefore reaches the TLS
+//! layer, which rejects it, and cannot be mistaken for options that were sent under TLS.
 
 use std::io;
 
@@ -17,23 +17,28 @@ use crate::protocol::{
 };
 
 const PREFERRED_BLOCK_BYTES: u32 = 4096;
-/// What old clients expect after the answer to `EXPORT_NAME`.
+/// The zeroes that follow the reply to `EXPORT_NAME`, unless the client has declined them.
 const PADDING_BYTES: usize = 124;
 
+/// Whether a connection may, must or already does use TLS.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Tls {
+    /// TLS is not offered, because the socket is a Unix socket or the server is insecure.
     Refused,
+    /// The client must send `STARTTLS` before any option other than `ABORT`.
     Required,
     Established,
 }
 
+/// How a round of haggling ended.
 pub(super) enum Outcome<Device> {
-    /// Haggling starts afresh under TLS.
+    /// The caller must start TLS and haggle again. Options from before TLS are forgotten.
     StartTls,
     Agreed(Agreement<Device>),
     Aborted,
 }
 
+/// The result of a successful handshake.
 pub(super) struct Agreement<Device> {
     pub export: Opened<Device>,
     pub dialect: Dialect,
@@ -44,6 +49,7 @@ pub(super) struct ClientFlags {
     wants_padding: bool,
 }
 
+/// Sends the server's greeting, and reads the client's flags.
 pub(super) async fn greet(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> io::Result<ClientFlags> {
@@ -86,7 +92,7 @@ pub(super) async fn haggle<E: Exports>(
         };
         let outcome = match haggling.handle_option(&payload, &mut replies).await {
             Ok(outcome) => outcome,
-            // This option has no way to say no.
+            // The protocol has no error reply to this option, so the connection is closed.
             Err(Denial(_, why)) if option == option::EXPORT_NAME => {
                 return Err(io::Error::other(why));
             }
@@ -117,11 +123,13 @@ async fn read_option(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<(u32, 
     Ok((option, payload))
 }
 
+/// The state of option negotiation on one connection.
 struct Haggling<'a, E> {
     client_flags: ClientFlags,
     tls: Tls,
     peer: &'a Peer,
     catalogue: &'a Catalogue<E>,
+    /// Whether the client has asked for structured replies.
     structured: bool,
     /// The export for which the client selected `base:allocation`.
     allocation_for: Option<String>,
@@ -133,10 +141,11 @@ struct OptionReplies {
     bytes: Vec<u8>,
 }
 
-/// An error reply: its kind and its message.
+/// An error reply to an option: its type from `option_reply`, and its message.
 struct Denial(u32, String);
 
 impl<E: Exports> Haggling<'_, E> {
+    /// Handles one option and appends its replies. Returns an outcome if the option ends haggling.
     async fn handle_option(
         &mut self,
         payload: &[u8],
@@ -220,7 +229,8 @@ impl<E: Exports> Haggling<'_, E> {
         })
     }
 
-    /// Every client is told the same, whatever it asked to know.
+    /// Handles `INFO` and `GO`. It always reports the size, the flags and the block sizes,
+    /// whichever items the client requested.
     async fn describe(
         &self,
         mut payload: &[u8],
@@ -243,6 +253,7 @@ impl<E: Exports> Haggling<'_, E> {
         Ok(agreement)
     }
 
+    /// Handles the options that list and select metadata contexts.
     fn match_contexts(
         &mut self,
         mut payload: &[u8],
@@ -277,11 +288,12 @@ impl<E: Exports> Haggling<'_, E> {
     }
 }
 
+/// Encodes the export's size and its transmission flags.
 fn size_and_flags(agreement: &Agreement<impl BlockDevice>) -> Vec<u8> {
     use export_flag::*;
     let device = &agreement.export.device;
-    // A read-only device may be a snapshot taken for this connection. A client that spread its
-    // reads over several would mix different points in time.
+    // A read-only device may be a snapshot that was opened for this connection. It does not offer
+    // `MULTI_CONN`, because a client that read over several connections would mix points in time.
     let access = if device.is_read_only() {
         READ_ONLY
     } else {
@@ -315,6 +327,7 @@ impl From<Refusal> for Denial {
     }
 }
 
+/// Removes a length-prefixed string from the front of `payload`.
 fn take_string<'a>(payload: &mut &'a [u8]) -> Result<&'a [u8], Denial> {
     let length = payload.try_get_u32().map_err(|_| malformed())?;
     payload.split_off(..length as usize).ok_or_else(malformed)

@@ -14,7 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, Interest};
 
 /// A stream that the server can serve a client over.
 pub trait ClientStream: AsyncRead + AsyncWrite + Unpin {
-    /// The socket under the stream. Without one, a hang-up is noticed only by reading.
+    /// Returns the socket under the stream. If there is none, a hang-up is noticed only by reading.
     fn socket(&self) -> Option<BorrowedFd<'_>> {
         None
     }

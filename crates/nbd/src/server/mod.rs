@@ -1,4 +1,8 @@
-//! The server: from an accepted socket, through the handshake, to a thread of its own.
+//! The NBD server.
+//!
+//! Handshakes run on the listener's runtime (`handshake.rs`), and open a device through
+//! [`Exports`]. Each connection then gets its own thread for the transmission phase
+//! (`transmission.rs`).
 
 mod budget;
 mod exports;
@@ -23,13 +27,16 @@ use self::handshake::{Agreement, Outcome, Tls};
 pub use self::hang_up::ClientStream;
 pub use self::transmission::transmit;
 
+/// The most handshakes in progress on one listener. Beyond this, a new one evicts an old one. This
+/// value and the timeout below are judgements, and were not measured.
 const HANDSHAKES_MAX: usize = 512;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Accepts guests for ever. Dropping the future closes the listener, but no open connection.
+/// Accepts and serves clients for ever. Dropping the future closes the listener, and leaves the
+/// open connections running.
 ///
-/// Under TLS, a TCP client learns nothing until it has shown a certificate, and is cut off if that
-/// is revoked. A Unix socket relies on its file's permissions.
+/// Under TLS, a TCP client learns nothing until it has shown a certificate, and is disconnected if
+/// that certificate is revoked. Access to a Unix socket is controlled by its file's permissions.
 pub async fn serve(listener: impl Into<Listener>, security: Security, exports: Arc<impl Exports>) {
     let listener = listener.into();
     let catalogue = Catalogue::new(exports);
@@ -54,7 +61,8 @@ pub async fn serve(listener: impl Into<Listener>, security: Security, exports: A
     }
 }
 
-/// Serves one anonymous client on the calling task, over any stream: a fuzzer's input, say.
+/// Serves one anonymous client, handshake included, on the calling task. Any stream will do, which
+/// lets tests feed the server arbitrary bytes.
 pub async fn serve_stream(
     mut stream: impl ClientStream,
     exports: Arc<impl Exports>,
@@ -70,6 +78,8 @@ pub async fn serve_stream(
     }
 }
 
+/// Runs the whole handshake, and upgrades to TLS if the client asks. Returns `None` if the client
+/// ends the handshake without choosing an export.
 async fn negotiate<E: Exports>(
     mut connection: Connection,
     security: Security,
@@ -97,6 +107,7 @@ async fn negotiate<E: Exports>(
     }
 }
 
+/// Runs the transmission phase on a new thread, until the client leaves or is revoked.
 async fn serve_on_own_thread(
     connection: Connection,
     agreement: Agreement<impl tidewater_device::BlockDevice>,

@@ -1,4 +1,4 @@
-//! Replies, as they go on the wire.
+//! The encoding of the server's replies in the transmission phase.
 
 use bytes::{BufMut, Bytes};
 use tidewater_device::{Error, Extent};
@@ -8,14 +8,17 @@ use crate::protocol::{
     Command, abridged, allocation, chunk, command_flag, error_number, length_field, magic,
 };
 
-/// A client that wants more asks again from where the reply ended.
+/// The most extents in one reply, which bounds its size. A client that wants more asks again from
+/// where the reply ended.
 const EXTENTS_MAX: usize = 2048;
 pub(super) const EXTENTS_BYTES_MAX: usize = EXTENTS_MAX * allocation::EXTENT_BYTES;
 
-/// What the handshake agreed.
+/// The protocol extensions that are in use on a connection.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Dialect {
+    /// The client understands structured replies.
     pub structured: bool,
+    /// The client has selected `base:allocation`, so it may ask for block status.
     pub allocation: bool,
     /// The client is another agent, which understands more error numbers than NBD defines.
     pub is_for_agent: bool,
@@ -25,7 +28,8 @@ pub(super) fn done(command: &Command) -> Frame {
     simple(command, 0, Bytes::new())
 }
 
-/// The header announces all that `command` asked for, of which `data` may be just the start.
+/// Encodes the reply to a read. The header announces the whole length that `command` asked for. If
+/// `data` is only the first piece, the rest must follow at once through [`more_data`].
 pub(super) fn data(command: &Command, dialect: Dialect, data: Bytes) -> Frame {
     if !dialect.structured {
         return simple(command, 0, data);
@@ -38,6 +42,7 @@ pub(super) fn data(command: &Command, dialect: Dialect, data: Bytes) -> Frame {
     Frame::new(header, data)
 }
 
+/// Encodes a later piece of a read's reply, which has no header of its own.
 pub(super) fn more_data(data: Bytes) -> Frame {
     Frame::new(|_| {}, data)
 }
@@ -96,7 +101,7 @@ fn simple(command: &Command, error_number: u32, body: Bytes) -> Frame {
     Frame::new(header, body)
 }
 
-/// Every structured reply of ours is a single chunk.
+/// Writes the header of a structured reply. This server always replies with a single chunk.
 fn put_only_chunk(header: &mut impl BufMut, command: &Command, kind: u16, length: usize) {
     header.put_u32(magic::STRUCTURED_REPLY);
     header.put_u16(chunk::DONE);

@@ -1,4 +1,7 @@
-//! Turns a client's bytes into requests, no faster than there is room for them.
+//! Reads requests from a client's stream, no faster than the connection has memory for them.
+//!
+//! A *command* is what the client sends. Normally it becomes one request to the device. If the
+//! memory for it cannot be borrowed (see `budget.rs`), it is run as a series of smaller *pieces*.
 
 use std::io;
 use std::pin::{Pin, pin};
@@ -12,44 +15,59 @@ use super::budget::{ALLOWANCE_BYTES, Budget};
 use super::reply::{Dialect, EXTENTS_BYTES_MAX};
 use crate::protocol::{Command, REQUESTS_IN_FLIGHT_MAX, command, command_flag};
 
-/// What the device is asked to do in one go: a whole command, unless memory is short.
+/// The part of a command that the device runs as one request. It is the whole command unless memory
+/// is short.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Piece {
     pub command: Command,
-    /// How much of the command the earlier pieces covered.
+    /// The number of the command's bytes that the earlier pieces covered.
     pub start: u32,
     pub length: u32,
 }
 
+/// What the reader found next on the stream.
 pub(super) enum Arrival {
+    /// A request that the caller must start.
     Request(Piece, Request),
+    /// A command that the caller must reply to with this error.
     Refused(Command, Error),
-    /// The client said goodbye, or hung up between requests.
+    /// The client sent `DISCONNECT`, or closed the stream between requests.
     End,
-    /// Nothing more is read until the load falls, which the caller sees for itself.
+    /// Nothing more can be read until a request finishes or a reply is sent. No wake-up has been
+    /// registered, so the caller must poll again when that happens.
     NoRoom,
 }
 
-/// The requests that have been taken in, and whose replies have not yet left.
+/// The requests that have been read and whose replies have not been sent, and their memory.
 #[derive(Clone, Copy)]
 pub(super) struct Load {
     pub requests: usize,
     pub bytes: usize,
 }
 
+/// The state machine that parses a connection's commands.
+///
+/// The caller calls [`Self::poll_next`] for each request, and reports each result to
+/// [`Self::succeeded`] or [`Self::failed`].
 pub(super) struct RequestReader<'a, Device> {
     device: &'a Device,
     dialect: Dialect,
     budget: Budget,
+    /// The bytes of the next command's header that have arrived so far.
     header: Vec<u8>,
     awaiting: Awaiting,
 }
 
+/// What the reader is waiting for.
 enum Awaiting {
+    /// The next command's header.
     Header,
+    /// Memory for this piece.
     Room(Piece),
+    /// The rest of this piece's write data.
     Payload(Piece, Vec<u8>),
-    /// The end of a piece. Pieces run alone, since a read's must follow each other on the wire.
+    /// The device's result for a piece of a divided command. Such a piece runs alone, because the
+    /// pieces of a read's reply must follow each other on the wire.
     Device,
     /// The rest of a refused write's payload, which is thrown away.
     Discard {
@@ -64,7 +82,7 @@ impl Piece {
         self.start + self.length == self.command.length
     }
 
-    /// The memory set aside for its payload or its reply.
+    /// Returns the memory that is set aside for the piece's payload or its reply.
     pub(super) fn buffer_bytes(&self) -> usize {
         match self.command.kind {
             command::READ | command::WRITE => self.length as usize,
@@ -77,7 +95,7 @@ impl Piece {
         self.length == self.command.length
     }
 
-    /// As much of the command from `start` on as a connection's own allowance holds.
+    /// Returns the largest piece from `start` onward that fits in a connection's own allowance.
     fn small(command: Command, start: u32) -> Self {
         Self {
             command,
@@ -86,7 +104,8 @@ impl Piece {
         }
     }
 
-    /// A write without `data` stands for its range.
+    /// Builds the device's request. A write without `data` becomes a request to zero the same
+    /// range, which lets [`RequestReader::check`] validate it before its payload has been read.
     fn request(&self, data: Option<Bytes>) -> Request {
         let offset = self.command.offset + u64::from(self.start);
         let fua = self.command.has(command_flag::FUA);
@@ -122,7 +141,7 @@ impl<'a, Device: BlockDevice> RequestReader<'a, Device> {
         }
     }
 
-    /// Pending only while the stream is.
+    /// Reads until there is something to report. Returns `Pending` only if the stream did.
     pub(super) fn poll_next(
         &mut self,
         context: &mut Context<'_>,
@@ -188,7 +207,7 @@ impl<'a, Device: BlockDevice> RequestReader<'a, Device> {
         }
     }
 
-    /// Call when the device has done a piece, so that what follows it can be taken in.
+    /// Records that the device has finished a piece, so that what follows it can be read.
     pub(super) fn succeeded(&mut self, piece: &Piece) {
         if !piece.is_last() {
             self.awaiting = Awaiting::Room(Piece::small(piece.command, piece.start + piece.length));
@@ -197,8 +216,9 @@ impl<'a, Device: BlockDevice> RequestReader<'a, Device> {
         }
     }
 
-    /// Call when the device has failed a piece. Returns the error if it can be sent now. Otherwise
-    /// it arrives as a refusal, once the client has sent all of the command.
+    /// Records that the device has failed a piece. Returns the error if it can be sent now.
+    /// Otherwise the error comes back as [`Arrival::Refused`], once the rest of the command has
+    /// been read and discarded.
     pub(super) fn failed(&mut self, piece: &Piece, error: Error) -> Option<Error> {
         if piece.is_whole() {
             return Some(error);
@@ -208,7 +228,7 @@ impl<'a, Device: BlockDevice> RequestReader<'a, Device> {
         None
     }
 
-    /// Gives back to the pool what `load`, and a payload on its way in, no longer need.
+    /// Returns to the pool the memory that neither `load` nor a partly read payload needs.
     pub(super) fn release_unused_buffers(&mut self, load: Load) {
         let arriving = match &self.awaiting {
             Awaiting::Payload(piece, _) => piece.buffer_bytes(),
@@ -236,7 +256,7 @@ impl<'a, Device: BlockDevice> RequestReader<'a, Device> {
         Poll::Ready(Ok((command.kind != command::DISCONNECT).then_some(command)))
     }
 
-    /// Judges a command before any memory is spent on it.
+    /// Validates a command's type, flags and range, before any memory is allocated for it.
     fn check(&self, whole: &Piece) -> Result<(), Error> {
         let command = &whole.command;
         let other_flags = match command.kind {
@@ -269,6 +289,7 @@ impl<'a, Device: BlockDevice> RequestReader<'a, Device> {
     }
 }
 
+/// Returns the state that skips the `unread` bytes of a write's payload, then reports `error`.
 fn refuse(command: Command, unread: u32, error: Error) -> Awaiting {
     let bytes = if command.kind == command::WRITE {
         unread as usize

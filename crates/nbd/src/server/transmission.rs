@@ -1,7 +1,7 @@
-//! The transmission phase: one task reads requests, runs them and writes their replies.
+//! The transmission phase, in which one task reads requests, runs them and writes their replies.
 //!
-//! Each request is polled as soon as it is read. Most finish there and then, and their replies
-//! leave together.
+//! Each request is polled as soon as it has been read. Most are served from the page cache and
+//! finish in that first poll, so their replies can be sent together in one system call.
 
 use std::future::poll_fn;
 use std::io;
@@ -20,16 +20,17 @@ use super::request_reader::{Arrival, Load, Piece, RequestReader};
 use crate::outbox::{Frame, Outbox};
 use crate::protocol::{Command, RECEIVE_BUFFER_BYTES, command};
 
-/// Replies are sent after this many requests or bytes, even if more requests are waiting, so that
-/// a finished request does not wait for a whole queue of others that each block on the disk.
+/// Replies are sent after this many requests or bytes, even if more requests are waiting, so that a
+/// finished request does not wait for a whole queue of others that each block on the disk. Batches
+/// of 1 to 256 requests gave the same throughput, within the noise (see `journal/nbd.md`).
 const BATCH_REQUESTS: usize = 16;
 const BATCH_BYTES: usize = 256 << 10;
 
-/// Serves `device` to another agent, which expects structured replies and `base:allocation`.
+/// Serves `device` to another agent, with no handshake. The other end is [`crate::Client::over`].
 ///
 /// No request is started after `stop` has ended or the stream has failed. Every request that was
-/// started has finished by the time this returns, so poll it to its end. Once stopped, it sends
-/// only the replies that the stream takes without waiting.
+/// started has finished by the time this function returns, so the caller must not drop the future
+/// early. After `stop`, only the replies that the stream accepts without waiting are sent.
 pub async fn transmit(
     stream: impl ClientStream,
     device: &impl BlockDevice,
@@ -54,7 +55,8 @@ pub(super) async fn run(
     dialect: Dialect,
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    // Without `unconstrained`, a task that has used up its turn would be told "not yet".
+    // Once a task has used up its budget, tokio makes its futures return `Pending` even if they are
+    // ready. That must not hide `stop`, or a request could start after it.
     let mut stop = pin!(tokio::task::unconstrained(stop).fuse());
     let start = |piece, request| async move { (piece, device.execute(request).await) };
     let mut session = Session {
@@ -72,15 +74,18 @@ pub(super) async fn run(
     session.stream.map(drop)
 }
 
+/// The state of one connection in its transmission phase.
 struct Session<'a, Stream, Device, Running> {
     device: &'a Device,
-    /// Closed at the first failure, which takes its place.
+    /// The client's stream. The first failure replaces it with the error, which closes it.
     stream: io::Result<BufReader<Stream>>,
     dialect: Dialect,
     reader: RequestReader<'a, Device>,
     hang_up: HangUpWatch,
+    /// The client has disconnected or hung up, so no more requests are read.
     client_finished: bool,
     running: FuturesUnordered<Running>,
+    /// The memory that is set aside for the running requests.
     running_bytes: usize,
     outbox: Outbox,
 }
@@ -91,6 +96,8 @@ where
     Device: BlockDevice,
     Running: Future<Output = (Piece, Result<Reply, Error>)>,
 {
+    /// Repeatedly collects results, starts a batch of requests and sends replies. Is ready once the
+    /// connection is over and no request is running.
     fn poll(
         &mut self,
         context: &mut Context<'_>,
@@ -123,7 +130,8 @@ where
             } else if over {
                 self.device.hang_up();
             }
-            // Whatever made room may have let the intake go on, and nothing else would wake it.
+            // If a request finished or a reply was sent, the reader may have room again. Nothing
+            // would wake this task for that, so it goes round once more.
             if !progressed && self.outbox.len() == unsent {
                 return Poll::Pending;
             }
@@ -189,6 +197,8 @@ where
         self.running.len() < before
     }
 
+    /// Queues the reply to a piece that has finished, or closes the connection if no truthful reply
+    /// is possible.
     fn answer(&mut self, piece: &Piece, outcome: Result<Reply, Error>) {
         match outcome.and_then(|reply| encode(piece, self.dialect, reply)) {
             Ok(frame) => {
@@ -224,6 +234,7 @@ where
         true
     }
 
+    /// Closes the connection and discards the unsent replies. Running requests still finish.
     fn fail(&mut self, error: io::Error) {
         self.stream = Err(error);
         // The watch's descriptor would keep the socket open.
@@ -232,6 +243,8 @@ where
     }
 }
 
+/// Encodes the device's reply to a piece. Returns `None` for a piece of a write other than its
+/// last, and an error if the reply does not fit the request.
 fn encode(piece: &Piece, dialect: Dialect, reply: Reply) -> Result<Option<Frame>, Error> {
     let command = &piece.command;
     match (command.kind, reply) {
@@ -257,8 +270,10 @@ fn encode(piece: &Piece, dialect: Dialect, reply: Reply) -> Result<Option<Frame>
     }
 }
 
-/// Whether the connection must be dropped instead of reporting `error`. After a command's first
-/// piece, a read's reply has already announced success, and "refused" would be untrue of a write.
+/// Whether the connection must be closed instead of reporting `error`.
+///
+/// After a command's first piece, the header of a read's reply has already announced success. A
+/// refusal would tell the client that a write had no effect, although its first piece has landed.
 fn would_mislead(piece: &Piece, error: &Error) -> bool {
     match error {
         Error::MustDisconnect(_) => true,

@@ -27,12 +27,14 @@ const ENTRIES: TableDefinition<&str, Record> = TableDefinition::new("entries");
 const META: TableDefinition<&str, u64> = TableDefinition::new("meta");
 const FORMAT: &str = "format";
 const REVISION: &str = "revision";
-/// Drawn afresh for every backup, so that one copied over the original file is told from it, and
-/// whenever the file is found to have been put back from a copy.
+/// The key of a random number that is part of the store's identity. Every backup gets a new one, so
+/// that a backup which is copied over the original file is recognized. The store also draws a new
+/// one when it finds that its file has been put back from a copy.
 const NONCE: &str = "nonce";
-/// The identity of the [`Marker`]. Stores of older versions lack it.
+/// The key of the [`Marker`]'s identity. Stores that older versions wrote do not have it.
 const MARKER: &str = "marker";
 
+/// The open redb database. It holds a lock that keeps other processes out.
 #[derive(Debug)]
 pub(super) struct StoreFile {
     database: Database,
@@ -45,7 +47,8 @@ impl StoreFile {
         let failed = |error| open_error(directory, error);
         let path = directory.join(FILE_NAME);
         fs::create_dir_all(directory).map_err(|error| failed(error.into()))?;
-        // Otherwise a file that was closed cleanly is trusted, and damage to it is served as data.
+        // Without this check, redb trusts a file that was closed cleanly, and would return damaged
+        // contents as data.
         let database = Database::builder()
             .set_check_integrity_on_open(true)
             .create(&path);
@@ -79,7 +82,8 @@ impl StoreFile {
         })
     }
 
-    /// Makes a store that holds `listing`. It gets its name only once it is whole.
+    /// Creates a store that holds `listing`. The file is written under a temporary name, so that a
+    /// crash cannot leave a partial store.
     pub(super) fn create(directory: &Path, listing: &Listing) -> Result<(), OpenError> {
         let path = directory.join(FILE_NAME);
         if path.exists() {
@@ -123,7 +127,8 @@ impl StoreFile {
         Ok(Listing { entries, revision })
     }
 
-    /// Decides the transactions in order, and makes them all durable with one sync.
+    /// Tests and applies the transactions in order, and makes them all durable with one sync.
+    /// Returns each transaction's outcome, and the changes that they made.
     pub(super) fn commit(
         &self,
         group: &[Transaction],
@@ -172,6 +177,7 @@ fn conditions_hold(
     Ok(true)
 }
 
+/// Makes a transaction's writes at `revision`, and returns the changes.
 fn apply(
     entries: &mut Table<&str, Record>,
     transaction: &Transaction,
@@ -209,7 +215,7 @@ fn number(meta: &impl ReadableTable<&'static str, u64>, name: &str) -> Result<u6
     found.ok_or_else(|| redb::Error::Corrupted(format!("the store's {name} is missing")))
 }
 
-/// `None` if the file was never initialised.
+/// Returns the file's format, or `None` if the file was never initialised.
 fn format(database: &Database) -> Result<Option<u64>, redb::Error> {
     match database.begin_read()?.open_table(META) {
         Err(redb::TableError::TableDoesNotExist(_)) => Ok(None),
@@ -257,7 +263,8 @@ fn reconcile(database: &Database, marker: &mut Marker) -> Result<(), redb::Error
     Ok(marker.set(revision)?)
 }
 
-/// Leaves out the device number, which can change at a reboot.
+/// Builds the store's identity from its nonce, and from the file's inode and creation time. The
+/// device number is left out, because it can change at a reboot.
 fn identity(database: &Database, path: &Path) -> Result<String, redb::Error> {
     let nonce = number(&database.begin_read()?.open_table(META)?, NONCE)?;
     let metadata = fs::metadata(path)?;
@@ -273,7 +280,7 @@ fn identity(database: &Database, path: &Path) -> Result<String, redb::Error> {
     ))
 }
 
-/// Makes the file's name durable, and the name of its directory, which may be as new.
+/// Syncs the directory and its parent, since both the file and the directory may be new.
 fn sync_names(directory: &Path) -> Result<(), redb::Error> {
     File::open(directory)?.sync_all()?;
     Ok(File::open(directory.join(".."))?.sync_all()?)

@@ -7,9 +7,12 @@ use crate::{
     transaction::Revision,
 };
 
+/// The memory for the history. A watcher that falls further behind must list again. The value is a
+/// judgement, and holds more than one change to each of 40,000 records of 400 bytes.
 const BYTES_MAX: usize = 32 << 20;
 
-/// Invariant: holds every change later than `floor`, up to `newest`.
+/// The most recent changes, oldest first. It always holds every change whose revision is above
+/// `floor`, up to `newest`.
 #[derive(Debug)]
 pub(super) struct History {
     changes: VecDeque<Change>,
@@ -28,6 +31,7 @@ impl History {
         }
     }
 
+    /// Appends newly committed changes, and drops the oldest ones to stay within [`BYTES_MAX`].
     pub(super) fn extend(&mut self, changes: Changes) {
         for change in changes {
             self.bytes += footprint_bytes(&change);
@@ -42,7 +46,8 @@ impl History {
         }
     }
 
-    /// The changes under `prefix` that `seen` has not passed, which it then has.
+    /// Returns the changes under `prefix` that are later than `seen`, and advances `seen` past
+    /// them. Fails if some of those changes have been dropped.
     pub(super) fn catch_up(&self, prefix: &str, seen: &mut Revision) -> Result<Changes, Relist> {
         if *seen < self.floor {
             return Err(Relist);
@@ -50,7 +55,8 @@ impl History {
         let first = self
             .changes
             .partition_point(|change| change.revision <= *seen);
-        // A listing can be a moment ahead of the history.
+        // `seen` may be ahead of the history, because a listing can see a commit before the writer
+        // has added it here.
         *seen = self.newest.max(*seen);
         let unseen = self.changes.range(first..);
         Ok(unseen

@@ -1,10 +1,15 @@
-//! An empty file beside the database, whose name says which revision the store has reached.
+//! The marker: an empty file beside the database, whose name holds the store's latest revision.
 //!
-//! A database that is overwritten with an older copy of itself keeps its inode, and nothing in it
-//! shows that. The marker does. If the copy was merely laid over the directory, the newer marker is
-//! still there. If the newer one was deleted, the older one had to be made again, and is not the
-//! file that the database remembers. The marker is renamed only after a commit is durable, so a
-//! crash can leave it behind the database, but never ahead.
+//! The marker reveals that the database was overwritten with an older copy of itself, which keeps
+//! its inode and leaves no trace in its contents. There are two cases:
+//!
+//! - If the old files were copied over the directory, the newer marker is still there, and its
+//!   revision is above the database's.
+//! - If the newer marker was deleted first, the older one had to be created again. It is then a
+//!   different file from the one whose identity the database has stored.
+//!
+//! The marker is renamed only after a commit is durable. A crash can therefore leave it behind the
+//! database, but never ahead of it.
 
 use std::fs::{self, File};
 use std::io;
@@ -64,7 +69,8 @@ impl Marker {
         Ok(created_at ^ metadata.ino().reverse_bits())
     }
 
-    /// Notes that `revision` is durable. This needs no sync.
+    /// Renames the marker to record that `revision` is durable. The rename is not synced, because a
+    /// marker that is behind does no harm.
     pub(super) fn set(&mut self, revision: Revision) -> io::Result<()> {
         fs::rename(self.path(self.revision), self.path(revision))?;
         self.revision = revision;

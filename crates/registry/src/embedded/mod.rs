@@ -1,6 +1,7 @@
-//! The registry in one local file, for a single controller.
+//! The embedded store, which keeps the registry in one local file for a single controller.
 //!
-//! One thread writes. Transactions that arrive during its sync share the next one.
+//! One thread performs all writes, with group commit: the transactions that arrive during one sync
+//! share the next. Reads go straight to the file, and watches are served from a history in memory.
 
 mod file;
 mod history;
@@ -24,24 +25,29 @@ use crate::{
     transaction::{Outcome, Revision, Transaction},
 };
 
-/// The most transactions that wait for the writer, and so the most that share a sync.
+/// The most transactions that wait for the writer, and so the most that share a sync. The value is
+/// a judgement.
 const GROUP_MAX: usize = 1024;
 
 type Request = (Transaction, oneshot::Sender<Outcome>);
 
-/// Writes a listing of everything (the empty prefix), from either kind of store, as an embedded
-/// store in `directory`. It keeps the versions and has a new identity. To restore it, open it.
+/// Writes `listing` as a new embedded store in `directory`. The listing must be of the empty
+/// prefix, and may come from either kind of store. The new store keeps the keys' versions, and has
+/// an identity of its own. To restore the backup, open it.
 pub async fn backup(listing: Listing, directory: &Path) -> Result<(), OpenError> {
     let directory = directory.to_owned();
     blocking(move || StoreFile::create(&directory, &listing)).await
 }
 
+/// An open embedded store.
 #[derive(Debug)]
 pub(crate) struct Embedded {
     file: Arc<StoreFile>,
     history: watch::Receiver<History>,
+    /// What the latest campaign advertised, and its channel, which closes when it is dropped.
     leader: Mutex<Option<(String, watch::Sender<bool>)>>,
-    // Dropped in this order: closing the queue is what ends the writer.
+    // The order of these two fields matters. The writer ends only when its queue is closed, so the
+    // queue must be dropped before the writer is joined.
     requests: mpsc::Sender<Request>,
     _writer: JoinOnDrop,
 }
@@ -117,7 +123,8 @@ impl Registry for Embedded {
         Watch::new(stream::unfold(
             state,
             |(file, mut history, prefix, mut seen)| async move {
-                // A revision that the store has not reached comes from before a restore.
+                // `file` is present only for the first item. If the store has not reached the
+                // caller's revision, that revision is from before a restore, and the watch ends.
                 if let Some(file) = file {
                     let status = blocking(move || file.upgrade()?.status().ok()).await;
                     status.filter(|status| status.revision >= seen)?;
@@ -136,7 +143,7 @@ impl Registry for Embedded {
         ))
     }
 
-    /// The file's lock has already kept every rival out.
+    /// Wins at once, because the lock on the file already excludes every other candidate.
     fn campaign(&self, advertised: &str) -> Campaign {
         let (leadership, leading) = watch::channel(true);
         *self.leader.lock() = Some((advertised.to_owned(), leadership));
@@ -156,7 +163,8 @@ impl Registry for Embedded {
     }
 }
 
-/// Stops at the first failure: after a failed sync, only reopening tells what the file holds.
+/// The writer thread's loop. It stops at the first failure, because after a failed sync only
+/// reopening the file can show what it holds.
 fn write(file: &StoreFile, mut queue: mpsc::Receiver<Request>, history: &watch::Sender<History>) {
     let mut requests = Vec::new();
     while queue.blocking_recv_many(&mut requests, GROUP_MAX) > 0 {
@@ -174,6 +182,7 @@ fn write(file: &StoreFile, mut queue: mpsc::Receiver<Request>, history: &watch::
     }
 }
 
+/// Runs `work` on a blocking thread, and passes on any panic.
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(work)
         .await
@@ -186,7 +195,8 @@ async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) 
     }
 }
 
-/// Lets the directory be opened again as soon as the store is dropped.
+/// Waits for the writer thread when dropped, so that the file's lock is free as soon as the store
+/// has been dropped.
 #[derive(Debug)]
 struct JoinOnDrop(Option<JoinHandle<()>>);
 

@@ -1,8 +1,10 @@
-//! Gets an answer from whichever member can give one.
+//! Sends requests to an etcd cluster, and fails over between its members.
 //!
-//! A member that is paused or cut off says nothing, and neither does one that is merely slow.
-//! So a request is not timed out and retried: it stays open while the next member is asked too,
-//! and the first answer wins. That is only done with requests that can take effect at most once.
+//! A member that is paused or cut off cannot be told from one that is merely slow. If a request
+//! were timed out and retried, the slow first attempt could commit, and the retry would then report
+//! a conflict to the caller that had won. So the first attempt stays open while the next member is
+//! asked too, and the first response wins. This is known as hedging, and [`Race`] implements it. It
+//! is used only for requests that can take effect at most once, or that are harmless to repeat.
 
 use std::{
     net::SocketAddr,
@@ -27,14 +29,20 @@ use crate::{
     transaction::{Outcome, Revision},
 };
 
-/// Outlasts two of etcd's elections at its default timing.
+/// The time allowed for a request. It outlasts two of etcd's elections at its default timing.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a member may be silent before the next one is asked too. A guest is paused while a
+/// handoff waits for its transaction, so this is short. It and the next value are judgements, and
+/// `journal/registry.md` has the failover times that they give.
 const PAUSE_AFTER_SILENCE: Duration = Duration::from_millis(300);
+/// How long after a member's error the next one is asked.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(30);
-/// How long a conflict waits to hear whether an earlier attempt was its cause.
+/// After a conflict, how long to wait for the other open attempts. One of them may have committed,
+/// and so have caused the conflict.
 const CONFLICT_GRACE: Duration = Duration::from_secs(1);
 const SILENCE: &str = "no member of etcd answered in time";
 
+/// The connections to all the members of one etcd cluster.
 #[derive(Debug)]
 pub(super) struct Cluster {
     members: Vec<Arc<Member>>,
@@ -57,7 +65,7 @@ impl Cluster {
         }
     }
 
-    /// For a request that does no harm if repeated.
+    /// Sends a request that is harmless to repeat, and returns the first response.
     pub(super) async fn ask<M: Method>(&self, request: M) -> Result<M::Response, Error> {
         Ok(self.first_response(request).await?.1)
     }
@@ -67,7 +75,8 @@ impl Cluster {
         self.first_response(leader_request()).await
     }
 
-    /// For a transaction whose writes falsify its own conditions for good.
+    /// Commits a transaction through whichever member responds first. The transaction's writes must
+    /// make its own conditions false for good, because several members may receive it.
     pub(super) async fn commit_racing(&self, transaction: Txn) -> Result<Outcome, Error> {
         let mut race = Race::new(self, transaction);
         let mut conflict = false;
@@ -86,7 +95,9 @@ impl Cluster {
         }
     }
 
-    /// For any other transaction: a second copy could land late, say after a delete, and undo it.
+    /// Commits a transaction that must not be sent twice, because a second copy could take effect
+    /// late, for example after a delete, which it would undo. This finds a healthy member first,
+    /// and retries only when the request certainly did not reach etcd's log.
     pub(super) async fn commit_once(&self, transaction: Txn) -> Result<Outcome, Error> {
         let retry_until = Instant::now() + REQUEST_TIMEOUT;
         loop {
@@ -121,7 +132,8 @@ impl Cluster {
     }
 }
 
-/// Linearizable, and small, so it also serves to test a member.
+/// Returns a read of the leader key. The read is small and linearizable, so it also serves to test
+/// that a member is in touch with a quorum.
 pub(super) fn leader_request() -> Range {
     Range {
         key: keys::LEADER.into(),
@@ -138,6 +150,7 @@ fn outcome(response: &TxnResponse) -> Outcome {
     }
 }
 
+/// Converts the failure of a request that is known to have changed nothing.
 fn not_applied(failure: Failure) -> Error {
     match failure.kind {
         FailureKind::Refused => Error::Refused(failure.description),
@@ -147,15 +160,16 @@ fn not_applied(failure: Failure) -> Error {
 
 type Attempt<'a, Response> = BoxFuture<'a, (usize, Result<Response, Failure>)>;
 
-/// One request, put to one member after another.
+/// One request that is sent to one member after another, while the earlier attempts stay open.
 struct Race<'a, M: Method> {
     cluster: &'a Cluster,
     request: M,
     attempts: FuturesUnordered<Attempt<'a, M::Response>>,
     next_member: usize,
-    /// `None` once no more attempts are to be made.
+    /// When the next member is asked, or `None` if no more attempts are to be made.
     next_attempt: Option<Instant>,
     deadline: Instant,
+    /// Whether an attempt has failed in a way that leaves its effect unknown.
     failed_in_doubt: bool,
     last_failure: Option<Failure>,
 }
@@ -176,10 +190,12 @@ impl<'a, M: Method> Race<'a, M> {
         race
     }
 
-    /// `None` when time is up, or when no attempt is open and none will follow.
+    /// Waits for the next response, and starts further attempts meanwhile. Returns `None` at the
+    /// deadline, or when no attempt is open and none will follow.
     async fn next_response(&mut self) -> Option<(Arc<Member>, M::Response)> {
         while self.next_attempt.is_some() || !self.attempts.is_empty() {
-            // No attempt starts without time to finish: it could only add doubt.
+            // An attempt is not started just before the deadline. It would probably still be open
+            // then, and would make the outcome unknown.
             let next_attempt = self
                 .next_attempt
                 .filter(|at| *at + PAUSE_AFTER_SILENCE < self.deadline);
@@ -226,13 +242,13 @@ impl<'a, M: Method> Race<'a, M> {
         self.last_failure = Some(failure);
     }
 
-    /// Makes no more attempts, and waits only so long for the open ones.
+    /// Stops making attempts, and waits at most `grace` for the open ones.
     fn finish_within(&mut self, grace: Duration) {
         self.next_attempt = None;
         self.deadline = self.deadline.min(Instant::now() + grace);
     }
 
-    /// Whether an attempt that gave no answer may have reached the log, or may yet.
+    /// Whether an attempt that gave no response may have reached etcd's log, or may still do so.
     fn in_doubt(&self) -> bool {
         self.failed_in_doubt || !self.attempts.is_empty()
     }

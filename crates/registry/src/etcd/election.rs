@@ -1,4 +1,7 @@
-//! The leader is whoever's lease holds the leader key. Every candidate polls that key.
+//! Leader election through an etcd lease.
+//!
+//! The leader is the candidate whose lease is attached to the leader key. Every candidate polls
+//! that key. The leader renews its lease, and the others try to create the key once it has expired.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,12 +17,17 @@ use super::{
 };
 use crate::{error::Error, registry::Campaign, transaction::Outcome};
 
+/// The lease's time to live. The value is a judgement. With it, another controller was measured to
+/// lead about 3.5 s after the leader's death (see `journal/registry.md`).
 const LEASE: Duration = Duration::from_secs(3);
-/// Counted from before a renewal is sent, so a leader that is cut off steps down before etcd
-/// lets its lease go.
+/// How long a candidate considers itself leader after each renewal. It is shorter than the lease
+/// and is counted from before the renewal is sent, so a leader that is cut off steps down before
+/// etcd expires its lease.
 const TERM: Duration = Duration::from_millis(2800);
+/// The pause between polls, which gives a leader about ten chances to renew in each term.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// Starts the task that campaigns. It revokes its lease when the [`Campaign`] is dropped.
 pub(super) fn campaign(cluster: Arc<Cluster>, advertised: String) -> Campaign {
     let (leadership, leading) = watch::channel(false);
     let mut candidate = Candidate {
@@ -45,9 +53,11 @@ pub(super) fn campaign(cluster: Arc<Cluster>, advertised: String) -> Campaign {
 struct Candidate {
     cluster: Arc<Cluster>,
     advertised: String,
+    /// The lease that this candidate was granted last.
     lease: Option<u64>,
-    /// Only until it has first held office or seen a rival may it displace its own value, so
-    /// that two candidates that wrongly share one do not depose each other for ever.
+    /// True until the first poll has succeeded. Only then may the candidate displace a leader that
+    /// advertises the same value. Otherwise two candidates that share a value by mistake would
+    /// depose each other for ever.
     newly_started: bool,
 }
 
@@ -70,6 +80,7 @@ impl Candidate {
         }
     }
 
+    /// Polls until etcd responds. Returns the end of the new term, or `None` if leadership is lost.
     async fn renew(&mut self) -> Option<Instant> {
         loop {
             sleep(POLL_INTERVAL).await;
@@ -80,7 +91,8 @@ impl Candidate {
         }
     }
 
-    /// Keeps or takes office if it can, and then says when the term ends.
+    /// Renews or acquires the leadership if possible. Returns the end of the term if this candidate
+    /// now leads.
     async fn poll(&mut self) -> Result<Option<Instant>, Error> {
         let holder = self.cluster.ask(leader_request()).await?.entries.pop();
         let term_end = Instant::now() + TERM;
@@ -101,7 +113,8 @@ impl Candidate {
         Ok((leading && Instant::now() < term_end).then_some(term_end))
     }
 
-    /// If the outcome is unknown, the next poll finds this lease on the key or does not.
+    /// Tries to put the leader key under a new lease, on condition that the key has `version`,
+    /// where 0 means absent. If the outcome is unknown, the next poll sees whose lease the key has.
     async fn acquire(&mut self, version: u64) -> Result<bool, Error> {
         let lease = self
             .cluster
@@ -123,8 +136,9 @@ impl Candidate {
                 delete: None,
             }],
         };
-        // A late copy is harmless: the key is free again only once this lease is gone or
-        // displaced, and a put under a lease that nobody renews does not last.
+        // A duplicate of this transaction that arrives late is harmless. The key is free again only
+        // once this lease has expired or been displaced, and a key under a lease that nobody renews
+        // soon expires.
         Ok(self.cluster.commit_racing(acquire).await? != Outcome::Conflict)
     }
 }

@@ -1,4 +1,4 @@
-//! Where the registry's keys lie among etcd's, which other programs may share.
+//! The mapping from the registry's keys to etcd's. A prefix lets other programs share the cluster.
 
 const ENTRIES: &str = "tidewater/entries/";
 pub(super) const LEADER: &[u8] = b"tidewater/leader";
@@ -11,7 +11,8 @@ pub(super) fn decode(key: &[u8]) -> String {
     String::from_utf8_lossy(key.strip_prefix(ENTRIES.as_bytes()).unwrap_or(key)).into_owned()
 }
 
-/// A key above all that start with `prefix`, and below any other: no UTF-8 has the byte 0xff.
+/// Returns the exclusive end of the range of keys that start with `prefix`. Appending 0xff gives
+/// that, because the byte never occurs in UTF-8.
 pub(super) fn end_of(prefix: &str) -> Vec<u8> {
     let mut end = encode(prefix);
     end.push(0xff);

@@ -27,8 +27,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// connections: failover does not wait for them.
 const PING_INTERVAL: Duration = Duration::from_secs(10);
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
+/// The largest response that is accepted. The value is a judgement, far above a page of a listing.
 const RESPONSE_BYTES_MAX: usize = 256 << 20;
 
+/// A gRPC connection to one member. It connects on first use, and reconnects after a failure.
 #[derive(Debug)]
 pub(super) struct Member {
     address: SocketAddr,
@@ -41,15 +43,17 @@ pub(super) struct Failure {
     pub description: String,
 }
 
+/// What a failure says about whether the request took effect, and whether to retry it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum FailureKind {
-    /// The request never reached the log.
+    /// The request never reached etcd's Raft log. It may be retried.
     NotProposed,
-    /// As above, and no member would take it.
+    /// The request never reached the log, and every other member would refuse it too.
     Refused,
     /// The revision asked for is gone, or the response is too large.
     OutOfRange,
-    /// Anything else. Even "database space exceeded" can follow a write that was applied.
+    /// The request may have taken effect. Even "database space exceeded" can follow a write that
+    /// was applied.
     Unknown,
 }
 
@@ -67,7 +71,7 @@ impl Member {
         Self { address, channel }
     }
 
-    /// Has no time limit of its own.
+    /// Sends one request and waits for its response. The caller must apply a timeout.
     pub(super) async fn call<M: Method>(&self, message: M) -> Result<M::Response, Failure> {
         let path = PathAndQuery::from_static(M::PATH);
         let response = self
@@ -131,7 +135,8 @@ impl Member {
     }
 }
 
-/// Asks a member that knows no leader to say so at once, instead of waiting for one.
+/// Wraps a message with the header that makes a member fail at once if etcd has no leader, instead
+/// of waiting for an election.
 fn request<T>(message: T) -> Request<T> {
     let mut request = Request::new(message);
     request

@@ -40,7 +40,7 @@ pub(super) struct Range {
     pub range_end: Vec<u8>,
     #[prost(uint64, tag = "3")]
     pub limit: u64,
-    /// Zero for the newest.
+    /// The revision to read at, or zero for the newest.
     #[prost(uint64, tag = "4")]
     pub revision: u64,
 }
@@ -73,7 +73,7 @@ impl Method for Txn {
     type Response = TxnResponse;
 }
 
-/// Tests for equality, which is the default.
+/// A transaction's condition. The operator is left out, because the default is equality.
 #[derive(Clone, PartialEq, Message)]
 pub(super) struct Compare {
     #[prost(int32, tag = "2")]
@@ -139,7 +139,8 @@ impl Method for LeaseGrant {
     type Response = LeaseResponse;
 }
 
-/// A stream in etcd. One request and one response look the same as a plain call.
+/// Renews a lease. etcd defines this call as a stream, but a stream of one request and one response
+/// is the same on the wire as a plain call.
 #[derive(Clone, PartialEq, Message)]
 pub(super) struct LeaseKeepAlive {
     #[prost(uint64, tag = "1")]

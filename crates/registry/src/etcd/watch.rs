@@ -1,4 +1,4 @@
-//! Follows a prefix through one member, and moves to another when that one falls silent.
+//! Watches a prefix through one member of etcd, and moves to another when that member fails.
 
 use std::{sync::Arc, time::Duration};
 
@@ -17,7 +17,8 @@ use crate::{
     transaction::Revision,
 };
 
-/// Silence may mean no changes, or a member that is cut off. After this long, it is tested.
+/// How long a watch may be silent before its member is tested with a read. Silence may mean that
+/// nothing has changed, or that the member is cut off. The times here are judgements.
 const SILENCE_MAX: Duration = Duration::from_millis(500);
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
@@ -37,11 +38,14 @@ pub(super) fn watch(cluster: Arc<Cluster>, prefix: String, after: Revision) -> W
 
 type Source = (Arc<Member>, Streaming<WatchResponse>);
 
+/// The state of one watch, which outlasts its connection to any one member.
 struct Watcher {
     cluster: Arc<Cluster>,
     prefix: String,
-    /// Every change up to here has been delivered. etcd never splits a revision's events.
+    /// Every change up to this revision has been delivered. etcd never divides the events of one
+    /// revision between responses.
     seen: Revision,
+    /// The id of the cluster that the watch first connected to.
     cluster_id: Option<u64>,
     source: Option<Source>,
 }
@@ -68,21 +72,23 @@ impl Watcher {
         }
     }
 
-    /// `None` if no member can be followed just now.
+    /// Starts a watch on a healthy member. Returns `None` if there is none at the moment.
     async fn connect(&mut self) -> Result<Option<Source>, Relist> {
         let Ok((member, probe)) = self.cluster.probe().await else {
             return Ok(None);
         };
         let cluster_id = *self.cluster_id.get_or_insert(probe.header.cluster_id);
-        // A restored cluster would wait silently to reach the revision, by a different history.
+        // The cluster has been restored. A watch on it would wait silently until a different
+        // history reached the same revision.
         if cluster_id != probe.header.cluster_id || probe.header.revision < self.seen.0 {
             return Err(Relist);
         }
         let create = WatchCreate {
             key: keys::encode(&self.prefix),
             range_end: keys::end_of(&self.prefix),
-            // One early: etcd 3.4 lets a watch start at the very revision that it compacted,
-            // though that revision's deletes are gone. Zero would mean "from now".
+            // The watch starts one revision early, and `next` drops the repeated events. etcd 3.4
+            // lets a watch start at exactly the revision that it compacted, although that
+            // revision's deletes are gone. A start of zero would mean "from now".
             start_revision: self.seen.0.max(1),
         };
         let responses = timeout(MEMBER_TIMEOUT, member.watch(WatchRequest { create })).await;
@@ -92,7 +98,7 @@ impl Watcher {
             .map(|responses| (member, responses)))
     }
 
-    /// `None` if the member is lost.
+    /// Waits for the member's next events. Returns `None` if the member has failed.
     async fn receive(&mut self) -> Result<Option<Vec<Event>>, Relist> {
         let Some((member, responses)) = &mut self.source else {
             return Ok(None);
@@ -111,7 +117,7 @@ impl Watcher {
             response = responses.message() => match response {
                 Ok(Some(response)) if response.canceled => Err(Relist),
                 Ok(response) => Ok(response.map(|response| response.events)),
-                // Too large a backlog to receive.
+                // The missed changes are too large to receive in one response.
                 Err(status) if status.code() == Code::OutOfRange => Err(Relist),
                 Err(_) => Ok(None),
             },

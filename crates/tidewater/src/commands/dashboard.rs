@@ -1,4 +1,5 @@
-//! `dashboard`: passes a local browser's requests to the controllers, under our certificate.
+//! The `dashboard` command: a local proxy that passes a browser's requests to the controllers,
+//! using the operator's certificate. It listens only on loopback, and relays only `GET` requests.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -19,12 +20,14 @@ use crate::access::Access;
 use crate::daemon::stop_requested;
 use crate::output::Output;
 
-/// Less than the page's own patience, after which it would hang up on a controller that is silent.
+/// The time allowed for one controller. The dashboard's page abandons a request after 6 s, so this
+/// is shorter, to let the relay move on from a silent controller before that.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Args)]
 pub(crate) struct Dashboard {
-    /// The port on 127.0.0.1. Every user of this machine can look, and none can change anything
+    /// The port on 127.0.0.1. Every user of this machine can view the dashboard, but not change
+    /// anything
     #[arg(long, default_value_t = 7480)]
     port: u16,
 }
@@ -32,7 +35,7 @@ pub(crate) struct Dashboard {
 struct Relay {
     http: reqwest::Client,
     controllers: Vec<String>,
-    /// Moves on when that controller fails.
+    /// The controller to try first, modulo their number. It advances when that controller fails.
     preferred: AtomicUsize,
 }
 
@@ -64,10 +67,13 @@ impl Dashboard {
     }
 }
 
-/// A site that has pointed its own name at this machine is turned away by that name.
+/// Whether a request with this `Host` header and this path may be relayed.
+///
+/// Checking the host defeats DNS rebinding, in which a web site points its own name at this
+/// machine. Checking the path keeps the registry's backup from other users of the machine.
 fn may_relay(host: &str, path: &str) -> bool {
     let is_local = matches!(host.split(':').next(), Some("127.0.0.1" | "localhost"));
-    // Any other path might be a way of spelling the registry's backup.
+    // With escapes or backslashes, a path could name the backup without containing "/registry".
     let is_plain = path
         .bytes()
         .all(|byte| byte.is_ascii_alphanumeric() || b"/.-_".contains(&byte));

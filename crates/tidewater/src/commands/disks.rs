@@ -1,4 +1,4 @@
-//! `disk` and `standby`.
+//! The `disk` and `standby` commands.
 
 use std::path::{self, PathBuf};
 
@@ -14,6 +14,7 @@ use crate::output::Output;
 pub(crate) enum DiskCommand {
     /// Make a disk that reads as zeroes, and takes no space yet
     Create {
+        /// The disk's name
         disk: DiskName,
         /// Such as 200G or 2T
         #[arg(long, value_parser = parse_size)]
@@ -23,6 +24,7 @@ pub(crate) enum DiskCommand {
     },
     /// Adopt a raw image that is already on a host, in place
     Import {
+        /// The disk's name
         disk: DiskName,
         /// The image, under one of that agent's --allow-import directories
         #[arg(long, value_name = "FILE")]
@@ -35,7 +37,10 @@ pub(crate) enum DiskCommand {
         home: Home,
     },
     /// Show a disk, its copies, and where to attach it
-    Show { disk: DiskName },
+    Show {
+        /// The disk's name
+        disk: DiskName,
+    },
     /// List the disks
     List {
         /// Only those with a copy on this host
@@ -47,12 +52,13 @@ pub(crate) enum DiskCommand {
         /// Only those with a standby, or only those without
         #[arg(long, value_name = "true|false", hide_possible_values = true)]
         standby: Option<bool>,
-        /// Only those whose names start with this
+        /// Only those whose names start with this prefix
         #[arg(long)]
         prefix: Option<String>,
     },
-    /// Make a host's guest the disk's only writer, and print the lines to paste
+    /// Make a host's guest the disk's only writer, and print the hypervisor's configuration
     Attach {
+        /// The disk's name
         disk: DiskName,
         /// Where the guest runs. It need not be the owner
         #[arg(long)]
@@ -64,8 +70,9 @@ pub(crate) enum DiskCommand {
         #[arg(long)]
         force: bool,
     },
-    /// End a host's attachment for good. Refused while a guest there uses the disk
+    /// End a host's attachment permanently. Refused while a guest there uses the disk
     Detach {
+        /// The disk's name
         disk: DiskName,
         /// Where the guest ran
         #[arg(long)]
@@ -73,6 +80,7 @@ pub(crate) enum DiskCommand {
     },
     /// Grow a disk, and its standby. Guests see the new size when they next connect
     Resize {
+        /// The disk's name
         disk: DiskName,
         /// The new size
         #[arg(long, value_parser = parse_size)]
@@ -80,18 +88,26 @@ pub(crate) enum DiskCommand {
     },
     /// Delete a disk and its copies. An imported image is left where it is
     Delete {
+        /// The disk's name
         disk: DiskName,
         /// Delete it even if it is attached, or a guest is connected
         #[arg(long)]
         force: bool,
     },
     /// Compare the copies that should be equal, and exit 1 if they differ
-    Verify { disk: DiskName },
-    /// Have an owner that waits for another host serve without it. The disk may then lack
-    /// flushed writes which only that host holds
-    ForceStart { disk: DiskName },
-    /// Make a new disk from the standby's last point, or from a stale copy
+    Verify {
+        /// The disk's name
+        disk: DiskName,
+    },
+    /// Make an owner that is waiting for another host start serving without it. The disk may then
+    /// lack flushed writes that only the other host holds
+    ForceStart {
+        /// The disk's name
+        disk: DiskName,
+    },
+    /// Make a new disk from the standby's last recovery point, or from an old copy
     Recover {
+        /// The disk's name
         disk: DiskName,
         /// The new disk's name
         #[arg(long = "as", value_name = "NEW")]
@@ -102,6 +118,7 @@ pub(crate) enum DiskCommand {
     },
     /// Delete the old copy that a move left behind, or one that the `copy_kept` alert names
     DiscardCopy {
+        /// The disk's name
         disk: DiskName,
         /// The host that has the copy
         #[arg(long)]
@@ -110,11 +127,12 @@ pub(crate) enum DiskCommand {
 }
 
 #[derive(Debug, Args)]
+// The flags that `disk create` and `disk import` share.
 pub(crate) struct Home {
     /// The disk's first owner
     #[arg(long)]
     host: HostName,
-    /// Disks with one label are evacuated to one host, and hand over together
+    /// The disk's VM. Disks with the same label are evacuated to one host, and handed off together
     #[arg(long, value_name = "LABEL")]
     vm: Option<String>,
 }
@@ -227,6 +245,7 @@ impl DiskCommand {
 pub(crate) enum StandbyCommand {
     /// Give a disk a standby
     Add {
+        /// The disk's name
         disk: DiskName,
         /// Where to keep it [default: a host with room, in another rack if there is one]
         #[arg(long, value_name = "HOST")]
@@ -236,9 +255,15 @@ pub(crate) enum StandbyCommand {
         sync: bool,
     },
     /// Stop keeping a standby, and delete it. Also ends a `standby_lost` alert
-    Remove { disk: DiskName },
+    Remove {
+        /// The disk's name
+        disk: DiskName,
+    },
     /// Make the standby the owner. Refused unless no flushed write can be lost
-    Promote { disk: DiskName },
+    Promote {
+        /// The disk's name
+        disk: DiskName,
+    },
 }
 
 impl StandbyCommand {

@@ -1,4 +1,4 @@
-//! `evacuate` and `evacuation`.
+//! The `evacuate` and `evacuation` commands.
 
 use anyhow::{bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
@@ -16,7 +16,7 @@ pub(crate) struct Evacuate {
     /// A host to empty and cordon. May be repeated
     #[arg(long = "host", value_name = "HOST", group = "what")]
     hosts: Vec<HostName>,
-    /// A rack, for all its hosts. May be repeated
+    /// A rack whose hosts are all to be emptied and cordoned. May be repeated
     #[arg(long = "rack", value_name = "RACK", group = "what")]
     racks: Vec<String>,
     /// Show the plan and how long it should take, and change nothing. Exits 1 if a disk is blocked
@@ -32,7 +32,7 @@ pub(crate) struct Evacuate {
     /// name. Implies --hold and --wait.
     #[arg(long, value_name = "CMD")]
     exec: Option<String>,
-    /// Copy every disk at the same time, not just enough of them to fill the links
+    /// Copy every disk at the same time, instead of only enough of them to fill the links
     #[arg(long)]
     all_at_once: bool,
     #[command(flatten)]
@@ -59,7 +59,7 @@ impl Evacuate {
     }
 }
 
-/// Prints the answer to a dry run, and fails if any disk is blocked, as the real order would.
+/// Prints the plan from a dry run. Fails if any disk is blocked, as the real evacuation would.
 fn show_plan(plan: &Evacuation, output: &Output) -> anyhow::Result<()> {
     output.show(plan)?;
     if let Some(Blocked { disk, reason }) = plan.blocked.first() {
@@ -72,6 +72,7 @@ fn show_plan(plan: &Evacuation, output: &Output) -> anyhow::Result<()> {
 pub(crate) enum EvacuationCommand {
     /// Show an evacuation and its moves
     Show {
+        /// The evacuation's id, as `evacuation list` shows it
         id: String,
         /// Take over from an `evacuate --exec` that was interrupted
         #[arg(long, value_name = "CMD")]
@@ -81,12 +82,21 @@ pub(crate) enum EvacuationCommand {
     },
     /// List the evacuations
     List,
-    /// Start no more of its moves. Those under way carry on
-    Pause { id: String },
-    /// Carry on after a pause
-    Resume { id: String },
-    /// Abort its moves. Its hosts stay cordoned until `host uncordon`
-    Cancel { id: String },
+    /// Start no more of the evacuation's moves. Those under way continue
+    Pause {
+        /// The evacuation's id, as `evacuation list` shows it
+        id: String,
+    },
+    /// Continue an evacuation that was paused
+    Resume {
+        /// The evacuation's id, as `evacuation list` shows it
+        id: String,
+    },
+    /// Abort the evacuation's moves. Its hosts stay cordoned until `host uncordon`
+    Cancel {
+        /// The evacuation's id, as `evacuation list` shows it
+        id: String,
+    },
 }
 
 impl EvacuationCommand {
@@ -103,6 +113,8 @@ impl EvacuationCommand {
     }
 }
 
+/// Prints the evacuation. With `--wait` or `--exec`, this first waits for it to end, and fails
+/// unless it completed.
 async fn follow(
     client: &Client,
     mut evacuation: Evacuation,

@@ -1,4 +1,4 @@
-//! `events`.
+//! The `events` command, which prints the controller's event stream.
 
 use std::time::Duration;
 
@@ -7,6 +7,7 @@ use tidewater_api::{Client, ClientError};
 
 use crate::output::{Output, remark};
 
+/// The pause before asking again when no controller responds.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Args)]
@@ -14,7 +15,8 @@ pub(crate) struct Follow {
     /// Start from a cursor that --once gave, instead of from now
     #[arg(long, value_name = "CURSOR")]
     after: Option<String>,
-    /// Print one batch and a cursor. Without this, --json prints a value a line, for ever
+    /// Print one batch of events and a cursor, then exit. Otherwise --json prints one value per
+    /// line until interrupted
     #[arg(long)]
     once: bool,
 }

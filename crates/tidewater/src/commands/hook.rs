@@ -1,4 +1,7 @@
-//! `evacuate --exec`: an orchestrator's command decides each VM's handoff.
+//! `evacuate --exec`, which runs an operator's command to decide each VM's handoff.
+//!
+//! The evacuation's moves are held. Once all of a VM's moves are ready, the command runs, typically
+//! to migrate the VM. If it succeeds, the moves are completed, and otherwise they are aborted.
 
 use std::collections::{BTreeMap, HashSet};
 use std::io;
@@ -13,11 +16,12 @@ use crate::output::remark;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// The operator's command, and the moves that it has been run for.
 #[derive(Debug)]
 pub(super) struct Hook {
     client: Client,
     command: String,
-    /// The command runs once for a move, however often that falls back and is ready again.
+    /// The command runs only once for each move, even if the move falls behind and is ready again.
     started: HashSet<MoveId>,
 }
 
@@ -30,8 +34,10 @@ impl Hook {
         }
     }
 
+    /// Starts the command in the background for each VM whose unfinished moves are all ready.
     pub(super) fn run_for_ready(&mut self, moves: &[Move]) {
-        // A label and a disk may share a name, and are still two VMs.
+        // A disk with no label counts as a VM of its own name. The key's second part keeps it apart
+        // from a label that has the same name.
         let mut by_vm = BTreeMap::<_, Vec<Move>>::new();
         for job in moves.iter().filter(|job| !job.state.is_final()) {
             let name = job.vm.as_deref().unwrap_or(job.disk.as_str());
@@ -55,7 +61,7 @@ impl Hook {
         let disks: Vec<_> = moves.iter().map(|job| job.disk.as_str()).collect();
         let mut shell = Command::new("sh");
         shell.arg("-c").arg(&self.command).stdin(Stdio::null());
-        // Our stdout is for the answer alone.
+        // This program's stdout carries only its result, so the command's output goes to stderr.
         shell.stdout(io::stderr());
         shell.envs([
             ("TIDEWATER_VM", vm),
@@ -67,6 +73,7 @@ impl Hook {
     }
 }
 
+/// Runs the command for one VM, and then completes or aborts that VM's moves.
 async fn decide(client: Client, mut shell: Command, moves: Vec<Move>) {
     let failure = match shell.status().await {
         Ok(status) => (!status.success()).then(|| status.to_string()),
@@ -78,7 +85,8 @@ async fn decide(client: Client, mut shell: Command, moves: Vec<Move>) {
                 "{disk} stays, because the command failed ({failure})"
             ));
         }
-        // The wait that spawned this gives up if the silence lasts, and ends it too.
+        // This loop needs no bound of its own. If no controller responds for long enough, the wait
+        // for the evacuation fails, and the process exits.
         loop {
             let answer = match failure {
                 None => client.complete_move(id).await,

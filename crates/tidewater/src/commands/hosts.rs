@@ -1,4 +1,4 @@
-//! `host` and `rack`.
+//! The `host` and `rack` commands.
 
 use clap::Subcommand;
 use serde_json::json;
@@ -16,14 +16,26 @@ pub(crate) enum HostCommand {
         #[arg(long)]
         rack: Option<String>,
     },
-    /// Place nothing more on a host
-    Cordon { host: HostName },
+    /// Stop placing disks and standbys on a host
+    Cordon {
+        /// The host's name
+        host: HostName,
+    },
     /// Let disks be placed on a host again, such as after its evacuation
-    Uncordon { host: HostName },
-    /// Forget a host that is gone for good, and write off the disks that only it had
-    Remove { host: HostName },
+    Uncordon {
+        /// The host's name
+        host: HostName,
+    },
+    /// Remove a host that is permanently gone, and write off the disks that only it had
+    Remove {
+        /// The host's name
+        host: HostName,
+    },
     /// Refuse every certificate issued to a host until now. For other roles, see `tls revoke`
-    Revoke { host: HostName },
+    Revoke {
+        /// The host's name
+        host: HostName,
+    },
 }
 
 impl HostCommand {
@@ -64,8 +76,9 @@ impl HostCommand {
 pub(crate) enum RackCommand {
     /// List the racks
     List,
-    /// Cap what all a rack's hosts together may send to other racks
+    /// Limit the total rate at which a rack's hosts send to other racks
     Set {
+        /// The rack's name
         rack: String,
         /// A rate such as 100Gbit, or `none`
         #[arg(long, value_name = "RATE")]

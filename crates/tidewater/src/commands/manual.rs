@@ -1,4 +1,4 @@
-//! What packagers generate from the command line's definition.
+//! Hidden commands with which a package's build generates shell completions and man pages.
 
 use std::path::PathBuf;
 use std::{fs, io};

@@ -1,4 +1,5 @@
-//! Each command's flags, beside what it does.
+//! The subcommands. Each module holds the flags of a group of commands, and the code that runs
+//! them.
 
 mod dashboard;
 mod disks;

@@ -1,4 +1,4 @@
-//! `move`.
+//! The `move` commands.
 
 use anyhow::{Context, ensure};
 use clap::Subcommand;
@@ -14,11 +14,13 @@ use crate::wait;
 pub(crate) enum MoveCommand {
     /// Start moving a disk
     Start {
+        /// The disk to move
         disk: DiskName,
         /// The destination [default: a host with room]
         #[arg(long, value_name = "HOST")]
         to: Option<HostName>,
-        /// Cap all the move's bytes, mirrored writes included, slowing the guest if need be
+        /// Limit the rate of all the move's traffic, including mirrored writes. The guest is slowed
+        /// if necessary
         #[arg(long, value_name = "RATE", value_parser = parse_rate)]
         limit: Option<u64>,
         /// Stay `ready` until `move complete` or `move abort`
@@ -31,6 +33,7 @@ pub(crate) enum MoveCommand {
     },
     /// Show a move
     Show {
+        /// The move's id, as `move list` shows it
         id: String,
         #[command(flatten)]
         waiting: Waiting,
@@ -50,16 +53,21 @@ pub(crate) enum MoveCommand {
         #[arg(long)]
         active: bool,
     },
-    /// Let a held move hand over
+    /// Let a held move hand the disk over to its destination
     Complete {
+        /// The move's id, as `move list` shows it
         id: String,
         #[command(flatten)]
         waiting: Waiting,
     },
-    /// Leave the disk where it is. Exits 1 if the handoff has been decided already
-    Abort { id: String },
-    /// Change the cap of a move that is under way
+    /// Stop a move, and leave the disk where it is. Exits 1 if the handoff has already been decided
+    Abort {
+        /// The move's id, as `move list` shows it
+        id: String,
+    },
+    /// Change the rate limit of a move that is under way
     Limit {
+        /// The move's id, as `move list` shows it
         id: String,
         /// A rate such as 300MB, or `none`
         rate: Cap,
@@ -137,7 +145,8 @@ impl MoveCommand {
     }
 }
 
-/// To an operator an id is any text, so a malformed one is a move that doesn't exist.
+/// Parses a move's id. Operators treat ids as opaque text, so a malformed one is reported as a move
+/// that does not exist, and not as bad usage.
 fn parse_move_id(id: &str) -> anyhow::Result<MoveId> {
     id.parse()
         .ok()

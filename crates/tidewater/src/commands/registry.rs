@@ -1,4 +1,4 @@
-//! `registry`.
+//! The `registry` commands, which back up and restore the registry.
 
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
@@ -15,11 +15,15 @@ use crate::output::Output;
 #[derive(Debug, Subcommand)]
 pub(crate) enum RegistryCommand {
     /// Save the whole registry, as it is at one instant
-    Backup { file: PathBuf },
+    Backup {
+        /// The backup's file
+        file: PathBuf,
+    },
     /// Fill a new, empty store from a backup. Start the controllers on it afterwards
     Restore {
+        /// The backup's file
         file: PathBuf,
-        /// As for `tidewater controller`
+        /// The store to fill, written as for `tidewater controller --store`
         #[arg(long, value_name = "DIR|etcd://IP:PORT[,IP:PORT...]")]
         store: String,
     },
@@ -51,7 +55,8 @@ impl RegistryCommand {
     }
 }
 
-/// A crash leaves the last backup or this one, never a part.
+/// Writes the backup durably, through a rename. A crash leaves either the previous file or the
+/// whole new one.
 fn save(backup: &Value, file: &Path) -> anyhow::Result<()> {
     let file = path::absolute(file)?;
     let directory = file.parent().context("give a file's name")?;

@@ -94,7 +94,7 @@ impl RevokeArguments {
     }
 }
 
-/// A request to revoke one certificate, and no other of its name.
+/// Builds a request to revoke one certificate, and no other that has the same name.
 fn only(certificate: Identity) -> Revoke {
     Revoke {
         role: certificate.role,

@@ -1,4 +1,4 @@
-//! `tls`.
+//! The `tls` commands, which manage the cluster's certificate authority and its certificates.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -15,33 +15,38 @@ use crate::present::ListedCertificate;
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum TlsCommand {
-    /// Make the cluster's authority. Keep its directory off the hosts
+    /// Create the cluster's certificate authority. Keep its directory off the hosts
     Init {
+        /// The certificate authority's directory
         #[arg(value_name = "CA_DIR")]
         authority: PathBuf,
     },
-    /// Make a directory for --tls. Issuing into it again renews it, with no restart
+    /// Issue a certificate into a directory for --tls. Issuing into it again renews it, with no
+    /// restart
     Issue {
+        /// The certificate authority's directory
         #[arg(value_name = "CA_DIR")]
         authority: PathBuf,
         /// controller, host, operator, viewer or guest
         #[arg(long)]
         role: Role,
-        /// A host's is its agent's --name, and a guest's is its disk
+        /// The holder's name. For a host this is its agent's --name, and for a guest it is the
+        /// disk's name
         #[arg(long)]
         name: String,
         /// Where QEMU, browsers and the like reach this host or controller. May be repeated
         #[arg(long = "address", value_name = "IP_OR_DNS")]
         addresses: Vec<String>,
-        /// Such as 90d [default: a year]
+        /// How long the certificate is valid, such as 90d [default: a year]
         #[arg(long, value_name = "TIME", value_parser = parse_duration)]
         valid_for: Option<Duration>,
-        /// The directory to fill. A guest's suits QEMU and libnbd as it is
+        /// The directory to write. QEMU and libnbd can use a guest's directory as it is
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
     },
     /// List the certificates that an authority has issued
     List {
+        /// The certificate authority's directory
         #[arg(value_name = "CA_DIR")]
         authority: PathBuf,
     },

@@ -1,4 +1,4 @@
-//! Values that several commands take.
+//! Flags and values that several commands share.
 
 use std::str::FromStr;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::Args;
 use tidewater_api::units::{BadQuantity, parse_duration, parse_rate};
 
-/// Bytes a second, or `none` to lift a cap.
+/// A rate limit in bytes per second, or `None` for no limit, which the operator writes as `none`.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Cap(pub(super) Option<u64>);
 
@@ -24,7 +24,7 @@ impl FromStr for Cap {
 
 #[derive(Clone, Copy, Debug, Args)]
 pub(crate) struct GiveUp {
-    /// Fail a move that has been without its peer for this long [default: 10m]
+    /// Fail a move whose source and destination have been out of touch for this long [default: 10m]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     give_up: Option<Duration>,
 }

@@ -19,7 +19,7 @@ use crate::output::remark;
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const LOG_LINES_SHOWN: usize = 8;
 
-/// Dropping it ends its processes, and then removes its files.
+/// The demo's processes and files. Dropping it kills the processes, and then removes the files.
 #[derive(Debug)]
 pub(super) struct Cluster {
     processes: Vec<Process>,
@@ -46,7 +46,8 @@ impl Drop for Process {
 }
 
 impl Cluster {
-    /// `hosts` are names and racks, and `uplink` is in bytes a second.
+    /// Starts a controller and the agents, in a new directory under `parent`. `hosts` holds each
+    /// host's name and rack, and `uplink` is in bytes per second.
     pub(super) fn start(
         parent: &Path,
         hosts: &[(&'static str, &str)],
@@ -89,6 +90,7 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// Waits until every host has registered, and returns an operator's client.
     pub(super) async fn wait_until_up(&mut self) -> Result<Client> {
         let operator = Security::load(self.issue(Role::Operator, "demo")?)?;
         let client = Client::new(vec![self.controller.to_string()], &operator);
@@ -114,7 +116,7 @@ impl Cluster {
         }
     }
 
-    /// A directory for `--tls`.
+    /// Issues a certificate, and returns its directory for `--tls`.
     pub(super) fn issue(&self, role: Role, name: &str) -> Result<PathBuf> {
         let out = self.path(&format!("tls/{role}-{name}"));
         let address = [self.controller.ip().to_string()];
@@ -134,7 +136,7 @@ impl Cluster {
         self.directory.path().join(name)
     }
 
-    /// The end of each log, since the files are about to go.
+    /// Returns the last lines of each process's log, to show before the files are removed.
     pub(super) fn log_tails(&self) -> String {
         let tail = |Process { name, log, .. }: &Process| {
             let log = fs::read_to_string(log).unwrap_or_default();
@@ -145,10 +147,10 @@ impl Cluster {
         self.processes.iter().map(tail).collect()
     }
 
-    /// The last of `flags` is given the process's own directory.
+    /// Starts one daemon. Its data directory is appended as the value of the last of `flags`.
     fn spawn(&mut self, role: Role, name: &'static str, flags: &[&str]) -> Result<()> {
         let log = self.path(&format!("{name}.log"));
-        // This very program, even if its file has since been rebuilt.
+        // This path runs the current program even if its file has since been replaced.
         let mut command = Command::new("/proc/self/exe");
         command.arg0("tidewater");
         command
@@ -160,7 +162,8 @@ impl Cluster {
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .stderr(File::create(&log)?);
-        // Ctrl-C reaches only the demo, which cleans up in order. If it is killed, they follow.
+        // With a process group of its own, the daemon does not receive Ctrl-C, so the demo can
+        // clean up in order. If the demo is killed, the parent-death signal kills the daemon too.
         command.process_group(0);
         let parent = getpid();
         // SAFETY: between fork and exec, this makes only system calls, and allocates nothing.
@@ -184,7 +187,8 @@ impl Cluster {
     }
 }
 
-/// On a loopback address of the demo's own, where nobody takes a port before its process does.
+/// Finds free ports on a random loopback address. Nothing else is likely to use that address, so
+/// the ports stay free until the daemons bind them.
 fn free_addresses(count: usize) -> io::Result<Vec<SocketAddr>> {
     let address = Ipv4Addr::new(127, 77, fastrand::u8(..), fastrand::u8(1..255));
     let held: io::Result<Vec<_>> = (0..count)

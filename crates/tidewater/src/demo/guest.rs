@@ -1,4 +1,4 @@
-//! A stand-in for a VM, which knows what every block of its disk must hold.
+//! A simulated VM, which writes to its disk over NBD and knows what every block must hold.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -20,6 +20,7 @@ const BLOCK_BYTES: usize = 4096;
 const PIECE_BLOCKS: usize = PIECE_BYTES as usize / BLOCK_BYTES;
 const PIECES_IN_FLIGHT: usize = 4;
 
+/// A guest's workload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Pattern {
@@ -37,7 +38,7 @@ impl Pattern {
         }
     }
 
-    /// The blocks in a write, and the time between writes.
+    /// Returns the number of blocks in each write, and the time between writes.
     fn pace(self) -> (usize, Duration) {
         match self {
             Self::Random => (1, Duration::from_millis(1)),
@@ -47,6 +48,8 @@ impl Pattern {
     }
 }
 
+/// A simulated VM. A block's contents are computed from the seed, the block's number and its
+/// version, so the guest can verify the disk without keeping a copy of it.
 #[derive(Debug)]
 pub(super) struct Guest {
     pattern: Pattern,
@@ -86,7 +89,8 @@ impl Guest {
         Ok(())
     }
 
-    /// Writes through `attach_uri`, and goes wherever that changes to, until its sender is dropped.
+    /// Writes to the disk at `attach_uri`, and reconnects whenever that URI changes. Returns when
+    /// the channel's sender is dropped.
     pub(super) async fn run(&mut self, mut attach_uri: watch::Receiver<String>) -> Result<()> {
         let mut ticks = interval(self.pattern.pace().1);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -166,13 +170,15 @@ impl Guest {
         }
     }
 
+    /// Returns the disk offset of a block of data. The pieces are spread evenly over the disk.
     fn offset(&self, block: usize) -> u64 {
         let slots = DISK_BYTES / u64::from(PIECE_BYTES);
         let stride = slots / (self.versions.len() / PIECE_BLOCKS) as u64 * u64::from(PIECE_BYTES);
         (block / PIECE_BLOCKS) as u64 * stride + (block % PIECE_BLOCKS * BLOCK_BYTES) as u64
     }
 
-    /// Noise that no compressor can shrink, and that differs for each block and version.
+    /// Generates the blocks' current contents, which are incompressible and differ for each block
+    /// and version.
     fn contents(&self, blocks: Range<usize>) -> Bytes {
         let mut data = vec![0; blocks.len() * BLOCK_BYTES];
         for (block, bytes) in blocks.zip(data.chunks_mut(BLOCK_BYTES)) {

@@ -1,4 +1,5 @@
-//! `demo`: a cluster on this machine, one of whose hosts is evacuated under its guests.
+//! The `demo` command. It starts a cluster on this machine, evacuates one host while simulated
+//! guests write to its disks, and then verifies every block on the new owners.
 
 mod cluster;
 mod guest;
@@ -35,6 +36,7 @@ const DISKS: [(&str, Pattern); 3] = [
     ("archive", Pattern::Sequential),
     ("mail", Pattern::FlushHeavy),
 ];
+/// How long the demo waits for a controller that has stopped responding.
 const TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Args)]
@@ -42,10 +44,10 @@ pub(crate) struct Demo {
     /// Leave the cluster up afterwards, until Ctrl-C
     #[arg(long)]
     keep: bool,
-    /// The data on each of the three disks. It takes six times this much space
+    /// The amount of data on each of the three disks. The demo needs six times this much space
     #[arg(long, value_name = "SIZE", default_value = "256M", value_parser = parse_size)]
     data: u64,
-    /// What each host may send
+    /// The rate at which each host may send
     #[arg(long, value_name = "RATE", default_value = "600Mbit", value_parser = parse_rate)]
     uplink: u64,
     /// Where to keep the cluster's files [default: the temporary directory]
@@ -58,7 +60,7 @@ pub(crate) struct Demo {
 struct Machine {
     disk: DiskName,
     pattern: Pattern,
-    /// Changed to migrate the guest, and dropped to stop it.
+    /// The URI that the guest writes to. Changing it migrates the guest, and dropping it stops it.
     attach_uri: watch::Sender<String>,
     guest: JoinHandle<Result<Guest>>,
 }
@@ -129,6 +131,7 @@ impl Demo {
     }
 }
 
+/// Creates a disk on the source host, fills it with data, and starts its guest.
 async fn boot(
     cluster: &Cluster,
     client: &Client,
@@ -158,7 +161,8 @@ async fn boot(
     })
 }
 
-/// The hypervisor's part. A guest rides out the handoff on the old host, and then follows its disk.
+/// Does what a hypervisor would do. A guest stays on the old host during the handoff, and is moved
+/// to the disk's new owner afterwards.
 fn migrate_guests(evacuation: &Evacuation, machines: &[Machine], hosts: &[Host]) {
     for job in evacuation
         .moves
@@ -177,6 +181,7 @@ fn migrate_guests(evacuation: &Evacuation, machines: &[Machine], hosts: &[Host])
     }
 }
 
+/// Stops a guest, and checks that the disk's new owner holds all of its writes.
 async fn verify(client: &Client, machine: Machine, evacuation: &Evacuation) -> Result<Verified> {
     let Machine {
         disk,
@@ -191,7 +196,7 @@ async fn verify(client: &Client, machine: Machine, evacuation: &Evacuation) -> R
         .iter()
         .find(|job| job.disk == disk)
         .context("a disk was left")?;
-    // The host's own copy, which never forwards.
+    // Read through the URI of the host's own copy, which never forwards to another host.
     let copy = client
         .disk(&disk)
         .await?
@@ -213,6 +218,7 @@ async fn verify(client: &Client, machine: Machine, evacuation: &Evacuation) -> R
     })
 }
 
+/// Returns the instructions that `--keep` prints.
 fn how_to_use(cluster: &Cluster) -> Result<String> {
     let binary = env::current_exe()?;
     Ok(format!(

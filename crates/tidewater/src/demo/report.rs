@@ -1,4 +1,4 @@
-//! What the demo found.
+//! The summary that the demo prints at its end.
 
 use serde::Serialize;
 use tidewater_api::units::{show_link_rate, show_seconds, show_size};
@@ -11,7 +11,7 @@ use crate::present::table;
 #[derive(Debug, Serialize)]
 pub(super) struct Report {
     pub(super) seconds: f64,
-    /// The data that was on the host at the start, over its uplink.
+    /// The time that sending the host's initial data once would take at its full uplink rate.
     pub(super) wire_limit_seconds: f64,
     pub(super) data_bytes: u64,
     pub(super) uplink_bytes_per_second: u64,
@@ -26,9 +26,9 @@ pub(super) struct Verified {
     pub(super) owner: HostName,
     pub(super) bytes_sent: u64,
     pub(super) writes: u64,
-    /// At the handoff, as the source measured it.
+    /// The guest's pause at the handoff, as the source measured it.
     pub(super) pause_ms: f64,
-    /// At any time, as the guest measured it.
+    /// The guest's slowest write in the whole run, as the guest measured it.
     pub(super) slowest_write_ms: f64,
 }
 

@@ -1,4 +1,4 @@
-//! What to tell a hypervisor about an attachment.
+//! The output of `disk attach`: the configuration that each hypervisor needs to use the disk.
 
 use tidewater_api::Attachment;
 

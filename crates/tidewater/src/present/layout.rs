@@ -8,9 +8,10 @@ use tidewater_api::units::show_seconds;
 
 use crate::output::ForPeople;
 
-/// A type that is listed one to a line.
+/// A type that is listed as a table, with one row for each value.
 pub(super) trait Row {
     const HEADINGS: &[&str];
+    /// The sentence that is printed in place of an empty table.
     const WHEN_NONE: &str;
 
     fn cells(&self) -> Vec<String>;
@@ -25,11 +26,13 @@ impl<R: Row> ForPeople for Vec<R> {
     }
 }
 
+/// Converts each value to a string, to make one row of a table.
 macro_rules! cells {
     ($($value:expr),+ $(,)?) => { vec![$($value.to_string()),+] };
 }
 pub(super) use cells;
 
+/// Aligns the rows in columns, without borders. `headings` may be empty.
 pub(crate) fn table(headings: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> String {
     let mut table = Table::new();
     table.load_style(presets::NOTHING).add_rows(rows);
@@ -42,7 +45,7 @@ pub(crate) fn table(headings: &[&str], rows: impl IntoIterator<Item = Vec<String
     table.trim_fmt()
 }
 
-/// A line for each field that has a value.
+/// Renders names and values in two columns, and leaves out the fields that have no value.
 pub(super) fn fields<const COUNT: usize>(fields: [(&str, Option<String>); COUNT]) -> String {
     table(
         &[],
@@ -64,10 +67,12 @@ pub(super) fn joined(values: &[impl Display]) -> String {
         .join(", ")
 }
 
+/// Renders a time in UTC, to the second.
 pub(super) fn moment(at: Timestamp) -> String {
     format!("{at:.0}")
 }
 
+/// Renders the time from start to end, or returns `None` if there is no end yet.
 pub(super) fn took(started_at: Timestamp, ended_at: Option<Timestamp>) -> Option<String> {
     Some(show_seconds(
         ended_at?.duration_since(started_at).as_secs_f64().max(0.0),

@@ -1,4 +1,4 @@
-//! What people see of each of the API's types.
+//! Renders the API's types as the text that commands print without `--json`.
 
 mod attachment;
 mod certificates;

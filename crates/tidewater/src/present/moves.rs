@@ -52,7 +52,7 @@ impl ForPeople for Move {
     }
 }
 
-/// The one thing most worth knowing about a move, beyond its state.
+/// Returns the most useful fact about a move besides its state, or an empty string.
 pub(crate) fn move_note(job: &Move) -> String {
     if job.state == MoveState::Completed {
         return format!("the guest paused for {:.1} ms", job.pause_ms);
@@ -146,7 +146,7 @@ impl ForPeople for Evacuation {
     }
 }
 
-/// What has yet to leave, unless all has.
+/// Describes what an evacuation still has to move. Returns `None` once it has completed.
 pub(crate) fn evacuation_left(evacuation: &Evacuation) -> Option<String> {
     let counted = |count, noun| format!("{count} {noun}{}", if count == 1 { "" } else { "s" });
     let mut text = counted(evacuation.disks_left, "disk");
@@ -162,7 +162,8 @@ pub(crate) fn evacuation_left(evacuation: &Evacuation) -> Option<String> {
     (evacuation.state != EvacuationState::Completed).then_some(text)
 }
 
-/// What the move has sent, or that this is unknown because its source is out of reach.
+/// Renders the bytes that a move has sent. If its source has not reported, the figure is only a
+/// lower bound.
 fn show_sent(job: &Move) -> String {
     match (job.is_unheard, job.bytes_sent) {
         (false, bytes) => show_size(bytes),

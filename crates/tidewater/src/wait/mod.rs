@@ -1,7 +1,8 @@
-//! `--wait`: following a move or an evacuation to its end.
+//! `--wait`, which follows a move or an evacuation until it ends.
 //!
-//! The controller's event stream says at once when to look again, so the end is seen within a
-//! round trip. Looking on a timer as well keeps the figures fresh, and covers a lost event.
+//! The job is polled whenever the controller's event stream mentions it, so its end is seen within
+//! a round trip. It is also polled on a timer, which keeps the figures fresh and covers a lost
+//! event.
 
 mod progress;
 
@@ -16,25 +17,31 @@ use tokio::time::{Instant, sleep, timeout};
 use self::progress::{Line, ProgressDisplay};
 use crate::present::evacuation_left;
 
+/// The longest time between polls. It is a judgement of what looks live on a terminal.
 const REFRESH: Duration = Duration::from_millis(250);
-/// However many events there are, looks are no closer together than this.
+/// The shortest time between polls, which keeps a burst of events from flooding the controller.
 const POLL_GAP_MIN: Duration = Duration::from_millis(10);
-/// An evacuation may have hundreds of moves under way, and a screen has few lines.
+/// The most moves that get a progress bar. An evacuation may have hundreds under way, which would
+/// not fit on a screen.
 const MOVES_SHOWN_MAX: usize = 12;
 
-/// Something that a controller is working on.
+/// A long-running operation that can be waited for: a move or an evacuation.
 pub(crate) trait Job: Clone {
-    /// As in `tidewater NOUN show ID`.
+    /// The job's subcommand, as in `tidewater NOUN show ID`.
     const NOUN: &str;
 
     fn id(&self) -> String;
     fn has_ended(&self) -> bool;
+    /// Whether `event` is a reason to poll this job at once.
     fn is_affected_by(&self, event: &Event) -> bool;
+    /// Returns the lines of the progress display.
     fn lines(&self) -> Vec<Line>;
+    /// Fetches the job's current state from a controller.
     async fn latest(&self, client: &Client) -> Result<Self, ClientError>;
 }
 
-/// Keeps `job` up to date until it has ended, or no controller has answered for `patience`.
+/// Keeps `job` up to date and shows its progress, until it has ended. `observe` is called with each
+/// state before the last. Fails if no controller has responded for `silence_timeout`.
 pub(crate) async fn until_ended<J: Job>(
     client: &Client,
     job: &mut J,
@@ -72,6 +79,7 @@ pub(crate) async fn until_ended<J: Job>(
     outcome.with_context(|| format!("stopped waiting; `tidewater {noun} show {id} --wait` resumes"))
 }
 
+/// Follows the event stream for ever, and notifies `changed` whenever the job may have changed.
 async fn listen(client: &Client, job: &impl Job, changed: &Notify) -> Infallible {
     let mut cursor = None;
     loop {

@@ -1,4 +1,4 @@
-//! Progress on stderr: bars on a terminal, and elsewhere a few plain lines.
+//! The progress display on stderr. It draws bars on a terminal, and otherwise prints plain lines.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -10,9 +10,10 @@ use tidewater_api::{Move, MoveState};
 use crate::output::remark;
 use crate::present::move_note;
 
-/// How often a log hears of work that stays in one phase.
+/// Without a terminal, how often a line is repeated for a job whose phase has not changed.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
 
+/// The progress of one move, or of a whole evacuation.
 #[derive(Debug)]
 pub(crate) struct Line {
     pub(super) subject: String,
@@ -69,7 +70,7 @@ impl ProgressDisplay {
         }
     }
 
-    /// Says something once, however often it is true.
+    /// Prints a message above the bars, unless it is the same as the last one.
     pub(super) fn remark(&mut self, text: &'static str) {
         if self.last_remark.replace(text) != Some(text) {
             self.screen.suspend(|| remark(text));
