@@ -93,7 +93,7 @@ pub struct Change {
     pub revision: Revision,
 }
 
-/// The changes of one or more whole transactions, oldest first. A watch never returns none.
+/// The changes of one or more whole transactions, oldest first. The list is never empty.
 pub type Changes = Vec<Change>;
 
 /// A watch cannot continue without missing changes. The caller must list again, and start a new

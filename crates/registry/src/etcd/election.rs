@@ -41,10 +41,10 @@ pub(super) fn campaign(cluster: Arc<Cluster>, advertised: String) -> Campaign {
             () = leadership.closed() => {}
             () = candidate.run(&leadership) => {}
         }
-        if let Some(lease) = candidate.lease {
-            if let Err(error) = candidate.cluster.ask(LeaseRevoke { lease }).await {
-                tracing::debug!(%error, "cannot revoke the leader's lease, so it is left to expire");
-            }
+        if let Some(lease) = candidate.lease
+            && let Err(error) = candidate.cluster.ask(LeaseRevoke { lease }).await
+        {
+            tracing::debug!(%error, "cannot revoke the leader's lease, so it is left to expire");
         }
     });
     Campaign(leading)
