@@ -61,8 +61,8 @@ fn outcome(frames: &Frames, at_once: usize) -> (Vec<u8>, Vec<Runs>) {
     };
     inbound.apply(start, Bytes::new()).unwrap();
     let apply = |batch: &[_]| inbound.apply_blocks(batch.to_vec()).unwrap();
-    let answers = frames.chunks(at_once).flat_map(apply).collect();
-    (volume.image().read(0..size_bytes).unwrap(), answers)
+    let differing = frames.chunks(at_once).flat_map(apply).collect();
+    (volume.image().read(0..size_bytes).unwrap(), differing)
 }
 
 #[test]

@@ -79,20 +79,20 @@ async fn a_frame_that_is_too_large_is_refused_from_its_header_alone() {
 
 #[tokio::test]
 async fn another_version_or_protocol_is_refused() {
-    let greet = async |magic: &[u8], version: u32| {
+    let handshake = async |magic: &[u8], version: u32| {
         let theirs = io::Cursor::new([magic, &version.to_le_bytes()].concat());
         exchange_versions(&mut tokio::io::join(theirs, Vec::new())).await
     };
-    greet(b"TIDE", VERSION).await.unwrap();
+    handshake(b"TIDE", VERSION).await.unwrap();
     assert!(
-        greet(b"TIDE", VERSION + 1)
+        handshake(b"TIDE", VERSION + 1)
             .await
             .unwrap_err()
             .to_string()
             .contains("upgrade")
     );
     assert!(
-        greet(b"HTTP", VERSION)
+        handshake(b"HTTP", VERSION)
             .await
             .unwrap_err()
             .to_string()
@@ -101,7 +101,7 @@ async fn another_version_or_protocol_is_refused() {
 }
 
 #[tokio::test]
-async fn a_verdict_arrives_whole_though_its_record_has_empty_fields() {
+async fn a_cas_result_arrives_whole_though_its_record_has_empty_fields() {
     let owner = CopyLocation {
         host: "birch".parse().unwrap(),
         copy: CopyId(1),
@@ -114,11 +114,11 @@ async fn a_verdict_arrives_whole_though_its_record_has_empty_fields() {
         owner,
     );
     let mut sent = Vec::new();
-    let verdict = Reply::CasResult(Box::new(record.clone()));
+    let reply = Reply::CasResult(Box::new(record.clone()));
     FrameWriter::new(&mut sent)
-        .write(&verdict, &[])
+        .write(&reply, &[])
         .await
         .unwrap();
-    let (heard, _) = FrameReader::new(&sent[..], 1024).read().await.unwrap();
-    assert!(matches!(heard, Reply::CasResult(heard) if *heard == record));
+    let (received, _) = FrameReader::new(&sent[..], 1024).read().await.unwrap();
+    assert!(matches!(received, Reply::CasResult(received) if *received == record));
 }

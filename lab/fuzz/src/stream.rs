@@ -91,7 +91,7 @@ fn payload(message: &Message, shortfall: u8) -> Bytes {
     let bytes_of = |Span { bytes, content }: &Span| {
         let length = bytes.end.saturating_sub(bytes.start).min(128 << 10);
         match content {
-            Content::Data | Content::Packed(_) => length,
+            Content::Data | Content::Compressed(_) => length,
             Content::Hashes => length.div_ceil(BLOCK_BYTES) * 16,
             Content::Zeroes | Content::ExpectZeroes => 0,
         }
@@ -199,7 +199,7 @@ fn hear_replies(
         send(&mut outbound, now)?;
         let _ = (
             outbound.backpressure_limit(now, &PACE),
-            outbound.trailing_bytes(),
+            outbound.lag_bytes(),
             outbound.bytes_remaining(),
         );
     }

@@ -217,7 +217,7 @@ impl Stream {
             Step::Done { differing: found } => differing = found,
             Step::Save(checkpoint) => {
                 self.unsaved = Some(checkpoint);
-                if self.inbound.saves_in_step() {
+                if self.inbound.saves_before_next_frame() {
                     self.save()?;
                 }
             }

@@ -145,7 +145,7 @@ fn a_large_write_goes_in_frames_that_are_short_on_its_link() {
     write(&job.source, 0..2 * MIB);
     job.exchange();
     assert_eq!(job.largest_payload as u64, FRAME_BYTES);
-    assert_eq!(job.outbound.trailing_bytes(), 0);
+    assert_eq!(job.outbound.lag_bytes(), 0);
 }
 
 #[test]

@@ -39,7 +39,7 @@ impl Route for SocketRoute {
         self.overhead
     }
 
-    fn flow(&self) -> Option<SocketCounters> {
+    fn socket_counters(&self) -> Option<SocketCounters> {
         let TcpSendCounters {
             delivered_bytes,
             waiting_bytes,

@@ -64,11 +64,13 @@ enum Phase {
 }
 
 impl SocketSampler {
-    pub(crate) fn see(&mut self, flow: SocketCounters, now: Instant) -> DeliverySample {
-        let last = std::mem::replace(&mut self.last, flow);
-        let delivered_bytes = flow.delivered_bytes.saturating_sub(last.delivered_bytes);
+    pub(crate) fn sample(&mut self, counters: SocketCounters, now: Instant) -> DeliverySample {
+        let last = std::mem::replace(&mut self.last, counters);
+        let delivered_bytes = counters
+            .delivered_bytes
+            .saturating_sub(last.delivered_bytes);
         let is_waiting =
-            flow.waiting_bytes >= QUEUE_BYTES && flow.held_by_peer == last.held_by_peer;
+            counters.waiting_bytes >= QUEUE_BYTES && counters.held_by_peer == last.held_by_peer;
         self.queued_since = is_waiting.then(|| self.queued_since.unwrap_or(now));
         // A peer that is cut off has a queue too, but it doesn't move.
         let is_standing = self
@@ -83,9 +85,9 @@ impl SocketSampler {
 
 impl BandwidthEstimator {
     /// `overhead` is the bytes on the link for each that was delivered.
-    pub(crate) fn observe(&mut self, seen: DeliverySample, overhead: f64, now: Instant) {
-        self.delivered_bytes += seen.delivered_bytes as f64 * overhead;
-        self.is_queued |= seen.is_queued;
+    pub(crate) fn observe(&mut self, sample: DeliverySample, overhead: f64, now: Instant) {
+        self.delivered_bytes += sample.delivered_bytes as f64 * overhead;
+        self.is_queued |= sample.is_queued;
         let elapsed = now.saturating_duration_since(*self.started.get_or_insert(now));
         if elapsed >= PERIOD {
             self.end_period(self.delivered_bytes / elapsed.as_secs_f64());
@@ -130,7 +132,7 @@ impl BandwidthEstimator {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::pacing::token_bucket::whole;
+    use crate::pacing::token_bucket::saturating_u64;
 
     const TICK: Duration = Duration::from_millis(2);
     const LINK: u64 = 100_000_000;
@@ -139,27 +141,30 @@ mod tests {
     /// change every ten seconds. Returns the share of the link that it used in the last five, and
     /// its mean queue in milliseconds.
     fn outcome(rates: &[u64], another_is_queued: bool) -> (f64, f64) {
-        let (mut discovery, mut lookout) =
+        let (mut estimator, mut sampler) =
             (BandwidthEstimator::default(), SocketSampler::default());
-        let (mut now, mut flow, mut ticks) =
+        let (mut now, mut counters, mut ticks) =
             (Instant::now(), SocketCounters::default(), Vec::new());
         for rate in rates.iter().flat_map(|rate| [*rate; 5000]) {
             now += TICK;
-            let offered = discovery
+            let offered = estimator
                 .rate()
-                .map_or(u64::MAX, |rate| whole(rate / 500.0));
-            let waiting = flow.waiting_bytes.saturating_add(offered).min(4_000_000);
+                .map_or(u64::MAX, |rate| saturating_u64(rate / 500.0));
+            let waiting = counters
+                .waiting_bytes
+                .saturating_add(offered)
+                .min(4_000_000);
             let delivered = waiting.min(rate / 500);
-            flow.delivered_bytes += delivered;
-            flow.waiting_bytes = waiting - delivered;
-            discovery.observe(lookout.see(flow, now), 1.0, now);
+            counters.delivered_bytes += delivered;
+            counters.waiting_bytes = waiting - delivered;
+            estimator.observe(sampler.sample(counters, now), 1.0, now);
             let other = DeliverySample {
                 delivered_bytes: 0,
                 is_queued: another_is_queued,
             };
-            discovery.observe(other, 1.0, now);
+            estimator.observe(other, 1.0, now);
             let millis = |bytes: u64| bytes as f64 / rate as f64 * 1e3;
-            ticks.push((millis(delivered) / 2.0, millis(flow.waiting_bytes)));
+            ticks.push((millis(delivered) / 2.0, millis(counters.waiting_bytes)));
         }
         let add = |sum: (f64, f64), tick: &(f64, f64)| (sum.0 + tick.0, sum.1 + tick.1);
         let (share, queue) = ticks.iter().rev().take(2500).fold((0.0, 0.0), add);
@@ -192,15 +197,15 @@ mod tests {
         );
         for tick in 1..500 {
             let (time, waiting_bytes) = (TICK * tick, 1 << 20);
-            let flow = SocketCounters {
+            let counters = SocketCounters {
                 delivered_bytes: tick.into(),
                 waiting_bytes,
                 held_by_peer: time,
             };
-            assert!(!slow.see(flow, start + time).is_queued);
+            assert!(!slow.sample(counters, start + time).is_queued);
             assert!(
                 !cut_off
-                    .see(
+                    .sample(
                         SocketCounters {
                             waiting_bytes,
                             ..SocketCounters::default()

@@ -8,29 +8,29 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::pacing::token_bucket::{Class, PriorityTokenBucket, whole};
+use crate::pacing::token_bucket::{Class, PriorityTokenBucket, saturating_u64};
 
 const PERIOD: Duration = Duration::from_millis(100);
 /// After a pause this long, nothing that was learnt of the device is kept.
-const MEMORY: Duration = Duration::from_secs(5);
-const BACK_OFF: f64 = 0.75;
+const RESET_AFTER: Duration = Duration::from_secs(5);
+const DECREASE_FACTOR: f64 = 0.75;
 /// These are shares of the best rate that copying has reached. It keeps the first however guests
 /// fare, since they may be suffering from something else.
-const GUARANTEE: f64 = 0.25;
-const CREEP: f64 = 0.04;
+const GUARANTEED_SHARE: f64 = 0.25;
+const INCREASE_SHARE: f64 = 0.04;
 /// Guests may suffer before copying has shown what it can do. Any SSD does this much.
 const BEST_MIN: f64 = 400e6;
 
 #[derive(Debug, Default)]
 pub struct DeviceThrottle {
     is_under_pressure: AtomicBool,
-    pacing: Mutex<Pacing>,
-    pub(crate) link: PriorityTokenBucket,
+    aimd: Mutex<Aimd>,
+    pub(crate) bucket: PriorityTokenBucket,
 }
 
 /// The rates are in bytes a second.
 #[derive(Debug, Default)]
-struct Pacing {
+struct Aimd {
     started: Option<Instant>,
     copied_bytes: u64,
     best: f64,
@@ -49,17 +49,17 @@ impl DeviceThrottle {
     }
 
     pub(crate) fn charge(&self, class: Class, bytes: u64, now: Instant) {
-        self.link.charge(class, bytes, 1.0, now);
-        let mut pacing = self.pacing.lock();
-        pacing.observe(bytes, self.is_under_pressure(), now);
-        self.link.set_rate(pacing.rate.map(whole));
+        self.bucket.charge(class, bytes, 1.0, now);
+        let mut aimd = self.aimd.lock();
+        aimd.observe(bytes, self.is_under_pressure(), now);
+        self.bucket.set_rate(aimd.rate.map(saturating_u64));
     }
 }
 
-impl Pacing {
+impl Aimd {
     fn observe(&mut self, bytes: u64, is_under_pressure: bool, now: Instant) {
         let elapsed = now.saturating_duration_since(*self.started.get_or_insert(now));
-        if elapsed >= MEMORY {
+        if elapsed >= RESET_AFTER {
             *self = Self::default();
         } else if elapsed >= PERIOD {
             self.end_period(
@@ -74,11 +74,11 @@ impl Pacing {
     fn end_period(&mut self, copied: f64, is_under_pressure: bool) {
         self.best = self.best.max(copied).max(BEST_MIN);
         self.rate = if is_under_pressure {
-            let slower = self.rate.unwrap_or(copied).min(copied) * BACK_OFF;
-            Some(slower.max(self.best * GUARANTEE))
+            let slower = self.rate.unwrap_or(copied).min(copied) * DECREASE_FACTOR;
+            Some(slower.max(self.best * GUARANTEED_SHARE))
         } else {
             self.rate
-                .map(|rate| rate + self.best * CREEP)
+                .map(|rate| rate + self.best * INCREASE_SHARE)
                 .filter(|rate| *rate < self.best)
         };
     }
@@ -93,13 +93,13 @@ mod tests {
     /// Copying's mean share of the device in the last of `rooms`, and the share of the time in which
     /// guests suffered. Each lasts ten seconds, and says how much copying they can bear.
     fn outcome(rooms: &[f64]) -> (f64, f64) {
-        let (mut pacing, mut now, mut last) = (Pacing::default(), Instant::now(), (0.0, 0.0));
+        let (mut aimd, mut now, mut last) = (Aimd::default(), Instant::now(), (0.0, 0.0));
         for room in rooms {
             last = (0.0, 0.0);
             for _ in 0..1000 {
                 now += Duration::from_millis(10);
-                let share = pacing.rate.unwrap_or(DEVICE) / DEVICE;
-                pacing.observe(whole(share * DEVICE / 100.0), share > *room, now);
+                let share = aimd.rate.unwrap_or(DEVICE) / DEVICE;
+                aimd.observe(saturating_u64(share * DEVICE / 100.0), share > *room, now);
                 last = (
                     last.0 + share / 1000.0,
                     last.1 + f64::from(share > *room) / 1000.0,

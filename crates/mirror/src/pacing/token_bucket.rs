@@ -57,14 +57,14 @@ pub(crate) struct MemberCount(Arc<()>);
 struct Bucket {
     bytes_per_second: Option<u64>,
     level: f64,
-    filled_at: Option<Instant>,
+    refilled_at: Option<Instant>,
     /// What bulk copy may send ahead of its class.
-    credit: f64,
+    bulk_credit: f64,
     /// What forwarded requests may send ahead of their class.
     forwarding_credit: f64,
     ranks: BTreeSet<Rank>,
     /// Present if the rate is found by trial. It may be too low, so it holds back only bulk copy.
-    discovery: Option<BandwidthEstimator>,
+    estimator: Option<BandwidthEstimator>,
 }
 
 impl MemberCount {
@@ -82,7 +82,7 @@ impl MemberCount {
     clippy::cast_sign_loss,
     reason = "it saturates"
 )]
-pub(crate) fn whole(value: f64) -> u64 {
+pub(crate) fn saturating_u64(value: f64) -> u64 {
     value as u64
 }
 
@@ -93,10 +93,10 @@ fn step_bytes(bytes_per_second: f64) -> f64 {
 impl PriorityTokenBucket {
     /// A link of this rate, or else one that finds its own from what its streams deliver.
     pub fn new(bytes_per_second: Option<u64>) -> Self {
-        let discovery = bytes_per_second.is_none().then(BandwidthEstimator::default);
+        let estimator = bytes_per_second.is_none().then(BandwidthEstimator::default);
         let link = Self {
             bucket: Mutex::new(Bucket {
-                discovery,
+                estimator,
                 ..Bucket::default()
             }),
             ..Self::default()
@@ -116,7 +116,8 @@ impl PriorityTokenBucket {
 
     /// The most that a sender should be charged for between two waits, if this link has a limit.
     pub fn slice_bytes(&self) -> Option<u64> {
-        self.rate().map(|rate| whole(step_bytes(rate as f64)))
+        self.rate()
+            .map(|rate| saturating_u64(step_bytes(rate as f64)))
     }
 
     /// The rate that one guest's writes can count on, while others wait for the link too.
@@ -124,23 +125,23 @@ impl PriorityTokenBucket {
         Some(self.rate()? / self.waiting_guests.count().max(1))
     }
 
-    pub(crate) fn observe(&self, seen: DeliverySample, overhead: f64, now: Instant) {
+    pub(crate) fn observe(&self, sample: DeliverySample, overhead: f64, now: Instant) {
         let mut bucket = self.bucket.lock();
-        bucket.fill(now);
-        if let Some(discovery) = &mut bucket.discovery {
-            discovery.observe(seen, overhead, now);
-            bucket.bytes_per_second = discovery.rate().map(|rate| whole(rate).max(1));
+        bucket.refill(now);
+        if let Some(estimator) = &mut bucket.estimator {
+            estimator.observe(sample, overhead, now);
+            bucket.bytes_per_second = estimator.rate().map(|rate| saturating_u64(rate).max(1));
         }
     }
 
     /// How long `class` must wait from `now` before it sends. Ask again afterwards.
     pub fn delay(&self, class: Class, now: Instant) -> Duration {
         let mut bucket = self.bucket.lock();
-        let Some((rate, step)) = bucket.fill(now) else {
+        let Some((rate, step)) = bucket.refill(now) else {
             return Duration::ZERO;
         };
         let steps = match class {
-            Class::Guest | Class::Standby | Class::Forwarded if bucket.discovery.is_some() => {
+            Class::Guest | Class::Standby | Class::Forwarded if bucket.estimator.is_some() => {
                 return Duration::ZERO;
             }
             Class::Guest => -2.0,
@@ -149,7 +150,7 @@ impl PriorityTokenBucket {
             Class::Forwarded => -0.5,
             Class::Bulk { rank } => {
                 match bucket.ranks.range(..(rank.0, 0)).take(PLACES - 1).count() {
-                    0 if bucket.credit >= step => -3.0,
+                    0 if bucket.bulk_credit >= step => -3.0,
                     place => place as f64,
                 }
             }
@@ -160,13 +161,13 @@ impl PriorityTokenBucket {
     /// `overhead` is the bytes on the link for each of `bytes`.
     pub fn charge(&self, class: Class, bytes: u64, overhead: f64, now: Instant) {
         let mut bucket = self.bucket.lock();
-        let Some((_, step)) = bucket.fill(now) else {
+        let Some((_, step)) = bucket.refill(now) else {
             return;
         };
         let bytes = bytes as f64 * overhead;
         let is_bulk = matches!(class, Class::Bulk { .. });
         // What is never held back must not run up a debt that bulk copy could not pay.
-        let floor = if bucket.discovery.is_some() && !is_bulk {
+        let floor = if bucket.estimator.is_some() && !is_bulk {
             -2.5 * step
         } else {
             f64::MIN
@@ -177,7 +178,7 @@ impl PriorityTokenBucket {
         } else {
             bytes / BULK_GUARANTEE as f64
         };
-        bucket.credit = (bucket.credit + earned).clamp(0.0, 4.0 * step);
+        bucket.bulk_credit = (bucket.bulk_credit + earned).clamp(0.0, 4.0 * step);
         let earned = if class == Class::Forwarded {
             -bytes
         } else {
@@ -203,11 +204,11 @@ impl PriorityTokenBucket {
 
 impl Bucket {
     /// Brings the level up to `now`. Returns the rate and the step, in bytes, if there is a limit.
-    fn fill(&mut self, now: Instant) -> Option<(f64, f64)> {
+    fn refill(&mut self, now: Instant) -> Option<(f64, f64)> {
         let rate = self.bytes_per_second? as f64;
         let step = step_bytes(rate);
-        let since = self.filled_at.unwrap_or(now);
-        self.filled_at = Some(now.max(since));
+        let since = self.refilled_at.unwrap_or(now);
+        self.refilled_at = Some(now.max(since));
         let earned = rate * now.saturating_duration_since(since).as_secs_f64();
         self.level = (self.level + earned).min(step * PLACES as f64);
         Some((rate, step))

@@ -12,13 +12,13 @@ const BYTES_MIN: usize = 16 << 10;
 /// The most that one span may unpack to.
 const BYTES_MAX: u64 = 1 << 20;
 /// After data that didn't yield, this many pieces go untried.
-const REST_PIECES: u32 = 31;
+const SKIPPED_PIECES: u32 = 31;
 
 /// Shared by the threads that read one stream's claims. A lost update costs only a try.
 #[derive(Debug, Default)]
 pub(crate) struct Compressor {
     is_wanted: AtomicBool,
-    resting: AtomicU32,
+    pieces_to_skip: AtomicU32,
 }
 
 impl Compressor {
@@ -27,36 +27,36 @@ impl Compressor {
     }
 
     /// `data`, compressed, if that saves an eighth.
-    pub(crate) fn pack(&self, data: &[u8]) -> Option<Bytes> {
+    pub(crate) fn compress(&self, data: &[u8]) -> Option<Bytes> {
         if !self.is_wanted.load(Relaxed) || data.len() < BYTES_MIN || data.len() as u64 > BYTES_MAX
         {
             return None;
         }
         if self
-            .resting
+            .pieces_to_skip
             .fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1))
             .is_ok()
         {
             return None;
         }
-        let mut packed = Buffer::new(lz4_flex::block::get_maximum_output_size(data.len()));
-        let length = lz4_flex::block::compress_into(data, &mut packed).ok()?;
+        let mut compressed = Buffer::new(lz4_flex::block::get_maximum_output_size(data.len()));
+        let length = lz4_flex::block::compress_into(data, &mut compressed).ok()?;
         if length > data.len() - data.len() / 8 {
-            self.resting.store(REST_PIECES, Relaxed);
+            self.pieces_to_skip.store(SKIPPED_PIECES, Relaxed);
             return None;
         }
-        Some(packed.freeze().slice(..length))
+        Some(compressed.freeze().slice(..length))
     }
 }
 
 /// The output has the size that the span names, whatever `packed` would expand to.
-pub(crate) fn unpack(packed: &[u8], length: u64) -> Result<Bytes, ProtocolError> {
+pub(crate) fn decompress(compressed: &[u8], length: u64) -> Result<Bytes, ProtocolError> {
     let length = usize::try_from(length)
         .ok()
         .filter(|_| length <= BYTES_MAX)
         .ok_or(ProtocolError::WrongDecompressedSize)?;
     let mut data = Buffer::new(length);
-    match lz4_flex::block::decompress_into(packed, &mut data) {
+    match lz4_flex::block::decompress_into(compressed, &mut data) {
         Ok(written) if written == length => Ok(data.freeze()),
         Ok(_) => Err(ProtocolError::WrongDecompressedSize),
         Err(error) => Err(ProtocolError::Decompression(error)),
@@ -75,36 +75,36 @@ mod tests {
     }
 
     #[test]
-    fn data_is_packed_only_while_the_link_is_the_limit() {
+    fn data_is_compressed_only_while_the_link_is_the_limit() {
         let data = vec![7; 64 << 10];
-        assert_eq!(Compressor::default().pack(&data), None);
+        assert_eq!(Compressor::default().compress(&data), None);
         assert_eq!(
-            unpack(&eager().pack(&data).unwrap(), 64 << 10).unwrap(),
+            decompress(&eager().compress(&data).unwrap(), 64 << 10).unwrap(),
             data
         );
     }
 
     #[test]
-    fn data_that_does_not_yield_earns_a_rest() {
-        let (packer, noise): (_, Vec<u8>) =
+    fn incompressible_data_pauses_compression() {
+        let (compressor, noise): (_, Vec<u8>) =
             (eager(), (0..64 << 10).map(|_| fastrand::u8(..)).collect());
-        assert_eq!(packer.pack(&noise), None);
-        let tries = (1..).find(|_| packer.pack(&[7; 64 << 10]).is_some());
-        assert_eq!(tries, Some(REST_PIECES + 1));
+        assert_eq!(compressor.compress(&noise), None);
+        let tries = (1..).find(|_| compressor.compress(&[7; 64 << 10]).is_some());
+        assert_eq!(tries, Some(SKIPPED_PIECES + 1));
     }
 
     #[test]
-    fn a_bomb_or_a_dud_is_refused() {
+    fn data_that_expands_to_another_size_is_refused() {
         let bomb = lz4_flex::block::compress(&vec![0; 8 << 20]);
-        assert!(unpack(&bomb, 8 << 20).is_err());
-        assert!(unpack(&bomb, 4096).is_err());
-        assert!(unpack(&lz4_flex::block::compress(&[0; 512]), 4096).is_err());
+        assert!(decompress(&bomb, 8 << 20).is_err());
+        assert!(decompress(&bomb, 4096).is_err());
+        assert!(decompress(&lz4_flex::block::compress(&[0; 512]), 4096).is_err());
     }
 
     /// The buffer may have held another disk's bytes.
     #[test]
     fn a_match_that_would_copy_what_the_buffer_held_is_refused() {
-        let with_distance = |distance| unpack(&[0x1e, 7, distance, 0, 0x50, 7, 7, 7, 7, 7], 24);
+        let with_distance = |distance| decompress(&[0x1e, 7, distance, 0, 0x50, 7, 7, 7, 7, 7], 24);
         assert_eq!(with_distance(1).unwrap(), [7; 24][..]);
         assert!(with_distance(0).is_err() && with_distance(2).is_err());
     }

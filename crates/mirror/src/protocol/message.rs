@@ -69,7 +69,7 @@ pub enum Content {
     /// The receiver changes nothing, and says which blocks are not zeroes.
     ExpectZeroes,
     /// Data, compressed to this many bytes.
-    Packed(u64),
+    Compressed(u64),
 }
 
 /// The source has closed its gate, and every write that it took is on this stream.
@@ -142,9 +142,9 @@ impl Blocks {
         self.spans.len()
     }
 
-    pub(crate) fn push(&mut self, edit: WriteOp) {
-        let bytes = edit.bytes();
-        match edit {
+    pub(crate) fn push(&mut self, write: WriteOp) {
+        let bytes = write.bytes();
+        match write {
             WriteOp::Data { data, .. } => self.push_span(bytes, Content::Data, data),
             WriteOp::Zero { .. } => self.push_span(bytes, Content::Zeroes, Bytes::new()),
         }
@@ -159,8 +159,12 @@ impl Blocks {
         self.push_span(bytes, Content::Hashes, hashes);
     }
 
-    pub(crate) fn push_packed(&mut self, bytes: ByteRange, packed: Bytes) {
-        self.push_span(bytes, Content::Packed(packed.len() as u64), packed);
+    pub(crate) fn push_compressed(&mut self, bytes: ByteRange, compressed: Bytes) {
+        self.push_span(
+            bytes,
+            Content::Compressed(compressed.len() as u64),
+            compressed,
+        );
     }
 
     pub(crate) fn expect_zeroes(&mut self, bytes: ByteRange) {

@@ -23,17 +23,19 @@ pub(crate) fn by_hash(
     replica: &Replica,
     key: &Key,
     bytes: ByteRange,
-    their: &[u8],
+    their_hashes: &[u8],
     differing: &mut Runs,
 ) -> io::Result<()> {
-    let mut their = their.chunks(HASH_BYTES);
+    let mut their_hashes = their_hashes.chunks(HASH_BYTES);
     for piece in pieces(bytes, PIECE_BYTES) {
         let seed = replica.read_seed(piece.clone());
         let ours = match seed.clone().map_or_else(|| replica.read(piece.clone()), Ok) {
             Err(error) if is_unreadable(&error) => {
                 let blocks = BlockRange::covering(piece);
                 // The hashes of this piece are skipped.
-                (blocks.start..blocks.end).zip(&mut their).for_each(drop);
+                (blocks.start..blocks.end)
+                    .zip(&mut their_hashes)
+                    .for_each(drop);
                 add(differing, blocks);
                 continue;
             }
@@ -48,7 +50,11 @@ pub(crate) fn by_hash(
                 _ => Found::Nowhere,
             }
         };
-        let found: Vec<_> = ours.chunks(HOLE.len()).zip(&mut their).map(find).collect();
+        let found: Vec<_> = ours
+            .chunks(HOLE.len())
+            .zip(&mut their_hashes)
+            .map(find)
+            .collect();
         let mut start = 0;
         for run in found.chunk_by(PartialEq::eq) {
             let end = ours.len().min(start + run.len() * HOLE.len());
@@ -80,8 +86,8 @@ pub(crate) fn with_zeroes(
                 }
                 result => result?,
             };
-            for edit in WriteOp::sparse(piece.start, &data).filter(|it| !it.payload().is_empty()) {
-                add(differing, BlockRange::covering(edit.bytes()));
+            for write in WriteOp::sparse(piece.start, &data).filter(|it| !it.payload().is_empty()) {
+                add(differing, BlockRange::covering(write.bytes()));
             }
         }
     }

@@ -16,11 +16,11 @@ use crate::protocol::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use crate::receiver::inbound::{Inbound, Step};
 
 /// A sender shows signs of life at least once a second. Its limit may delay a frame, though.
-const SILENCE_MAX: Duration = Duration::from_secs(60);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 const BUSY_INTERVAL: Duration = Duration::from_secs(2);
 const WAITING_FRAMES_MAX: usize = 8;
-const LITTLE_BYTES: usize = 128 << 10;
+const INLINE_BYTES_MAX: usize = 128 << 10;
 
 type Arrival = (Message, Bytes);
 
@@ -51,15 +51,15 @@ pub trait HandoffTarget {
 pub async fn receive(
     connection: impl AsyncRead + AsyncWrite,
     volume: &Arc<Volume>,
-    custodian: &impl HandoffTarget,
+    target: &impl HandoffTarget,
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let (reader, writer) = tokio::io::split(connection);
     let receiver = Receiver {
         volume,
         replies: Mutex::new(FrameWriter::new(writer)),
-        chores: Arc::default(),
-        writing: Arc::default(),
+        background_work: Arc::default(),
+        ordered_work: Arc::default(),
     };
     let (arrive, arrivals) = mpsc::channel(WAITING_FRAMES_MAX);
     let (unsaved, to_save) = watch::channel(None);
@@ -69,10 +69,13 @@ pub async fn receive(
         () = stop => Ok(()),
         result = receiver.keep_saving(to_save) => result,
         result = receiver.keep_retiring(to_retire) => result,
-        result = receiver.apply_frames(arrivals, custodian, &unsaved, &retire) => result,
-        never = read_frames(reader, custodian, arrive) => match never {},
+        result = receiver.apply_frames(arrivals, target, &unsaved, &retire) => result,
+        never = read_frames(reader, target, arrive) => match never {},
     };
-    drop((receiver.writing.lock().await, receiver.chores.lock().await));
+    drop((
+        receiver.ordered_work.lock().await,
+        receiver.background_work.lock().await,
+    ));
     Buffer::free_spare();
     if let Err(error) = &result {
         let farewell = receiver.reply(Reply::Failed(error.to_string()));
@@ -84,13 +87,13 @@ pub async fn receive(
 
 async fn read_frames(
     reader: impl AsyncRead + Unpin,
-    custodian: &impl HandoffTarget,
+    target: &impl HandoffTarget,
     arrivals: mpsc::Sender<io::Result<Arrival>>,
 ) -> Infallible {
     let mut frames = FrameReader::new(BufReader::with_capacity(4 << 10, reader), FRAME_BYTES_MAX);
-    let mut bytes_before = custodian.bytes_received();
+    let mut bytes_before = target.bytes_received();
     loop {
-        let frame = tokio::time::timeout(SILENCE_MAX, frames.read())
+        let frame = tokio::time::timeout(SILENCE_TIMEOUT, frames.read())
             .await
             .map_err(io::Error::from)
             .flatten();
@@ -99,7 +102,7 @@ async fn read_frames(
         }
         let has_failed = frame.is_err();
         if !has_failed {
-            custodian.heard(bytes_before.saturating_add(frames.bytes_read()));
+            target.heard(bytes_before.saturating_add(frames.bytes_read()));
         }
         // An error takes its turn, so that all that came before it is applied.
         if arrivals.send(frame).await.is_err() || has_failed {
@@ -112,24 +115,24 @@ struct Receiver<'a, W> {
     volume: &'a Arc<Volume>,
     replies: Mutex<FrameWriter<W>>,
     /// Held by work that overlaps with the stream, for as long as that runs.
-    chores: Arc<Mutex<()>>,
+    background_work: Arc<Mutex<()>>,
     /// Held by work that the stream waits for.
-    writing: Arc<Mutex<()>>,
+    ordered_work: Arc<Mutex<()>>,
 }
 
 impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
     async fn apply_frames(
         &self,
         mut arrivals: mpsc::Receiver<io::Result<Arrival>>,
-        custodian: &impl HandoffTarget,
+        target: &impl HandoffTarget,
         unsaved: &watch::Sender<Option<Checkpoint>>,
         retire: &watch::Sender<()>,
     ) -> io::Result<()> {
-        let (mut inbound, welcome) = Inbound::open(self.volume, custodian.bytes_received())?;
-        self.reply(Reply::Hello(welcome)).await?;
+        let (mut inbound, hello) = Inbound::open(self.volume, target.bytes_received())?;
+        self.reply(Reply::Hello(hello)).await?;
         let (mut next, mut is_catching_up, mut is_under_pressure) = (None, false, false);
         loop {
-            if is_under_pressure != custodian.is_under_pressure() {
+            if is_under_pressure != target.is_under_pressure() {
                 is_under_pressure = !is_under_pressure;
                 self.reply(Reply::DevicePressure(is_under_pressure)).await?;
             }
@@ -149,7 +152,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             let arrived = Instant::now();
             if inbound.is_barrier(&message) {
                 let waiting = unsaved.send_replace(None);
-                let _idle = self.chores.lock().await;
+                let _idle = self.background_work.lock().await;
                 if let Some(checkpoint) =
                     waiting.filter(|_| !matches!(message, Message::Cutover(_)))
                 {
@@ -170,27 +173,27 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             let apply =
                 move |_: &Volume| inbound.apply(message, payload).map(|step| (inbound, step));
             let step;
-            (inbound, step) = self.in_step(is_quick, apply).await?;
+            (inbound, step) = self.run_in_order(is_quick, apply).await?;
             match step {
                 Step::Done { .. } => {}
-                Step::Save(checkpoint) if inbound.saves_in_step() => {
+                Step::Save(checkpoint) if inbound.saves_before_next_frame() => {
                     let saved =
-                        self.in_step(false, move |volume| Inbound::save(volume, checkpoint));
+                        self.run_in_order(false, move |volume| Inbound::save(volume, checkpoint));
                     self.reply(saved.await?).await?;
                 }
                 Step::Save(checkpoint) => drop(unsaved.send_replace(Some(checkpoint))),
                 Step::Prepare(epoch) => {
-                    if inbound.saves_in_step() {
+                    if inbound.saves_before_next_frame() {
                         retire.send_replace(());
                     }
-                    custodian.prepare(epoch).await?;
+                    target.prepare(epoch).await?;
                 }
-                Step::Cutover(go) => {
-                    let mut move_stats = go.move_stats;
+                Step::Cutover(cutover) => {
+                    let mut move_stats = cutover.move_stats;
                     let micros = u64::try_from(arrived.elapsed().as_micros()).unwrap_or(0);
                     move_stats.pause_micros = move_stats.pause_micros.saturating_add(micros);
-                    let record = custodian
-                        .commit_handoff(go.checkpoint.position.epoch, go.id, move_stats)
+                    let record = target
+                        .commit_handoff(cutover.checkpoint.position.epoch, cutover.id, move_stats)
                         .await?;
                     crash::point("destination-before-verdict");
                     return self.reply(Reply::CasResult(Box::new(record))).await;
@@ -221,13 +224,13 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 .iter()
                 .map(|(_, payload)| payload.len())
                 .sum::<usize>()
-                <= LITTLE_BYTES;
+                <= INLINE_BYTES_MAX;
         let apply = move |_: &Volume| {
             inbound
                 .apply_blocks(frames)
                 .map(|differing| (inbound, differing))
         };
-        let (inbound, differing) = self.in_step(is_quick, apply).await?;
+        let (inbound, differing) = self.run_in_order(is_quick, apply).await?;
         let durable = self.volume.durable_position();
         for differing in differing {
             self.reply(Reply::Applied { differing, durable }).await?;
@@ -237,7 +240,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
 
     /// Runs work that the next frame must wait for. Unless it `is_quick` it goes to another thread,
     /// so that more can arrive meanwhile, and the sender can be told that this end is alive.
-    async fn in_step<T: Send + 'static>(
+    async fn run_in_order<T: Send + 'static>(
         &self,
         is_quick: bool,
         work: impl FnOnce(&Volume) -> io::Result<T> + Send + 'static,
@@ -245,7 +248,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         if is_quick {
             return work(self.volume);
         }
-        let mut running = std::pin::pin!(self.holding(&self.writing, work));
+        let mut running = std::pin::pin!(self.run_holding(&self.ordered_work, work));
         loop {
             match tokio::time::timeout(BUSY_INTERVAL, &mut running).await {
                 Ok(result) => return result,
@@ -264,7 +267,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 continue;
             };
             let saved = self
-                .holding(&self.chores, move |volume| {
+                .run_holding(&self.background_work, move |volume| {
                     Inbound::save(volume, checkpoint)
                 })
                 .await?;
@@ -280,13 +283,13 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 true => volume.replica().retire_segment(),
                 false => volume.image().sync(),
             };
-            self.holding(&self.chores, tidy).await?;
+            self.run_holding(&self.background_work, tidy).await?;
         }
         Ok(())
     }
 
     /// Runs `work` on another thread, which holds `lock` even if this future is dropped.
-    async fn holding<T: Send + 'static>(
+    async fn run_holding<T: Send + 'static>(
         &self,
         lock: &Arc<Mutex<()>>,
         work: impl FnOnce(&Volume) -> T + Send + 'static,

@@ -11,7 +11,7 @@ use tidewater_volume::{
     block_count, crash,
 };
 
-use crate::protocol::compression::unpack;
+use crate::protocol::compression::decompress;
 use crate::protocol::error::ProtocolError;
 use crate::protocol::message::{
     Content, CutoverMessage, HASH_BYTES, Key, Message, ReceiverHello, Reply, Span,
@@ -21,7 +21,7 @@ use crate::receiver::compare;
 /// The most that one frame can make this end read and hash.
 const COMPARED_BYTES_MAX: u64 = 64 << 20;
 /// A standby, its replacement and the source's successor, with room to spare. Each costs a bitmap.
-const INHERITED_VIEWS_MAX: usize = 8;
+const INHERITED_BACKLOGS_MAX: usize = 8;
 
 /// What is left to do about a frame.
 #[derive(Debug)]
@@ -43,7 +43,7 @@ pub struct Inbound {
     /// The lineage and the key, once the sender has started.
     start: Option<(u64, Key)>,
     frames: u64,
-    has_committed: bool,
+    has_sealed_point: bool,
 }
 
 /// Adjacent data that has yet to be written. `parts` always add up to `bytes`.
@@ -77,7 +77,7 @@ impl Inbound {
     pub fn open(volume: &Arc<Volume>, bytes_received: u64) -> io::Result<(Self, ReceiverHello)> {
         let replica = volume.replica();
         replica.reset_to_last_point()?;
-        let welcome = ReceiverHello {
+        let hello = ReceiverHello {
             checkpoint: replica.checkpoint(),
             point: replica.point(),
             durable: volume.durable_position(),
@@ -90,9 +90,9 @@ impl Inbound {
                 volume: Arc::clone(volume),
                 start: None,
                 frames: 0,
-                has_committed: false,
+                has_sealed_point: false,
             },
-            welcome,
+            hello,
         ))
     }
 
@@ -106,7 +106,7 @@ impl Inbound {
 
     /// Whether a [`Step::Save`] must finish before the next frame. A standby's staging has to stand
     /// still for it.
-    pub fn saves_in_step(&self) -> bool {
+    pub fn saves_before_next_frame(&self) -> bool {
         self.volume.replica().point().is_some()
     }
 
@@ -127,16 +127,16 @@ impl Inbound {
         let only_compares = |(spans, _): &(Vec<Span>, Bytes)| {
             spans.iter().all(|span| span.content == Content::Hashes)
         };
-        let (mut stretch, mut differing) = (CoalescedWrite::default(), Vec::new());
+        let (mut coalesced, mut differing) = (CoalescedWrite::default(), Vec::new());
         for group in frames.chunk_by(|one, next| only_compares(one) && only_compares(next)) {
             if let [(spans, payload)] = group {
-                differing.push(self.apply_spans(spans, payload.clone(), &key, &mut stretch)?);
+                differing.push(self.apply_spans(spans, payload.clone(), &key, &mut coalesced)?);
             } else {
-                stretch.write(self.volume.replica())?;
+                coalesced.write(self.volume.replica())?;
                 differing.extend(self.compare_together(group, &key)?);
             }
         }
-        stretch.write(self.volume.replica()).map(|()| differing)
+        coalesced.write(self.volume.replica()).map(|()| differing)
     }
 
     /// One thread can't read and hash as fast as a link carries data.
@@ -204,8 +204,8 @@ impl Inbound {
             Message::Blocks(_) => unreachable!("applied above"),
             Message::CatchUp => replica.begin_catch_up()?,
             Message::Point { point, durably } => {
-                replica.seal_point(point, durably || !self.has_committed)?;
-                if !std::mem::replace(&mut self.has_committed, true) {
+                replica.seal_point(point, durably || !self.has_sealed_point)?;
+                if !std::mem::replace(&mut self.has_sealed_point, true) {
                     self.volume.rely_on_cache()?;
                 }
             }
@@ -217,11 +217,11 @@ impl Inbound {
             Message::Checkpoint(_) => return Err(ProtocolError::ForeignCheckpoint.into()),
             Message::Ping => {}
             Message::Prepare(epoch) => return Ok(Step::Prepare(epoch)),
-            Message::Cutover(go)
-                if go.frames == frames_before && go.checkpoint.lineage == lineage =>
+            Message::Cutover(cutover)
+                if cutover.frames == frames_before && cutover.checkpoint.lineage == lineage =>
             {
-                self.get_ready(&go)?;
-                return Ok(Step::Cutover(go));
+                self.apply_cutover(&cutover)?;
+                return Ok(Step::Cutover(cutover));
             }
             Message::Cutover(_) => return Err(ProtocolError::ForeignCutover.into()),
         }
@@ -230,40 +230,43 @@ impl Inbound {
         })
     }
 
-    fn get_ready(&self, go: &CutoverMessage) -> io::Result<()> {
+    fn apply_cutover(&self, cutover: &CutoverMessage) -> io::Result<()> {
         crash::point("destination-before-sync");
         let blocks = block_count(self.volume.size_bytes());
-        let is_possible = |(ledger, unreplicated): &(ResumeState, Runs)| {
-            ledger.durable_cursor <= blocks
+        let is_possible = |(resume_state, unreplicated): &(ResumeState, Runs)| {
+            resume_state.durable_cursor <= blocks
                 && unreplicated
                     .iter()
                     .all(|run| run.start < run.end && run.end <= blocks)
         };
-        if go.standbys.len() > INHERITED_VIEWS_MAX || !go.standbys.iter().all(is_possible) {
+        if cutover.standbys.len() > INHERITED_BACKLOGS_MAX
+            || !cutover.standbys.iter().all(is_possible)
+        {
             return Err(ProtocolError::InvalidStandbyBacklogs.into());
         }
         let replica = self.volume.replica();
         if replica
             .point()
-            .is_some_and(|point| point.position != go.checkpoint.position)
+            .is_some_and(|point| point.position != cutover.checkpoint.position)
         {
             return Err(ProtocolError::CutoverWithoutLastPoint.into());
         }
         replica.reset_to_last_point()?;
-        replica.save(go.checkpoint)?;
+        replica.save(cutover.checkpoint)?;
         crash::point("destination-after-sync");
 
-        for (ledger, unreplicated) in &go.standbys {
+        for (resume_state, unreplicated) in &cutover.standbys {
             self.volume.track(|tracker| {
                 tracker.sync_image()?;
-                tracker.reset_peer_tracker(*ledger, unreplicated.clone())
+                tracker.reset_peer_tracker(*resume_state, unreplicated.clone())
             })?;
         }
         // What an earlier "go" left is out of date.
         self.volume.track_only(
-            &go.standbys
+            &cutover
+                .standbys
                 .iter()
-                .map(|(ledger, _)| ledger.peer)
+                .map(|(resume_state, _)| resume_state.peer)
                 .collect::<Vec<_>>(),
         )
     }
@@ -273,7 +276,7 @@ impl Inbound {
         spans: &[Span],
         mut payload: Bytes,
         key: &Key,
-        stretch: &mut CoalescedWrite,
+        coalesced: &mut CoalescedWrite,
     ) -> io::Result<Runs> {
         let mut take = |length: u64| match usize::try_from(length) {
             Ok(length) if length <= payload.len() => Ok(payload.split_to(length)),
@@ -286,17 +289,17 @@ impl Inbound {
                 return Err(ProtocolError::SpanOutsideDisk.into());
             }
             let (offset, length) = (bytes.start, bytes.end - bytes.start);
-            if !matches!(content, Content::Data | Content::Packed(_))
-                || offset != stretch.bytes.end
-                || stretch.is_full()
+            if !matches!(content, Content::Data | Content::Compressed(_))
+                || offset != coalesced.bytes.end
+                || coalesced.is_full()
             {
-                stretch.write(replica)?;
-                stretch.bytes = offset..offset;
+                coalesced.write(replica)?;
+                coalesced.bytes = offset..offset;
             }
             match content {
-                Content::Data => stretch.push(take(length)?),
-                Content::Packed(packed_bytes) => {
-                    stretch.push(unpack(&take(*packed_bytes)?, length)?)
+                Content::Data => coalesced.push(take(length)?),
+                Content::Compressed(compressed_bytes) => {
+                    coalesced.push(decompress(&take(*compressed_bytes)?, length)?)
                 }
                 Content::Zeroes => replica.apply(WriteOp::Zero { offset, length })?,
                 Content::Hashes => {

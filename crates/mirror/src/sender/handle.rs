@@ -20,7 +20,7 @@ use crate::sender::planner::IdleState;
 use crate::sender::verification::{Comparison, HashedStep};
 
 /// A standby that is owed more runs than "go" can carry is compared by hash after the move.
-const INHERITED_RUNS_MAX: usize = 1 << 18;
+const EXPORTED_RUNS_MAX: usize = 1 << 18;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -118,7 +118,7 @@ pub struct Mirror {
     /// The peer has given a stream up, and saved nothing since.
     pub(crate) has_failed: AtomicBool,
     /// The running stream's latest.
-    pub(crate) rest: Mutex<Option<IdleState>>,
+    pub(crate) idle_state: Mutex<Option<IdleState>>,
     /// To the stream that is running. A command never reaches a later one.
     pub(crate) commands: Mutex<Option<mpsc::Sender<Command>>>,
 }
@@ -139,17 +139,17 @@ pub fn export_standby_state(
     let tracker = volume.tracker()?;
     let blocks = block_count(volume.size_bytes());
     let mut standbys = Vec::new();
-    for view in tracker
+    for peer_tracker in tracker
         .peer_trackers()
         .iter()
-        .filter(|view| view.peer() != destination)
+        .filter(|peer_tracker| peer_tracker.peer() != destination)
     {
-        let backlog = view.backlog();
+        let backlog = peer_tracker.backlog();
         let unreplicated: Runs = backlog
             .unreplicated_in(BlockRange::new(0, blocks))
-            .take(INHERITED_RUNS_MAX + 1)
+            .take(EXPORTED_RUNS_MAX + 1)
             .collect();
-        if unreplicated.len() <= INHERITED_RUNS_MAX {
+        if unreplicated.len() <= EXPORTED_RUNS_MAX {
             standbys.push((backlog.resume_state(), unreplicated));
         }
     }
@@ -158,12 +158,12 @@ pub fn export_standby_state(
             fastrand::u64(..),
             tracker.position(tracker.applied_sequence()),
         );
-        let ledger = ResumeState {
+        let resume_state = ResumeState {
             durable_checkpoint: 1,
             durable_cursor: blocks,
             ..ResumeState::new(copy, lineage, false)
         };
-        standbys.push((ledger, Runs::new()));
+        standbys.push((resume_state, Runs::new()));
         let point = RecoveryPoint {
             position,
             taken_at: unix_millis,
@@ -182,13 +182,13 @@ pub fn export_standby_state(
 
 impl Mirror {
     pub fn new(volume: &Arc<Volume>, peer: CopyId, purpose: Purpose) -> Self {
-        let view = volume
+        let peer_tracker = volume
             .tracker()
             .and_then(|tracker| tracker.peer_tracker(peer));
-        let ledger = view.map(|view| view.backlog().resume_state());
+        let resume_state = peer_tracker.map(|peer_tracker| peer_tracker.backlog().resume_state());
         let stats = MirrorStats {
-            passes: ledger.map_or(0, |ledger| ledger.passes),
-            bytes_sent: ledger.map_or(0, |ledger| ledger.bytes_sent),
+            passes: resume_state.map_or(0, |resume_state| resume_state.passes),
+            bytes_sent: resume_state.map_or(0, |resume_state| resume_state.bytes_sent),
             bytes_remaining: volume.image().allocated_bytes(),
             is_yielding: false,
             heard_at: Instant::now(),
@@ -208,7 +208,7 @@ impl Mirror {
             }),
             stats: stats.into(),
             has_failed: false.into(),
-            rest: None.into(),
+            idle_state: None.into(),
             commands: None.into(),
         }
     }
@@ -232,28 +232,30 @@ impl Mirror {
     }
 
     pub fn stats(&self) -> MirrorStats {
-        let (stats, rest) = (self.stats.lock().clone(), self.rest.lock().clone());
+        let (stats, idle_state) = (self.stats.lock().clone(), self.idle_state.lock().clone());
         MirrorStats {
-            as_of: stats.as_of.max(rest.and_then(|rest| rest.as_of())),
+            as_of: stats
+                .as_of
+                .max(idle_state.and_then(|idle_state| idle_state.as_of())),
             ..stats
         }
     }
 
     /// Has the peer get ready for "go". Like the other commands, `None` if the stream ends first.
     pub async fn prepare(&self, epoch: Epoch) -> Result<(), CommandError> {
-        self.ask(|done| Command::Prepare(epoch, done)).await
+        self.request(|done| Command::Prepare(epoch, done)).await
     }
 
     /// Slows the guest until what trails it would take a moment to send. It is then held until the
     /// result is dropped.
     pub async fn final_throttle(&self) -> Result<impl Sized + Send + use<>, CommandError> {
-        let (sender, mut is_little) = watch::channel(false);
+        let (sender, mut is_lag_small) = watch::channel(false);
         self.submit(Command::FinalThrottle(sender))?;
-        is_little
-            .wait_for(|is_little| *is_little)
+        is_lag_small
+            .wait_for(|is_lag_small| *is_lag_small)
             .await
             .or(Err(CommandError::StreamEnded))?;
-        Ok(is_little)
+        Ok(is_lag_small)
     }
 
     /// Says "go", if nothing is dirty. The gate must be drained, and the stage committed. With a
@@ -269,28 +271,28 @@ impl Mirror {
         let (standbys, standby_seed) =
             export_standby_state(&self.volume, self.peer, successor, unix_millis())
                 .ok_or(CommandError::NotTracking)?;
-        let (verdict, coming) = oneshot::channel();
+        let (cas_result, result) = oneshot::channel();
         let cutover = Cutover {
             attempt,
             move_stats,
             standbys,
         };
-        self.submit(Command::Cutover(cutover, verdict))?;
-        Ok((standby_seed, coming))
+        self.submit(Command::Cutover(cutover, cas_result))?;
+        Ok((standby_seed, result))
     }
 
     /// Compares the peer with this copy. What differs is sent again.
     pub async fn verify(&self) -> Result<Comparison, CommandError> {
-        self.ask(Command::Verify).await
+        self.request(Command::Verify).await
     }
 
-    async fn ask<T>(
+    async fn request<T>(
         &self,
         command: impl FnOnce(oneshot::Sender<T>) -> Command,
     ) -> Result<T, CommandError> {
-        let (answer, coming) = oneshot::channel();
-        self.submit(command(answer))?;
-        coming.await.or(Err(CommandError::StreamEnded))
+        let (done, result) = oneshot::channel();
+        self.submit(command(done))?;
+        result.await.or(Err(CommandError::StreamEnded))
     }
 
     /// Queues `command` for the running stream, without waiting.

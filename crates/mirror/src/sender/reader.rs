@@ -11,28 +11,28 @@ use crate::protocol::message::{Blocks, Frame, Key};
 /// One for each stream.
 #[derive(Debug)]
 pub struct Reader {
-    pub(crate) view: Arc<PeerTracker>,
+    pub(crate) peer_tracker: Arc<PeerTracker>,
     pub(crate) key: Key,
-    pub(crate) packer: Compressor,
+    pub(crate) compressor: Compressor,
 }
 
 impl Reader {
     /// It blocks, and may run on any thread, in any order.
-    pub fn read(&self, claim: &CopyBatch) -> io::Result<Frame> {
+    pub fn read(&self, copy_batch: &CopyBatch) -> io::Result<Frame> {
         crash::point("claim-before-read");
         let mut blocks = Blocks::default();
-        for edit in self.view.read(claim)? {
-            let WriteOp::Data { offset, data } = &edit else {
-                blocks.push(edit);
+        for write in self.peer_tracker.read(copy_batch)? {
+            let WriteOp::Data { offset, data } = &write else {
+                blocks.push(write);
                 continue;
             };
             for part in WriteOp::sparse(*offset, data) {
                 match part {
-                    WriteOp::Data { offset, data } if claim.compare => {
+                    WriteOp::Data { offset, data } if copy_batch.compare => {
                         blocks.push_hashes(&self.key, offset, &data)
                     }
-                    part => match self.packer.pack(part.payload()) {
-                        Some(packed) => blocks.push_packed(part.bytes(), packed),
+                    part => match self.compressor.compress(part.payload()) {
+                        Some(compressed) => blocks.push_compressed(part.bytes(), compressed),
                         None => blocks.push(part),
                     },
                 }

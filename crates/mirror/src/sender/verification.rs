@@ -49,7 +49,7 @@ pub enum VerifyAction {
 #[derive(Debug)]
 pub struct StepReader {
     volume: Arc<Volume>,
-    view: Arc<PeerTracker>,
+    peer_tracker: Arc<PeerTracker>,
     key: Key,
     /// The step covers as much of the start of this range as its limits allow.
     blocks: BlockRange,
@@ -75,7 +75,7 @@ pub(crate) struct Verification {
     data_end: u64,
     step: Option<OpenStep>,
     /// How many steps the peer has yet to answer.
-    unanswered: usize,
+    unacknowledged: usize,
     comparison: Comparison,
 }
 
@@ -120,7 +120,7 @@ impl StepReader {
             self.blocks.start = data.start;
             self.data_end = data.end;
         }
-        let sequence = self.view.backlog().begun_sequence();
+        let sequence = self.peer_tracker.backlog().begun_sequence();
         Ok(HashedStep {
             spans,
             data_end: self.data_end,
@@ -136,18 +136,18 @@ impl Verification {
             remaining: blocks,
             data_end: 0,
             step: None,
-            unanswered: 0,
+            unacknowledged: 0,
             comparison: Comparison::default(),
         }
     }
 
-    pub(crate) fn unanswered(&self) -> usize {
-        self.unanswered
+    pub(crate) fn unacknowledged(&self) -> usize {
+        self.unacknowledged
     }
 
     /// The result, once every block has been covered and the peer has answered.
     pub(crate) fn result(&self) -> Option<Comparison> {
-        (self.remaining.is_empty() && self.unanswered == 0).then_some(self.comparison)
+        (self.remaining.is_empty() && self.unacknowledged == 0).then_some(self.comparison)
     }
 
     /// Whether there are blocks left, and no step is open.
@@ -159,7 +159,7 @@ impl Verification {
     pub(crate) fn open_step(
         &mut self,
         volume: &Arc<Volume>,
-        view: &Arc<PeerTracker>,
+        peer_tracker: &Arc<PeerTracker>,
         key: Key,
         frames_before: u64,
     ) -> StepReader {
@@ -173,7 +173,7 @@ impl Verification {
         let data_end = self.data_end;
         StepReader {
             volume: Arc::clone(volume),
-            view: Arc::clone(view),
+            peer_tracker: Arc::clone(peer_tracker),
             key,
             blocks,
             data_end,
@@ -270,12 +270,12 @@ impl Verification {
         } else {
             0
         };
-        self.unanswered += usize::from(frame.len() > 0);
+        self.unacknowledged += usize::from(frame.len() > 0);
         (frame.len() > 0).then_some(frame)
     }
 
-    pub(crate) fn answered(&mut self, differing: &Runs) {
-        self.unanswered -= 1;
+    pub(crate) fn acknowledged(&mut self, differing: &Runs) {
+        self.unacknowledged -= 1;
         let blocks: u64 = differing.iter().map(|run| run.len()).sum();
         let different = &mut self.comparison.bytes_different;
         *different = different.saturating_add(blocks.saturating_mul(BLOCK_BYTES));

@@ -16,7 +16,7 @@ const FRAME_TIME: Duration = Duration::from_millis(3);
 /// The link counts as the limit for this long after it was waited for.
 const LINK_BOUND_TIME: Duration = Duration::from_millis(500);
 /// The longest sleep for a link's budget, so that a change of rate is soon noticed.
-pub(super) const NAP_MAX: Duration = Duration::from_millis(50);
+pub(super) const SLEEP_MAX: Duration = Duration::from_millis(50);
 
 /// What a stream knows of the network under it.
 pub trait Route {
@@ -24,7 +24,7 @@ pub trait Route {
     fn overhead(&self) -> f64;
 
     /// `None` if no link needs to be told, or the socket can't tell.
-    fn flow(&self) -> Option<SocketCounters>;
+    fn socket_counters(&self) -> Option<SocketCounters>;
 }
 
 pub(super) struct Budget<'a> {
@@ -33,42 +33,41 @@ pub(super) struct Budget<'a> {
     /// The stream's own `--limit`.
     limit: PriorityTokenBucket,
     /// The device that it writes to.
-    pub(super) peer: DeviceThrottle,
-    lookout: RefCell<SocketSampler>,
+    pub(super) peer_device: DeviceThrottle,
+    sampler: RefCell<SocketSampler>,
     /// Where it stands in the order of bulk copies, while it has any to do.
     queued_on: RefCell<Option<(Vec<Arc<PriorityTokenBucket>>, Rank)>>,
     /// When copying last had to wait for a shared link.
     waited_at: Cell<Option<Instant>>,
     /// A move's membership of its host's link, which is the first.
-    as_move: RefCell<Option<Arc<()>>>,
+    move_membership: RefCell<Option<Arc<()>>>,
 }
 
 impl<'a> Budget<'a> {
     pub(super) fn new(mirror: &'a Mirror, route: &'a dyn Route) -> Self {
-        let (limit, peer, lookout, queued_on, waited_at, as_move) = Default::default();
         Self {
             mirror,
             route,
-            limit,
-            peer,
-            lookout,
-            queued_on,
-            waited_at,
-            as_move,
+            limit: PriorityTokenBucket::default(),
+            peer_device: DeviceThrottle::default(),
+            sampler: RefCell::default(),
+            queued_on: RefCell::default(),
+            waited_at: Cell::default(),
+            move_membership: RefCell::default(),
         }
     }
 
     /// Takes in what has changed, and says what the next turn may do.
-    pub(super) fn pace(&self, now: Instant) -> SendAllowance {
+    pub(super) fn allowance(&self, now: Instant) -> SendAllowance {
         let class = self.copy_class();
         let mirror_config = self.mirror.mirror_config.borrow().clone();
         self.limit.set_rate(mirror_config.limit_bytes_per_second);
-        if let Some(flow) = self.route.flow() {
-            let seen = self.lookout.borrow_mut().see(flow, now);
+        if let Some(counters) = self.route.socket_counters() {
+            let sample = self.sampler.borrow_mut().sample(counters, now);
             mirror_config
                 .links
                 .iter()
-                .for_each(|link| link.observe(seen, self.route.overhead(), now));
+                .for_each(|link| link.observe(sample, self.route.overhead(), now));
         }
         if mirror_config
             .links
@@ -82,7 +81,7 @@ impl<'a> Budget<'a> {
             .first()
             .filter(|_| mirror_config.must_converge)
             .map(|link| &link.moves);
-        self.as_move.replace(moves.map(MemberCount::join));
+        self.move_membership.replace(moves.map(MemberCount::join));
         let links = || {
             mirror_config
                 .links
@@ -111,13 +110,13 @@ impl<'a> Budget<'a> {
 
     pub(super) fn copy_delay(&self, now: Instant) -> Duration {
         let class = self.copy_class();
-        let devices = self.devices(|device| device.link.delay(class, now));
+        let devices = self.devices(|device| device.bucket.delay(class, now));
         devices.fold(self.delay(class, now), Duration::max)
     }
 
     /// What bulk copy is held to for the sake of guests, if anything.
     pub(super) fn device_rate(&self) -> Option<u64> {
-        self.devices(|device| device.link.rate()).flatten().min()
+        self.devices(|device| device.bucket.rate()).flatten().min()
     }
 
     /// Blocks that are only compared cost the devices as much as those that are sent.
@@ -132,20 +131,20 @@ impl<'a> Budget<'a> {
         let is_bulk = matches!(self.copy_class(), Class::Bulk { .. });
         let own = Arc::clone(&self.mirror.mirror_config.borrow().device);
         is_bulk
-            .then(|| [ask(&own), ask(&self.peer)])
+            .then(|| [ask(&own), ask(&self.peer_device)])
             .into_iter()
             .flatten()
     }
 
     /// Copied blocks are paid for when they are claimed, so that they never wait in the stream.
-    pub(super) fn charge_claim(&self, bytes: u64, now: Instant) {
+    pub(super) fn charge_copy_batch(&self, bytes: u64, now: Instant) {
         self.charge(self.copy_class(), bytes, now);
     }
 
     /// A frame of `bytes` has been sent, of which `charged` were paid for when they were claimed.
     pub(super) fn charge_frame(&self, bytes: u64, charged: u64) {
         if bytes >= charged {
-            self.charge(self.feed_class(), bytes - charged, Instant::now());
+            self.charge(self.write_class(), bytes - charged, Instant::now());
         } else {
             // Blocks of zeroes were left out, or the data was compressed.
             self.limit.refund(charged - bytes);
@@ -159,17 +158,17 @@ impl<'a> Budget<'a> {
     }
 
     /// Waits until the guest's writes may be sent.
-    pub(super) async fn wait_to_feed(&self) {
-        let mut places = None;
+    pub(super) async fn wait_to_send(&self) {
+        let mut memberships = None;
         loop {
-            let class = self.feed_class();
+            let class = self.write_class();
             let delay = self.delay(class, Instant::now());
             if delay.is_zero() {
                 return;
             }
-            if class == Class::Guest && places.is_none() {
+            if class == Class::Guest && memberships.is_none() {
                 let mirror_config = self.mirror.mirror_config.borrow();
-                places = Some(
+                memberships = Some(
                     mirror_config
                         .links
                         .iter()
@@ -177,12 +176,12 @@ impl<'a> Budget<'a> {
                         .collect::<Vec<_>>(),
                 );
             }
-            tokio::time::sleep(delay.min(NAP_MAX)).await;
+            tokio::time::sleep(delay.min(SLEEP_MAX)).await;
         }
     }
 
     /// Keeps the stream in its links' order of bulk copies for as long as it has any to do.
-    pub(super) fn queue(&self, has_blocks_to_copy: bool) {
+    pub(super) fn set_queued(&self, has_blocks_to_copy: bool) {
         let rank = match self.copy_class() {
             Class::Bulk { rank } if has_blocks_to_copy => Some(rank),
             _ => None,
@@ -196,16 +195,16 @@ impl<'a> Budget<'a> {
         }
         if let Some((links, rank)) = queued_on.take() {
             links.iter().for_each(|link| link.set_queued(rank, false));
-            device.link.set_queued(rank, false);
+            device.bucket.set_queued(rank, false);
         }
         if let Some(rank) = rank {
             links.iter().for_each(|link| link.set_queued(rank, true));
-            device.link.set_queued(rank, true);
+            device.bucket.set_queued(rank, true);
             *queued_on = Some((links.clone(), rank));
         }
     }
 
-    fn feed_class(&self) -> Class {
+    fn write_class(&self) -> Class {
         let is_awaited = self.mirror.volume.sync_acks().standby() == Some(self.mirror.peer);
         if self.mirror.purpose == Purpose::Move || is_awaited {
             Class::Guest
@@ -247,6 +246,6 @@ impl<'a> Budget<'a> {
 
 impl Drop for Budget<'_> {
     fn drop(&mut self) {
-        self.queue(false);
+        self.set_queued(false);
     }
 }

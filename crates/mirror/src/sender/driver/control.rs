@@ -8,24 +8,24 @@ use std::time::{Duration, Instant};
 use tidewater_volume::{Buffer, crash};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::budget::NAP_MAX;
-use super::{Queued, SILENCE_MAX, Stream};
+use super::budget::SLEEP_MAX;
+use super::{Queued, SILENCE_TIMEOUT, Stream};
 use crate::sender::error::Error;
 use crate::sender::handle::{Command, Purpose, Status, unix_millis};
-use crate::sender::planner::checkpoints::{BUSY_SYNC, TIMEOUT};
+use crate::sender::planner::checkpoints::{BUSY_DEVICE_TIMEOUT, BUSY_SYNC};
 use crate::sender::planner::{Item, Outbound, SendAllowance};
 use crate::sender::verification::{Comparison, VerifyAction};
 
 /// Guests stop waiting for a sync standby that is silent for this long.
 const LOST_AFTER: Duration = Duration::from_millis(1500);
 /// The gate is closed only once what trails the guest would take this long to send.
-const TRAILING_TIME: Duration = Duration::from_millis(4);
+const SMALL_LAG_TIME: Duration = Duration::from_millis(4);
 
 /// Dropping it undoes what the stream did to what outlives it.
-pub(super) struct Planner<'a> {
+pub(super) struct ControlLoop<'a> {
     stream: &'a Stream<'a>,
     queue: &'a mpsc::UnboundedSender<Queued>,
-    is_braking: bool,
+    is_applying_backpressure: bool,
     // The commands that are under way.
     prepared: Option<(oneshot::Sender<()>, Instant)>,
     final_throttle: Option<FinalThrottle>,
@@ -36,7 +36,7 @@ pub(super) struct Planner<'a> {
 /// Shortens what trails the guest before the gate closes. Stopping the guest for that would add all
 /// of it to the pause, so the guest may go on, at half the pace at which its writes arrive.
 struct FinalThrottle {
-    is_little: watch::Sender<bool>,
+    is_lag_small: watch::Sender<bool>,
     /// `Backpressure::written`, and how much of it had arrived, at the start.
     written: u64,
     arrived: u64,
@@ -44,7 +44,7 @@ struct FinalThrottle {
 
 impl FinalThrottle {
     fn backpressure_limit(&self, arrived: u64) -> u64 {
-        if *self.is_little.borrow() {
+        if *self.is_lag_small.borrow() {
             0
         } else {
             self.written + arrived.saturating_sub(self.arrived) / 2
@@ -52,12 +52,12 @@ impl FinalThrottle {
     }
 }
 
-impl<'a> Planner<'a> {
+impl<'a> ControlLoop<'a> {
     pub(super) fn new(stream: &'a Stream<'a>, queue: &'a mpsc::UnboundedSender<Queued>) -> Self {
         Self {
             stream,
             queue,
-            is_braking: false,
+            is_applying_backpressure: false,
             prepared: None,
             final_throttle: None,
             verified: Vec::new(),
@@ -75,7 +75,7 @@ impl<'a> Planner<'a> {
         let (sender, mut commands) = mpsc::channel(16);
         *mirror.commands.lock() = Some(sender);
         let mut mirror_config = mirror.mirror_config.subscribe();
-        let view = Arc::clone(outbound.borrow().peer_tracker());
+        let peer_tracker = Arc::clone(outbound.borrow().peer_tracker());
         let mut command = None;
         loop {
             let more_wanted = mirror.volume.sync_acks().more_wanted();
@@ -86,18 +86,18 @@ impl<'a> Planner<'a> {
                 command = commands.try_recv().ok();
                 continue;
             }
-            let squeeze_ends = async {
+            let throttle_released = async {
                 match &self.final_throttle {
-                    Some(final_throttle) => final_throttle.is_little.closed().await,
+                    Some(final_throttle) => final_throttle.is_lag_small.closed().await,
                     None => std::future::pending().await,
                 }
             };
             tokio::select! {
                 next = commands.recv() => command = next,
-                () = view.changed() => {}
+                () = peer_tracker.changed() => {}
                 () = replied.notified() => {}
                 () = more_wanted, if mirror.purpose == Purpose::Standby => {}
-                () = squeeze_ends => {}
+                () = throttle_released => {}
                 _ = mirror_config.changed() => {}
                 () = tokio::time::sleep_until(wake_at.into()) => {}
             }
@@ -111,21 +111,21 @@ impl<'a> Planner<'a> {
             outbound,
             budget,
             busy_at,
-            verdict: awaited,
+            cas_result: awaited,
             ..
         } = self.stream;
         let outbound = &mut *outbound.borrow_mut();
         if outbound
             .silence(now)
             .min(now.saturating_duration_since(busy_at.get()))
-            > SILENCE_MAX
+            > SILENCE_TIMEOUT
         {
-            return Err(Error::PeerSilent(SILENCE_MAX));
+            return Err(Error::PeerSilent(SILENCE_TIMEOUT));
         }
-        let pace = budget.pace(now);
+        let allowance = budget.allowance(now);
         outbound
             .reader()
-            .packer
+            .compressor
             .set_wanted(budget.is_link_bound(now));
         match command {
             None => {}
@@ -134,53 +134,54 @@ impl<'a> Planner<'a> {
             Some(Command::Prepare(epoch, done)) => {
                 crash::point("stream-before-prepare");
                 outbound.prepare(epoch);
-                self.prepared = Some((done, now + TIMEOUT));
+                self.prepared = Some((done, now + BUSY_DEVICE_TIMEOUT));
             }
-            Some(Command::FinalThrottle(is_little)) => {
+            Some(Command::FinalThrottle(is_lag_small)) => {
                 crash::point("stream-before-throttle");
                 let written = self.stream.mirror.volume.backpressure().written();
                 self.final_throttle = Some(FinalThrottle {
-                    is_little,
+                    is_lag_small,
                     written,
                     arrived: outbound.arrived(),
                 });
             }
             Some(Command::Verify(done)) => self.verified.push(done),
             Some(Command::Hashed(step)) => outbound.hashed(step?),
-            Some(Command::Cutover(cutover, verdict)) => {
+            Some(Command::Cutover(cutover, cas_result)) => {
                 crash::point("stream-before-go");
-                self.has_sent_cutover = outbound.send_cutover(now, unix_millis, &pace, cutover)?;
-                awaited.replace(self.has_sent_cutover.then_some(verdict));
+                self.has_sent_cutover =
+                    outbound.send_cutover(now, unix_millis, &allowance, cutover)?;
+                awaited.replace(self.has_sent_cutover.then_some(cas_result));
             }
         }
         if !self.has_sent_cutover {
             // A step that went just ahead of "go" would add the peer's read to the guest's pause.
             if !self.verified.is_empty() && self.prepared.is_none() && self.final_throttle.is_none()
             {
-                self.advance_verification(outbound.verify(now, unix_millis, &pace)?);
+                self.advance_verification(outbound.verify(now, unix_millis, &allowance)?);
             }
-            outbound.plan_frames(now, unix_millis, &pace)?;
+            outbound.plan_frames(now, unix_millis, &allowance)?;
         }
-        self.hand_on(outbound, &pace, now)?;
+        self.dispatch_items(outbound, &allowance, now)?;
 
         // The pause has a sync on this side too, so it is no time for one while commits are late.
-        let is_time = |(_, patient_until): &mut (_, Instant)| {
+        let is_time = |(_, wait_until): &mut (_, Instant)| {
             let is_late = outbound.tracker().applied_until() + BUSY_SYNC < now;
-            outbound.is_prepared() && (!is_late || now >= *patient_until)
+            outbound.is_prepared() && (!is_late || now >= *wait_until)
         };
         if let Some((done, _)) = self.prepared.take_if(is_time) {
             let _ = done.send(());
         }
         self.final_throttle
-            .take_if(|final_throttle| final_throttle.is_little.is_closed());
-        self.backpressure(outbound, &pace);
-        budget.queue(outbound.peer_tracker().backlog().has_blocks_to_copy());
+            .take_if(|final_throttle| final_throttle.is_lag_small.is_closed());
+        self.apply_backpressure(outbound, &allowance);
+        budget.set_queued(outbound.peer_tracker().backlog().has_blocks_to_copy());
         self.publish(outbound, now);
 
         Ok(if self.has_sent_cutover {
-            now + NAP_MAX
+            now + SLEEP_MAX
         } else if outbound.wants_to_copy() {
-            now + budget.copy_delay(now).min(NAP_MAX)
+            now + budget.copy_delay(now).min(SLEEP_MAX)
         } else {
             outbound.deadline(now)
         })
@@ -191,7 +192,7 @@ impl<'a> Planner<'a> {
             VerifyAction::Wait => {}
             VerifyAction::Read(reader) => {
                 let commands = self.stream.mirror.commands.lock().clone();
-                let commands = commands.expect("the planner is running");
+                let commands = commands.expect("the control loop is running");
                 // Sending fails only if the stream has ended, and the verification with it.
                 tokio::task::spawn_blocking(move || {
                     commands
@@ -208,28 +209,32 @@ impl<'a> Planner<'a> {
     }
 
     /// Queues what was planned for the writer, and starts reading what was claimed.
-    fn hand_on(
+    fn dispatch_items(
         &self,
         outbound: &mut Outbound,
-        pace: &SendAllowance,
+        allowance: &SendAllowance,
         now: Instant,
     ) -> io::Result<()> {
         let budget = &self.stream.budget;
         // A turn may claim more than the link has tokens for. The rest is paced as it is sent.
-        let mut may_prepay = pace.may_copy;
+        let mut may_prepay = allowance.may_copy;
         while let Some(item) = outbound.next_item() {
             let queued = match item {
                 Item::Ready(frame) => Queued::Ready(frame),
-                Item::Unread(claim) => {
+                Item::Unread(copy_batch) => {
                     let reader = Arc::clone(outbound.reader());
-                    let bytes = if claim.compare { 0 } else { claim.data_bytes() };
+                    let bytes = if copy_batch.compare {
+                        0
+                    } else {
+                        copy_batch.data_bytes()
+                    };
                     let prepaid = may_prepay.then_some(bytes);
                     if may_prepay {
-                        budget.charge_claim(bytes, now);
+                        budget.charge_copy_batch(bytes, now);
                     }
-                    budget.charge_devices(claim.data_bytes(), now);
+                    budget.charge_devices(copy_batch.data_bytes(), now);
                     may_prepay = may_prepay && budget.copy_delay(now).is_zero();
-                    let reading = tokio::task::spawn_blocking(move || reader.read(&claim));
+                    let reading = tokio::task::spawn_blocking(move || reader.read(&copy_batch));
                     Queued::Reading(reading, prepaid)
                 }
             };
@@ -240,33 +245,32 @@ impl<'a> Planner<'a> {
         Ok(())
     }
 
-    fn backpressure(&mut self, outbound: &Outbound, pace: &SendAllowance) {
+    fn apply_backpressure(&mut self, outbound: &Outbound, allowance: &SendAllowance) {
         let mirror = self.stream.mirror;
         let must_converge = mirror.mirror_config.borrow().must_converge;
-        let mut ceiling = outbound
-            .backpressure_limit(Instant::now(), pace)
+        let mut limit = outbound
+            .backpressure_limit(Instant::now(), allowance)
             .filter(|_| must_converge);
         if let Some(final_throttle) = &self.final_throttle {
-            let little = outbound.bytes_in(TRAILING_TIME, pace).max(64 << 10);
-            let is_little = outbound.trailing_bytes() <= little;
+            let small_lag_bytes = outbound.bytes_in(SMALL_LAG_TIME, allowance).max(64 << 10);
+            let is_lag_small = outbound.lag_bytes() <= small_lag_bytes;
             final_throttle
-                .is_little
-                .send_if_modified(|said| is_little && !std::mem::replace(said, true));
-            ceiling =
-                ceiling.map(|it| it.min(final_throttle.backpressure_limit(outbound.arrived())));
+                .is_lag_small
+                .send_if_modified(|was_small| is_lag_small && !std::mem::replace(was_small, true));
+            limit = limit.map(|it| it.min(final_throttle.backpressure_limit(outbound.arrived())));
         }
-        if ceiling.is_some() || self.is_braking {
+        if limit.is_some() || self.is_applying_backpressure {
             mirror
                 .volume
                 .backpressure()
-                .set_limit(ceiling.unwrap_or(u64::MAX));
+                .set_limit(limit.unwrap_or(u64::MAX));
         }
-        self.is_braking = ceiling.is_some();
+        self.is_applying_backpressure = limit.is_some();
     }
 
     fn publish(&self, outbound: &Outbound, now: Instant) {
         let mirror = self.stream.mirror;
-        let (ledger, is_mirroring) = {
+        let (resume_state, is_mirroring) = {
             let backlog = outbound.peer_tracker().backlog();
             (
                 backlog.resume_state(),
@@ -277,7 +281,7 @@ impl<'a> Planner<'a> {
         let is_yielding = bytes_remaining > 0 && self.stream.budget.device_rate().is_some();
         {
             let mut stats = mirror.stats.lock();
-            (stats.passes, stats.bytes_sent) = (ledger.passes, ledger.bytes_sent);
+            (stats.passes, stats.bytes_sent) = (resume_state.passes, resume_state.bytes_sent);
             (stats.bytes_remaining, stats.is_yielding) = (bytes_remaining, is_yielding);
             // A stream that waits its turn on the link has a peer all the same, as long as the peer
             // has answered every frame that was sent.
@@ -288,8 +292,8 @@ impl<'a> Planner<'a> {
                 (stats.as_of, stats.has_point) = (Some(as_of), Some(true));
             }
         }
-        if let Some(rest) = outbound.idle_state() {
-            *mirror.rest.lock() = Some(rest);
+        if let Some(idle_state) = outbound.idle_state() {
+            *mirror.idle_state.lock() = Some(idle_state);
         }
         let is_lost = outbound.silence(now) >= LOST_AFTER || outbound.is_sync_wait_overdue();
         let status = Status {
@@ -304,14 +308,14 @@ impl<'a> Planner<'a> {
     }
 }
 
-impl Drop for Planner<'_> {
+impl Drop for ControlLoop<'_> {
     fn drop(&mut self) {
         let mirror = self.stream.mirror;
-        if self.is_braking {
+        if self.is_applying_backpressure {
             mirror.volume.backpressure().release();
         }
         Buffer::free_spare();
-        *mirror.rest.lock() = None;
+        *mirror.idle_state.lock() = None;
         *mirror.commands.lock() = None;
         mirror.status.send_replace(Status {
             is_lost: true,

@@ -21,7 +21,7 @@ use tokio::task::JoinHandle;
 
 use self::budget::Budget;
 pub use self::budget::Route;
-use self::control::Planner;
+use self::control::ControlLoop;
 use crate::protocol::error::ProtocolError;
 use crate::protocol::message::{Frame, Message, ReceiverHello, Reply};
 use crate::protocol::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
@@ -30,7 +30,7 @@ use crate::sender::handle::{Mirror, Purpose};
 use crate::sender::planner::Outbound;
 
 /// A connection that is silent for this long is given up for a new one.
-const SILENCE_MAX: Duration = Duration::from_secs(10);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// By then a stream has been through its first checkpoint.
 const ESTABLISHED_AFTER: Duration = Duration::from_millis(1500);
 
@@ -49,7 +49,7 @@ struct Stream<'a> {
     busy_at: Cell<Instant>,
     /// A reply has come.
     replied: Notify,
-    verdict: RefCell<Option<oneshot::Sender<DiskRecord>>>,
+    cas_result: RefCell<Option<oneshot::Sender<DiskRecord>>>,
 }
 
 impl Mirror {
@@ -61,24 +61,18 @@ impl Mirror {
     ) -> Result<(), Error> {
         let (reader, writer) = tokio::io::split(connection);
         let mut replies = FrameReader::new(BufReader::new(reader), FRAME_BYTES_MAX);
-        let first = tokio::time::timeout(SILENCE_MAX, replies.read())
+        let first = tokio::time::timeout(SILENCE_TIMEOUT, replies.read())
             .await
             .map_err(io::Error::from)?;
-        let mut welcome = match first?.0 {
-            Reply::Hello(welcome) => welcome,
+        let mut hello = match first?.0 {
+            Reply::Hello(hello) => hello,
             other => return Err(failure(other)),
         };
-        welcome.bytes_received = welcome.bytes_received.max(self.stats.lock().bytes_sent);
+        hello.bytes_received = hello.bytes_received.max(self.stats.lock().bytes_sent);
         let is_standby = self.purpose == Purpose::Standby;
-        let outbound = Outbound::open(
-            &self.volume,
-            self.peer,
-            is_standby,
-            &welcome,
-            Instant::now(),
-        )?;
+        let outbound = Outbound::open(&self.volume, self.peer, is_standby, &hello, Instant::now())?;
         outbound.tracker().run_in_background()?;
-        self.welcomed(&welcome);
+        self.record_hello(&hello);
 
         let stream = Stream {
             mirror: self,
@@ -87,27 +81,27 @@ impl Mirror {
             started: Instant::now(),
             busy_at: Instant::now().into(),
             replied: Notify::new(),
-            verdict: None.into(),
+            cas_result: None.into(),
         };
         // Bounded by the flight.
         let (queue, queued) = mpsc::unbounded_channel();
-        let (saved, to_settle) = watch::channel(0);
+        let (saved, to_complete) = watch::channel(0);
         tokio::select! {
             result = stream.read_replies(replies, &saved) => result,
-            Err(error) = Planner::new(&stream, &queue).run() => Err(error),
+            Err(error) = ControlLoop::new(&stream, &queue).run() => Err(error),
             Err(error) = stream.write_frames(FrameWriter::new(writer), queued) => Err(error.into()),
-            Err(error) = stream.complete_checkpoints(to_settle) => Err(error.into()),
+            Err(error) = stream.complete_checkpoints(to_complete) => Err(error.into()),
         }
     }
 
-    fn welcomed(&self, welcome: &ReceiverHello) {
+    fn record_hello(&self, hello: &ReceiverHello) {
         let mut stats = self.stats.lock();
-        if welcome.durable < stats.durable {
+        if hello.durable < stats.durable {
             // The standby has been rolled back, and nothing measures the age of its older point.
             stats.as_of = None;
         }
-        (stats.durable, stats.open_id) = (welcome.durable, welcome.open_id);
-        stats.has_point = Some(welcome.point.is_some());
+        (stats.durable, stats.open_id) = (hello.durable, hello.open_id);
+        stats.has_point = Some(hello.point.is_some());
     }
 }
 
@@ -130,20 +124,20 @@ impl Stream<'_> {
                 Queued::Ready(frame) => {
                     // Trims have no payload, but a flood of them fills a link like any other.
                     if matches!(frame.message, Message::Blocks(_)) {
-                        self.budget.wait_to_feed().await;
+                        self.budget.wait_to_send().await;
                     }
                     (frame, 0)
                 }
                 Queued::Reading(reading, Some(charged)) => (reading.await??, charged),
                 Queued::Reading(reading, None) => {
                     let frame = reading.await??;
-                    self.budget.wait_to_feed().await;
+                    self.budget.wait_to_send().await;
                     (frame, 0)
                 }
             };
             self.outbound.borrow_mut().sending(Instant::now());
             let bytes = writer.write(&frame.message, &frame.payload).await?;
-            if self.verdict.borrow().is_some() && queue.is_empty() {
+            if self.cas_result.borrow().is_some() && queue.is_empty() {
                 crash::point("source-after-go");
             }
             self.outbound
@@ -180,12 +174,16 @@ impl Stream<'_> {
                     self.mirror.stats.lock().heard_at = Instant::now();
                 }
                 Reply::Busy => self.busy_at.set(Instant::now()),
-                Reply::DevicePressure(is_under_pressure) => {
-                    self.budget.peer.set_under_pressure(is_under_pressure)
-                }
+                Reply::DevicePressure(is_under_pressure) => self
+                    .budget
+                    .peer_device
+                    .set_under_pressure(is_under_pressure),
                 Reply::CasResult(record) => {
-                    let verdict = self.verdict.take().ok_or(ProtocolError::UnexpectedReply)?;
-                    let _ = verdict.send(*record);
+                    let cas_result = self
+                        .cas_result
+                        .take()
+                        .ok_or(ProtocolError::UnexpectedReply)?;
+                    let _ = cas_result.send(*record);
                     return Ok(());
                 }
                 other => {
@@ -204,14 +202,14 @@ impl Stream<'_> {
         loop {
             saved.changed().await.map_err(io::Error::other)?;
             let number = *saved.borrow_and_update();
-            let (tracker, view) = {
+            let (tracker, peer_tracker) = {
                 let outbound = self.outbound.borrow();
                 (
                     Arc::clone(outbound.tracker()),
                     Arc::clone(outbound.peer_tracker()),
                 )
             };
-            unblock(move || tracker.complete_checkpoint(&view, number)).await?;
+            unblock(move || tracker.complete_checkpoint(&peer_tracker, number)).await?;
         }
     }
 

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use tidewater_ownership::Epoch;
 use tidewater_volume::COUNT_MAX;
 
-const INTERVAL: Duration = Duration::from_secs(1);
-const BYTES: u64 = 24 << 20;
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+const CHECKPOINT_BYTES: u64 = 24 << 20;
 /// Copying waits rather than leave more unsaved than this. It bounds what a crash resends.
 const UNSAVED_BYTES_MAX: u64 = 96 << 20;
 
@@ -19,12 +19,12 @@ const ROUNDS_MAX: u32 = 12;
 /// A sync this long may have met a burst of other work on the device. A handoff waits for that to
 /// pass, though for no longer than `TIMEOUT`.
 pub(crate) const BUSY_SYNC: Duration = Duration::from_millis(40);
-pub(crate) const TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const BUSY_DEVICE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(crate) struct Checkpoints {
     number: u64,
-    cut_at: Instant,
+    begun_at: Instant,
     copied_bytes: u64,
     /// Those not yet saved, with `copied_bytes` as it was at each.
     unsaved: VecDeque<(u64, u64)>,
@@ -36,7 +36,7 @@ pub(crate) struct Checkpoints {
 /// slow for that, the guest is slowed until they do.
 #[derive(Debug)]
 pub(crate) struct PreSync {
-    patient_until: Instant,
+    wait_until: Instant,
     started: Instant,
     /// When this round's checkpoint left the stream's queue, where large writes can keep it for long.
     sent_at: Instant,
@@ -70,7 +70,7 @@ impl Checkpoints {
     pub(crate) fn after(number: u64, now: Instant) -> Self {
         Self {
             number,
-            cut_at: now,
+            begun_at: now,
             copied_bytes: 0,
             unsaved: VecDeque::new(),
             saved_bytes: 0,
@@ -90,22 +90,22 @@ impl Checkpoints {
     }
 
     pub(crate) fn is_due(&self, now: Instant) -> bool {
-        let cut_bytes = self
+        let covered_bytes = self
             .unsaved
             .back()
             .map_or(self.saved_bytes, |(_, bytes)| *bytes);
-        self.copied_bytes - cut_bytes >= BYTES
-            || (now >= self.cut_at + INTERVAL && self.unsaved.len() < 2)
+        self.copied_bytes - covered_bytes >= CHECKPOINT_BYTES
+            || (now >= self.begun_at + CHECKPOINT_INTERVAL && self.unsaved.len() < 2)
     }
 
-    pub(crate) fn cut(&mut self, now: Instant) -> u64 {
-        (self.number, self.cut_at) = (self.number + 1, now);
+    pub(crate) fn begin(&mut self, now: Instant) -> u64 {
+        (self.number, self.begun_at) = (self.number + 1, now);
         self.unsaved.push_back((self.number, self.copied_bytes));
         self.number
     }
 
     pub(crate) fn saved(&mut self, number: u64) {
-        while let Some((_, bytes)) = self.unsaved.pop_front_if(|(cut, _)| *cut <= number) {
+        while let Some((_, bytes)) = self.unsaved.pop_front_if(|(unsaved, _)| *unsaved <= number) {
             self.saved_bytes = bytes;
         }
     }
@@ -118,7 +118,7 @@ impl Checkpoints {
 impl PreSync {
     pub(crate) fn new(written: u64, now: Instant) -> Self {
         Self {
-            patient_until: now + TIMEOUT,
+            wait_until: now + BUSY_DEVICE_TIMEOUT,
             started: now,
             sent_at: now,
             written: (written, written),
@@ -135,7 +135,12 @@ impl PreSync {
 
     /// A round's sync has ended. Says whether another is worth it. `travel` is how much of a
     /// round the link accounts for.
-    pub(crate) fn goes_on(&mut self, written: u64, travel: Duration, now: Instant) -> bool {
+    pub(crate) fn needs_another_round(
+        &mut self,
+        written: u64,
+        travel: Duration,
+        now: Instant,
+    ) -> bool {
         let took = now.saturating_duration_since(self.sent_at.max(self.started));
         let has_shrunk = self.last.is_none_or(|last| took < last * 3 / 4);
         let must_slow = !has_shrunk && took >= LONG_SYNC && self.bytes_per_second.is_none();
@@ -146,7 +151,7 @@ impl PreSync {
         (self.started, self.written) = (now, (written, self.written.0));
         // The next round still has what the guest wrote at full speed.
         self.last = (!must_slow).then_some(took);
-        if took >= BUSY_SYNC + travel && now < self.patient_until {
+        if took >= BUSY_SYNC + travel && now < self.wait_until {
             return true;
         }
         self.rounds += 1;
@@ -173,11 +178,11 @@ mod tests {
         loop {
             let took = fixed + unsynced / disk;
             now += Duration::from_millis(took);
-            let ceiling = pre_sync.backpressure_limit(now);
-            unsynced = (guest * took).min(ceiling.map_or(u64::MAX, |ceiling| ceiling - written));
+            let limit = pre_sync.backpressure_limit(now);
+            unsynced = (guest * took).min(limit.map_or(u64::MAX, |limit| limit - written));
             written += unsynced;
-            if !pre_sync.goes_on(written, Duration::ZERO, now) {
-                return (fixed + unsynced / disk, ceiling.is_some());
+            if !pre_sync.needs_another_round(written, Duration::ZERO, now) {
+                return (fixed + unsynced / disk, limit.is_some());
             }
         }
     }
@@ -197,11 +202,11 @@ mod tests {
     fn a_burst_of_other_work_on_the_device_is_sat_out() {
         let mut now = Instant::now();
         let mut pre_sync = PreSync::new(0, now);
-        let verdicts = [100, 300, 300, 300, 2].map(|millis| {
+        let decisions = [100, 300, 300, 300, 2].map(|millis| {
             now += Duration::from_millis(millis);
-            pre_sync.goes_on(0, Duration::ZERO, now)
+            pre_sync.needs_another_round(0, Duration::ZERO, now)
         });
-        assert_eq!(verdicts, [true, true, true, true, false]);
+        assert_eq!(decisions, [true, true, true, true, false]);
     }
 
     #[test]

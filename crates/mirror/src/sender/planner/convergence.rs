@@ -12,7 +12,7 @@ const REWRITES_MAX: f64 = 0.4;
 /// A guest that has outrun its mirror may only have met a slow moment, so it gets another try after
 /// this long. The wait doubles each time that a try lasts for less than `FAIR_TRY`.
 const RETRY_MIN: Duration = Duration::from_millis(250);
-const FAIR_TRY: Duration = Duration::from_secs(1);
+const STABLE_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Mode {
@@ -35,10 +35,10 @@ pub(crate) struct Observation {
     /// The data that the first pass has left for the second on purpose.
     pub deferred_bytes: u64,
     /// With this little left, another pass would gain nothing.
-    pub little_bytes: u64,
+    pub negligible_bytes: u64,
     pub rewrites: f64,
     /// Whether the guest is a whole window ahead of the peer.
-    pub is_outrun: bool,
+    pub is_window_full: bool,
 }
 
 #[derive(Debug, Default)]
@@ -56,12 +56,12 @@ impl Convergence {
     }
 
     /// Converging is final. Passes go on while each leaves at most half of what it found.
-    pub(crate) fn observe(&mut self, seen: Observation, now: Instant) -> Mode {
+    pub(crate) fn observe(&mut self, observation: Observation, now: Instant) -> Mode {
         let Observation {
             pass,
             bytes_remaining,
             ..
-        } = seen;
+        } = observation;
         let is_new_pass = self.pass.is_none_or(|(current, _)| current != pass);
         let found = is_new_pass
             .then(|| self.pass.replace((pass, bytes_remaining)))
@@ -69,19 +69,22 @@ impl Convergence {
         let has_stopped_shrinking = found.is_some_and(|(ended, bytes)| match ended {
             // A pass is judged by what the guest dirtied during it, against all that it covered.
             0 | 1 => {
-                bytes_remaining.saturating_sub(seen.deferred_bytes) > (bytes + seen.added_bytes) / 2
+                bytes_remaining.saturating_sub(observation.deferred_bytes)
+                    > (bytes + observation.added_bytes) / 2
             }
             _ => bytes_remaining > bytes / 2,
         });
-        let is_free = !seen.is_outrun && seen.rewrites <= REWRITES_MAX;
+        let is_free = !observation.is_window_full && observation.rewrites <= REWRITES_MAX;
         // Only the first pass measures rewrites.
         let may_retry = pass <= 1 && self.retry.is_some_and(|(at, _)| now >= at);
-        if has_stopped_shrinking || (seen.is_scanned && bytes_remaining <= seen.little_bytes) {
+        if has_stopped_shrinking
+            || (observation.is_scanned && bytes_remaining <= observation.negligible_bytes)
+        {
             self.mode = Mode::Converging;
         } else if self.mode == Mode::Eager && !is_free {
             let failed = self
                 .retry
-                .filter(|(tried_at, _)| now < *tried_at + FAIR_TRY);
+                .filter(|(tried_at, _)| now < *tried_at + STABLE_AFTER);
             let wait = failed.map_or(RETRY_MIN, |(_, wait)| wait * 2);
             (self.mode, self.retry) = (Mode::Passes, Some((now + wait, wait)));
         } else if self.mode == Mode::Passes && is_free && may_retry {
@@ -99,20 +102,20 @@ mod tests {
     /// The steps come a fifth of a second apart.
     fn modes<const N: usize>(steps: [(u64, u64, f64, bool); N]) -> [Mode; N] {
         let (mut convergence, mut now) = (Convergence::default(), Instant::now());
-        steps.map(|(pass, gib, rewrites, is_outrun)| {
-            let (bytes_remaining, little_bytes) = (gib << 30, 32 << 20);
+        steps.map(|(pass, gib, rewrites, is_window_full)| {
+            let (bytes_remaining, negligible_bytes) = (gib << 30, 32 << 20);
             now += Duration::from_millis(200);
-            let seen = Observation {
+            let observation = Observation {
                 pass,
                 bytes_remaining,
                 is_scanned: pass > 1 || gib == 0,
                 added_bytes: 0,
                 deferred_bytes: 0,
-                little_bytes,
+                negligible_bytes,
                 rewrites,
-                is_outrun,
+                is_window_full,
             };
-            convergence.observe(seen, now)
+            convergence.observe(observation, now)
         })
     }
 
@@ -136,7 +139,7 @@ mod tests {
     fn a_burst_interrupts_eager_mirroring_instead_of_being_held_back_and_longer_if_it_returns() {
         let bursts = [false, true, false, false, true, false, false, false];
         assert_eq!(
-            modes(bursts.map(|is_outrun| (1, 8, 0.0, is_outrun))),
+            modes(bursts.map(|is_window_full| (1, 8, 0.0, is_window_full))),
             [Eager, Passes, Passes, Eager, Passes, Passes, Passes, Eager]
         );
     }

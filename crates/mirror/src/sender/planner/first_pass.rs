@@ -52,7 +52,7 @@ impl FirstPass {
         self.deferred_bytes
     }
 
-    pub(super) fn count_claim(&mut self, data_bytes: u64, deferred_bytes: u64) {
+    pub(super) fn count_copy_batch(&mut self, data_bytes: u64, deferred_bytes: u64) {
         self.unscanned_bytes = self
             .unscanned_bytes
             .saturating_sub(data_bytes + deferred_bytes);

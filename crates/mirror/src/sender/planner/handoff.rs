@@ -15,7 +15,7 @@ use super::{Outbound, Preparation, SendAllowance};
 impl Outbound {
     /// Starts on a handoff: the peer gets ready to ask for the next epoch, and syncs what it has.
     pub fn prepare(&mut self, epoch: Epoch) {
-        self.preparation = Preparation::Asked;
+        self.preparation = Preparation::Requested;
         self.plan(Message::Prepare(epoch).into(), AckAction::Prepared);
     }
 
@@ -24,7 +24,7 @@ impl Outbound {
     }
 
     /// Advances the run-up to a handoff, and says whether its next round starts now.
-    pub(super) fn is_time_to_sync(&mut self, now: Instant, pace: &SendAllowance) -> bool {
+    pub(super) fn is_time_to_sync(&mut self, now: Instant, allowance: &SendAllowance) -> bool {
         if self.is_prepared() {
             return false;
         }
@@ -32,16 +32,16 @@ impl Outbound {
         let queued = self
             .planned_cost_bytes
             .saturating_sub(self.arrived_cost_bytes) as f64;
-        let rate = pace
+        let rate = allowance
             .bytes_per_second
             .map_or(f64::MAX, |rate| rate.max(1) as f64);
-        let travel = self.flight.round_trip() + Duration::from_secs_f64(queued / rate);
+        let travel = self.in_flight.round_trip() + Duration::from_secs_f64(queued / rate);
         match &mut self.preparation {
-            Preparation::Answered => {
+            Preparation::Acknowledged => {
                 self.preparation = Preparation::Syncing(PreSync::new(written, now))
             }
             Preparation::Syncing(pre_sync) if self.checkpoints.are_saved() => {
-                if !pre_sync.goes_on(written, travel, now) {
+                if !pre_sync.needs_another_round(written, travel, now) {
                     self.preparation = Preparation::Done;
                 }
             }
@@ -56,11 +56,11 @@ impl Outbound {
         &mut self,
         now: Instant,
         unix_millis: u64,
-        pace: &SendAllowance,
+        allowance: &SendAllowance,
         cutover: Cutover,
     ) -> io::Result<bool> {
-        self.take_turn(now, unix_millis, pace, None, true)?;
-        let backlog = self.view.backlog();
+        self.plan_round(now, unix_millis, allowance, None, true)?;
+        let backlog = self.peer_tracker.backlog();
         if !backlog.is_consistent() || backlog.queued_write_bytes() > 0 {
             return Ok(false);
         }
@@ -76,14 +76,17 @@ impl Outbound {
             move_stats,
             standbys,
         } = cutover;
-        let go = CutoverMessage {
+        let cutover = CutoverMessage {
             id: attempt.id,
-            frames: self.flight.planned(),
+            frames: self.in_flight.planned(),
             checkpoint,
             move_stats,
             standbys,
         };
-        self.plan(Message::Cutover(Box::new(go)).into(), AckAction::Nothing);
+        self.plan(
+            Message::Cutover(Box::new(cutover)).into(),
+            AckAction::Nothing,
+        );
         Ok(true)
     }
 }

@@ -12,13 +12,13 @@ use tidewater_volume::{Backlog, PeerTracker, Tracker};
 use super::{Outbound, Preparation};
 
 /// How much later a resting stream's heartbeat comes, which makes it one a second.
-const RESPITE: Duration = Duration::from_millis(800);
+const IDLE_HEARTBEAT_DELAY: Duration = Duration::from_millis(800);
 
 /// The standby durably has the disk at `sequence`, and need not be heard from before `until`.
 #[derive(Clone, Debug)]
 pub struct IdleState {
     tracker: Arc<Tracker>,
-    view: Arc<PeerTracker>,
+    peer_tracker: Arc<PeerTracker>,
     sequence: Sequence,
     until: Instant,
 }
@@ -28,7 +28,8 @@ impl IdleState {
     pub fn as_of(&self) -> Option<Instant> {
         // First, since a write that is acknowledged after this may not be in the backlog yet.
         let applied_until = self.tracker.applied_until();
-        is_still_at(&self.view.backlog(), self.sequence).then(|| applied_until.min(self.until))
+        is_still_at(&self.peer_tracker.backlog(), self.sequence)
+            .then(|| applied_until.min(self.until))
     }
 }
 
@@ -38,27 +39,28 @@ fn is_still_at(backlog: &Backlog, sequence: Sequence) -> bool {
 
 impl Outbound {
     pub fn idle_state(&self) -> Option<IdleState> {
-        let points = self
+        let standby = self
             .standby
             .as_ref()
-            .filter(|it| it.has_committed && !it.is_catching_up)?;
-        let is_awaited = self.volume.sync_acks().wanted(self.view.peer()).is_some();
-        let is_settled = self.flight.is_empty() && matches!(self.preparation, Preparation::Done);
-        let (backlog, sequence) = (self.view.backlog(), points.sent.durable);
-        (is_settled
-            && !is_awaited
-            && !backlog.needs_checkpoint()
-            && is_still_at(&backlog, sequence))
-        .then(|| IdleState {
-            tracker: Arc::clone(&self.tracker),
-            view: Arc::clone(&self.view),
-            sequence,
-            until: self.heartbeat_at + RESPITE,
-        })
+            .filter(|it| it.has_sealed_point && !it.is_catching_up)?;
+        let is_awaited = self
+            .volume
+            .sync_acks()
+            .wanted(self.peer_tracker.peer())
+            .is_some();
+        let is_quiet = self.in_flight.is_empty() && matches!(self.preparation, Preparation::Done);
+        let (backlog, sequence) = (self.peer_tracker.backlog(), standby.sent.durable);
+        (is_quiet && !is_awaited && !backlog.needs_checkpoint() && is_still_at(&backlog, sequence))
+            .then(|| IdleState {
+                tracker: Arc::clone(&self.tracker),
+                peer_tracker: Arc::clone(&self.peer_tracker),
+                sequence,
+                until: self.heartbeat_at + IDLE_HEARTBEAT_DELAY,
+            })
     }
 
     pub(super) fn next_heartbeat(&self) -> Instant {
         self.idle_state()
-            .map_or(self.heartbeat_at, |rest| rest.until)
+            .map_or(self.heartbeat_at, |idle_state| idle_state.until)
     }
 }

@@ -7,7 +7,7 @@ use tidewater_volume::StandbyProgress;
 
 /// How much time's worth of data to keep in flight, beyond the round trip. It covers a read here
 /// and a write over there; more would only make the guest's writes queue.
-const DEPTH: Duration = Duration::from_millis(40);
+const PIPELINE_TIME: Duration = Duration::from_millis(40);
 const BYTES_MIN: u64 = 4 << 20;
 const BYTES_MAX: u64 = 48 << 20;
 const FRAMES_MAX: usize = 1024;
@@ -37,7 +37,7 @@ pub(crate) enum AckAction {
 #[derive(Debug)]
 struct Entry {
     bytes: u64,
-    meaning: AckAction,
+    action: AckAction,
     sent_at: Option<Instant>,
 }
 
@@ -48,7 +48,7 @@ pub(crate) struct InFlight {
     sent: usize,
     bytes: u64,
     planned: u64,
-    heard_at: Instant,
+    acknowledged_at: Instant,
     round_trip: Duration,
     periods: [u64; PERIODS],
     period_started: Instant,
@@ -61,7 +61,7 @@ impl InFlight {
             sent: 0,
             bytes: 0,
             planned: 0,
-            heard_at: now,
+            acknowledged_at: now,
             round_trip: Duration::from_secs(1),
             periods: [0; PERIODS],
             period_started: now,
@@ -87,7 +87,8 @@ impl InFlight {
     }
 
     pub(crate) fn bytes_max(&self) -> u64 {
-        bytes_in(DEPTH + self.round_trip, self.bytes_per_second()).clamp(BYTES_MIN, BYTES_MAX)
+        bytes_in(PIPELINE_TIME + self.round_trip, self.bytes_per_second())
+            .clamp(BYTES_MIN, BYTES_MAX)
     }
 
     /// The shortest so far.
@@ -105,14 +106,14 @@ impl InFlight {
     pub(crate) fn silence(&self, now: Instant) -> Duration {
         let sent_at = self.entries.front().and_then(|entry| entry.sent_at);
         sent_at.map_or(Duration::ZERO, |at| {
-            now.saturating_duration_since(at.max(self.heard_at))
+            now.saturating_duration_since(at.max(self.acknowledged_at))
         })
     }
 
-    pub(crate) fn plan(&mut self, bytes: u64, meaning: AckAction) {
+    pub(crate) fn plan(&mut self, bytes: u64, action: AckAction) {
         self.entries.push_back(Entry {
             bytes,
-            meaning,
+            action,
             sent_at: None,
         });
         self.bytes += bytes;
@@ -124,23 +125,23 @@ impl InFlight {
         let entry = &mut self.entries[self.sent];
         entry.sent_at = Some(now);
         self.sent += 1;
-        entry.meaning
+        entry.action
     }
 
     /// The oldest frame has been applied. `None` if none was sent.
-    pub(crate) fn land(&mut self, now: Instant) -> Option<AckAction> {
+    pub(crate) fn acknowledge(&mut self, now: Instant) -> Option<AckAction> {
         let sent_at = self.entries.front()?.sent_at?;
         let entry = self.entries.pop_front()?;
         self.sent -= 1;
         self.bytes -= entry.bytes;
-        self.heard_at = now;
+        self.acknowledged_at = now;
         self.round_trip = self.round_trip.min(now.saturating_duration_since(sent_at));
         if now >= self.period_started + PERIOD {
             self.periods.rotate_right(1);
             (self.periods[0], self.period_started) = (0, now);
         }
         self.periods[0] += entry.bytes;
-        Some(entry.meaning)
+        Some(entry.action)
     }
 }
 

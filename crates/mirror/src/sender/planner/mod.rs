@@ -39,9 +39,9 @@ use crate::sender::reader::Reader;
 use crate::sender::verification::Verification;
 
 /// A peer that is silent for this long no longer holds the guest back.
-const STALL: Duration = Duration::from_millis(600);
+const STALL_TIMEOUT: Duration = Duration::from_millis(600);
 /// Between a standby's durable points, and an idle stream's signs of life.
-const HEARTBEAT: Duration = Duration::from_millis(200);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 const WINDOW_BYTES_MAX: u64 = 32 << 20;
 /// What trails a guest is held in memory, so the moves of one host share this much.
 const WINDOWS_BYTES_MAX: u64 = 128 << 20;
@@ -71,13 +71,13 @@ pub struct SendAllowance {
 pub struct Outbound {
     volume: Arc<Volume>,
     tracker: Arc<Tracker>,
-    view: Arc<PeerTracker>,
+    peer_tracker: Arc<PeerTracker>,
     reader: Arc<Reader>,
     items: VecDeque<Item>,
-    flight: InFlight,
+    in_flight: InFlight,
     convergence: Convergence,
     /// `None` for a move's destination, which keeps no points.
-    standby: Option<Points>,
+    standby: Option<StandbyState>,
     first_pass: FirstPass,
     /// What copying may still claim as its share of the writes that have been mirrored.
     copy_share_bytes: u64,
@@ -93,18 +93,18 @@ pub struct Outbound {
 
 #[derive(Debug)]
 enum Preparation {
-    Asked,
-    Answered,
+    Requested,
+    Acknowledged,
     Syncing(PreSync),
     Done,
 }
 
 #[derive(Debug, Default)]
-struct Points {
+struct StandbyState {
     is_catching_up: bool,
     sent: StandbyProgress,
     /// Whether any has been committed on this stream.
-    has_committed: bool,
+    has_sealed_point: bool,
     /// The standby durably has all that was acknowledged before this.
     as_of: Option<Instant>,
     sync_wait: SyncWait,
@@ -116,29 +116,31 @@ impl Outbound {
         volume: &Arc<Volume>,
         peer: CopyId,
         is_standby: bool,
-        welcome: &ReceiverHello,
+        hello: &ReceiverHello,
         now: Instant,
     ) -> Result<Self, Error> {
         let known = volume
             .tracker()
             .and_then(|tracker| tracker.peer_tracker(peer));
-        let ledger = known.as_ref().map(|view| view.backlog().resume_state());
-        let shared = welcome
+        let resume_state = known
+            .as_ref()
+            .map(|peer_tracker| peer_tracker.backlog().resume_state());
+        let shared = hello
             .checkpoint
             .filter(|theirs| theirs.number < COUNT_MAX)
             .filter(|theirs| {
-                ledger.is_some_and(|ours| {
+                resume_state.is_some_and(|ours| {
                     ours.lineage == theirs.lineage
                         && (1..=theirs.number).contains(&ours.durable_checkpoint)
                 })
             });
-        let (tracker, view) = volume.track(|tracker| {
-            let view = match tracker.peer_tracker(peer).filter(|_| shared.is_some()) {
-                Some(view) => view,
+        let (tracker, peer_tracker) = volume.track(|tracker| {
+            let peer_tracker = match tracker.peer_tracker(peer).filter(|_| shared.is_some()) {
+                Some(peer_tracker) => peer_tracker,
                 None => {
-                    let compare = welcome.has_data || welcome.point.is_some();
+                    let compare = hello.has_data || hello.point.is_some();
                     let fresh = ResumeState::new(peer, fastrand::u64(..), compare);
-                    let bytes_sent = ledger.map_or(0, |ledger| ledger.bytes_sent);
+                    let bytes_sent = resume_state.map_or(0, |resume_state| resume_state.bytes_sent);
                     tracker.reset_peer_tracker(
                         ResumeState {
                             bytes_sent,
@@ -148,12 +150,12 @@ impl Outbound {
                     )?
                 }
             };
-            Ok((Arc::clone(tracker), view))
+            Ok((Arc::clone(tracker), peer_tracker))
         })?;
 
-        let mut backlog = view.backlog();
+        let mut backlog = peer_tracker.backlog();
         backlog.rewind();
-        let uncounted = welcome
+        let uncounted = hello
             .bytes_received
             .saturating_sub(backlog.resume_state().bytes_sent);
         backlog.count_sent(uncounted);
@@ -177,20 +179,20 @@ impl Outbound {
         let resumed_from = shared.map_or(0, |checkpoint| checkpoint.number);
         let number = highest_used_number(volume.epochs().won, last_checkpoint_number, resumed_from);
         let mut outbound = Self {
-            first_pass: FirstPass::new(view.unscanned_data_bytes()?, measurement, now),
+            first_pass: FirstPass::new(peer_tracker.unscanned_data_bytes()?, measurement, now),
             copy_share_bytes: 0,
             volume: Arc::clone(volume),
             tracker,
             reader: Arc::new(Reader {
-                view: Arc::clone(&view),
+                peer_tracker: Arc::clone(&peer_tracker),
                 key,
-                packer: Compressor::default(),
+                compressor: Compressor::default(),
             }),
-            view,
+            peer_tracker,
             items: VecDeque::new(),
-            flight: InFlight::new(now),
+            in_flight: InFlight::new(now),
             convergence: Convergence::default(),
-            standby: is_standby.then(Points::default),
+            standby: is_standby.then(StandbyState::default),
             checkpoints: Checkpoints::after(number, now),
             planned_cost_bytes: cost_bytes,
             arrived_cost_bytes: cost_bytes,
@@ -212,7 +214,7 @@ impl Outbound {
     }
 
     pub fn peer_tracker(&self) -> &Arc<PeerTracker> {
-        &self.view
+        &self.peer_tracker
     }
 
     pub fn tracker(&self) -> &Arc<Tracker> {
@@ -230,14 +232,14 @@ impl Outbound {
     /// Call as each item, in order, goes to the socket.
     pub fn sending(&mut self, now: Instant) {
         if let (AckAction::Checkpoint, Preparation::Syncing(pre_sync)) =
-            (self.flight.sending(now), &mut self.preparation)
+            (self.in_flight.sending(now), &mut self.preparation)
         {
             pre_sync.checkpoint_sent(now);
         }
     }
 
     pub fn silence(&self, now: Instant) -> Duration {
-        self.flight.silence(now)
+        self.in_flight.silence(now)
     }
 
     /// The latest time for the next turn, if nothing happens before.
@@ -245,13 +247,13 @@ impl Outbound {
         match self.preparation {
             Preparation::Syncing(_) if self.checkpoints.are_saved() => now,
             Preparation::Syncing(_) => now + Duration::from_millis(10),
-            _ if self.flight.is_empty() => self.next_heartbeat(),
-            _ => now + STALL / 6,
+            _ if self.in_flight.is_empty() => self.next_heartbeat(),
+            _ => now + STALL_TIMEOUT / 6,
         }
     }
 
     pub fn bytes_remaining(&self) -> u64 {
-        let backlog = self.view.backlog();
+        let backlog = self.peer_tracker.backlog();
         let unscanned = if backlog.unscanned().is_empty() {
             0
         } else {
@@ -262,17 +264,17 @@ impl Outbound {
 
     /// Whether a turn would copy, if the link let it.
     pub fn wants_to_copy(&self) -> bool {
-        let has_room = self.flight.has_room() && self.checkpoints.may_copy();
-        has_room && self.view.backlog().has_blocks_to_copy()
+        let has_room = self.in_flight.has_room() && self.checkpoints.may_copy();
+        has_room && self.peer_tracker.backlog().has_blocks_to_copy()
     }
 
     /// Whether the peer lacks nothing but the guest's latest writes, and those are on their way.
     pub fn is_caught_up(&self) -> bool {
-        let backlog = self.view.backlog();
+        let backlog = self.peer_tracker.backlog();
         let has_point = self
             .standby
             .as_ref()
-            .is_none_or(|points| points.has_committed && !points.is_catching_up);
+            .is_none_or(|standby| standby.has_sealed_point && !standby.is_catching_up);
         backlog.is_mirroring()
             && !backlog.has_blocks_to_copy()
             && !backlog.has_open_copy_batches()
@@ -284,7 +286,7 @@ impl Outbound {
     pub fn is_sync_wait_overdue(&self) -> bool {
         self.standby
             .as_ref()
-            .is_some_and(|points| points.sync_wait.is_overdue())
+            .is_some_and(|standby| standby.sync_wait.is_overdue())
     }
 
     /// The standby durably has all that was acknowledged before this.
@@ -298,7 +300,7 @@ impl Outbound {
     }
 
     /// How much the guest has written that the peer has not applied.
-    pub fn trailing_bytes(&self) -> u64 {
+    pub fn lag_bytes(&self) -> u64 {
         self.volume
             .backpressure()
             .written()
@@ -306,66 +308,69 @@ impl Outbound {
     }
 
     /// What the link carries in `time`, by the limit if there is one, or else by measurement.
-    pub fn bytes_in(&self, time: Duration, pace: &SendAllowance) -> u64 {
+    pub fn bytes_in(&self, time: Duration, allowance: &SendAllowance) -> u64 {
         bytes_in(
             time,
-            pace.bytes_per_second
-                .unwrap_or(self.flight.bytes_per_second()),
+            allowance
+                .bytes_per_second
+                .unwrap_or(self.in_flight.bytes_per_second()),
         )
     }
 
     /// How far `Backpressure::written` may go, if this stream is to hold the guest back.
-    pub fn backpressure_limit(&self, now: Instant, pace: &SendAllowance) -> Option<u64> {
+    pub fn backpressure_limit(&self, now: Instant, allowance: &SendAllowance) -> Option<u64> {
         let pre_sync = match &self.preparation {
             Preparation::Syncing(pre_sync) => pre_sync.backpressure_limit(now),
             _ => None,
         };
         let must_keep_up = self.standby.is_some() || self.convergence.mode() == Mode::Converging;
-        let holds = must_keep_up && !self.is_stalled && self.view.backlog().is_mirroring();
+        let holds = must_keep_up && !self.is_stalled && self.peer_tracker.backlog().is_mirroring();
         holds.then(|| {
             pre_sync
                 .unwrap_or(u64::MAX)
-                .min(self.arrived_cost_bytes + self.window(pace))
+                .min(self.arrived_cost_bytes + self.window(allowance))
         })
     }
 
     /// How far the guest may run ahead of the peer.
-    fn window(&self, pace: &SendAllowance) -> u64 {
-        let by_limit = pace
+    fn window(&self, allowance: &SendAllowance) -> u64 {
+        let by_limit = allowance
             .bytes_per_second
-            .map_or(u64::MAX, |rate| bytes_in(STALL / 4, rate));
+            .map_or(u64::MAX, |rate| bytes_in(STALL_TIMEOUT / 4, rate));
         by_limit
-            .min(WINDOWS_BYTES_MAX / (pace.other_moves + 1))
+            .min(WINDOWS_BYTES_MAX / (allowance.other_moves + 1))
             .clamp(64 << 10, WINDOW_BYTES_MAX)
     }
 
     /// The peer has applied its next frame.
     pub fn applied(&mut self, differing: &Runs, now: Instant) -> Result<(), Error> {
-        let blocks = self.view.backlog().unscanned().end;
+        let blocks = self.peer_tracker.backlog().unscanned().end;
         if differing
             .iter()
             .any(|run| run.start >= run.end || run.end > blocks)
         {
             return Err(ProtocolError::DifferenceOutsideDisk.into());
         }
-        let Some(meaning) = self.flight.land(now) else {
+        let Some(action) = self.in_flight.acknowledge(now) else {
             return Err(ProtocolError::TooManyReplies.into());
         };
-        let mut backlog = self.view.backlog();
+        let mut backlog = self.peer_tracker.backlog();
         differing.iter().for_each(|run| backlog.mark(*run));
-        match (meaning, &mut self.standby, &mut self.verification) {
+        match (action, &mut self.standby, &mut self.verification) {
             (AckAction::Writes { cost_bytes }, ..) => {
                 self.arrived_cost_bytes = cost_bytes.max(self.arrived_cost_bytes)
             }
             (AckAction::CopyBatch, ..) => backlog.close_copy_batch(),
-            (AckAction::Comparison, _, Some(verification)) => verification.answered(differing),
-            (AckAction::Point { progress, as_of }, Some(points), _) => {
-                points.has_committed = true;
-                points.sync_wait.confirm(progress);
-                points.as_of = points.as_of.max(as_of);
-                self.volume.sync_acks().confirm(self.view.peer(), progress);
+            (AckAction::Comparison, _, Some(verification)) => verification.acknowledged(differing),
+            (AckAction::Point { progress, as_of }, Some(standby), _) => {
+                standby.has_sealed_point = true;
+                standby.sync_wait.confirm(progress);
+                standby.as_of = standby.as_of.max(as_of);
+                self.volume
+                    .sync_acks()
+                    .confirm(self.peer_tracker.peer(), progress);
             }
-            (AckAction::Prepared, ..) => self.preparation = Preparation::Answered,
+            (AckAction::Prepared, ..) => self.preparation = Preparation::Acknowledged,
             (
                 AckAction::Nothing
                 | AckAction::Checkpoint
@@ -391,14 +396,14 @@ impl Outbound {
         }
     }
 
-    fn plan(&mut self, frame: Frame, meaning: AckAction) {
-        self.flight.plan(frame.payload_bytes(), meaning);
+    fn plan(&mut self, frame: Frame, action: AckAction) {
+        self.in_flight.plan(frame.payload_bytes(), action);
         self.items.push_back(Item::Ready(frame));
     }
 }
 
 impl Drop for Outbound {
     fn drop(&mut self) {
-        self.view.backlog().rewind();
+        self.peer_tracker.backlog().rewind();
     }
 }

@@ -12,7 +12,9 @@ use crate::sender::planner::convergence::{Mode, Observation};
 use crate::sender::planner::in_flight::AckAction;
 
 use super::first_pass::Measurement;
-use super::{HEARTBEAT, Item, Outbound, POINT_BYTES, Preparation, STALL, SendAllowance};
+use super::{
+    HEARTBEAT_INTERVAL, Item, Outbound, POINT_BYTES, Preparation, STALL_TIMEOUT, SendAllowance,
+};
 
 /// The most that copying saves up of its share. It is about the share of a full feed of 64 MiB.
 const COPY_SHARE_BYTES_MAX: u64 = 8 << 20;
@@ -23,38 +25,41 @@ impl Outbound {
         &mut self,
         now: Instant,
         unix_millis: u64,
-        pace: &SendAllowance,
+        allowance: &SendAllowance,
     ) -> io::Result<()> {
         self.measure_first_pass(now);
-        self.choose_mode(now, pace);
-        if let Some(points) = &mut self.standby {
-            let wanted = self.volume.sync_acks().wanted(self.view.peer());
-            points.sync_wait.observe(wanted, points.is_catching_up, now);
+        self.choose_mode(now, allowance);
+        if let Some(standby) = &mut self.standby {
+            let wanted = self.volume.sync_acks().wanted(self.peer_tracker.peer());
+            standby
+                .sync_wait
+                .observe(wanted, standby.is_catching_up, now);
         }
-        if self.is_time_to_sync(now, pace) {
-            return self.take_turn(now, unix_millis, pace, None, true);
+        if self.is_time_to_sync(now, allowance) {
+            return self.plan_round(now, unix_millis, allowance, None, true);
         }
-        let claim_bytes = (pace.may_copy && self.wants_to_copy()).then_some(pace.frame_bytes);
-        let is_due = claim_bytes.is_some() || now >= self.next_heartbeat() || self.has_news();
-        if !is_due || !self.flight.has_room() {
+        let copy_bytes =
+            (allowance.may_copy && self.wants_to_copy()).then_some(allowance.frame_bytes);
+        let is_due = copy_bytes.is_some() || now >= self.next_heartbeat() || self.has_urgent_work();
+        if !is_due || !self.in_flight.has_room() {
             return Ok(());
         }
-        self.take_turn(now, unix_millis, pace, claim_bytes, false)?;
-        if self.flight.is_empty() && now >= self.heartbeat_at {
+        self.plan_round(now, unix_millis, allowance, copy_bytes, false)?;
+        if self.in_flight.is_empty() && now >= self.heartbeat_at {
             self.plan(Message::Ping.into(), AckAction::Nothing);
         }
         if self
             .standby
             .as_ref()
-            .is_none_or(|points| points.is_catching_up)
+            .is_none_or(|standby| standby.is_catching_up)
         {
-            self.heartbeat_at = now + HEARTBEAT;
+            self.heartbeat_at = now + HEARTBEAT_INTERVAL;
         }
         Ok(())
     }
 
     fn measure_first_pass(&mut self, now: Instant) {
-        let written_ahead_bytes = self.view.backlog().written_ahead_bytes();
+        let written_ahead_bytes = self.peer_tracker.backlog().written_ahead_bytes();
         if self.first_pass.needs_measuring(written_ahead_bytes, now) {
             let allocated_bytes = self.volume.image().allocated_bytes();
             self.first_pass.measured(
@@ -67,30 +72,30 @@ impl Outbound {
         }
     }
 
-    fn choose_mode(&mut self, now: Instant, pace: &SendAllowance) {
-        self.is_stalled = self.flight.silence(now) >= STALL;
-        let window = self.window(pace);
-        let is_ahead = self.trailing_bytes() >= window;
+    fn choose_mode(&mut self, now: Instant, allowance: &SendAllowance) {
+        self.is_stalled = self.in_flight.silence(now) >= STALL_TIMEOUT;
+        let window = self.window(allowance);
+        let is_ahead = self.lag_bytes() >= window;
         let bytes_remaining = self.bytes_remaining();
-        let mut backlog = self.view.backlog();
+        let mut backlog = self.peer_tracker.backlog();
         if self.standby.is_some() {
             return backlog.start_mirroring();
         }
         let (pass, rewrites) = (backlog.resume_state().passes, backlog.rewrites());
         // Writes ahead of the first pass cost the link nothing.
-        let is_outrun = self.planned_cost_bytes - self.arrived_cost_bytes >= window
+        let is_window_full = self.planned_cost_bytes - self.arrived_cost_bytes >= window
             || backlog.queued_write_bytes() >= window;
-        let seen = Observation {
+        let observation = Observation {
             pass,
             bytes_remaining,
             is_scanned: backlog.unscanned().is_empty(),
             added_bytes: self.first_pass.added_bytes(),
             deferred_bytes: self.first_pass.deferred_bytes(),
-            little_bytes: window,
+            negligible_bytes: window,
             rewrites,
-            is_outrun,
+            is_window_full,
         };
-        let mode = self.convergence.observe(seen, now);
+        let mode = self.convergence.observe(observation, now);
         // After a stall, a guest that is far ahead would be held until the peer had caught up.
         if mode == Mode::Passes || (self.is_stalled && is_ahead) {
             backlog.stop_mirroring();
@@ -102,88 +107,90 @@ impl Outbound {
     }
 
     /// Whether something is waiting that should not wait for the next heartbeat.
-    fn has_news(&self) -> bool {
-        let backlog = self.view.backlog();
-        let Some(points) = &self.standby else {
+    fn has_urgent_work(&self) -> bool {
+        let backlog = self.peer_tracker.backlog();
+        let Some(standby) = &self.standby else {
             return backlog.is_mirroring()
                 && backlog.applied_cost_bytes() > self.planned_cost_bytes;
         };
         let is_awaited = self
             .volume
             .sync_acks()
-            .wanted(self.view.peer())
+            .wanted(self.peer_tracker.peer())
             .is_some_and(|wanted| {
                 let can_satisfy =
-                    backlog.sequence() >= wanted.received && !points.sent.covers(wanted);
-                can_satisfy || backlog.sequence() > points.sent.received
+                    backlog.sequence() >= wanted.received && !standby.sent.covers(wanted);
+                can_satisfy || backlog.sequence() > standby.sent.received
             });
-        let can_end_catch_up = points.is_catching_up && backlog.is_consistent();
+        let can_end_catch_up = standby.is_catching_up && backlog.is_consistent();
         is_awaited || can_end_catch_up || backlog.queued_write_bytes() >= POINT_BYTES
     }
 
-    pub(super) fn take_turn(
+    pub(super) fn plan_round(
         &mut self,
         now: Instant,
         unix_millis: u64,
-        pace: &SendAllowance,
-        claim_bytes: Option<u64>,
+        allowance: &SendAllowance,
+        copy_bytes: Option<u64>,
         is_forced: bool,
     ) -> io::Result<()> {
         let as_of = self.tracker.applied_until();
-        let view = Arc::clone(&self.view);
-        let backlog = &mut *view.backlog();
-        let is_whole = backlog.is_consistent();
-        if let Some(points) = self
+        let peer_tracker = Arc::clone(&self.peer_tracker);
+        let backlog = &mut *peer_tracker.backlog();
+        let is_consistent = backlog.is_consistent();
+        if let Some(standby) = self
             .standby
             .as_mut()
-            .filter(|it| !is_whole && !it.is_catching_up)
+            .filter(|it| !is_consistent && !it.is_catching_up)
         {
-            points.is_catching_up = true;
+            standby.is_catching_up = true;
             self.plan(Message::CatchUp.into(), AckAction::Nothing);
         }
-        let queued_write_bytes = self.plan_feed(backlog, pace.frame_bytes);
+        let queued_write_bytes = self.plan_queued_writes(backlog, allowance.frame_bytes);
 
         // However much the guest writes, copying gets a share of the stream.
         let share = queued_write_bytes / BULK_GUARANTEE;
-        let mut wanted = claim_bytes.map_or(0, |bytes| bytes.max(share));
+        let mut wanted = copy_bytes.map_or(0, |bytes| bytes.max(share));
         if self.convergence.mode() == Mode::Converging && backlog.has_blocks_to_copy() {
             // A guest that is held back fills the link for good, so the link may never be free at
             // a moment when the flight has room. The share is therefore saved up and taken anyway.
             self.copy_share_bytes = COPY_SHARE_BYTES_MAX.min(self.copy_share_bytes + share);
             if !is_forced && self.checkpoints.may_copy() {
-                wanted = wanted.max(self.copy_share_bytes / pace.frame_bytes * pace.frame_bytes);
+                wanted = wanted
+                    .max(self.copy_share_bytes / allowance.frame_bytes * allowance.frame_bytes);
             }
         }
         while wanted > 0 && backlog.has_blocks_to_copy() {
-            let claim = view.take_copy_batch(backlog, pace.frame_bytes)?;
-            let bytes = claim.data_bytes();
-            wanted = wanted.saturating_sub(pace.frame_bytes);
-            self.copy_share_bytes = self.copy_share_bytes.saturating_sub(pace.frame_bytes);
-            self.first_pass.count_claim(bytes, claim.deferred_bytes);
+            let copy_batch = peer_tracker.take_copy_batch(backlog, allowance.frame_bytes)?;
+            let bytes = copy_batch.data_bytes();
+            wanted = wanted.saturating_sub(allowance.frame_bytes);
+            self.copy_share_bytes = self.copy_share_bytes.saturating_sub(allowance.frame_bytes);
+            self.first_pass
+                .count_copy_batch(bytes, copy_batch.deferred_bytes);
             if let Some(verification) = &mut self.verification {
-                verification.note_sent(claim.runs());
+                verification.note_sent(copy_batch.runs());
             }
             self.checkpoints.count_copied(bytes);
-            self.flight.plan(bytes, AckAction::CopyBatch);
-            self.items.push_back(Item::Unread(claim));
+            self.in_flight.plan(bytes, AckAction::CopyBatch);
+            self.items.push_back(Item::Unread(copy_batch));
         }
-        if is_whole {
+        if is_consistent {
             self.plan_point(backlog, now, unix_millis, as_of, is_forced);
         }
         self.plan_checkpoint(backlog, now, is_forced && !self.is_prepared());
         Ok(())
     }
 
-    fn plan_feed(&mut self, backlog: &mut Backlog, frame_bytes: u64) -> u64 {
-        let edits = backlog.take_queued_writes();
+    fn plan_queued_writes(&mut self, backlog: &mut Backlog, frame_bytes: u64) -> u64 {
+        let writes = backlog.take_queued_writes();
         if let Some(verification) = &mut self.verification {
-            verification.note_sent(edits.iter().map(WriteOp::blocks));
+            verification.note_sent(writes.iter().map(WriteOp::blocks));
         }
-        let total: u64 = edits.iter().map(WriteOp::cost_bytes).sum();
+        let total: u64 = writes.iter().map(WriteOp::cost_bytes).sum();
         let applied = backlog.applied_cost_bytes();
-        if edits.is_empty() && self.arrived_cost_bytes == self.planned_cost_bytes {
+        if writes.is_empty() && self.arrived_cost_bytes == self.planned_cost_bytes {
             self.arrived_cost_bytes = applied;
-        } else if edits.is_empty() && applied > self.planned_cost_bytes {
+        } else if writes.is_empty() && applied > self.planned_cost_bytes {
             self.plan(
                 Message::Ping.into(),
                 AckAction::Writes {
@@ -197,9 +204,9 @@ impl Outbound {
         let mut blocks = Blocks::default();
         let mut bytes = 0;
         let mut left = total;
-        for edit in edits {
-            let left_after = left - edit.cost_bytes();
-            for part in edit.split(frame_bytes) {
+        for write in writes {
+            let left_after = left - write.cost_bytes();
+            for part in write.split(frame_bytes) {
                 if bytes >= frame_bytes {
                     let frame = std::mem::take(&mut blocks).into();
                     self.plan(
@@ -235,37 +242,37 @@ impl Outbound {
         as_of: Instant,
         is_forced: bool,
     ) {
-        let Some(points) = &mut self.standby else {
+        let Some(standby) = &mut self.standby else {
             return;
         };
-        let wanted = self.volume.sync_acks().wanted(self.view.peer());
-        let is_flushed = wanted.is_none_or(|wanted| wanted.durable > points.sent.durable);
+        let wanted = self.volume.sync_acks().wanted(self.peer_tracker.peer());
+        let is_flushed = wanted.is_none_or(|wanted| wanted.durable > standby.sent.durable);
         let durably = is_forced || is_flushed || now >= self.heartbeat_at;
         let sequence = backlog.sequence();
         let durable = if durably {
             sequence
         } else {
-            points.sent.durable
+            standby.sent.durable
         };
         let progress = StandbyProgress {
             received: sequence,
             durable,
             ticket: wanted.map_or(0, |it| it.ticket),
         };
-        (points.sent, points.is_catching_up) = (progress, false);
+        (standby.sent, standby.is_catching_up) = (progress, false);
         if durably {
-            self.heartbeat_at = now + HEARTBEAT;
+            self.heartbeat_at = now + HEARTBEAT_INTERVAL;
         }
         let age = u64::try_from(now.saturating_duration_since(as_of).as_millis()).unwrap_or(0);
         let point = RecoveryPoint {
             position: self.tracker.position(sequence),
             taken_at: unix_millis.saturating_sub(age),
         };
-        let meaning = AckAction::Point {
+        let action = AckAction::Point {
             progress,
             as_of: durably.then_some(as_of),
         };
-        self.plan(Message::Point { point, durably }.into(), meaning);
+        self.plan(Message::Point { point, durably }.into(), action);
     }
 
     fn plan_checkpoint(&mut self, backlog: &mut Backlog, now: Instant, is_forced: bool) {
@@ -274,7 +281,7 @@ impl Outbound {
         let is_due =
             !matches!(self.preparation, Preparation::Syncing(_)) && self.checkpoints.is_due(now);
         if backlog.needs_checkpoint() && (is_forced || is_due) {
-            let number = self.checkpoints.cut(now);
+            let number = self.checkpoints.begin(now);
             backlog.begin_checkpoint(number);
             self.plan(
                 Message::Checkpoint(self.checkpoint(backlog, number)).into(),

@@ -11,7 +11,7 @@ use tidewater_volume::BlockRange;
 
 /// Three steps keep the peer's disk busy across a round trip. A guest that waits for a sync standby
 /// also waits for the steps ahead of its request, so then there is only one.
-const UNANSWERED_STEPS_MAX: usize = 3;
+const UNACKNOWLEDGED_STEPS_MAX: usize = 3;
 
 impl Outbound {
     /// Advances the comparison with the peer, and starts one if none is under way. It reads
@@ -20,24 +20,25 @@ impl Outbound {
         &mut self,
         now: Instant,
         unix_millis: u64,
-        pace: &SendAllowance,
+        allowance: &SendAllowance,
     ) -> io::Result<VerifyAction> {
         if self.verification.is_none() {
             self.verification = Some(Verification::new(BlockRange::new(
                 0,
-                self.view.backlog().unscanned().start,
+                self.peer_tracker.backlog().unscanned().start,
             )));
         }
         // The syncs before a handoff go first. A step would add a checkpoint to each round.
-        if !self.is_prepared() || !self.flight.has_room() {
+        if !self.is_prepared() || !self.in_flight.has_room() {
             return Ok(VerifyAction::Wait);
         }
         if self.may_plan_step() {
             // This brings the stream level with the image, and a standby to a point it can read.
-            self.take_turn(now, unix_millis, pace, None, true)?;
+            self.plan_round(now, unix_millis, allowance, None, true)?;
             let size_bytes = self.volume.size_bytes();
-            let frame = (self.verification.as_mut())
-                .and_then(|verification| verification.close_step(&self.view.backlog(), size_bytes));
+            let frame = (self.verification.as_mut()).and_then(|verification| {
+                verification.close_step(&self.peer_tracker.backlog(), size_bytes)
+            });
             if let Some(frame) = frame {
                 self.plan(frame.into(), AckAction::Comparison);
             }
@@ -50,20 +51,20 @@ impl Outbound {
             .verification
             .as_ref()
             .is_some_and(Verification::needs_step);
-        if needs_step && self.view.backlog().queued_write_bytes() > 0 {
+        if needs_step && self.peer_tracker.backlog().queued_write_bytes() > 0 {
             // Writes that are sent before the step opens are compared like any other block.
-            self.take_turn(now, unix_millis, pace, None, false)?;
+            self.plan_round(now, unix_millis, allowance, None, false)?;
         }
-        let has_open_copy_batches = self.view.backlog().has_open_copy_batches();
+        let has_open_copy_batches = self.peer_tracker.backlog().has_open_copy_batches();
         let frames_before = if has_open_copy_batches {
-            self.flight.planned()
+            self.in_flight.planned()
         } else {
             0
         };
         Ok(match self.verification.as_mut().filter(|_| needs_step) {
             Some(verification) => VerifyAction::Read(verification.open_step(
                 &self.volume,
-                &self.view,
+                &self.peer_tracker,
                 self.reader.key,
                 frames_before,
             )),
@@ -79,11 +80,16 @@ impl Outbound {
     }
 
     fn may_plan_step(&self) -> bool {
-        let is_awaited = self.volume.sync_acks().standby() == Some(self.view.peer());
-        let unanswered_max = if is_awaited { 1 } else { UNANSWERED_STEPS_MAX };
+        let is_awaited = self.volume.sync_acks().standby() == Some(self.peer_tracker.peer());
+        let unacknowledged_max = if is_awaited {
+            1
+        } else {
+            UNACKNOWLEDGED_STEPS_MAX
+        };
         self.verification.as_ref().is_some_and(|verification| {
-            verification.unanswered() < unanswered_max
-                && verification.is_step_ready(&self.view.backlog(), self.flight.applied())
+            verification.unacknowledged() < unacknowledged_max
+                && verification
+                    .is_step_ready(&self.peer_tracker.backlog(), self.in_flight.applied())
         })
     }
 }
