@@ -17,12 +17,10 @@ pub use protocol::message::{Content, CutoverMessage, Frame, Message, ReceiverHel
 pub use protocol::wire;
 pub use receiver::driver::{HandoffTarget, receive};
 pub use receiver::inbound::{Inbound, Step};
+pub use sender::cutover::{Cutover, StandbyBacklogs, StandbySeed, export_standby_state};
 pub use sender::driver::Route;
 pub use sender::error::{CommandError, Error};
-pub use sender::handle::{
-    Cutover, Mirror, MirrorConfig, MirrorStats, Purpose, StandbyBacklogs, StandbySeed, Status,
-    export_standby_state,
-};
+pub use sender::handle::{Mirror, MirrorConfig, MirrorStats, Purpose, Status};
 pub use sender::planner::{IdleState, Item, Outbound, SendAllowance};
 pub use sender::reader::Reader;
 pub use sender::verification::{Comparison, HashedStep, StepReader, VerifyAction};

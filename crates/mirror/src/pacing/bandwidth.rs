@@ -132,7 +132,7 @@ impl BandwidthEstimator {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::pacing::token_bucket::saturating_u64;
+    use crate::pacing::saturating_u64;
 
     const TICK: Duration = Duration::from_millis(2);
     const LINK: u64 = 100_000_000;

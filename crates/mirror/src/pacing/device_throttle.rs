@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::pacing::token_bucket::{Class, PriorityTokenBucket, saturating_u64};
+use crate::pacing::saturating_u64;
+use crate::pacing::token_bucket::{Class, PriorityTokenBucket};
 
 const PERIOD: Duration = Duration::from_millis(100);
 /// After a pause this long, nothing that was learnt of the device is kept.

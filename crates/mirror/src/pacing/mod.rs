@@ -9,3 +9,19 @@
 pub(crate) mod bandwidth;
 pub(crate) mod device_throttle;
 pub(crate) mod token_bucket;
+
+use std::time::Duration;
+
+pub(crate) fn bytes_in(time: Duration, bytes_per_second: u64) -> u64 {
+    let bytes = time.as_micros() * u128::from(bytes_per_second) / 1_000_000;
+    u64::try_from(bytes).unwrap_or(u64::MAX)
+}
+
+#[expect(
+    clippy::cast_possible_truncation,
+    clippy::cast_sign_loss,
+    reason = "it saturates"
+)]
+pub(crate) fn saturating_u64(value: f64) -> u64 {
+    value as u64
+}

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use crate::pacing::bandwidth::{BandwidthEstimator, DeliverySample};
+use crate::pacing::saturating_u64;
 
 /// The distance between thresholds, in time on the link.
 const STEP: Duration = Duration::from_millis(4);
@@ -75,15 +76,6 @@ impl MemberCount {
     pub(crate) fn count(&self) -> u64 {
         Arc::strong_count(&self.0) as u64 - 1
     }
-}
-
-#[expect(
-    clippy::cast_possible_truncation,
-    clippy::cast_sign_loss,
-    reason = "it saturates"
-)]
-pub(crate) fn saturating_u64(value: f64) -> u64 {
-    value as u64
 }
 
 fn step_bytes(bytes_per_second: f64) -> f64 {

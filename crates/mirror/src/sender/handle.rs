@@ -7,20 +7,16 @@ use std::time::{Instant, SystemTime};
 
 use parking_lot::Mutex;
 use tidewater_ownership::{Attempt, CopyId, DiskRecord, Epoch, MoveStats, Position};
-use tidewater_volume::{
-    BlockRange, Checkpoint, RecoveryPoint, ResumeState, Runs, Volume, block_count,
-};
+use tidewater_volume::Volume;
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::pacing::device_throttle::DeviceThrottle;
 use crate::pacing::token_bucket::PriorityTokenBucket;
+use crate::sender::cutover::{Cutover, StandbySeed, export_standby_state};
 use crate::sender::error::CommandError;
 use crate::sender::planner::IdleState;
 use crate::sender::verification::{Comparison, HashedStep};
-
-/// A standby that is owed more runs than "go" can carry is compared by hash after the move.
-const EXPORTED_RUNS_MAX: usize = 1 << 18;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -73,29 +69,6 @@ pub struct MirrorStats {
     pub as_of: Option<Instant>,
 }
 
-/// What the old owner's image is, if the disk is handed over and it becomes the standby.
-#[derive(Clone, Copy, Debug)]
-pub struct StandbySeed {
-    pub checkpoint: Checkpoint,
-    pub point: RecoveryPoint,
-}
-
-/// The blocks that each of some peers is owed.
-pub type StandbyBacklogs = Vec<(ResumeState, Runs)>;
-
-/// An order to a stream to say "go", made while the source's gate was closed and drained.
-///
-/// The order may wait in a queue for any length of time, so it names the epoch that it is for.
-#[derive(Clone, Debug)]
-pub struct Cutover {
-    /// The move, and the epoch at which the gate was drained.
-    pub attempt: Attempt,
-    /// What the move has cost so far.
-    pub move_stats: MoveStats,
-    /// What the disk's standbys still lack, for the new owner to carry on from.
-    pub standbys: StandbyBacklogs,
-}
-
 #[derive(Debug)]
 pub(crate) enum Command {
     Prepare(Epoch, oneshot::Sender<()>),
@@ -126,58 +99,6 @@ pub struct Mirror {
 pub(crate) fn unix_millis() -> u64 {
     let since = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     u64::try_from(since.as_millis()).unwrap_or(u64::MAX)
-}
-
-/// What "go" tells `destination` that the other peers are owed, and what a `successor` may assume.
-/// The gate must be drained, and the stage committed. `None` if nothing is tracked.
-pub fn export_standby_state(
-    volume: &Volume,
-    destination: CopyId,
-    successor: Option<CopyId>,
-    unix_millis: u64,
-) -> Option<(StandbyBacklogs, Option<StandbySeed>)> {
-    let tracker = volume.tracker()?;
-    let blocks = block_count(volume.size_bytes());
-    let mut standbys = Vec::new();
-    for peer_tracker in tracker
-        .peer_trackers()
-        .iter()
-        .filter(|peer_tracker| peer_tracker.peer() != destination)
-    {
-        let backlog = peer_tracker.backlog();
-        let unreplicated: Runs = backlog
-            .unreplicated_in(BlockRange::new(0, blocks))
-            .take(EXPORTED_RUNS_MAX + 1)
-            .collect();
-        if unreplicated.len() <= EXPORTED_RUNS_MAX {
-            standbys.push((backlog.resume_state(), unreplicated));
-        }
-    }
-    let standby_seed = successor.map(|copy| {
-        let (lineage, position) = (
-            fastrand::u64(..),
-            tracker.position(tracker.applied_sequence()),
-        );
-        let resume_state = ResumeState {
-            durable_checkpoint: 1,
-            durable_cursor: blocks,
-            ..ResumeState::new(copy, lineage, false)
-        };
-        standbys.push((resume_state, Runs::new()));
-        let point = RecoveryPoint {
-            position,
-            taken_at: unix_millis,
-        };
-        StandbySeed {
-            checkpoint: Checkpoint {
-                lineage,
-                number: 1,
-                position,
-            },
-            point,
-        }
-    });
-    Some((standbys, standby_seed))
 }
 
 impl Mirror {

@@ -8,6 +8,7 @@
 //! [`reader`] and [`verification`] hold the reads of the image, which run on other threads so that
 //! a slow device does not delay the guest's mirrored writes.
 
+pub(crate) mod cutover;
 pub(crate) mod driver;
 pub(crate) mod error;
 pub(crate) mod handle;

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crate::pacing::bandwidth::{SocketCounters, SocketSampler};
+use crate::pacing::bytes_in;
 use crate::pacing::device_throttle::DeviceThrottle;
 use crate::pacing::token_bucket::{Class, MemberCount, PriorityTokenBucket, Rank};
 use crate::sender::handle::{Mirror, MirrorConfig, Purpose};
 use crate::sender::planner::SendAllowance;
-use crate::sender::planner::in_flight::bytes_in;
 
 /// A frame takes about this long on the link, so that nothing urgent waits longer behind one.
 const FRAME_TIME: Duration = Duration::from_millis(3);

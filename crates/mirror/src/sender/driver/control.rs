@@ -12,7 +12,7 @@ use super::budget::SLEEP_MAX;
 use super::{Queued, SILENCE_TIMEOUT, Stream};
 use crate::sender::error::Error;
 use crate::sender::handle::{Command, Purpose, Status, unix_millis};
-use crate::sender::planner::checkpoints::{BUSY_DEVICE_TIMEOUT, BUSY_SYNC};
+use crate::sender::planner::pre_sync::{BUSY_DEVICE_TIMEOUT, BUSY_SYNC};
 use crate::sender::planner::{Item, Outbound, SendAllowance};
 use crate::sender::verification::{Comparison, VerifyAction};
 

@@ -11,16 +11,6 @@ const CHECKPOINT_BYTES: u64 = 24 << 20;
 /// Copying waits rather than leave more unsaved than this. It bounds what a crash resends.
 const UNSAVED_BYTES_MAX: u64 = 96 << 20;
 
-/// A sync this short is a fit pause for a handoff.
-const SHORT_SYNC: Duration = Duration::from_millis(8);
-/// One this long is worth slowing the guest for.
-const LONG_SYNC: Duration = Duration::from_millis(400);
-const ROUNDS_MAX: u32 = 12;
-/// A sync this long may have met a burst of other work on the device. A handoff waits for that to
-/// pass, though for no longer than `TIMEOUT`.
-pub(crate) const BUSY_SYNC: Duration = Duration::from_millis(40);
-pub(crate) const BUSY_DEVICE_TIMEOUT: Duration = Duration::from_secs(2);
-
 #[derive(Debug)]
 pub(crate) struct Checkpoints {
     number: u64,
@@ -29,22 +19,6 @@ pub(crate) struct Checkpoints {
     /// Those not yet saved, with `copied_bytes` as it was at each.
     unsaved: VecDeque<(u64, u64)>,
     saved_bytes: u64,
-}
-
-/// The syncs before a handoff, one after the other. Each has only what arrived during the last, so
-/// they get shorter, and so does the one that the guest must wait for. If the peer's disk is too
-/// slow for that, the guest is slowed until they do.
-#[derive(Debug)]
-pub(crate) struct PreSync {
-    wait_until: Instant,
-    started: Instant,
-    /// When this round's checkpoint left the stream's queue, where large writes can keep it for long.
-    sent_at: Instant,
-    /// `Backpressure::written`, when this round and the one before it started.
-    written: (u64, u64),
-    last: Option<Duration>,
-    rounds: u32,
-    bytes_per_second: Option<u64>,
 }
 
 /// Each epoch has a range of this many checkpoint numbers. At one checkpoint for every 24 MiB on a
@@ -112,105 +86,5 @@ impl Checkpoints {
 
     pub(crate) fn are_saved(&self) -> bool {
         self.unsaved.is_empty()
-    }
-}
-
-impl PreSync {
-    pub(crate) fn new(written: u64, now: Instant) -> Self {
-        Self {
-            wait_until: now + BUSY_DEVICE_TIMEOUT,
-            started: now,
-            sent_at: now,
-            written: (written, written),
-            last: None,
-            rounds: 0,
-            bytes_per_second: None,
-        }
-    }
-
-    /// This round's checkpoint is going to the socket.
-    pub(crate) fn checkpoint_sent(&mut self, now: Instant) {
-        self.sent_at = now;
-    }
-
-    /// A round's sync has ended. Says whether another is worth it. `travel` is how much of a
-    /// round the link accounts for.
-    pub(crate) fn needs_another_round(
-        &mut self,
-        written: u64,
-        travel: Duration,
-        now: Instant,
-    ) -> bool {
-        let took = now.saturating_duration_since(self.sent_at.max(self.started));
-        let has_shrunk = self.last.is_none_or(|last| took < last * 3 / 4);
-        let must_slow = !has_shrunk && took >= LONG_SYNC && self.bytes_per_second.is_none();
-        if must_slow {
-            let synced_bytes = u128::from(self.written.0 - self.written.1);
-            self.bytes_per_second = u64::try_from(synced_bytes * 1000 / took.as_millis() / 3).ok();
-        }
-        (self.started, self.written) = (now, (written, self.written.0));
-        // The next round still has what the guest wrote at full speed.
-        self.last = (!must_slow).then_some(took);
-        if took >= BUSY_SYNC + travel && now < self.wait_until {
-            return true;
-        }
-        self.rounds += 1;
-        took > SHORT_SYNC && self.rounds < ROUNDS_MAX && (has_shrunk || must_slow)
-    }
-
-    /// How far `Backpressure::written` may go, if the guest must be slowed. It never stops the guest.
-    pub(crate) fn backpressure_limit(&self, now: Instant) -> Option<u64> {
-        let time = now.saturating_duration_since(self.started);
-        let rate = self.bytes_per_second?.max(1 << 20);
-        Some(self.written.0 + (64 << 10) + crate::sender::planner::in_flight::bytes_in(time, rate))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The last sync's length in milliseconds, and whether the guest was slowed. Rates are in bytes
-    /// a millisecond, and every sync takes `fixed` more than its bytes do.
-    fn pre_sync(guest: u64, disk: u64, fixed: u64) -> (u64, bool) {
-        let (mut now, mut written, mut unsynced) = (Instant::now(), 0, guest * 1000);
-        let mut pre_sync = PreSync::new(written, now);
-        loop {
-            let took = fixed + unsynced / disk;
-            now += Duration::from_millis(took);
-            let limit = pre_sync.backpressure_limit(now);
-            unsynced = (guest * took).min(limit.map_or(u64::MAX, |limit| limit - written));
-            written += unsynced;
-            if !pre_sync.needs_another_round(written, Duration::ZERO, now) {
-                return (fixed + unsynced / disk, limit.is_some());
-            }
-        }
-    }
-
-    #[test]
-    fn a_disk_that_outruns_the_guest_gets_to_a_short_sync_with_no_slowing() {
-        assert_eq!(pre_sync(100_000, 1_000_000, 1), (1, false));
-    }
-
-    #[test]
-    fn a_guest_that_outruns_the_disk_is_slowed_until_the_sync_is_short() {
-        let (millis, was_slowed) = pre_sync(100_000, 50_000, 1);
-        assert!(was_slowed && millis < 50, "{millis} ms");
-    }
-
-    #[test]
-    fn a_burst_of_other_work_on_the_device_is_sat_out() {
-        let mut now = Instant::now();
-        let mut pre_sync = PreSync::new(0, now);
-        let decisions = [100, 300, 300, 300, 2].map(|millis| {
-            now += Duration::from_millis(millis);
-            pre_sync.needs_another_round(0, Duration::ZERO, now)
-        });
-        assert_eq!(decisions, [true, true, true, true, false]);
-    }
-
-    #[test]
-    fn a_disk_that_is_slow_for_any_sync_is_not_waited_for_for_ever() {
-        assert_eq!(pre_sync(1000, 1_000_000, 700).0, 700);
     }
 }

@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 
 use tidewater_ownership::Epoch;
 
+use super::in_flight::AckAction;
+use super::pre_sync::PreSync;
 use crate::protocol::message::{CutoverMessage, Message};
-use crate::sender::handle::Cutover;
-use crate::sender::planner::checkpoints::PreSync;
-use crate::sender::planner::in_flight::AckAction;
+use crate::sender::cutover::Cutover;
 
 use super::{Outbound, Preparation, SendAllowance};
 

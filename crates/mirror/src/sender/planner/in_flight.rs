@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 
 use tidewater_volume::StandbyProgress;
 
+use crate::pacing::bytes_in;
+
 /// How much time's worth of data to keep in flight, beyond the round trip. It covers a read here
 /// and a write over there; more would only make the guest's writes queue.
 const PIPELINE_TIME: Duration = Duration::from_millis(40);
@@ -143,9 +145,4 @@ impl InFlight {
         self.periods[0] += entry.bytes;
         Some(entry.action)
     }
-}
-
-pub(crate) fn bytes_in(time: Duration, bytes_per_second: u64) -> u64 {
-    let bytes = time.as_micros() * u128::from(bytes_per_second) / 1_000_000;
-    u64::try_from(bytes).unwrap_or(u64::MAX)
 }

@@ -4,12 +4,13 @@
 //! copy, then perhaps marks a point or a checkpoint, all under one lock of the backlog. Frames must
 //! be sent in the order in which they were planned.
 
-pub(crate) mod checkpoints;
+mod checkpoints;
 mod convergence;
 mod first_pass;
 mod handoff;
 mod idle;
-pub(crate) mod in_flight;
+mod in_flight;
+pub(crate) mod pre_sync;
 mod round;
 mod sync_wait;
 mod verify;
@@ -25,16 +26,18 @@ use tidewater_volume::{
     Tracker, Volume,
 };
 
+use self::checkpoints::{Checkpoints, highest_used_number};
+use self::convergence::{Convergence, Mode};
 use self::first_pass::{FirstPass, Measurement};
 pub use self::idle::IdleState;
+use self::in_flight::{AckAction, InFlight};
+use self::pre_sync::PreSync;
+use self::sync_wait::SyncWait;
+use crate::pacing::bytes_in;
 use crate::protocol::compression::Compressor;
 use crate::protocol::error::ProtocolError;
 use crate::protocol::message::{Frame, Key, Message, ReceiverHello};
 use crate::sender::error::Error;
-use crate::sender::planner::checkpoints::{Checkpoints, PreSync, highest_used_number};
-use crate::sender::planner::convergence::{Convergence, Mode};
-use crate::sender::planner::in_flight::{AckAction, InFlight, bytes_in};
-use crate::sender::planner::sync_wait::SyncWait;
 use crate::sender::reader::Reader;
 use crate::sender::verification::Verification;
 

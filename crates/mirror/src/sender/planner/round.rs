@@ -6,10 +6,10 @@ use std::time::Instant;
 
 use tidewater_volume::{Backlog, RecoveryPoint, StandbyProgress, WriteOp};
 
+use super::convergence::{Mode, Observation};
+use super::in_flight::AckAction;
 use crate::pacing::token_bucket::BULK_GUARANTEE;
 use crate::protocol::message::{Blocks, Message};
-use crate::sender::planner::convergence::{Mode, Observation};
-use crate::sender::planner::in_flight::AckAction;
 
 use super::first_pass::Measurement;
 use super::{

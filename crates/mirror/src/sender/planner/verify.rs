@@ -3,8 +3,8 @@
 use std::io;
 use std::time::Instant;
 
+use super::in_flight::AckAction;
 use super::{Outbound, SendAllowance};
-use crate::sender::planner::in_flight::AckAction;
 use crate::sender::verification::{HashedStep, Verification, VerifyAction};
 
 use tidewater_volume::BlockRange;

@@ -1,0 +1,84 @@
+//! x
+
+use tidewater_ownership::{Attempt, CopyId, MoveStats};
+use tidewater_volume::{
+    BlockRange, Checkpoint, RecoveryPoint, ResumeState, Runs, Volume, block_count,
+};
+
+/// A standby that is owed more runs than "go" can carry is compared by hash after the move.
+const EXPORTED_RUNS_MAX: usize = 1 << 18;
+
+/// What the old owner's image is, if the disk is handed over and it becomes the standby.
+#[derive(Clone, Copy, Debug)]
+pub struct StandbySeed {
+    pub checkpoint: Checkpoint,
+    pub point: RecoveryPoint,
+}
+
+/// The blocks that each of some peers is owed.
+pub type StandbyBacklogs = Vec<(ResumeState, Runs)>;
+
+/// An order to a stream to say "go", made while the source's gate was closed and drained.
+///
+/// The order may wait in a queue for any length of time, so it names the epoch that it is for.
+#[derive(Clone, Debug)]
+pub struct Cutover {
+    /// The move, and the epoch at which the gate was drained.
+    pub attempt: Attempt,
+    /// What the move has cost so far.
+    pub move_stats: MoveStats,
+    /// What the disk's standbys still lack, for the new owner to carry on from.
+    pub standbys: StandbyBacklogs,
+}
+
+/// What "go" tells `destination` that the other peers are owed, and what a `successor` may assume.
+/// The gate must be drained, and the stage committed. `None` if nothing is tracked.
+pub fn export_standby_state(
+    volume: &Volume,
+    destination: CopyId,
+    successor: Option<CopyId>,
+    unix_millis: u64,
+) -> Option<(StandbyBacklogs, Option<StandbySeed>)> {
+    let tracker = volume.tracker()?;
+    let blocks = block_count(volume.size_bytes());
+    let mut standbys = Vec::new();
+    for peer_tracker in tracker
+        .peer_trackers()
+        .iter()
+        .filter(|peer_tracker| peer_tracker.peer() != destination)
+    {
+        let backlog = peer_tracker.backlog();
+        let unreplicated: Runs = backlog
+            .unreplicated_in(BlockRange::new(0, blocks))
+            .take(EXPORTED_RUNS_MAX + 1)
+            .collect();
+        if unreplicated.len() <= EXPORTED_RUNS_MAX {
+            standbys.push((backlog.resume_state(), unreplicated));
+        }
+    }
+    let standby_seed = successor.map(|copy| {
+        let (lineage, position) = (
+            fastrand::u64(..),
+            tracker.position(tracker.applied_sequence()),
+        );
+        let resume_state = ResumeState {
+            durable_checkpoint: 1,
+            durable_cursor: blocks,
+            ..ResumeState::new(copy, lineage, false)
+        };
+        standbys.push((resume_state, Runs::new()));
+        let point = RecoveryPoint {
+            position,
+            taken_at: unix_millis,
+        };
+        StandbySeed {
+            checkpoint: Checkpoint {
+                lineage,
+                number: 1,
+                position,
+            },
+            point,
+        }
+    });
+    Some((standbys, standby_seed))
+}
