@@ -49,7 +49,8 @@ fn outcome(frames: &Frames, at_once: usize) -> (Vec<u8>, Vec<Runs>) {
         copy: CopyId(1),
         image: "image".into(),
     };
-    let (directory, size_bytes) = (LocalDirectory(folder.path().into()), BLOCKS * BLOCK_BYTES);
+    let directory = LocalDirectory(folder.path().into());
+    let size_bytes = BLOCKS * BLOCK_BYTES;
     let volume = Arc::new(Volume::create(Arc::new(directory), &identity, size_bytes).unwrap());
     let (mut inbound, _) = Inbound::open(&volume, 0).unwrap();
     let start = Message::Start {

@@ -19,7 +19,8 @@ async fn frames(count: u8) -> Vec<u8> {
 
 /// The frames that are taken from `bytes`, and why no more are.
 async fn take(bytes: &[u8], bytes_max: usize) -> (Vec<u8>, ErrorKind) {
-    let (mut reader, mut numbers) = (FrameReader::new(bytes, bytes_max), Vec::new());
+    let mut reader = FrameReader::new(bytes, bytes_max);
+    let mut numbers = Vec::new();
     loop {
         match reader.read().await {
             Ok((number, payload)) => {

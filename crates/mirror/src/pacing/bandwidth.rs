@@ -91,7 +91,9 @@ impl BandwidthEstimator {
         let elapsed = now.saturating_duration_since(*self.started.get_or_insert(now));
         if elapsed >= PERIOD {
             self.end_period(self.delivered_bytes / elapsed.as_secs_f64());
-            (self.started, self.delivered_bytes, self.is_queued) = (Some(now), 0.0, false);
+            self.started = Some(now);
+            self.delivered_bytes = 0.0;
+            self.is_queued = false;
         }
     }
 
@@ -141,10 +143,11 @@ mod tests {
     /// change every ten seconds. Returns the share of the link that it used in the last five, and
     /// its mean queue in milliseconds.
     fn outcome(rates: &[u64], another_is_queued: bool) -> (f64, f64) {
-        let (mut estimator, mut sampler) =
-            (BandwidthEstimator::default(), SocketSampler::default());
-        let (mut now, mut counters, mut ticks) =
-            (Instant::now(), SocketCounters::default(), Vec::new());
+        let mut estimator = BandwidthEstimator::default();
+        let mut sampler = SocketSampler::default();
+        let mut now = Instant::now();
+        let mut counters = SocketCounters::default();
+        let mut ticks = Vec::new();
         for rate in rates.iter().flat_map(|rate| [*rate; 5000]) {
             now += TICK;
             let offered = estimator
@@ -190,13 +193,12 @@ mod tests {
 
     #[test]
     fn a_peer_that_is_slow_to_read_or_cut_off_says_nothing_of_the_link() {
-        let (mut slow, mut cut_off, start) = (
-            SocketSampler::default(),
-            SocketSampler::default(),
-            Instant::now(),
-        );
+        let mut slow = SocketSampler::default();
+        let mut cut_off = SocketSampler::default();
+        let start = Instant::now();
         for tick in 1..500 {
-            let (time, waiting_bytes) = (TICK * tick, 1 << 20);
+            let time = TICK * tick;
+            let waiting_bytes = 1 << 20;
             let counters = SocketCounters {
                 delivered_bytes: tick.into(),
                 waiting_bytes,

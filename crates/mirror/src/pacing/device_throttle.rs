@@ -67,7 +67,8 @@ impl Aimd {
                 self.copied_bytes as f64 / elapsed.as_secs_f64(),
                 is_under_pressure,
             );
-            (self.started, self.copied_bytes) = (Some(now), 0);
+            self.started = Some(now);
+            self.copied_bytes = 0;
         }
         self.copied_bytes += bytes;
     }
@@ -94,7 +95,9 @@ mod tests {
     /// Copying's mean share of the device in the last of `rooms`, and the share of the time in which
     /// guests suffered. Each lasts ten seconds, and says how much copying they can bear.
     fn outcome(rooms: &[f64]) -> (f64, f64) {
-        let (mut aimd, mut now, mut last) = (Aimd::default(), Instant::now(), (0.0, 0.0));
+        let mut aimd = Aimd::default();
+        let mut now = Instant::now();
+        let mut last = (0.0, 0.0);
         for room in rooms {
             last = (0.0, 0.0);
             for _ in 0..1000 {

@@ -186,11 +186,11 @@ impl PriorityTokenBucket {
     /// Enters or leaves the order of bulk copies.
     pub(crate) fn set_queued(&self, rank: Rank, is_queued: bool) {
         let ranks = &mut self.bucket.lock().ranks;
-        let _ = if is_queued {
-            ranks.insert(rank)
+        if is_queued {
+            ranks.insert(rank);
         } else {
-            ranks.remove(&rank)
-        };
+            ranks.remove(&rank);
+        }
     }
 }
 
@@ -217,7 +217,8 @@ mod tests {
 
     /// Each sender's share of the link over ten seconds, given the share that it asks for.
     fn shares<const N: usize>(senders: [(Class, f64); N]) -> [f64; N] {
-        let (link, start) = (PriorityTokenBucket::default(), Instant::now());
+        let link = PriorityTokenBucket::default();
+        let start = Instant::now();
         link.set_rate(Some(RATE));
         link.set_queued((1, 0), true);
         link.set_queued((2, 0), true);

@@ -86,8 +86,8 @@ mod tests {
 
     #[test]
     fn incompressible_data_pauses_compression() {
-        let (compressor, noise): (_, Vec<u8>) =
-            (eager(), (0..64 << 10).map(|_| fastrand::u8(..)).collect());
+        let compressor = eager();
+        let noise: Vec<u8> = (0..64 << 10).map(|_| fastrand::u8(..)).collect();
         assert_eq!(compressor.compress(&noise), None);
         let tries = (1..).find(|_| compressor.compress(&[7; 64 << 10]).is_some());
         assert_eq!(tries, Some(SKIPPED_PIECES + 1));

@@ -35,7 +35,8 @@ pub async fn exchange_versions(
         .write_u64_le(u64::from(VERSION) << 32 | u64::from(MAGIC))
         .await?;
     stream.flush().await?;
-    let (magic, version) = (stream.read_u32_le().await?, stream.read_u32_le().await?);
+    let magic = stream.read_u32_le().await?;
+    let version = stream.read_u32_le().await?;
     if magic != MAGIC {
         return Err(ProtocolError::NotTidewater.into());
     }
@@ -88,14 +89,10 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
         let mut cursor = &mut *fields;
         cursor.put_uint_le(value.len() as u64, 4);
         cursor.put_uint_le(payload_bytes as u64, 4);
-        cursor.put_uint_le(
-            body_crc(
-                [&*value]
-                    .into_iter()
-                    .chain(payload.iter().map(|it| &it[..])),
-            ),
-            4,
-        );
+        let body = [&*value]
+            .into_iter()
+            .chain(payload.iter().map(|part| &part[..]));
+        cursor.put_uint_le(body_crc(body), 4);
         check.put_u32_le(header_crc(fields, self.number));
         self.number += 1;
 
@@ -141,8 +138,8 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         if check.get_u32_le() != header_crc(fields, self.number) {
             return Err(ProtocolError::HeaderChecksum(self.number).into());
         }
-        let (value_bytes, payload_bytes) =
-            (fields.get_u32_le() as usize, fields.get_u32_le() as usize);
+        let value_bytes = fields.get_u32_le() as usize;
+        let payload_bytes = fields.get_u32_le() as usize;
         if value_bytes.max(payload_bytes) > self.bytes_max {
             return Err(ProtocolError::FrameTooLarge {
                 value_bytes,
@@ -150,10 +147,8 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             }
             .into());
         }
-        let (value, payload) = (
-            self.read_part(value_bytes).await?,
-            self.read_part(payload_bytes).await?,
-        );
+        let value = self.read_part(value_bytes).await?;
+        let payload = self.read_part(payload_bytes).await?;
         if fields.get_uint_le(4) != body_crc([&value[..], &payload[..]]) {
             return Err(ProtocolError::BodyChecksum(self.number).into());
         }

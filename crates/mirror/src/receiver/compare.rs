@@ -86,7 +86,9 @@ pub(crate) fn with_zeroes(
                 }
                 result => result?,
             };
-            for write in WriteOp::sparse(piece.start, &data).filter(|it| !it.payload().is_empty()) {
+            for write in
+                WriteOp::sparse(piece.start, &data).filter(|part| !part.payload().is_empty())
+            {
                 add(differing, BlockRange::covering(write.bytes()));
             }
         }

@@ -18,6 +18,7 @@ use crate::receiver::inbound::{Inbound, Step};
 /// A sender shows signs of life at least once a second. Its limit may delay a frame, though.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
+const FAILURE_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
 const BUSY_INTERVAL: Duration = Duration::from_secs(2);
 const WAITING_FRAMES_MAX: usize = 8;
 const INLINE_BYTES_MAX: usize = 128 << 10;
@@ -72,15 +73,16 @@ pub async fn receive(
         result = receiver.apply_frames(arrivals, target, &unsaved, &retire) => result,
         never = read_frames(reader, target, arrive) => match never {},
     };
-    drop((
-        receiver.ordered_work.lock().await,
-        receiver.background_work.lock().await,
-    ));
+    // Work on other threads holds these locks, so taking them waits until that work has ended.
+    drop(receiver.ordered_work.lock().await);
+    drop(receiver.background_work.lock().await);
     Buffer::free_spare();
     if let Err(error) = &result {
-        let farewell = receiver.reply(Reply::Failed(error.to_string()));
+        let failure_reply = receiver.reply(Reply::Failed(error.to_string()));
         // The sender learns of the failure anyway, when the connection closes.
-        let _ = tokio::time::timeout(Duration::from_millis(100), farewell).await;
+        tokio::time::timeout(FAILURE_REPLY_TIMEOUT, failure_reply)
+            .await
+            .ok();
     }
     result
 }
@@ -130,7 +132,9 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
     ) -> io::Result<()> {
         let (mut inbound, hello) = Inbound::open(self.volume, target.bytes_received())?;
         self.reply(Reply::Hello(hello)).await?;
-        let (mut next, mut is_catching_up, mut is_under_pressure) = (None, false, false);
+        let mut next = None;
+        let mut is_catching_up = false;
+        let mut is_under_pressure = false;
         loop {
             if is_under_pressure != target.is_under_pressure() {
                 is_under_pressure = !is_under_pressure;
@@ -181,7 +185,9 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                         self.run_in_order(false, move |volume| Inbound::save(volume, checkpoint));
                     self.reply(saved.await?).await?;
                 }
-                Step::Save(checkpoint) => drop(unsaved.send_replace(Some(checkpoint))),
+                Step::Save(checkpoint) => {
+                    unsaved.send_replace(Some(checkpoint));
+                }
                 Step::Prepare(epoch) => {
                     if inbound.saves_before_next_frame() {
                         retire.send_replace(());
@@ -279,11 +285,14 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
     /// Syncs a standby's image, to free its journal or to get ahead of a handoff.
     async fn keep_retiring(&self, mut due: watch::Receiver<()>) -> io::Result<()> {
         while due.changed().await.is_ok() {
-            let tidy = |volume: &Volume| match volume.replica().needs_retiring() {
-                true => volume.replica().retire_segment(),
-                false => volume.image().sync(),
+            let sync = |volume: &Volume| {
+                if volume.replica().needs_retiring() {
+                    volume.replica().retire_segment()
+                } else {
+                    volume.image().sync()
+                }
             };
-            self.run_holding(&self.background_work, tidy).await?;
+            self.run_holding(&self.background_work, sync).await?;
         }
         Ok(())
     }
@@ -294,11 +303,18 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         lock: &Arc<Mutex<()>>,
         work: impl FnOnce(&Volume) -> T + Send + 'static,
     ) -> T {
-        let (running, volume) = (Arc::clone(lock).lock_owned().await, Arc::clone(self.volume));
-        unblock(move || (work(&volume), drop(running)).0).await
+        let running = Arc::clone(lock).lock_owned().await;
+        let volume = Arc::clone(self.volume);
+        unblock(move || {
+            let result = work(&volume);
+            drop(running);
+            result
+        })
+        .await
     }
 
     async fn reply(&self, reply: Reply) -> io::Result<()> {
-        self.replies.lock().await.write(&reply, &[]).await.map(drop)
+        self.replies.lock().await.write(&reply, &[]).await?;
+        Ok(())
     }
 }

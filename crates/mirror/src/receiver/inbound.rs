@@ -67,6 +67,12 @@ impl CoalescedWrite {
         if self.parts.is_empty() {
             return Ok(());
         }
+        let length: u64 = self.parts.iter().map(|part| part.len() as u64).sum();
+        assert_eq!(
+            length,
+            self.bytes.end - self.bytes.start,
+            "the parts fill the range"
+        );
         let start = std::mem::replace(&mut self.bytes.start, self.bytes.end);
         replica.fill(start, std::mem::take(&mut self.parts))
     }
@@ -127,7 +133,8 @@ impl Inbound {
         let only_compares = |(spans, _): &(Vec<Span>, Bytes)| {
             spans.iter().all(|span| span.content == Content::Hashes)
         };
-        let (mut coalesced, mut differing) = (CoalescedWrite::default(), Vec::new());
+        let mut coalesced = CoalescedWrite::default();
+        let mut differing = Vec::new();
         for group in frames.chunk_by(|one, next| only_compares(one) && only_compares(next)) {
             if let [(spans, payload)] = group {
                 differing.push(self.apply_spans(spans, payload.clone(), &key, &mut coalesced)?);
@@ -136,7 +143,8 @@ impl Inbound {
                 differing.extend(self.compare_together(group, &key)?);
             }
         }
-        coalesced.write(self.volume.replica()).map(|()| differing)
+        coalesced.write(self.volume.replica())?;
+        Ok(differing)
     }
 
     /// One thread can't read and hash as fast as a link carries data.
@@ -153,7 +161,7 @@ impl Inbound {
             let threads = threads.collect::<io::Result<Vec<_>>>()?;
             threads
                 .into_iter()
-                .map(|it| it.join().unwrap_or_else(|panic| resume_unwind(panic)))
+                .map(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
                 .collect()
         })
     }
@@ -283,12 +291,14 @@ impl Inbound {
             _ => Err(ProtocolError::ShortPayload),
         };
         let replica = self.volume.replica();
-        let (mut differing, mut compared_bytes) = (Runs::new(), 0);
+        let mut differing = Runs::new();
+        let mut compared_bytes = 0;
         for Span { bytes, content } in spans {
             if bytes.start >= bytes.end || bytes.end > self.volume.size_bytes() {
                 return Err(ProtocolError::SpanOutsideDisk.into());
             }
-            let (offset, length) = (bytes.start, bytes.end - bytes.start);
+            let offset = bytes.start;
+            let length = bytes.end - bytes.start;
             if !matches!(content, Content::Data | Content::Compressed(_))
                 || offset != coalesced.bytes.end
                 || coalesced.is_full()

@@ -57,10 +57,8 @@ pub fn export_standby_state(
         }
     }
     let standby_seed = successor.map(|copy| {
-        let (lineage, position) = (
-            fastrand::u64(..),
-            tracker.position(tracker.applied_sequence()),
-        );
+        let lineage = fastrand::u64(..);
+        let position = tracker.position(tracker.applied_sequence());
         let resume_state = ResumeState {
             durable_checkpoint: 1,
             durable_cursor: blocks,

@@ -153,7 +153,8 @@ impl Mirror {
     }
 
     pub fn stats(&self) -> MirrorStats {
-        let (stats, idle_state) = (self.stats.lock().clone(), self.idle_state.lock().clone());
+        let stats = self.stats.lock().clone();
+        let idle_state = self.idle_state.lock().clone();
         MirrorStats {
             as_of: stats
                 .as_of

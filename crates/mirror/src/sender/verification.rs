@@ -163,6 +163,7 @@ impl Verification {
         key: Key,
         frames_before: u64,
     ) -> StepReader {
+        assert!(self.step.is_none(), "only one step is open at a time");
         let blocks = self.remaining;
         self.step = Some(OpenStep {
             watched: blocks,
@@ -275,6 +276,7 @@ impl Verification {
     }
 
     pub(crate) fn acknowledged(&mut self, differing: &Runs) {
+        assert!(self.unacknowledged > 0, "every acknowledged step was sent");
         self.unacknowledged -= 1;
         let blocks: u64 = differing.iter().map(|run| run.len()).sum();
         let different = &mut self.comparison.bytes_different;

@@ -122,8 +122,11 @@ impl<'a> Budget<'a> {
     /// Blocks that are only compared cost the devices as much as those that are sent.
     pub(super) fn charge_devices(&self, bytes: u64, now: Instant) {
         let class = self.copy_class();
-        self.devices(|device| device.charge(class, bytes, now))
-            .for_each(drop);
+        if matches!(class, Class::Bulk { .. }) {
+            let own_device = Arc::clone(&self.mirror.mirror_config.borrow().device);
+            own_device.charge(class, bytes, now);
+            self.peer_device.charge(class, bytes, now);
+        }
     }
 
     /// Asks the device at each end, unless this is a standby's catch-up, which yields to neither.
@@ -235,7 +238,8 @@ impl<'a> Budget<'a> {
     }
 
     fn charge(&self, class: Class, bytes: u64, now: Instant) {
-        let (mirror_config, overhead) = (self.mirror.mirror_config.borrow(), self.route.overhead());
+        let mirror_config = self.mirror.mirror_config.borrow();
+        let overhead = self.route.overhead();
         mirror_config
             .links
             .iter()

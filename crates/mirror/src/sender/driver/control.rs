@@ -9,7 +9,7 @@ use tidewater_volume::{Buffer, crash};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::budget::SLEEP_MAX;
-use super::{Queued, SILENCE_TIMEOUT, Stream};
+use super::{Queued, SILENCE_TIMEOUT, Stream, respond};
 use crate::sender::error::Error;
 use crate::sender::handle::{Command, Purpose, Status, unix_millis};
 use crate::sender::planner::pre_sync::{BUSY_DEVICE_TIMEOUT, BUSY_SYNC};
@@ -98,7 +98,7 @@ impl<'a> ControlLoop<'a> {
                 () = replied.notified() => {}
                 () = more_wanted, if mirror.purpose == Purpose::Standby => {}
                 () = throttle_released => {}
-                _ = mirror_config.changed() => {}
+                Ok(()) = mirror_config.changed() => {}
                 () = tokio::time::sleep_until(wake_at.into()) => {}
             }
         }
@@ -106,12 +106,13 @@ impl<'a> ControlLoop<'a> {
 
     /// Does all that is due, and returns when more will be.
     fn step(&mut self, command: Option<Command>) -> Result<Instant, Error> {
-        let (now, unix_millis) = (Instant::now(), unix_millis());
+        let now = Instant::now();
+        let unix_millis = unix_millis();
         let Stream {
             outbound,
             budget,
             busy_at,
-            cas_result: awaited,
+            cas_result: awaited_result,
             ..
         } = self.stream;
         let outbound = &mut *outbound.borrow_mut();
@@ -151,7 +152,7 @@ impl<'a> ControlLoop<'a> {
                 crash::point("stream-before-go");
                 self.has_sent_cutover =
                     outbound.send_cutover(now, unix_millis, &allowance, cutover)?;
-                awaited.replace(self.has_sent_cutover.then_some(cas_result));
+                awaited_result.replace(self.has_sent_cutover.then_some(cas_result));
             }
         }
         if !self.has_sent_cutover {
@@ -170,7 +171,7 @@ impl<'a> ControlLoop<'a> {
             outbound.is_prepared() && (!is_late || now >= *wait_until)
         };
         if let Some((done, _)) = self.prepared.take_if(is_time) {
-            let _ = done.send(());
+            respond(done, ());
         }
         self.final_throttle
             .take_if(|final_throttle| final_throttle.is_lag_small.is_closed());
@@ -202,7 +203,7 @@ impl<'a> ControlLoop<'a> {
             }
             VerifyAction::Finish(comparison) => {
                 for done in self.verified.drain(..) {
-                    let _ = done.send(comparison);
+                    respond(done, comparison);
                 }
             }
         }
@@ -257,7 +258,8 @@ impl<'a> ControlLoop<'a> {
             final_throttle
                 .is_lag_small
                 .send_if_modified(|was_small| is_lag_small && !std::mem::replace(was_small, true));
-            limit = limit.map(|it| it.min(final_throttle.backpressure_limit(outbound.arrived())));
+            limit =
+                limit.map(|limit| limit.min(final_throttle.backpressure_limit(outbound.arrived())));
         }
         if limit.is_some() || self.is_applying_backpressure {
             mirror
@@ -281,15 +283,18 @@ impl<'a> ControlLoop<'a> {
         let is_yielding = bytes_remaining > 0 && self.stream.budget.device_rate().is_some();
         {
             let mut stats = mirror.stats.lock();
-            (stats.passes, stats.bytes_sent) = (resume_state.passes, resume_state.bytes_sent);
-            (stats.bytes_remaining, stats.is_yielding) = (bytes_remaining, is_yielding);
+            stats.passes = resume_state.passes;
+            stats.bytes_sent = resume_state.bytes_sent;
+            stats.bytes_remaining = bytes_remaining;
+            stats.is_yielding = is_yielding;
             // A stream that waits its turn on the link has a peer all the same, as long as the peer
             // has answered every frame that was sent.
             if outbound.silence(now).is_zero() && self.stream.is_established() {
                 stats.heard_at = now;
             }
             if let Some(as_of) = outbound.standby_as_of() {
-                (stats.as_of, stats.has_point) = (Some(as_of), Some(true));
+                stats.as_of = Some(as_of);
+                stats.has_point = Some(true);
             }
         }
         if let Some(idle_state) = outbound.idle_state() {

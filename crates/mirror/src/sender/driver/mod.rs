@@ -100,9 +100,16 @@ impl Mirror {
             // The standby has been rolled back, and nothing measures the age of its older point.
             stats.as_of = None;
         }
-        (stats.durable, stats.open_id) = (hello.durable, hello.open_id);
+        stats.durable = hello.durable;
+        stats.open_id = hello.open_id;
         stats.has_point = Some(hello.point.is_some());
     }
+}
+
+/// Gives a command's result to its caller. A caller that has timed out or was cancelled no longer
+/// wants the result, which is not an error of the stream.
+fn respond<T>(caller: oneshot::Sender<T>, result: T) {
+    caller.send(result).ok();
 }
 
 fn failure(reply: Reply) -> Error {
@@ -183,7 +190,7 @@ impl Stream<'_> {
                         .cas_result
                         .take()
                         .ok_or(ProtocolError::UnexpectedReply)?;
-                    let _ = cas_result.send(*record);
+                    respond(cas_result, *record);
                     return Ok(());
                 }
                 other => {

@@ -73,7 +73,8 @@ impl Checkpoints {
     }
 
     pub(crate) fn begin(&mut self, now: Instant) -> u64 {
-        (self.number, self.begun_at) = (self.number + 1, now);
+        self.number += 1;
+        self.begun_at = now;
         self.unsaved.push_back((self.number, self.copied_bytes));
         self.number
     }

@@ -86,7 +86,8 @@ impl Convergence {
                 .retry
                 .filter(|(tried_at, _)| now < *tried_at + STABLE_AFTER);
             let wait = failed.map_or(RETRY_MIN, |(_, wait)| wait * 2);
-            (self.mode, self.retry) = (Mode::Passes, Some((now + wait, wait)));
+            self.mode = Mode::Passes;
+            self.retry = Some((now + wait, wait));
         } else if self.mode == Mode::Passes && is_free && may_retry {
             self.mode = Mode::Eager;
         }
@@ -101,9 +102,11 @@ mod tests {
 
     /// The steps come a fifth of a second apart.
     fn modes<const N: usize>(steps: [(u64, u64, f64, bool); N]) -> [Mode; N] {
-        let (mut convergence, mut now) = (Convergence::default(), Instant::now());
+        let mut convergence = Convergence::default();
+        let mut now = Instant::now();
         steps.map(|(pass, gib, rewrites, is_window_full)| {
-            let (bytes_remaining, negligible_bytes) = (gib << 30, 32 << 20);
+            let bytes_remaining = gib << 30;
+            let negligible_bytes = 32 << 20;
             now += Duration::from_millis(200);
             let observation = Observation {
                 pass,

@@ -42,14 +42,15 @@ impl Outbound {
         let standby = self
             .standby
             .as_ref()
-            .filter(|it| it.has_sealed_point && !it.is_catching_up)?;
+            .filter(|standby| standby.has_sealed_point && !standby.is_catching_up)?;
         let is_awaited = self
             .volume
             .sync_acks()
             .wanted(self.peer_tracker.peer())
             .is_some();
         let is_quiet = self.in_flight.is_empty() && matches!(self.preparation, Preparation::Done);
-        let (backlog, sequence) = (self.peer_tracker.backlog(), standby.sent.durable);
+        let backlog = self.peer_tracker.backlog();
+        let sequence = standby.sent.durable;
         (is_quiet && !is_awaited && !backlog.needs_checkpoint() && is_still_at(&backlog, sequence))
             .then(|| IdleState {
                 tracker: Arc::clone(&self.tracker),

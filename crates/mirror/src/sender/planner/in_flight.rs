@@ -140,7 +140,8 @@ impl InFlight {
         self.round_trip = self.round_trip.min(now.saturating_duration_since(sent_at));
         if now >= self.period_started + PERIOD {
             self.periods.rotate_right(1);
-            (self.periods[0], self.period_started) = (0, now);
+            self.periods[0] = 0;
+            self.period_started = now;
         }
         self.periods[0] += entry.bytes;
         Some(entry.action)

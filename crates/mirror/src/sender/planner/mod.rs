@@ -204,7 +204,8 @@ impl Outbound {
             verification: None,
             heartbeat_at: now,
         };
-        let (resumes, size_bytes) = (shared.is_some(), volume.size_bytes());
+        let resumes = shared.is_some();
+        let size_bytes = volume.size_bytes();
         let start = Message::Start {
             lineage,
             resumes,
@@ -358,7 +359,9 @@ impl Outbound {
             return Err(ProtocolError::TooManyReplies.into());
         };
         let mut backlog = self.peer_tracker.backlog();
-        differing.iter().for_each(|run| backlog.mark(*run));
+        for run in differing {
+            backlog.mark(*run);
+        }
         match (action, &mut self.standby, &mut self.verification) {
             (AckAction::Writes { cost_bytes }, ..) => {
                 self.arrived_cost_bytes = cost_bytes.max(self.arrived_cost_bytes)

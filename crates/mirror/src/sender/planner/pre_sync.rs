@@ -23,8 +23,8 @@ pub(crate) struct PreSync {
     started: Instant,
     /// When this round's checkpoint left the stream's queue, where large writes can keep it for long.
     sent_at: Instant,
-    /// `Backpressure::written`, when this round and the one before it started.
-    written: (u64, u64),
+    written_at_start: u64,
+    written_at_previous_start: u64,
     last: Option<Duration>,
     rounds: u32,
     bytes_per_second: Option<u64>,
@@ -36,7 +36,8 @@ impl PreSync {
             wait_until: now + BUSY_DEVICE_TIMEOUT,
             started: now,
             sent_at: now,
-            written: (written, written),
+            written_at_start: written,
+            written_at_previous_start: written,
             last: None,
             rounds: 0,
             bytes_per_second: None,
@@ -60,10 +61,12 @@ impl PreSync {
         let has_shrunk = self.last.is_none_or(|last| took < last * 3 / 4);
         let must_slow = !has_shrunk && took >= LONG_SYNC && self.bytes_per_second.is_none();
         if must_slow {
-            let synced_bytes = u128::from(self.written.0 - self.written.1);
+            let synced_bytes = u128::from(self.written_at_start - self.written_at_previous_start);
             self.bytes_per_second = u64::try_from(synced_bytes * 1000 / took.as_millis() / 3).ok();
         }
-        (self.started, self.written) = (now, (written, self.written.0));
+        self.started = now;
+        self.written_at_previous_start = self.written_at_start;
+        self.written_at_start = written;
         // The next round still has what the guest wrote at full speed.
         self.last = (!must_slow).then_some(took);
         if took >= BUSY_SYNC + travel && now < self.wait_until {
@@ -77,7 +80,7 @@ impl PreSync {
     pub(crate) fn backpressure_limit(&self, now: Instant) -> Option<u64> {
         let time = now.saturating_duration_since(self.started);
         let rate = self.bytes_per_second?.max(1 << 20);
-        Some(self.written.0 + (64 << 10) + bytes_in(time, rate))
+        Some(self.written_at_start + (64 << 10) + bytes_in(time, rate))
     }
 }
 
@@ -88,7 +91,9 @@ mod tests {
     /// The last sync's length in milliseconds, and whether the guest was slowed. Rates are in bytes
     /// a millisecond, and every sync takes `fixed` more than its bytes do.
     fn pre_sync(guest: u64, disk: u64, fixed: u64) -> (u64, bool) {
-        let (mut now, mut written, mut unsynced) = (Instant::now(), 0, guest * 1000);
+        let mut now = Instant::now();
+        let mut written = 0;
+        let mut unsynced = guest * 1000;
         let mut pre_sync = PreSync::new(written, now);
         loop {
             let took = fixed + unsynced / disk;

@@ -74,6 +74,10 @@ impl Outbound {
 
     fn choose_mode(&mut self, now: Instant, allowance: &SendAllowance) {
         self.is_stalled = self.in_flight.silence(now) >= STALL_TIMEOUT;
+        debug_assert!(
+            self.arrived_cost_bytes <= self.planned_cost_bytes,
+            "the peer cannot have more than was planned"
+        );
         let window = self.window(allowance);
         let is_ahead = self.lag_bytes() >= window;
         let bytes_remaining = self.bytes_remaining();
@@ -81,7 +85,8 @@ impl Outbound {
         if self.standby.is_some() {
             return backlog.start_mirroring();
         }
-        let (pass, rewrites) = (backlog.resume_state().passes, backlog.rewrites());
+        let pass = backlog.resume_state().passes;
+        let rewrites = backlog.rewrites();
         // Writes ahead of the first pass cost the link nothing.
         let is_window_full = self.planned_cost_bytes - self.arrived_cost_bytes >= window
             || backlog.queued_write_bytes() >= window;
@@ -141,7 +146,7 @@ impl Outbound {
         if let Some(standby) = self
             .standby
             .as_mut()
-            .filter(|it| !is_consistent && !it.is_catching_up)
+            .filter(|standby| !is_consistent && !standby.is_catching_up)
         {
             standby.is_catching_up = true;
             self.plan(Message::CatchUp.into(), AckAction::Nothing);
@@ -257,9 +262,10 @@ impl Outbound {
         let progress = StandbyProgress {
             received: sequence,
             durable,
-            ticket: wanted.map_or(0, |it| it.ticket),
+            ticket: wanted.map_or(0, |wanted| wanted.ticket),
         };
-        (standby.sent, standby.is_catching_up) = (progress, false);
+        standby.sent = progress;
+        standby.is_catching_up = false;
         if durably {
             self.heartbeat_at = now + HEARTBEAT_INTERVAL;
         }
