@@ -1,8 +1,26 @@
-//! Sends one copy's changes to another, for a move or for a standby.
+//! Replicates a disk from its owner to a peer, which is a move's destination or a standby.
 //!
-//! A stream is one ordered connection. [`Outbound`] decides what goes on it, and [`Inbound`]
-//! applies what comes off it. Neither touches a socket or reads a clock, so a simulation can run
-//! them; [`Mirror`] and [`receive`] do that for them.
+//! A *stream* is one ordered connection from the owner to the peer. It carries two kinds of data.
+//! *Mirrored writes* are the guest's writes, sent from memory shortly after they are made. *Copy
+//! batches* are blocks that are read from the image because the peer lacks them. The *first pass*
+//! copies the whole image once, and later passes copy the blocks that have become dirty since. A
+//! *checkpoint* asks the peer to make everything so far durable, so that the next stream can resume
+//! from there. A *recovery point* tells a standby that what it has received equals the disk at one
+//! instant.
+//!
+//! The crate has four parts:
+//!
+//! - `protocol` defines the messages and their encoding.
+//! - `sender` is the owner's end. [`Outbound`] plans the frames, and [`Mirror`] runs it on a
+//!   connection.
+//! - `receiver` is the peer's end. [`Inbound`] applies the frames, and [`receive`] runs it on a
+//!   connection.
+//! - `pacing` shares links and devices between streams and guests.
+//!
+//! [`Outbound`] and [`Inbound`] are not pure: both work on a volume, and so do disk I/O. But they
+//! use no socket and no timer, so the simulation can run them on simulated storage.
+
+#![warn(missing_docs)]
 
 mod pacing;
 mod protocol;

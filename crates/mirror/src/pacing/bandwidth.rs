@@ -1,58 +1,73 @@
-//! Finds the rate of a link that nobody has stated, from what its sockets deliver. No I/O.
+//! Estimates the rate of a link that has no configured rate, from what its sockets deliver.
 //!
-//! A link shows its rate only while data waits for it. So the sender now and then offers a little
-//! more than the best that it has seen, and then a little less, until the queue has drained.
+//! A link shows its rate only while data is queued for it. So the estimator cycles through three
+//! phases, much as BBR does. It *probes* by offering a little more than the best recent rate. If a
+//! queue forms, it *drains* the queue by offering a little less. Then it *cruises* at the best
+//! rate.
+//!
+//! `journal/convergence.md` has the rules that failed, and a measurement of the whole. The
+//! constants are judgements, which this file's tests check against a simulated link.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+/// How long each measurement of the delivered rate lasts.
 const PERIOD: Duration = Duration::from_millis(100);
-/// The rate is the best of this many periods in which the link was full.
+/// The estimate is the best rate in this many of the last periods in which the link was full.
 const PERIODS_KEPT: usize = 8;
-/// A queue that outlasts this many periods of draining is on one peer's path, not on the link.
-/// With a probe after them, the rate stays where the other peers need it.
+/// A queue that outlasts this many periods of draining is on the path to one peer, and not on the
+/// shared link. A probe follows, so that the rate does not keep falling for the other peers.
 const DRAIN_PERIODS: u32 = 4;
+/// With the probe's own period, this makes two probes a second.
 const CRUISE_PERIODS: u32 = 4;
+/// The rate that is offered while probing, as a multiple of the best.
 const PROBE_GAIN: f64 = 1.15;
+/// The rate that is offered while draining, as a multiple of the best.
 const DRAIN_GAIN: f64 = 0.9;
-/// A socket has a standing queue once this much has been waiting in it for this long.
+/// A socket has a standing queue once this much has been waiting in it for [`QUEUE_TIME`].
 const QUEUE_BYTES: u64 = 32 << 10;
 const QUEUE_TIME: Duration = Duration::from_millis(50);
 
-/// How one socket's sending fares. The totals count from its opening.
+/// What the kernel reports about the sending side of one socket.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SocketCounters {
+    /// The bytes that the peer has acknowledged since the socket was opened.
     pub delivered_bytes: u64,
-    /// In the socket, or in a queue on the way.
+    /// The bytes that are now waiting in the socket, or in a queue on the way.
     pub waiting_bytes: u64,
-    /// For how long the peer had no room. That is its disk's doing, and not the link's.
+    /// For how long in all the peer's receive window was full. That shows a slow disk at the peer,
+    /// and not a full link.
     pub held_by_peer: Duration,
 }
 
-/// What one socket has seen since it last told.
+/// What one socket has delivered since its previous sample.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct DeliverySample {
     pub delivered_bytes: u64,
+    /// Whether the socket has a standing queue that is moving, which means that the link is full.
     pub is_queued: bool,
 }
 
-/// Turns one socket's totals into sightings.
+/// Turns the running totals of one socket into samples.
 #[derive(Debug, Default)]
 pub(crate) struct SocketSampler {
     last: SocketCounters,
     queued_since: Option<Instant>,
 }
 
+/// Estimates one link's rate from the samples of all the sockets that use it.
 #[derive(Debug, Default)]
 pub(crate) struct BandwidthEstimator {
+    /// When the current period began. The next two fields cover that period.
     started: Option<Instant>,
     delivered_bytes: f64,
     is_queued: bool,
+    /// The rates of the last periods in which the link was full, newest first.
     full_rates: VecDeque<f64>,
     phase: Phase,
 }
 
-/// With the number of periods that it has lasted.
+/// The estimator's phase. The numbers count the periods for which the phase has lasted.
 #[derive(Clone, Copy, Debug, Default)]
 enum Phase {
     /// The link has never been full.
@@ -84,7 +99,7 @@ impl SocketSampler {
 }
 
 impl BandwidthEstimator {
-    /// `overhead` is the bytes on the link for each that was delivered.
+    /// Adds a sample. `overhead` is the number of bytes on the link for each that was delivered.
     pub(crate) fn observe(&mut self, sample: DeliverySample, overhead: f64, now: Instant) {
         self.delivered_bytes += sample.delivered_bytes as f64 * overhead;
         self.is_queued |= sample.is_queued;
@@ -97,7 +112,7 @@ impl BandwidthEstimator {
         }
     }
 
-    /// What to offer the link now, in bytes a second.
+    /// Returns the rate to offer now, in bytes a second, or `None` if the link has never been full.
     pub(crate) fn rate(&self) -> Option<f64> {
         match self.phase {
             Phase::Unlimited => None,

@@ -1,7 +1,12 @@
-//! Slows bulk copy for guests that wait on the same device.
+//! Slows bulk copy while guests wait for the same storage device.
 //!
-//! A device states no rate, and what it gives depends on the mix. So copying backs off while guests
-//! suffer, and creeps up again when they don't. Guests' own writes are never held back by this.
+//! A device has no fixed rate, because what it delivers depends on the mix of requests. So the
+//! throttle uses additive increase and multiplicative decrease (AIMD): copying slows sharply while
+//! guests suffer, and speeds up gradually while they do not. The agent judges whether they suffer.
+//! The throttle never delays a guest's own writes, mirrored or not.
+//!
+//! `journal/device.md` has measurements of the whole. The constants are judgements, and were not
+//! tuned one by one.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -11,44 +16,57 @@ use parking_lot::Mutex;
 use crate::pacing::saturating_u64;
 use crate::pacing::token_bucket::{Class, PriorityTokenBucket};
 
+/// How often the rate is adjusted. The agent judges its guests equally often.
 const PERIOD: Duration = Duration::from_millis(100);
-/// After a pause this long, nothing that was learnt of the device is kept.
+/// After a pause in copying of this length, the throttle forgets what it knew of the device.
 const RESET_AFTER: Duration = Duration::from_secs(5);
+/// The rate is multiplied by this after each period under pressure.
 const DECREASE_FACTOR: f64 = 0.75;
-/// These are shares of the best rate that copying has reached. It keeps the first however guests
-/// fare, since they may be suffering from something else.
+/// Copying always keeps this share of its best rate, because guests may be slow for another reason.
 const GUARANTEED_SHARE: f64 = 0.25;
+/// The rate rises by this share of the best rate after each period without pressure.
 const INCREASE_SHARE: f64 = 0.04;
-/// Guests may suffer before copying has shown what it can do. Any SSD does this much.
+/// The best rate is taken to be at least this, which any SSD can do. Guests may suffer before
+/// copying has shown its full speed.
 const BEST_MIN: f64 = 400e6;
 
+/// The limit on bulk copy to or from one host's device.
+///
+/// The agent calls [`set_under_pressure`](Self::set_under_pressure), and streams charge the
+/// throttle for what they copy. The rate changes only during a charge.
 #[derive(Debug, Default)]
 pub struct DeviceThrottle {
     is_under_pressure: AtomicBool,
     aimd: Mutex<Aimd>,
+    /// Enforces the current rate, and shares it among the copies by rank.
     pub(crate) bucket: PriorityTokenBucket,
 }
 
-/// The rates are in bytes a second.
+/// Chooses the rate. All rates are in bytes a second.
 #[derive(Debug, Default)]
 struct Aimd {
+    /// When the current period began.
     started: Option<Instant>,
     copied_bytes: u64,
+    /// The highest rate at which copying has run.
     best: f64,
+    /// The current limit, if there is one.
     rate: Option<f64>,
 }
 
 impl DeviceThrottle {
-    /// Whether guests are getting less done than they used to, for waiting on the device.
+    /// Returns whether guests get less done than they used to, because they wait for the device.
     pub fn is_under_pressure(&self) -> bool {
         self.is_under_pressure.load(Ordering::Relaxed)
     }
 
+    /// Records the latest judgement of whether guests suffer.
     pub fn set_under_pressure(&self, is_under_pressure: bool) {
         self.is_under_pressure
             .store(is_under_pressure, Ordering::Relaxed);
     }
 
+    /// Counts `bytes` that are being copied, and adjusts the rate if a period has ended.
     pub(crate) fn charge(&self, class: Class, bytes: u64, now: Instant) {
         self.bucket.charge(class, bytes, 1.0, now);
         let mut aimd = self.aimd.lock();

@@ -12,11 +12,13 @@ pub(crate) mod token_bucket;
 
 use std::time::Duration;
 
+/// Returns how many bytes pass in `time` at the given rate.
 pub(crate) fn bytes_in(time: Duration, bytes_per_second: u64) -> u64 {
     let bytes = time.as_micros() * u128::from(bytes_per_second) / 1_000_000;
     u64::try_from(bytes).unwrap_or(u64::MAX)
 }
 
+/// Rounds `value` towards zero, and clamps it to the range of a `u64`.
 #[expect(
     clippy::cast_possible_truncation,
     clippy::cast_sign_loss,

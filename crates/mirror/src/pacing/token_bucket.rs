@@ -1,12 +1,16 @@
-//! A link's budget: a token bucket whose level is its priority queue.
+//! A token bucket that shares one link among classes of traffic, by priority.
 //!
-//! A sender waits until the level reaches its class's threshold, sends, and is charged afterwards.
-//! A class with a lower threshold takes the tokens before they pile up to a higher one, so it has
-//! strict priority with no list of waiters, and a sender that can't use its turn leaves it to the
-//! next within a few milliseconds.
+//! The bucket's *level* is the number of bytes that may be sent. It rises at the link's rate, and
+//! may be negative. A sender waits until the level reaches the threshold of its class, sends, and
+//! is charged afterwards. A class with a lower threshold uses the tokens before they pile up to a
+//! higher one. That gives strict priority without a list of waiters, and tokens that one sender
+//! cannot use go to the next within a few milliseconds.
 //!
-//! Every class waits while the level is in debt, so no sender may be charged for more than a few
-//! milliseconds of the link without waiting again.
+//! Every class waits while the level is far below zero. So no sender may be charged for more than a
+//! few milliseconds of the link without waiting again.
+//!
+//! `journal/convergence.md` and `journal/forwarding.md` have measurements of the whole. The
+//! constants are judgements, and were not tuned one by one.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,54 +21,69 @@ use parking_lot::Mutex;
 use crate::pacing::bandwidth::{BandwidthEstimator, DeliverySample};
 use crate::pacing::saturating_u64;
 
-/// The distance between thresholds, in time on the link.
+/// The distance between two thresholds, as time on the link. It is also how long unused tokens take
+/// to reach the next class.
 const STEP: Duration = Duration::from_millis(4);
+/// The shortest step, which is the size of the smallest full frame.
 const STEP_BYTES_MIN: f64 = 16384.0;
-/// Bulk copies past this place in the order share what is left.
+/// How many thresholds bulk copies have. All copies from the last place on share one.
 const PLACES: usize = 3;
-/// Bulk copy is guaranteed one byte for this many that go ahead of it.
+/// Bulk copy may send one byte for this many that other classes send, which is an eighth of a full
+/// link. Without that, a busy guest could keep a move from ever ending.
 pub(crate) const BULK_GUARANTEE: u64 = 7;
 
-/// A copy's rank, and something unique to it. Copies of one rank share their turn.
+/// A bulk copy's priority, and a number that is unique to the copy. The lowest priority value goes
+/// first, and copies with the same value share a threshold.
 pub(crate) type Rank = (u64, u64);
 
+/// The kind of traffic, which decides its priority. The variants are in order of priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
-    /// A guest is waiting for it, or soon would be.
+    /// Mirrored writes for which a guest is waiting, or soon would be.
     Guest,
+    /// Writes for an asynchronous standby, and the blocks of any standby's catch-up.
     Standby,
     /// The requests of a guest whose disk is on another host. They go after the classes above,
     /// but are guaranteed one byte for each byte that any other class sends.
     Forwarded,
-    /// The lowest rank goes first.
+    /// The blocks that are copied for a move, or to fill a new standby.
     Bulk {
+        /// The copy's priority, of which the lowest value goes first, and a number unique to it.
         rank: Rank,
     },
 }
 
+/// The rate limit of one link, shared by everything that this host sends over it.
+///
+/// A sender calls [`delay`](Self::delay) until that returns zero, sends a little, and calls
+/// [`charge`](Self::charge). The bucket never sleeps or reads a clock. The default has no limit.
 #[derive(Debug, Default)]
 pub struct PriorityTokenBucket {
     bucket: Mutex<Bucket>,
     /// The streams that are waiting to send their guests' writes.
     pub(crate) waiting_guests: MemberCount,
+    /// The moves that cross this link. They share the memory for writes that are in flight.
     pub(crate) moves: MemberCount,
 }
 
-/// Counts its members for as long as they are kept.
+/// Counts the values that [`MemberCount::join`] has returned and that have not been dropped.
 #[derive(Debug, Default)]
 pub(crate) struct MemberCount(Arc<()>);
 
 #[derive(Debug, Default)]
 struct Bucket {
     bytes_per_second: Option<u64>,
+    /// The tokens in the bucket, in bytes. It is negative after a charge for more than there were.
     level: f64,
     refilled_at: Option<Instant>,
-    /// What bulk copy may send ahead of its class.
+    /// The bytes that bulk copy has earned under [`BULK_GUARANTEE`], and may send ahead of its
+    /// class.
     bulk_credit: f64,
-    /// What forwarded requests may send ahead of their class.
+    /// The bytes that forwarded requests have earned, and may send ahead of their class.
     forwarding_credit: f64,
+    /// The bulk copies that have blocks to send.
     ranks: BTreeSet<Rank>,
-    /// Present if the rate is found by trial. It may be too low, so it holds back only bulk copy.
+    /// Present if the rate is estimated. An estimate may be too low, so it delays only bulk copy.
     estimator: Option<BandwidthEstimator>,
 }
 
@@ -83,7 +102,8 @@ fn step_bytes(bytes_per_second: f64) -> f64 {
 }
 
 impl PriorityTokenBucket {
-    /// A link of this rate, or else one that finds its own from what its streams deliver.
+    /// Creates a bucket with the given rate. Without one, the bucket estimates the link's rate from
+    /// what its streams deliver.
     pub fn new(bytes_per_second: Option<u64>) -> Self {
         let estimator = bytes_per_second.is_none().then(BandwidthEstimator::default);
         let link = Self {
@@ -97,26 +117,28 @@ impl PriorityTokenBucket {
         link
     }
 
-    /// `None` lifts the limit.
+    /// Changes the rate. `None` removes the limit.
     pub fn set_rate(&self, bytes_per_second: Option<u64>) {
         self.bucket.lock().bytes_per_second = bytes_per_second.map(|rate| rate.max(1));
     }
 
+    /// Returns the configured or estimated rate in bytes a second, or `None` if there is no limit.
     pub fn rate(&self) -> Option<u64> {
         self.bucket.lock().bytes_per_second
     }
 
-    /// The most that a sender should be charged for between two waits, if this link has a limit.
+    /// Returns the most that a sender should be charged for between two waits, if there is a limit.
     pub fn slice_bytes(&self) -> Option<u64> {
         self.rate()
             .map(|rate| saturating_u64(step_bytes(rate as f64)))
     }
 
-    /// The rate that one guest's writes can count on, while others wait for the link too.
+    /// Returns the rate that one guest's writes can count on, while others wait for the link too.
     pub(crate) fn guest_share(&self) -> Option<u64> {
         Some(self.rate()? / self.waiting_guests.count().max(1))
     }
 
+    /// Updates the estimate of the rate, unless the rate was configured.
     pub(crate) fn observe(&self, sample: DeliverySample, overhead: f64, now: Instant) {
         let mut bucket = self.bucket.lock();
         bucket.refill(now);
@@ -126,7 +148,8 @@ impl PriorityTokenBucket {
         }
     }
 
-    /// How long `class` must wait from `now` before it sends. Ask again afterwards.
+    /// Returns how long `class` must wait before it sends. The caller must ask again after waiting,
+    /// because others may have used the tokens meanwhile.
     pub fn delay(&self, class: Class, now: Instant) -> Duration {
         let mut bucket = self.bucket.lock();
         let Some((rate, step)) = bucket.refill(now) else {
@@ -150,7 +173,8 @@ impl PriorityTokenBucket {
         Duration::from_secs_f64((steps * step - bucket.level).max(0.0) / rate)
     }
 
-    /// `overhead` is the bytes on the link for each of `bytes`.
+    /// Takes the tokens for `bytes` that were sent. `overhead` is the number of bytes on the link
+    /// for each of them, which covers packet headers.
     pub fn charge(&self, class: Class, bytes: u64, overhead: f64, now: Instant) {
         let mut bucket = self.bucket.lock();
         let Some((_, step)) = bucket.refill(now) else {
@@ -158,7 +182,8 @@ impl PriorityTokenBucket {
         };
         let bytes = bytes as f64 * overhead;
         let is_bulk = matches!(class, Class::Bulk { .. });
-        // What is never held back must not run up a debt that bulk copy could not pay.
+        // With an estimated rate, the other classes are never delayed. Their debt must be bounded,
+        // or bulk copy could never pay it off.
         let floor = if bucket.estimator.is_some() && !is_bulk {
             -2.5 * step
         } else {
@@ -179,11 +204,12 @@ impl PriorityTokenBucket {
         bucket.forwarding_credit = (bucket.forwarding_credit + earned).clamp(0.0, 4.0 * step);
     }
 
+    /// Returns tokens that were charged in advance and then not needed.
     pub(crate) fn refund(&self, bytes: u64) {
         self.bucket.lock().level += bytes as f64;
     }
 
-    /// Enters or leaves the order of bulk copies.
+    /// Adds a bulk copy to those that compete for the link, or removes it.
     pub(crate) fn set_queued(&self, rank: Rank, is_queued: bool) {
         let ranks = &mut self.bucket.lock().ranks;
         if is_queued {
@@ -195,7 +221,8 @@ impl PriorityTokenBucket {
 }
 
 impl Bucket {
-    /// Brings the level up to `now`. Returns the rate and the step, in bytes, if there is a limit.
+    /// Adds the tokens earned up to `now`. Returns the rate and the step in bytes, if there is a
+    /// limit.
     fn refill(&mut self, now: Instant) -> Option<(f64, f64)> {
         let rate = self.bytes_per_second? as f64;
         let step = step_bytes(rate);

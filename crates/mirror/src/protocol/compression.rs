@@ -1,4 +1,7 @@
-//! Compression, only while the link is the limit and the data yields.
+//! Compresses copied blocks with LZ4, but only while a shared link limits the stream and the data
+//! is compressible. At other times compression would cost CPU and save no time.
+//!
+//! The constants are judgements, and were not tuned by measurement.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
@@ -7,14 +10,15 @@ use tidewater_volume::Buffer;
 
 use crate::protocol::error::ProtocolError;
 
-/// Less than this gains too little to be worth a try.
+/// Shorter data would gain too little to be worth an attempt.
 const BYTES_MIN: usize = 16 << 10;
-/// The most that one span may unpack to.
+/// The most that one span may decompress to. It bounds what a peer can make this host allocate.
 const BYTES_MAX: u64 = 1 << 20;
-/// After data that didn't yield, this many pieces go untried.
+/// After incompressible data, this many pieces are sent without an attempt.
 const SKIPPED_PIECES: u32 = 31;
 
-/// Shared by the threads that read one stream's claims. A lost update costs only a try.
+/// Decides whether to compress each piece of one stream. The threads that read copy batches share
+/// it. A race between them costs only one attempt more or less, so its atomics are relaxed.
 #[derive(Debug, Default)]
 pub(crate) struct Compressor {
     is_wanted: AtomicBool,
@@ -22,11 +26,12 @@ pub(crate) struct Compressor {
 }
 
 impl Compressor {
+    /// Turns compression on or off.
     pub(crate) fn set_wanted(&self, is_wanted: bool) {
         self.is_wanted.store(is_wanted, Relaxed);
     }
 
-    /// `data`, compressed, if that saves an eighth.
+    /// Returns `data` compressed, if compression is on and saves at least an eighth.
     pub(crate) fn compress(&self, data: &[u8]) -> Option<Bytes> {
         if !self.is_wanted.load(Relaxed) || data.len() < BYTES_MIN || data.len() as u64 > BYTES_MAX
         {
@@ -49,7 +54,8 @@ impl Compressor {
     }
 }
 
-/// The output has the size that the span names, whatever `packed` would expand to.
+/// Decompresses a span of `length` bytes. Data that expands to any other length is refused, so the
+/// output never shows what its buffer held before.
 pub(crate) fn decompress(compressed: &[u8], length: u64) -> Result<Bytes, ProtocolError> {
     let length = usize::try_from(length)
         .ok()

@@ -1,117 +1,165 @@
-//! What the two ends of a stream say.
+//! The messages that a sender sends, and the replies that a receiver returns.
+//!
+//! The receiver begins with [`Reply::Hello`], and the sender continues with [`Message::Start`].
+//! After that the receiver acknowledges each frame, in order, with [`Reply::Applied`].
+//!
+//! The encoding stores the positions of fields and variants, and not their names. Adding, removing
+//! or reordering any of them needs a new [`crate::wire::VERSION`].
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{DiskRecord, Epoch, MoveId, MoveStats, Position};
 use tidewater_volume::{ByteRange, Checkpoint, RecoveryPoint, ResumeState, Runs, WriteOp};
 
-/// Of a keyed BLAKE3 hash. The key is new for each stream, so a guest can't prepare a collision.
+/// How many bytes of a block's keyed BLAKE3 hash are sent.
 pub(crate) const HASH_BYTES: usize = 16;
 
+/// The key for block hashes. Each stream has a new one, so a guest cannot prepare a collision.
 pub(crate) type Key = [u8; 32];
 
-/// The receiver speaks first.
+/// The first thing on a stream: what the receiver has, so that the sender knows where to resume.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReceiverHello {
+    /// The last checkpoint that the receiver made durable, if any.
     pub checkpoint: Option<Checkpoint>,
+    /// The receiver's last recovery point. Only a standby has one.
     pub point: Option<RecoveryPoint>,
+    /// The position that the receiver would have after a power cut.
     pub durable: Position,
-    /// [`tidewater_volume::Volume::open_id`].
+    /// Identifies this opening of the receiver's copy. See [`tidewater_volume::Volume::open_id`].
     pub open_id: u64,
-    /// Whether it has any data, which may be worth comparing.
+    /// Whether the receiver has any data. If so, comparing hashes may be cheaper than sending
+    /// blocks.
     pub has_data: bool,
-    /// The sender's count of bytes sent, as far as they arrived.
+    /// How far the sender's count of bytes sent had come in the last frame that arrived. A sender
+    /// that has restarted corrects its count with this.
     pub bytes_received: u64,
 }
 
+/// What the sender puts into a frame.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    /// Always the first. Unless it `resumes`, the receiver's checkpoint is void.
+    /// The first message of every stream.
     Start {
+        /// A random number that names the first pass to which this stream belongs. Checkpoints of
+        /// different lineages cannot be compared.
         lineage: u64,
+        /// Whether the stream continues from the receiver's checkpoint. If not, the receiver must
+        /// forget that checkpoint.
         resumes: bool,
+        /// The key for this stream's block hashes.
         key: Key,
+        /// How many bytes earlier streams have sent to this peer.
         bytes_sent: u64,
-        /// The disk's, as the sender has it. Neither end grows while the stream runs.
+        /// The size of the sender's copy. Neither copy grows while the stream runs.
         size_bytes: u64,
     },
-    /// The payload has the spans' data or hashes, in order.
+    /// Writes or compares blocks. The frame's payload holds the spans' data or hashes, in order.
     Blocks(Vec<Span>),
-    /// To a standby: the next point may be a long way off.
+    /// Tells a standby that copied blocks follow, so that the next recovery point may be far off.
     CatchUp,
-    /// The stream so far equals the disk at this point.
+    /// Tells a standby that the stream so far equals the disk at one instant.
     Point {
+        /// The position and the time of that instant.
         point: RecoveryPoint,
+        /// Whether the standby must sync the recovery point before it acknowledges this frame.
         durably: bool,
     },
-    /// Asks for all that came before to be made durable.
+    /// Asks the receiver to make all earlier frames durable, and then to send [`Reply::Saved`].
     Checkpoint(Checkpoint),
+    /// Does nothing but draw an acknowledgement, which shows that both ends are alive.
     Ping,
-    /// "Go" is coming. The receiver does now whatever it can, so that the guest needn't wait for it.
+    /// Announces a handoff from this epoch. The receiver does what it can in advance, so that the
+    /// guest's pause is short.
     Prepare(Epoch),
-    /// Always the last.
+    /// Tells the receiver to become the owner. It is the last message of its stream.
     Cutover(Box<CutoverMessage>),
 }
 
+/// A range of the disk within a [`Message::Blocks`], and what the frame carries for it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Span {
+    /// The range. The receiver checks that it is not empty and lies within the disk.
     pub bytes: ByteRange,
+    /// What the payload holds for the range.
     pub content: Content,
 }
 
+/// What a frame's payload holds for one [`Span`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Content {
+    /// The payload holds the data to write.
     Data,
+    /// The range is to be zeroed. There is no payload.
     Zeroes,
-    /// One hash for each block. The receiver says which differ. It changes nothing, unless it finds
-    /// a block in its seed.
+    /// The payload holds one hash for each block, and the receiver reports the blocks that differ.
+    /// It writes nothing, unless it finds a block in its *seed*, which is an older image of the
+    /// same disk on its host.
     Hashes,
-    /// The receiver changes nothing, and says which blocks are not zeroes.
+    /// The receiver reports the blocks that are not zeroes, and writes nothing. There is no
+    /// payload.
     ExpectZeroes,
-    /// Data, compressed to this many bytes.
+    /// The payload holds the data to write, compressed to this many bytes.
     Compressed(u64),
 }
 
-/// The source has closed its gate, and every write that it took is on this stream.
+/// The last message of a handoff. It means that the source has closed its gate, and that every
+/// write which it accepted is on this stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CutoverMessage {
+    /// The move that the handoff completes.
     pub id: MoveId,
-    /// How many frames came before.
+    /// How many frames came before this one. The receiver checks that it has applied as many.
     pub frames: u64,
-    /// Names the stream's lineage, the epoch and the final sequence.
+    /// The stream's lineage and the source's final position. The receiver asks for the epoch after
+    /// the one in this position.
     pub checkpoint: Checkpoint,
+    /// What the move has cost so far.
     pub move_stats: MoveStats,
-    /// What the disk's standbys are owed, for the new owner to carry on from.
+    /// The blocks that each of the disk's standbys lacks, so that the new owner can resume their
+    /// streams.
     pub standbys: Vec<(ResumeState, Runs)>,
 }
 
+/// What the receiver sends back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
+    /// The first reply of every stream.
     Hello(ReceiverHello),
-    /// One for each frame, in order, with the blocks that it found to differ.
+    /// Acknowledges the oldest frame that was not yet acknowledged. The frame need not be durable.
     Applied {
+        /// The blocks that the frame's comparisons found to differ.
         differing: Runs,
+        /// The position that the receiver would have after a power cut.
         durable: Position,
     },
+    /// A checkpoint is durable, and so are all earlier ones.
     Saved {
+        /// The number of the checkpoint.
         checkpoint: u64,
+        /// The position that the receiver would have after a power cut.
         durable: Position,
     },
-    /// The record as it was after the receiver's swap.
+    /// The response to the cutover message: the disk record after the receiver's compare-and-swap.
     CasResult(Box<DiskRecord>),
-    /// The sender's epoch is too old.
+    /// The receiver knows of a later epoch than the sender's.
     Fenced,
+    /// The receiver is ending the stream, for the reason given.
     Failed(String),
-    /// The receiver is waiting for its disk. The connection is sound, and a new one would not help.
+    /// The receiver is waiting for its disk. The connection works, so a new one would not help.
     Busy,
-    /// Whether the receiving host's own guests need bulk copy to slow down. Sent when that changes.
+    /// Whether guests on the receiver's host need bulk copy to slow down. It is sent on each
+    /// change.
     DevicePressure(bool),
 }
 
 /// A message and its payload.
 #[derive(Clone, Debug)]
 pub struct Frame {
+    /// The part that is encoded as the frame's value.
     pub message: Message,
+    /// The data or hashes of a [`Message::Blocks`]. The parts are sent one after the other, without
+    /// being copied into one buffer.
     pub payload: Vec<Bytes>,
 }
 
@@ -130,7 +178,7 @@ impl Frame {
     }
 }
 
-/// Gathers spans into a frame.
+/// Builds a frame of [`Message::Blocks`], and keeps its spans and its payload in the same order.
 #[derive(Debug, Default)]
 pub(crate) struct Blocks {
     spans: Vec<Span>,
@@ -150,11 +198,13 @@ impl Blocks {
         }
     }
 
+    /// Asks the receiver to compare its blocks at `offset` with `data`, which is hashed here.
     pub(crate) fn push_hashes(&mut self, key: &Key, offset: u64, data: &[u8]) {
         let hashes: Vec<u8> = hashes(key, data).flatten().collect();
         self.expect_hashes(offset..offset + data.len() as u64, hashes.into());
     }
 
+    /// Asks the receiver to compare `bytes` with hashes that have already been computed.
     pub(crate) fn expect_hashes(&mut self, bytes: ByteRange, hashes: Bytes) {
         self.push_span(bytes, Content::Hashes, hashes);
     }
@@ -186,6 +236,7 @@ impl From<Blocks> for Frame {
     }
 }
 
+/// Returns the hash of each block of `data`.
 pub(crate) fn hashes(key: &Key, data: &[u8]) -> impl Iterator<Item = [u8; HASH_BYTES]> {
     data.chunks(4096).map(|block| {
         let hash = blake3::keyed_hash(key, block);

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! The header's checksum covers the frame's number too, so a frame that is lost, repeated or out of
-//! order shows. The lengths are checked before anything is allocated for them.
+//! order is detected. The lengths are checked before anything is allocated for them.
 
 use std::io::{self, IoSlice};
 
@@ -18,16 +18,17 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::protocol::error::ProtocolError;
 
-/// Agents that disagree on this refuse each other.
+/// The version of the protocol between agents. Agents with different versions refuse each other.
 pub const VERSION: u32 = 2;
 
 const MAGIC: u32 = u32::from_le_bytes(*b"TIDE");
 const HEADER_BYTES: usize = 16;
 
-/// The largest value and payload of a stream's frames.
+/// The limit on a mirror stream's frames. It applies to the value and to the payload separately.
 pub const FRAME_BYTES_MAX: usize = 8 << 20;
 
-/// What both ends say first. It keeps this shape in every version.
+/// Sends this agent's protocol version, and checks the other agent's. Both ends call this first.
+/// Its eight bytes must keep their layout in every version.
 pub async fn exchange_versions(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> io::Result<()> {
@@ -60,12 +61,14 @@ fn body_crc<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> u64 {
     digest.finalize()
 }
 
+/// Writes numbered, checksummed frames to a connection.
 #[derive(Debug)]
 pub struct FrameWriter<W> {
     stream: W,
     number: u64,
 }
 
+/// Reads the frames of a [`FrameWriter`]. It never returns a frame that is damaged or out of order.
 #[derive(Debug)]
 pub struct FrameReader<R> {
     stream: R,
@@ -75,11 +78,13 @@ pub struct FrameReader<R> {
 }
 
 impl<W: AsyncWrite + Unpin> FrameWriter<W> {
+    /// Starts with frame number zero.
     pub fn new(stream: W) -> Self {
         Self { stream, number: 0 }
     }
 
-    /// Sends one frame, and returns its size.
+    /// Sends and flushes one frame, and returns its size in bytes. If this is cancelled, the
+    /// connection must not be used again.
     pub async fn write(&mut self, value: &impl Serialize, payload: &[Bytes]) -> io::Result<u64> {
         let mut head =
             postcard::to_extend(value, vec![0; HEADER_BYTES]).map_err(io::Error::other)?;
@@ -116,7 +121,8 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
-    /// It reads nothing past the frames that it is asked for.
+    /// Creates a reader that refuses a value or a payload of more than `bytes_max`. It never reads
+    /// ahead, so the connection can be put to another use after any frame.
     pub fn new(stream: R, bytes_max: usize) -> Self {
         Self {
             stream,
@@ -126,11 +132,13 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         }
     }
 
+    /// Returns the total size of the frames that have been read, including their headers.
     pub fn bytes_read(&self) -> u64 {
         self.bytes_read
     }
 
-    /// The next frame's value and payload. If this is cancelled, the stream is of no further use.
+    /// Returns the next frame's value and payload. If this is cancelled, the connection must not be
+    /// used again.
     pub async fn read<T: DeserializeOwned>(&mut self) -> io::Result<(T, Bytes)> {
         let mut header = [0; HEADER_BYTES];
         self.stream.read_exact(&mut header).await?;

@@ -1,4 +1,4 @@
-//! The receiver's side of a comparison: which of its blocks differ from the sender's.
+//! The receiver's side of a comparison, which finds the blocks that differ from the sender's.
 
 use std::io;
 
@@ -6,11 +6,15 @@ use tidewater_volume::{BlockRange, ByteRange, Replica, Runs, Volume, WriteOp, pi
 
 use crate::protocol::message::{HASH_BYTES, Key, hashes};
 
+/// How much is read at a time. It bounds the memory that a comparison needs.
 const PIECE_BYTES: u64 = 1 << 20;
+/// Keeps the list of differing blocks well within the size limit of one reply.
 const DIFFERING_RUNS_MAX: usize = 1 << 16;
-/// One block of what the image has wherever the seed is read.
+/// A block of zeroes. The seed is read only where the image has a hole, so this is what the image
+/// holds there.
 static HOLE: [u8; 4096] = [0; 4096];
 
+/// Where the receiver has a block with the sender's hash. The seed is an older image of the disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Found {
     InImage,
@@ -18,7 +22,8 @@ enum Found {
     Nowhere,
 }
 
-/// Adds to `differing` the blocks of `bytes` that don't have `their` hashes, one for each block.
+/// Adds to `differing` the blocks of `bytes` that do not match the sender's hashes. A block that
+/// matches only in the seed is copied from there into the image.
 pub(crate) fn by_hash(
     replica: &Replica,
     key: &Key,
@@ -61,7 +66,7 @@ pub(crate) fn by_hash(
             let bytes = piece.start + start as u64..piece.start + end as u64;
             match run[0] {
                 Found::InImage => {}
-                // Its hash vouches for it, so it is as good as if it had been sent.
+                // The hash matches, so this block is the one that the sender would send.
                 Found::InSeed => replica.fill(bytes.start, vec![ours.slice(start..end)])?,
                 Found::Nowhere => add(differing, BlockRange::covering(bytes)),
             }
@@ -96,7 +101,8 @@ pub(crate) fn with_zeroes(
     Ok(())
 }
 
-/// Past the bound, runs are joined: calling more blocks different costs only time.
+/// Appends `run`. Once the list is full, its last run grows to cover the new one. That reports
+/// equal blocks as different, which only costs the time to send them.
 fn add(runs: &mut Runs, run: BlockRange) {
     let is_full = runs.len() >= DIFFERING_RUNS_MAX;
     match runs.last_mut() {

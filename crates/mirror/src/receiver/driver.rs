@@ -1,4 +1,10 @@
-//! Runs an [`Inbound`] on a connection. It has a thread to itself, which it may block on the disk.
+//! Runs an [`Inbound`] on a connection.
+//!
+//! Four loops share one thread: one reads frames, one applies them, one saves checkpoints and one
+//! syncs a standby's image. The thread belongs to this stream, so short disk operations block it
+//! directly, and longer ones move to other threads.
+//!
+//! The constants are judgements, and were not tuned by measurement.
 
 use std::convert::Infallible;
 use std::io;
@@ -15,22 +21,29 @@ use crate::protocol::message::{Content, Message, Reply, Span};
 use crate::protocol::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use crate::receiver::inbound::{Inbound, Step};
 
-/// A sender shows signs of life at least once a second. Its limit may delay a frame, though.
+/// The stream ends if no frame arrives for this long. A sender sends at least once a second, but a
+/// low rate limit can delay a frame for much longer.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// How long a failed stream tries to tell the sender why it failed.
 const FAILURE_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
+/// How often [`Reply::Busy`] is sent during slow work. The sender gives up after 10 s of silence.
 const BUSY_INTERVAL: Duration = Duration::from_secs(2);
+/// How many frames may be read ahead of the one that is being applied.
 const WAITING_FRAMES_MAX: usize = 8;
+/// Up to this much data is written on the stream's own thread, which saves a change of thread.
 const INLINE_BYTES_MAX: usize = 128 << 10;
 
 type Arrival = (Message, Bytes);
 
-/// The copy's side of ownership, and what it keeps from one stream to the next.
+/// What a receiver needs from the agent: the ownership steps of a handoff, and the state that
+/// outlives one stream.
 pub trait HandoffTarget {
-    /// Gets ready to ask for the epoch after `from`. Fails if that could not be done.
+    /// Gets ready to ask for the epoch after `from`. An error ends the stream.
     fn prepare(&self, from: Epoch) -> impl Future<Output = io::Result<()>>;
 
-    /// Asks for the epoch after `from`, and returns the record as it then was.
+    /// Asks the registry for the epoch after `from`. Returns the disk record after that
+    /// compare-and-swap, whether or not this copy won.
     fn commit_handoff(
         &self,
         from: Epoch,
@@ -38,17 +51,21 @@ pub trait HandoffTarget {
         move_stats: MoveStats,
     ) -> impl Future<Output = io::Result<DiskRecord>>;
 
-    /// A frame arrived, and the sender's count of bytes sent has reached `bytes_received`.
+    /// Records that a frame has arrived, which brings the sender's count of bytes sent to
+    /// `bytes_received`.
     fn heard(&self, bytes_received: u64);
 
+    /// Returns the count that [`HandoffTarget::heard`] was last given.
     fn bytes_received(&self) -> u64;
 
-    /// Whether this host's guests need bulk copy to slow down.
+    /// Returns whether this host's guests need bulk copy to slow down.
     fn is_under_pressure(&self) -> bool;
 }
 
-/// Receives a stream into `volume` until it fails, ends in a handoff, or `stop` ends. Once this
-/// returns, nothing of the stream is being written, and nothing more is acknowledged.
+/// Receives a stream into `volume` until the stream fails, a handoff ends it, or `stop` completes.
+///
+/// It blocks on the disk, so it needs a thread of its own. Once it has returned, nothing of the
+/// stream is still being written, and nothing more will be acknowledged.
 pub async fn receive(
     connection: impl AsyncRead + AsyncWrite,
     volume: &Arc<Volume>,
@@ -79,7 +96,8 @@ pub async fn receive(
     Buffer::free_spare();
     if let Err(error) = &result {
         let failure_reply = receiver.reply(Reply::Failed(error.to_string()));
-        // The sender learns of the failure anyway, when the connection closes.
+        // If this reply cannot be sent, the sender still sees the connection close, and the caller
+        // gets the error that matters.
         tokio::time::timeout(FAILURE_REPLY_TIMEOUT, failure_reply)
             .await
             .ok();
@@ -87,6 +105,8 @@ pub async fn receive(
     result
 }
 
+/// Reads frames into `arrivals`. It never returns, because the loop that applies them ends the
+/// stream.
 async fn read_frames(
     reader: impl AsyncRead + Unpin,
     target: &impl HandoffTarget,
@@ -106,23 +126,25 @@ async fn read_frames(
         if !has_failed {
             target.heard(bytes_before.saturating_add(frames.bytes_read()));
         }
-        // An error takes its turn, so that all that came before it is applied.
+        // An error is queued like a frame, so that all frames before it are applied first.
         if arrivals.send(frame).await.is_err() || has_failed {
             return std::future::pending().await;
         }
     }
 }
 
+/// What the loops of one stream share.
 struct Receiver<'a, W> {
     volume: &'a Arc<Volume>,
     replies: Mutex<FrameWriter<W>>,
-    /// Held by work that overlaps with the stream, for as long as that runs.
+    /// Held by work on another thread that overlaps with later frames.
     background_work: Arc<Mutex<()>>,
-    /// Held by work that the stream waits for.
+    /// Held by work on another thread that the next frame waits for.
     ordered_work: Arc<Mutex<()>>,
 }
 
 impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
+    /// Sends the hello, and then applies and acknowledges frames in order.
     async fn apply_frames(
         &self,
         mut arrivals: mpsc::Receiver<io::Result<Arrival>>,
@@ -163,11 +185,13 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                     self.reply(Inbound::save(self.volume, checkpoint)?).await?;
                 }
             }
-            // A guest may be waiting for a point, unless it ends a catch-up.
+            // A guest may be waiting for a recovery point, so it is sealed on this thread. The one
+            // that ends a catch-up can take long, and is not.
             let is_quick = match message {
                 Message::Point { .. } => !std::mem::take(&mut is_catching_up),
                 Message::Ping | Message::Checkpoint(_) | Message::Prepare(_) => true,
-                // The sync at "go" may be slow, and the sender must not take that for silence.
+                // The sync at the cutover may be slow, and the sender must not take that for
+                // silence.
                 Message::Start { .. }
                 | Message::Blocks(_)
                 | Message::CatchUp
@@ -213,11 +237,12 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             if self.volume.replica().needs_retiring() {
                 retire.send_replace(());
             }
-            // Lets `stop` and the chores be looked at, however fast the frames come.
+            // Yielding lets `stop` and the other loops run, however fast the frames arrive.
             tokio::task::yield_now().await;
         }
     }
 
+    /// Applies frames of blocks that had queued up, and acknowledges each of them.
     async fn apply_blocks(
         &self,
         mut inbound: Inbound,
@@ -244,8 +269,8 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         Ok(inbound)
     }
 
-    /// Runs work that the next frame must wait for. Unless it `is_quick` it goes to another thread,
-    /// so that more can arrive meanwhile, and the sender can be told that this end is alive.
+    /// Runs work that the next frame must wait for. Unless it `is_quick`, the work runs on another
+    /// thread, so that frames can still be read and the sender can be told that this end is busy.
     async fn run_in_order<T: Send + 'static>(
         &self,
         is_quick: bool,
@@ -263,7 +288,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         }
     }
 
-    /// Checkpoints that arrive during a sync share the next.
+    /// Saves checkpoints in the background. Those that arrive during one sync share the next.
     async fn keep_saving(
         &self,
         mut unsaved: watch::Receiver<Option<Checkpoint>>,
@@ -282,7 +307,8 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         Ok(())
     }
 
-    /// Syncs a standby's image, to free its journal or to get ahead of a handoff.
+    /// Syncs a standby's image in the background, either to free a segment of its journal or to
+    /// shorten the sync of a coming handoff.
     async fn keep_retiring(&self, mut due: watch::Receiver<()>) -> io::Result<()> {
         while due.changed().await.is_ok() {
             let sync = |volume: &Volume| {

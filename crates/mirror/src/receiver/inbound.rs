@@ -1,4 +1,4 @@
-//! Applies a stream's frames to a replica. It believes nothing that it can check.
+//! Checks the frames of one stream, and applies them to a replica.
 
 use std::io;
 use std::panic::resume_unwind;
@@ -18,35 +18,50 @@ use crate::protocol::message::{
 };
 use crate::receiver::compare;
 
-/// The most that one frame can make this end read and hash.
+/// The most that one frame's hashes can make the receiver read. It is far above any honest frame.
 const COMPARED_BYTES_MAX: u64 = 64 << 20;
-/// A standby, its replacement and the source's successor, with room to spare. Each costs a bitmap.
+/// The most backlogs that a cutover message may carry, since each costs a bitmap. An honest sender
+/// has three at most: for a standby, for its replacement and for the source's successor.
 const INHERITED_BACKLOGS_MAX: usize = 8;
 
-/// What is left to do about a frame.
+/// What the caller of [`Inbound::apply`] must still do about a frame.
 #[derive(Debug)]
 pub enum Step {
+    /// Nothing is left but to acknowledge the frame.
     Done {
+        /// The blocks that the frame's comparisons found to differ.
         differing: Runs,
     },
-    /// Call [`Inbound::save`], which may overlap with the frames that follow.
+    /// Call [`Inbound::save`]. It may overlap with later frames, unless
+    /// [`Inbound::saves_before_next_frame`] or [`Inbound::is_barrier`] forbids that.
     Save(Checkpoint),
-    /// The copy is ready for "go", once its custody is.
+    /// Get ready to ask for the epoch after this one, and then acknowledge the frame.
     Prepare(Epoch),
-    /// All that "go" names is durable, and the copy is ready to serve. Ask for the next epoch.
+    /// Every write of the source is durable here, and the copy can serve. Ask for the next epoch.
     Cutover(Box<CutoverMessage>),
 }
 
+/// The receiver's state for one stream.
+///
+/// The caller creates it with [`open`](Self::open), sends the hello, and then passes every frame in
+/// order to [`apply`](Self::apply) or [`apply_blocks`](Self::apply_blocks). These block on the
+/// disk. After an error the stream must end.
+///
+/// The sender is not trusted. Every range, length and count is checked before it is used, and a
+/// violation is a [`ProtocolError`] and never a panic.
 #[derive(Debug)]
 pub struct Inbound {
     volume: Arc<Volume>,
-    /// The lineage and the key, once the sender has started.
+    /// The stream's lineage and hash key, once [`Message::Start`] has arrived.
     start: Option<(u64, Key)>,
+    /// How many frames have arrived.
     frames: u64,
+    /// Whether this stream has sealed a recovery point. The first one is always made durable.
     has_sealed_point: bool,
 }
 
-/// Adjacent data that has yet to be written. `parts` always add up to `bytes`.
+/// Adjacent data from one or more frames, which will be written together. The lengths of `parts`
+/// add up to the length of `bytes`.
 #[derive(Debug, Default)]
 struct CoalescedWrite {
     bytes: ByteRange,
@@ -79,7 +94,8 @@ impl CoalescedWrite {
 }
 
 impl Inbound {
-    /// No other stream may be writing to `volume`.
+    /// Starts a stream, and returns the hello for the sender. A standby discards what an earlier
+    /// stream left unfinished. No other stream may be writing to `volume`.
     pub fn open(volume: &Arc<Volume>, bytes_received: u64) -> io::Result<(Self, ReceiverHello)> {
         let replica = volume.replica();
         replica.reset_to_last_point()?;
@@ -102,7 +118,7 @@ impl Inbound {
         ))
     }
 
-    /// Whether every [`Step::Save`] must have finished before `message` is applied.
+    /// Returns whether every [`Step::Save`] must have finished before `message` is applied.
     pub fn is_barrier(&self, message: &Message) -> bool {
         match message {
             Message::Point { .. } => self.volume.replica().point().is_none(),
@@ -110,12 +126,13 @@ impl Inbound {
         }
     }
 
-    /// Whether a [`Step::Save`] must finish before the next frame. A standby's staging has to stand
-    /// still for it.
+    /// Returns whether a [`Step::Save`] must finish before the next frame is applied. That is so on
+    /// a standby, whose staging area must not change while it is saved.
     pub fn saves_before_next_frame(&self) -> bool {
         self.volume.replica().point().is_some()
     }
 
+    /// Makes the frames before `checkpoint` durable, and returns the reply that says so. It blocks.
     pub fn save(volume: &Volume, checkpoint: Checkpoint) -> io::Result<Reply> {
         volume.replica().save(checkpoint)?;
         crash::point("checkpoint-before-reply");
@@ -125,8 +142,8 @@ impl Inbound {
         })
     }
 
-    /// Applies consecutive frames of blocks, with one write for each stretch of adjacent data.
-    /// Returns, for each frame, the blocks that it found to differ.
+    /// Applies consecutive frames of [`Message::Blocks`], with the same effect as applying them one
+    /// by one, but with one write for adjacent data. Returns the differing blocks for each frame.
     pub fn apply_blocks(&mut self, frames: Vec<(Vec<Span>, Bytes)>) -> io::Result<Vec<Runs>> {
         let (_, key) = self.start.ok_or(ProtocolError::NotStarted)?;
         self.frames += frames.len() as u64;
@@ -147,7 +164,8 @@ impl Inbound {
         Ok(differing)
     }
 
-    /// One thread can't read and hash as fast as a link carries data.
+    /// Compares each frame on a thread of its own. One thread cannot read and hash as fast as a
+    /// link carries data.
     fn compare_together(&self, frames: &[(Vec<Span>, Bytes)], key: &Key) -> io::Result<Vec<Runs>> {
         std::thread::scope(|scope| {
             let threads = frames.iter().map(|(spans, payload)| {
@@ -166,6 +184,7 @@ impl Inbound {
         })
     }
 
+    /// Applies the next frame, and returns what is left for the caller to do.
     pub fn apply(&mut self, message: Message, payload: Bytes) -> io::Result<Step> {
         if let Message::Blocks(spans) = message {
             return Ok(Step::Done {
@@ -238,6 +257,7 @@ impl Inbound {
         })
     }
 
+    /// Makes the source's final position durable, and takes over its standbys' backlogs.
     fn apply_cutover(&self, cutover: &CutoverMessage) -> io::Result<()> {
         crash::point("destination-before-sync");
         let blocks = block_count(self.volume.size_bytes());
@@ -269,7 +289,7 @@ impl Inbound {
                 tracker.reset_peer_tracker(*resume_state, unreplicated.clone())
             })?;
         }
-        // What an earlier "go" left is out of date.
+        // Backlogs from an earlier cutover message, whose handoff failed, are out of date.
         self.volume.track_only(
             &cutover
                 .standbys
@@ -279,6 +299,8 @@ impl Inbound {
         )
     }
 
+    /// Applies one frame, and returns the blocks that differ. Its last data may stay in
+    /// `coalesced`.
     fn apply_spans(
         &self,
         spans: &[Span],

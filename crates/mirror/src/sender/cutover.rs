@@ -1,24 +1,28 @@
-//! x
+//! Gathers what the source passes on in a handoff, so that standbys need no new first pass.
 
 use tidewater_ownership::{Attempt, CopyId, MoveStats};
 use tidewater_volume::{
     BlockRange, Checkpoint, RecoveryPoint, ResumeState, Runs, Volume, block_count,
 };
 
-/// A standby that is owed more runs than "go" can carry is compared by hash after the move.
+/// The most runs of blocks that the cutover message carries for one standby, which keeps it within
+/// a frame. A standby that lacks more is compared by hash after the move.
 const EXPORTED_RUNS_MAX: usize = 1 << 18;
 
-/// What the old owner's image is, if the disk is handed over and it becomes the standby.
+/// What the source may take its own image for, if it becomes the standby after the handoff.
 #[derive(Clone, Copy, Debug)]
 pub struct StandbySeed {
+    /// The checkpoint from which the new owner's stream will resume.
     pub checkpoint: Checkpoint,
+    /// The standby's first recovery point, which is the source's final position.
     pub point: RecoveryPoint,
 }
 
-/// The blocks that each of some peers is owed.
+/// For each standby, where its stream resumes and which blocks it lacks.
 pub type StandbyBacklogs = Vec<(ResumeState, Runs)>;
 
-/// An order to a stream to say "go", made while the source's gate was closed and drained.
+/// An order to a stream to send the cutover message. It is made while the source's gate is closed
+/// and drained.
 ///
 /// The order may wait in a queue for any length of time, so it names the epoch that it is for.
 #[derive(Clone, Debug)]
@@ -31,8 +35,13 @@ pub struct Cutover {
     pub standbys: StandbyBacklogs,
 }
 
-/// What "go" tells `destination` that the other peers are owed, and what a `successor` may assume.
-/// The gate must be drained, and the stage committed. `None` if nothing is tracked.
+/// Returns the backlogs of all peers but `destination`, for the cutover message.
+///
+/// In a promotion the source's image becomes the standby, under the copy id `successor`. That copy
+/// then gets an empty backlog and a matching [`StandbySeed`].
+///
+/// The gate must be drained, and all staged writes applied. Returns `None` if the volume tracks no
+/// writes.
 pub fn export_standby_state(
     volume: &Volume,
     destination: CopyId,

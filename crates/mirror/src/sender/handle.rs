@@ -1,4 +1,4 @@
-//! The owner's handle on one peer. It outlives the streams that serve it.
+//! The agent's handle on the replication to one peer.
 
 use std::io;
 use std::sync::Arc;
@@ -18,68 +18,94 @@ use crate::sender::error::CommandError;
 use crate::sender::planner::IdleState;
 use crate::sender::verification::{Comparison, HashedStep};
 
+/// Why a peer is mirrored to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
+    /// The peer is a move's destination. Its copy must be consistent only at the handoff.
     Move,
+    /// The peer is a standby. It is sent recovery points, and can be recovered from at any time.
     Standby,
 }
 
-/// What may change while a stream runs.
+/// The settings that may change while a stream runs.
 #[derive(Clone, Debug, Default)]
 pub struct MirrorConfig {
-    /// The shared links that the stream crosses, its host's first.
+    /// The token buckets of the shared links that the stream crosses. The host's uplink comes
+    /// first.
     pub links: Vec<Arc<PriorityTokenBucket>>,
-    /// What all of its host's streams read from.
+    /// The throttle of the device that all of this host's streams read from.
     pub device: Arc<DeviceThrottle>,
+    /// The rate limit of this stream alone, if the operator has set one.
     pub limit_bytes_per_second: Option<u64>,
+    /// The stream's priority among bulk copies. The lowest value goes first.
     pub rank: u64,
-    /// A handoff is wanted, so the guest is slowed if it must be.
+    /// Whether a handoff is wanted. Only then may the stream apply backpressure to the guest.
     pub must_converge: bool,
 }
 
-/// What others wait on.
+/// The state of the stream, for tasks that wait for it to change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Status {
+    /// Whether a stream is running.
     pub is_connected: bool,
-    /// The first pass is over, and writes are being mirrored.
+    /// Whether the first pass is over, and the guest's writes are being mirrored.
     pub is_mirroring: bool,
-    /// The peer lacks nothing but the guest's latest writes.
+    /// Whether the peer lacks nothing but the guest's latest writes, which are on their way.
     pub is_caught_up: bool,
-    /// Guests should stop waiting for this peer, if it is a sync standby. It is disconnected or
-    /// silent, or it answers but has left a guest's request unconfirmed for too long.
+    /// Whether guests should stop waiting for this peer, if it is a sync standby. The peer is
+    /// disconnected or silent, or it has left a guest's request unconfirmed for too long.
     pub is_lost: bool,
 }
 
-/// What is reported.
+/// Figures about one peer, for the agent's reports. They cover all streams to that peer.
 #[derive(Clone, Debug)]
 pub struct MirrorStats {
+    /// How many passes over the disk have begun.
     pub passes: u64,
+    /// The total size of all frames that were sent.
     pub bytes_sent: u64,
+    /// How much is left to copy. During the first pass this is an estimate.
     pub bytes_remaining: u64,
-    /// Copying is being slowed for guests that wait on the device at either end.
+    /// Whether the device throttle at either end is limiting the copy.
     pub is_yielding: bool,
-    /// When the peer last took anything, or else when this mirror was made.
+    /// When the peer last showed that it works. At first it is when the mirror was created.
     pub heard_at: Instant,
-    /// What the peer has said it holds durably.
+    /// The position that the peer last reported as durable.
     pub durable: Position,
-    /// Which opening of the peer's copy said that.
+    /// Which opening of the peer's copy reported `durable`.
     pub open_id: u64,
+    /// Whether the peer has a recovery point, or `None` before its first hello.
     pub has_point: Option<bool>,
-    /// The standby durably has all that was acknowledged before this.
+    /// The standby durably has every write that was acknowledged to the guest before this time.
     pub as_of: Option<Instant>,
 }
 
+/// A request to the running stream. Each sender in it carries the result back.
 #[derive(Debug)]
 pub(crate) enum Command {
+    /// See [`Mirror::prepare`].
     Prepare(Epoch, oneshot::Sender<()>),
-    /// Holds the guest back until little trails it, and then for as long as the receiver is kept.
+    /// See [`Mirror::final_throttle`]. The value becomes true once the lag is small, and the
+    /// throttle ends when its receiver is dropped.
     FinalThrottle(watch::Sender<bool>),
+    /// See [`Mirror::send_cutover`].
     Cutover(Cutover, oneshot::Sender<DiskRecord>),
+    /// See [`Mirror::verify`].
     Verify(oneshot::Sender<Comparison>),
     /// The read for a step of a verification has ended, on another thread.
     Hashed(io::Result<HashedStep>),
 }
 
+/// The owner's handle on the replication to one peer.
+///
+/// The agent creates one for each replica, and calls [`send`](Self::send) with one connection after
+/// another. Meanwhile other tasks watch its [`status`](Self::status), and give commands to the
+/// stream that is running. A handoff calls [`prepare`](Self::prepare), then
+/// [`final_throttle`](Self::final_throttle), then drains the gate, and then calls
+/// [`send_cutover`](Self::send_cutover).
+///
+/// At most one stream runs at a time. A command goes only to the stream that is running when it is
+/// given, and fails if that stream ends first.
 #[derive(Debug)]
 pub struct Mirror {
     pub(crate) volume: Arc<Volume>,
@@ -88,20 +114,22 @@ pub struct Mirror {
     pub(crate) mirror_config: watch::Sender<MirrorConfig>,
     pub(crate) status: watch::Sender<Status>,
     pub(crate) stats: Mutex<MirrorStats>,
-    /// The peer has given a stream up, and saved nothing since.
+    /// Whether the peer has ended a stream with an error, and has saved no checkpoint since.
     pub(crate) has_failed: AtomicBool,
-    /// The running stream's latest.
+    /// The running stream's latest idle state, from which an idle standby's lag is computed.
     pub(crate) idle_state: Mutex<Option<IdleState>>,
-    /// To the stream that is running. A command never reaches a later one.
+    /// The running stream's queue of commands. Each stream has a new queue.
     pub(crate) commands: Mutex<Option<mpsc::Sender<Command>>>,
 }
 
+/// Returns the time of day. It only labels recovery points, and decides nothing.
 pub(crate) fn unix_millis() -> u64 {
     let since = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     u64::try_from(since.as_millis()).unwrap_or(u64::MAX)
 }
 
 impl Mirror {
+    /// Creates the handle for `peer`. Nothing is sent before [`Mirror::send`] is called.
     pub fn new(volume: &Arc<Volume>, peer: CopyId, purpose: Purpose) -> Self {
         let peer_tracker = volume
             .tracker()
@@ -134,24 +162,29 @@ impl Mirror {
         }
     }
 
+    /// Returns the copy that this mirror sends to.
     pub fn peer(&self) -> CopyId {
         self.peer
     }
 
-    /// Before the first stream: this much is known to have been sent, whatever the ledger says.
+    /// Raises the count of bytes sent to at least `bytes_sent`. Call it before the first stream,
+    /// since the stored count can be too low after a crash.
     pub fn count_from(&self, bytes_sent: u64) {
         let mut stats = self.stats.lock();
         stats.bytes_sent = stats.bytes_sent.max(bytes_sent);
     }
 
+    /// Replaces the settings, for the running stream and for later ones.
     pub fn configure(&self, mirror_config: MirrorConfig) {
         self.mirror_config.send_replace(mirror_config);
     }
 
+    /// Subscribes to the stream's status.
     pub fn status(&self) -> watch::Receiver<Status> {
         self.status.subscribe()
     }
 
+    /// Returns the current figures.
     pub fn stats(&self) -> MirrorStats {
         let stats = self.stats.lock().clone();
         let idle_state = self.idle_state.lock().clone();
@@ -163,13 +196,14 @@ impl Mirror {
         }
     }
 
-    /// Has the peer get ready for "go". Like the other commands, `None` if the stream ends first.
+    /// Has the peer get ready for a handoff from `epoch`, and waits for the pre-sync, which syncs
+    /// both ends in advance so that the guest's pause is short.
     pub async fn prepare(&self, epoch: Epoch) -> Result<(), CommandError> {
         self.request(|done| Command::Prepare(epoch, done)).await
     }
 
-    /// Slows the guest until what trails it would take a moment to send. It is then held until the
-    /// result is dropped.
+    /// Slows the guest until the writes that the peer lacks would take only a few milliseconds to
+    /// send. A mirrored guest's writes then wait until the returned guard is dropped.
     pub async fn final_throttle(&self) -> Result<impl Sized + Send + use<>, CommandError> {
         let (sender, mut is_lag_small) = watch::channel(false);
         self.submit(Command::FinalThrottle(sender))?;
@@ -180,10 +214,13 @@ impl Mirror {
         Ok(is_lag_small)
     }
 
-    /// Says "go", if nothing is dirty. The gate must be drained, and the stage committed. With a
-    /// `successor`, the new owner will keep that copy as its standby.
+    /// Orders the stream to send the cutover message. The gate must be drained, and all staged
+    /// writes applied. With a `successor`, the new owner will keep that copy as its standby.
     ///
-    /// Returns at once, with what the successor may assume, and the destination's verdict to come.
+    /// This does not wait for the stream. It returns the successor's seed, and a receiver for the
+    /// result of the destination's compare-and-swap. The receiver fails if the stream ends first,
+    /// or if the stream declines to send the message, as [`crate::Outbound::send_cutover`]
+    /// describes.
     pub fn send_cutover(
         &self,
         attempt: Attempt,
@@ -203,11 +240,12 @@ impl Mirror {
         Ok((standby_seed, result))
     }
 
-    /// Compares the peer with this copy. What differs is sent again.
+    /// Compares the peer with this copy. Blocks that differ are sent again.
     pub async fn verify(&self) -> Result<Comparison, CommandError> {
         self.request(Command::Verify).await
     }
 
+    /// Gives a command to the running stream, and waits for its result.
     async fn request<T>(
         &self,
         command: impl FnOnce(oneshot::Sender<T>) -> Command,

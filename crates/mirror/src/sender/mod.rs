@@ -5,6 +5,8 @@
 //! timers and the threads. The rest of the agent talks to both through the [`handle`], which
 //! outlives any one connection.
 //!
+//! [`cutover`] gathers what the last message of a handoff carries.
+//!
 //! [`reader`] and [`verification`] hold the reads of the image, which run on other threads so that
 //! a slow device does not delay the guest's mirrored writes.
 

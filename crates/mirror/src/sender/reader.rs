@@ -1,4 +1,4 @@
-//! Turns claims into frames.
+//! Reads copy batches from the image, and turns them into frames.
 
 use std::io;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use tidewater_volume::{CopyBatch, PeerTracker, WriteOp, crash};
 use crate::protocol::compression::Compressor;
 use crate::protocol::message::{Blocks, Frame, Key};
 
-/// One for each stream.
+/// Reads the copy batches of one stream. Several threads may use it at once.
 #[derive(Debug)]
 pub struct Reader {
     pub(crate) peer_tracker: Arc<PeerTracker>,
@@ -17,7 +17,10 @@ pub struct Reader {
 }
 
 impl Reader {
-    /// It blocks, and may run on any thread, in any order.
+    /// Reads `copy_batch`, and returns its frame. Blocks of zeroes are sent without a payload, and
+    /// data is hashed or compressed where that applies.
+    ///
+    /// This blocks. Copy batches may be read in any order, but must be sent in the planned order.
     pub fn read(&self, copy_batch: &CopyBatch) -> io::Result<Frame> {
         crash::point("claim-before-read");
         let mut blocks = Blocks::default();

@@ -30,7 +30,9 @@ const CHANGED_RUNS_MAX: usize = 4096;
 /// The result of a verification.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Comparison {
+    /// How much of the disk was compared. Blocks that were being sent anyway do not count.
     pub bytes_compared: u64,
+    /// The size of the blocks that differed, and were marked to be sent again.
     pub bytes_different: u64,
 }
 
@@ -66,7 +68,8 @@ pub struct HashedStep {
     sequence: Sequence,
 }
 
-/// One verification, from the first block to where the first pass was when it began.
+/// The progress of one verification. It covers the blocks that the first pass had scanned when the
+/// verification began.
 #[derive(Debug)]
 pub(crate) struct Verification {
     /// The blocks that no frame has covered yet.
@@ -74,7 +77,7 @@ pub(crate) struct Verification {
     /// The end of the extent of data that the last step stopped in. Finding it again can be slow.
     data_end: u64,
     step: Option<OpenStep>,
-    /// How many steps the peer has yet to answer.
+    /// How many steps have been planned, and not yet acknowledged by the peer.
     unacknowledged: usize,
     comparison: Comparison,
 }
@@ -86,13 +89,13 @@ struct OpenStep {
     watched: BlockRange,
     changed: BlockSet,
     /// The peer must have applied this many frames before the step is planned. They include the
-    /// claims that were open when the step began, whose blocks are not in `changed`.
+    /// copy batches that were open when the step began, whose blocks are not in `changed`.
     frames_before: u64,
     hashed: Option<HashedStep>,
 }
 
 impl StepReader {
-    /// Reads and hashes. It blocks.
+    /// Reads and hashes the step's blocks. This blocks on the disk.
     pub fn run(mut self) -> io::Result<HashedStep> {
         crash::point("verify-before-read");
         let image = self.volume.image();
@@ -145,7 +148,7 @@ impl Verification {
         self.unacknowledged
     }
 
-    /// The result, once every block has been covered and the peer has answered.
+    /// Returns the result, once every block has been covered and every step acknowledged.
     pub(crate) fn result(&self) -> Option<Comparison> {
         (self.remaining.is_empty() && self.unacknowledged == 0).then_some(self.comparison)
     }
@@ -208,8 +211,9 @@ impl Verification {
         }
     }
 
-    /// Whether the open step can be planned. Every write that its read or a claim's read may have
-    /// seen must have reached the backlog, or the step would not know to leave those blocks out.
+    /// Returns whether the open step can be planned. Every write that its read or a copy batch's
+    /// read may have seen must have reached the backlog, or the step would not know to leave those
+    /// blocks out.
     pub(crate) fn is_step_ready(&self, backlog: &Backlog, frames_applied: u64) -> bool {
         self.step.as_ref().is_some_and(|step| {
             frames_applied >= step.frames_before
@@ -221,8 +225,8 @@ impl Verification {
         })
     }
 
-    /// Closes a step that is ready, and returns its frame unless all its blocks were left out.
-    /// The backlog's feed must have been planned since the step was found to be ready.
+    /// Closes a step that is ready, and returns its frame unless all its blocks were left out. The
+    /// mirror queue must have been planned since the step was found to be ready.
     pub(crate) fn close_step(&mut self, backlog: &Backlog, size_bytes: u64) -> Option<Blocks> {
         let OpenStep {
             watched,
@@ -275,6 +279,7 @@ impl Verification {
         (frame.len() > 0).then_some(frame)
     }
 
+    /// Counts the peer's reply to the oldest step.
     pub(crate) fn acknowledged(&mut self, differing: &Runs) {
         assert!(self.unacknowledged > 0, "every acknowledged step was sent");
         self.unacknowledged -= 1;

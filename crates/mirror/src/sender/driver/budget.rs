@@ -1,4 +1,7 @@
-//! One stream's dealings with the links that it crosses, the devices at its ends, and its own limit.
+//! Combines all the rate limits that apply to one stream.
+//!
+//! They are the token buckets of the shared links, the stream's own limit, and the device throttles
+//! at both ends. A stream waits for the slowest of them. The constants are judgements.
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
@@ -11,35 +14,39 @@ use crate::pacing::token_bucket::{Class, MemberCount, PriorityTokenBucket, Rank}
 use crate::sender::handle::{Mirror, MirrorConfig, Purpose};
 use crate::sender::planner::SendAllowance;
 
-/// A frame takes about this long on the link, so that nothing urgent waits longer behind one.
+/// Frames are sized to take about this long on the link, so that urgent traffic never waits longer
+/// behind one. It is less than a step of the token bucket.
 const FRAME_TIME: Duration = Duration::from_millis(3);
-/// The link counts as the limit for this long after it was waited for.
+/// After a wait for a shared link, that link counts as the bottleneck for this long.
 const LINK_BOUND_TIME: Duration = Duration::from_millis(500);
-/// The longest sleep for a link's budget, so that a change of rate is soon noticed.
+/// The longest sleep for tokens, so that a change of rate is soon noticed.
 pub(super) const SLEEP_MAX: Duration = Duration::from_millis(50);
 
-/// What a stream knows of the network under it.
+/// What a stream needs to know about the network path of its connection.
 pub trait Route {
-    /// The bytes on the link for each byte that is sent.
+    /// Returns the number of bytes on the link for each byte that is sent, which covers packet
+    /// headers.
     fn overhead(&self) -> f64;
 
-    /// `None` if no link needs to be told, or the socket can't tell.
+    /// Returns the kernel's counters, for estimating the link's rate. It is `None` if no estimate
+    /// is needed, or if the socket has no counters.
     fn socket_counters(&self) -> Option<SocketCounters>;
 }
 
+/// One stream's use of the rate limits. Dropping it removes the stream from their queues.
 pub(super) struct Budget<'a> {
     mirror: &'a Mirror,
     route: &'a dyn Route,
     /// The stream's own `--limit`.
     limit: PriorityTokenBucket,
-    /// The device that it writes to.
+    /// The throttle for the peer's device, which follows the peer's reports of pressure.
     pub(super) peer_device: DeviceThrottle,
     sampler: RefCell<SocketSampler>,
-    /// Where it stands in the order of bulk copies, while it has any to do.
+    /// The buckets in which the stream is queued as a bulk copy, and its rank there.
     queued_on: RefCell<Option<(Vec<Arc<PriorityTokenBucket>>, Rank)>>,
     /// When copying last had to wait for a shared link.
     waited_at: Cell<Option<Instant>>,
-    /// A move's membership of its host's link, which is the first.
+    /// Counts this stream among the moves that leave the host, if it is one.
     move_membership: RefCell<Option<Arc<()>>>,
 }
 
@@ -57,7 +64,8 @@ impl<'a> Budget<'a> {
         }
     }
 
-    /// Takes in what has changed, and says what the next turn may do.
+    /// Takes in the latest settings and socket counters, and returns what the next planning round
+    /// may do.
     pub(super) fn allowance(&self, now: Instant) -> SendAllowance {
         let class = self.copy_class();
         let mirror_config = self.mirror.mirror_config.borrow().clone();
@@ -102,24 +110,27 @@ impl<'a> Budget<'a> {
         }
     }
 
+    /// Returns whether copying has lately waited for a shared link, so that compression would help.
     pub(super) fn is_link_bound(&self, now: Instant) -> bool {
         self.waited_at
             .get()
             .is_some_and(|at| now < at + LINK_BOUND_TIME)
     }
 
+    /// Returns how long the next copy batch must wait for the links and the devices.
     pub(super) fn copy_delay(&self, now: Instant) -> Duration {
         let class = self.copy_class();
         let devices = self.devices(|device| device.bucket.delay(class, now));
         devices.fold(self.delay(class, now), Duration::max)
     }
 
-    /// What bulk copy is held to for the sake of guests, if anything.
+    /// Returns the lower of the two device throttles' rates, if either limits this stream.
     pub(super) fn device_rate(&self) -> Option<u64> {
         self.devices(|device| device.bucket.rate()).flatten().min()
     }
 
-    /// Blocks that are only compared cost the devices as much as those that are sent.
+    /// Charges both device throttles for a copy batch. Blocks that are only compared cost the
+    /// devices as much as blocks that are sent.
     pub(super) fn charge_devices(&self, bytes: u64, now: Instant) {
         let class = self.copy_class();
         if matches!(class, Class::Bulk { .. }) {
@@ -129,7 +140,7 @@ impl<'a> Budget<'a> {
         }
     }
 
-    /// Asks the device at each end, unless this is a standby's catch-up, which yields to neither.
+    /// Queries the device throttle at each end. A standby's catch-up is exempt from both.
     fn devices<T>(&self, ask: impl Fn(&DeviceThrottle) -> T) -> impl Iterator<Item = T> {
         let is_bulk = matches!(self.copy_class(), Class::Bulk { .. });
         let own = Arc::clone(&self.mirror.mirror_config.borrow().device);
@@ -139,12 +150,13 @@ impl<'a> Budget<'a> {
             .flatten()
     }
 
-    /// Copied blocks are paid for when they are claimed, so that they never wait in the stream.
+    /// Pays for a copy batch when it is planned. Mirrored writes then never queue behind a copy
+    /// batch that is waiting for tokens.
     pub(super) fn charge_copy_batch(&self, bytes: u64, now: Instant) {
         self.charge(self.copy_class(), bytes, now);
     }
 
-    /// A frame of `bytes` has been sent, of which `charged` were paid for when they were claimed.
+    /// Pays for a frame of `bytes` that was sent, of which `charged` were paid for in advance.
     pub(super) fn charge_frame(&self, bytes: u64, charged: u64) {
         if bytes >= charged {
             self.charge(self.write_class(), bytes - charged, Instant::now());
@@ -160,7 +172,7 @@ impl<'a> Budget<'a> {
         }
     }
 
-    /// Waits until the guest's writes may be sent.
+    /// Waits until the token buckets allow a frame that was not paid for in advance.
     pub(super) async fn wait_to_send(&self) {
         let mut memberships = None;
         loop {
@@ -183,7 +195,8 @@ impl<'a> Budget<'a> {
         }
     }
 
-    /// Keeps the stream in its links' order of bulk copies for as long as it has any to do.
+    /// Keeps the stream among the buckets' competing bulk copies for as long as it has blocks to
+    /// copy.
     pub(super) fn set_queued(&self, has_blocks_to_copy: bool) {
         let rank = match self.copy_class() {
             Class::Bulk { rank } if has_blocks_to_copy => Some(rank),
@@ -207,6 +220,7 @@ impl<'a> Budget<'a> {
         }
     }
 
+    /// Returns the class of mirrored writes, which depends on whether a guest may wait for them.
     fn write_class(&self) -> Class {
         let is_awaited = self.mirror.volume.sync_acks().standby() == Some(self.mirror.peer);
         if self.mirror.purpose == Purpose::Move || is_awaited {
@@ -216,7 +230,8 @@ impl<'a> Budget<'a> {
         }
     }
 
-    /// A standby that has a point is catching up, which is more urgent than seeding one.
+    /// Returns the class of copy batches. A standby that has a recovery point is catching up, which
+    /// is more urgent than filling a new one.
     fn copy_class(&self) -> Class {
         let is_catching_up = self.mirror.stats.lock().has_point == Some(true);
         if is_catching_up {

@@ -1,4 +1,5 @@
-//! The loop that takes a stream's turns, obeys its commands, and tells others how it stands.
+//! The loop that has a stream's frames planned, carries out its commands, applies backpressure to
+//! the guest, and publishes the stream's status.
 
 use std::convert::Infallible;
 use std::io;
@@ -16,29 +17,37 @@ use crate::sender::planner::pre_sync::{BUSY_DEVICE_TIMEOUT, BUSY_SYNC};
 use crate::sender::planner::{Item, Outbound, SendAllowance};
 use crate::sender::verification::{Comparison, VerifyAction};
 
-/// Guests stop waiting for a sync standby that is silent for this long.
+/// A sync standby that is silent for this long is reported as lost. This is a judgement between
+/// stalling guests and ending their protection too readily.
 const LOST_AFTER: Duration = Duration::from_millis(1500);
-/// The gate is closed only once what trails the guest would take this long to send.
+/// The final throttle has done its work once the writes that the peer lacks would take this long to
+/// send. That time becomes part of the guest's pause. The value is a judgement.
 const SMALL_LAG_TIME: Duration = Duration::from_millis(4);
 
-/// Dropping it undoes what the stream did to what outlives it.
+/// The state of the control loop. Dropping it releases the guest from backpressure, and marks the
+/// mirror as disconnected.
 pub(super) struct ControlLoop<'a> {
     stream: &'a Stream<'a>,
     queue: &'a mpsc::UnboundedSender<Queued>,
     is_applying_backpressure: bool,
-    // The commands that are under way.
+    // The next three fields are the commands that are under way.
     prepared: Option<(oneshot::Sender<()>, Instant)>,
     final_throttle: Option<FinalThrottle>,
     verified: Vec<oneshot::Sender<Comparison>>,
     has_sent_cutover: bool,
 }
 
-/// Shortens what trails the guest before the gate closes. Stopping the guest for that would add all
-/// of it to the pause, so the guest may go on, at half the pace at which its writes arrive.
+/// Shrinks the replication lag before the gate closes.
+///
+/// Stopping the guest until the lag had gone would add all of that time to its pause. So the guest
+/// may write one byte for every two that reach the peer. For a guest that wrote faster than the
+/// link, that cut the stall from 160 ms to 23 ms (`journal/convergence.md`).
 struct FinalThrottle {
+    /// Becomes true, and stays so, once the lag is small enough to close the gate.
     is_lag_small: watch::Sender<bool>,
-    /// `Backpressure::written`, and how much of it had arrived, at the start.
+    /// The value of `Backpressure::written` when the throttle began.
     written: u64,
+    /// How much of `written` the peer had applied by then.
     arrived: u64,
 }
 
@@ -65,6 +74,7 @@ impl<'a> ControlLoop<'a> {
         }
     }
 
+    /// Calls [`Self::step`] whenever something has changed or is due, until that fails.
     pub(super) async fn run(mut self) -> Result<Infallible, Error> {
         let Stream {
             mirror,
@@ -104,7 +114,7 @@ impl<'a> ControlLoop<'a> {
         }
     }
 
-    /// Does all that is due, and returns when more will be.
+    /// Does everything that is due, and returns the latest time for the next call.
     fn step(&mut self, command: Option<Command>) -> Result<Instant, Error> {
         let now = Instant::now();
         let unix_millis = unix_millis();
@@ -130,7 +140,7 @@ impl<'a> ControlLoop<'a> {
             .set_wanted(budget.is_link_bound(now));
         match command {
             None => {}
-            // "Go" is a stream's last frame. A handoff that is tried again needs a new stream.
+            // The cutover message is a stream's last. A handoff that is retried needs a new stream.
             Some(_) if self.has_sent_cutover => {}
             Some(Command::Prepare(epoch, done)) => {
                 crash::point("stream-before-prepare");
@@ -156,7 +166,8 @@ impl<'a> ControlLoop<'a> {
             }
         }
         if !self.has_sent_cutover {
-            // A step that went just ahead of "go" would add the peer's read to the guest's pause.
+            // A verification step just ahead of the cutover would add the peer's read to the
+            // guest's pause.
             if !self.verified.is_empty() && self.prepared.is_none() && self.final_throttle.is_none()
             {
                 self.advance_verification(outbound.verify(now, unix_millis, &allowance)?);
@@ -165,7 +176,8 @@ impl<'a> ControlLoop<'a> {
         }
         self.dispatch_items(outbound, &allowance, now)?;
 
-        // The pause has a sync on this side too, so it is no time for one while commits are late.
+        // The guest's pause includes a sync on this host too. So the handoff waits, for a limited
+        // time, while staged writes are being applied late.
         let is_time = |(_, wait_until): &mut (_, Instant)| {
             let is_late = outbound.tracker().applied_until() + BUSY_SYNC < now;
             outbound.is_prepared() && (!is_late || now >= *wait_until)
@@ -209,7 +221,7 @@ impl<'a> ControlLoop<'a> {
         }
     }
 
-    /// Queues what was planned for the writer, and starts reading what was claimed.
+    /// Queues the planned frames for the writer, and starts reading the copy batches among them.
     fn dispatch_items(
         &self,
         outbound: &mut Outbound,
@@ -217,7 +229,8 @@ impl<'a> ControlLoop<'a> {
         now: Instant,
     ) -> io::Result<()> {
         let budget = &self.stream.budget;
-        // A turn may claim more than the link has tokens for. The rest is paced as it is sent.
+        // A planning round may take more copy batches than there are tokens for. The rest wait for
+        // their tokens when they are written.
         let mut may_prepay = allowance.may_copy;
         while let Some(item) = outbound.next_item() {
             let queued = match item {
@@ -246,6 +259,7 @@ impl<'a> ControlLoop<'a> {
         Ok(())
     }
 
+    /// Sets the guest's backpressure limit to the lower of the planner's and the final throttle's.
     fn apply_backpressure(&mut self, outbound: &Outbound, allowance: &SendAllowance) {
         let mirror = self.stream.mirror;
         let must_converge = mirror.mirror_config.borrow().must_converge;
@@ -270,6 +284,7 @@ impl<'a> ControlLoop<'a> {
         self.is_applying_backpressure = limit.is_some();
     }
 
+    /// Updates the mirror's statistics and status.
     fn publish(&self, outbound: &Outbound, now: Instant) {
         let mirror = self.stream.mirror;
         let (resume_state, is_mirroring) = {
@@ -287,8 +302,8 @@ impl<'a> ControlLoop<'a> {
             stats.bytes_sent = resume_state.bytes_sent;
             stats.bytes_remaining = bytes_remaining;
             stats.is_yielding = is_yielding;
-            // A stream that waits its turn on the link has a peer all the same, as long as the peer
-            // has answered every frame that was sent.
+            // A stream that is waiting for tokens still counts as in contact, as long as the peer
+            // has acknowledged every frame that was sent.
             if outbound.silence(now).is_zero() && self.stream.is_established() {
                 stats.heard_at = now;
             }

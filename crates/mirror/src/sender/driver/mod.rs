@@ -1,7 +1,11 @@
-//! Runs an [`Outbound`] on a connection, with a thread to itself.
+//! Runs an [`Outbound`] on a connection.
 //!
-//! Four loops share it: one plans turns, one writes frames in order, one reads replies, and one
-//! settles checkpoints. The first to fail ends the stream.
+//! Four loops share the stream's own thread. The [`control`] loop plans frames and carries out
+//! commands, one loop writes the frames in order, one reads replies, and one completes the
+//! checkpoints that the peer has saved. The first loop to fail ends the stream. They share state
+//! through `RefCell`s, which none may keep borrowed across an `await`.
+//!
+//! The timeouts are judgements, and no promise rests on them.
 
 mod budget;
 mod control;
@@ -29,31 +33,41 @@ use crate::sender::error::Error;
 use crate::sender::handle::{Mirror, Purpose};
 use crate::sender::planner::Outbound;
 
-/// A connection that is silent for this long is given up for a new one.
+/// A connection is replaced if the peer leaves a frame unacknowledged for this long, without saying
+/// that it is busy.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
-/// By then a stream has been through its first checkpoint.
+/// By this age a stream has been through its first checkpoint, which is due after a second.
 const ESTABLISHED_AFTER: Duration = Duration::from_millis(1500);
 
+/// A planned frame that is waiting to be written.
 enum Queued {
     Ready(Frame),
-    /// With what its links were charged for it, unless it has yet to wait for them.
+    /// A copy batch that another thread is reading, and the bytes that were paid for in advance.
+    /// With `None`, the frame must still wait for the token buckets.
     Reading(JoinHandle<io::Result<Frame>>, Option<u64>),
 }
 
+/// What the loops of one stream share.
 struct Stream<'a> {
     mirror: &'a Mirror,
     outbound: RefCell<Outbound>,
     budget: Budget<'a>,
     started: Instant,
-    /// When the peer last said that it is there, and waiting for its disk.
+    /// When the peer last said that it is waiting for its disk.
     busy_at: Cell<Instant>,
-    /// A reply has come.
+    /// Wakes the control loop after each reply.
     replied: Notify,
+    /// Where the result of the destination's compare-and-swap goes. It is set when the cutover
+    /// message is planned.
     cas_result: RefCell<Option<oneshot::Sender<DiskRecord>>>,
 }
 
 impl Mirror {
-    /// Runs one stream until it fails, or has brought a verdict. No other may be running.
+    /// Runs one stream on `connection`. It returns `Ok` only once the destination has responded to
+    /// the cutover message.
+    ///
+    /// It may block on the disk, so it needs a thread of its own. No other stream of this mirror
+    /// may be running.
     pub async fn send(
         &self,
         connection: impl AsyncRead + AsyncWrite,
@@ -83,7 +97,7 @@ impl Mirror {
             replied: Notify::new(),
             cas_result: None.into(),
         };
-        // Bounded by the flight.
+        // The planner's limit on frames in flight bounds this queue.
         let (queue, queued) = mpsc::unbounded_channel();
         let (saved, to_complete) = watch::channel(0);
         tokio::select! {
@@ -112,6 +126,7 @@ fn respond<T>(caller: oneshot::Sender<T>, result: T) {
     caller.send(result).ok();
 }
 
+/// Returns the error for a reply that ends the stream. The peer's text is cut to a safe length.
 fn failure(reply: Reply) -> Error {
     match reply {
         Reply::Fenced => Error::Fenced,
@@ -121,6 +136,7 @@ fn failure(reply: Reply) -> Error {
 }
 
 impl Stream<'_> {
+    /// Writes the planned frames in order, as the token buckets allow.
     async fn write_frames(
         &self,
         mut writer: FrameWriter<impl AsyncWrite + Unpin>,
@@ -156,6 +172,7 @@ impl Stream<'_> {
         }
     }
 
+    /// Passes the peer's replies to the planner, until one of them ends the stream.
     async fn read_replies(
         &self,
         mut replies: FrameReader<impl AsyncRead + Unpin>,
@@ -177,7 +194,8 @@ impl Stream<'_> {
                     saved.send_replace(checkpoint);
                     self.mirror.has_failed.store(false, Relaxed);
                     self.record_peer_position(durable);
-                    // A stream that fails at every sync gets nowhere, however much it applies.
+                    // A saved checkpoint always counts as contact. Applied frames alone may not,
+                    // because a peer that fails at every sync makes no progress.
                     self.mirror.stats.lock().heard_at = Instant::now();
                 }
                 Reply::Busy => self.busy_at.set(Instant::now()),
@@ -202,6 +220,8 @@ impl Stream<'_> {
         }
     }
 
+    /// Records each checkpoint that the peer has saved, so that its blocks are not sent again after
+    /// a restart. That takes a sync, so it runs on another thread.
     async fn complete_checkpoints(
         &self,
         mut saved: watch::Receiver<u64>,
@@ -220,7 +240,9 @@ impl Stream<'_> {
         }
     }
 
-    /// Whether mere answers count as contact. A peer whose every sync fails must be given up.
+    /// Returns whether any acknowledgement counts as contact with the peer. In a new stream or
+    /// after a failure it does not, so that a move to a peer whose every sync fails is given up in
+    /// the end.
     fn is_established(&self) -> bool {
         self.started.elapsed() > ESTABLISHED_AFTER && !self.mirror.has_failed.load(Relaxed)
     }

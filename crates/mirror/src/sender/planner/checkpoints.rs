@@ -1,4 +1,7 @@
-//! When to ask the peer to make things durable, and how far ahead of that copying may run.
+//! Decides when to ask the peer to make the stream durable, and how far copying may run ahead of
+//! what is durable.
+//!
+//! The interval and the sizes are judgements between the cost of syncs and the cost of a crash.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -6,18 +9,22 @@ use std::time::{Duration, Instant};
 use tidewater_ownership::Epoch;
 use tidewater_volume::COUNT_MAX;
 
+/// A checkpoint is due after this long, or after [`CHECKPOINT_BYTES`] have been copied.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 const CHECKPOINT_BYTES: u64 = 24 << 20;
-/// Copying waits rather than leave more unsaved than this. It bounds what a crash resends.
+/// Copying waits while this much is unsaved. It bounds what must be sent again after a crash.
 const UNSAVED_BYTES_MAX: u64 = 96 << 20;
 
+/// The checkpoints of one stream. Their numbers only rise, and the peer saves them in order.
 #[derive(Debug)]
 pub(crate) struct Checkpoints {
+    /// The highest number that has been used.
     number: u64,
     begun_at: Instant,
     copied_bytes: u64,
-    /// Those not yet saved, with `copied_bytes` as it was at each.
+    /// The number of each checkpoint that is not yet saved, and `copied_bytes` when it began.
     unsaved: VecDeque<(u64, u64)>,
+    /// How much of `copied_bytes` the peer has made durable.
     saved_bytes: u64,
 }
 
@@ -25,12 +32,12 @@ pub(crate) struct Checkpoints {
 /// 25 Gb/s link, that lasts for a year of copying, and for over a century at one a second.
 const NUMBERS_PER_EPOCH: u64 = 1 << 32;
 
-/// The number after which a new stream must number its checkpoints.
+/// Returns the number after which a new stream must number its checkpoints.
 ///
 /// A number must never name two checkpoints. A peer that was rolled back has forgotten some, and a
 /// later snapshot of it may bring them back, so counting on from the one it `resumed_from` is not
-/// enough. `last_checkpoint_number` covers this process's earlier streams. Every restart and handoff begins a new
-/// `epoch`, whose range lies above all numbers that earlier processes used.
+/// enough. `last_checkpoint_number` covers this process's earlier streams. Every restart and
+/// handoff begins a new `epoch`, whose range lies above all numbers that earlier processes used.
 pub(crate) fn highest_used_number(
     epoch: Epoch,
     last_checkpoint_number: u64,
@@ -41,6 +48,7 @@ pub(crate) fn highest_used_number(
 }
 
 impl Checkpoints {
+    /// Starts a stream whose first checkpoint follows `number`.
     pub(crate) fn after(number: u64, now: Instant) -> Self {
         Self {
             number,
@@ -63,6 +71,7 @@ impl Checkpoints {
         self.copied_bytes += bytes;
     }
 
+    /// Returns whether a routine checkpoint is due. Time alone never makes more than two unsaved.
     pub(crate) fn is_due(&self, now: Instant) -> bool {
         let covered_bytes = self
             .unsaved
@@ -72,6 +81,7 @@ impl Checkpoints {
             || (now >= self.begun_at + CHECKPOINT_INTERVAL && self.unsaved.len() < 2)
     }
 
+    /// Begins the next checkpoint, and returns its number.
     pub(crate) fn begin(&mut self, now: Instant) -> u64 {
         self.number += 1;
         self.begun_at = now;
@@ -79,6 +89,7 @@ impl Checkpoints {
         self.number
     }
 
+    /// Records that the peer has saved checkpoint `number`, and so all earlier ones.
     pub(crate) fn saved(&mut self, number: u64) {
         while let Some((_, bytes)) = self.unsaved.pop_front_if(|(unsaved, _)| *unsaved <= number) {
             self.saved_bytes = bytes;

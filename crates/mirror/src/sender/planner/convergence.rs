@@ -1,31 +1,38 @@
-//! Whether a move mirrors the guest's writes, or marks them for a later pass.
+//! Decides whether a move mirrors the guest's writes, or marks them as dirty for a later pass.
 //!
 //! Mirroring saves a read for each write, and leaves nothing to do when the pass ends. Marking
-//! sends a block once however often it is rewritten, and never holds the guest back. So a move
-//! mirrors for as long as that is free, then makes passes for as long as they shrink, and only
-//! then mirrors at the guest's expense.
+//! sends a block once however often it is rewritten, and never needs backpressure. So a move
+//! mirrors for as long as that costs nothing, then makes passes for as long as they shrink, and
+//! only then mirrors with backpressure.
+//!
+//! `journal/convergence.md` compares this policy with the others. Its thresholds are judgements.
 
 use std::time::{Duration, Instant};
 
-/// Mirroring is no longer free once this share of the writes are rewrites.
+/// Mirroring wastes too much of the link once this share of the writes are rewrites.
 const REWRITES_MAX: f64 = 0.4;
-/// A guest that has outrun its mirror may only have met a slow moment, so it gets another try after
-/// this long. The wait doubles each time that a try lasts for less than `FAIR_TRY`.
+/// A guest that has filled its window may only have met a slow moment, so mirroring is tried again
+/// after this long.
 const RETRY_MIN: Duration = Duration::from_millis(250);
+/// The wait before a retry doubles each time that mirroring lasts for less than this.
 const STABLE_AFTER: Duration = Duration::from_secs(1);
 
+/// How a move treats the guest's writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Mode {
-    /// Mirror, and never hold the guest back.
+    /// Writes are mirrored, without backpressure.
     #[default]
     Eager,
+    /// Writes are marked as dirty, and a later pass copies their blocks.
     Passes,
-    /// Mirror, and hold the guest back if the link can't keep up with it.
+    /// Writes are mirrored, with backpressure if the link cannot keep up.
     Converging,
 }
 
+/// What the planner knows about a move at the start of a planning round.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Observation {
+    /// The number of the pass that is under way. The first pass is 1.
     pub pass: u64,
     pub bytes_remaining: u64,
     /// Until the first pass has reached the end of the disk, `bytes_remaining` is an estimate.
@@ -36,17 +43,20 @@ pub(crate) struct Observation {
     pub deferred_bytes: u64,
     /// With this little left, another pass would gain nothing.
     pub negligible_bytes: u64,
+    /// The share of the guest's recent writes that went to blocks which it had just written.
     pub rewrites: f64,
     /// Whether the guest is a whole window ahead of the peer.
     pub is_window_full: bool,
 }
 
+/// The state machine that chooses a move's [`Mode`].
 #[derive(Debug, Default)]
 pub(crate) struct Convergence {
     mode: Mode,
     /// The pass under way, and how much there was to send when it began.
     pass: Option<(u64, u64)>,
-    /// When eager mirroring is, or was last, tried again, and after how long a wait.
+    /// When eager mirroring will be, or was last, tried again, and the length of the wait before
+    /// that.
     retry: Option<(Instant, Duration)>,
 }
 
@@ -55,7 +65,8 @@ impl Convergence {
         self.mode
     }
 
-    /// Converging is final. Passes go on while each leaves at most half of what it found.
+    /// Returns the mode to use from now on. Passes go on while each leaves at most half of what it
+    /// found. A move never leaves [`Mode::Converging`].
     pub(crate) fn observe(&mut self, observation: Observation, now: Instant) -> Mode {
         let Observation {
             pass,

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 /// Asking for the image's size costs one system call. Progress is reported no more often than this.
 const MEASURE_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The first pass of one stream.
+/// The estimate for one stream. The planner reports each copy batch and each new measurement to it.
 #[derive(Debug)]
 pub(super) struct FirstPass {
     unscanned_bytes: u64,
@@ -52,6 +52,7 @@ impl FirstPass {
         self.deferred_bytes
     }
 
+    /// Counts a copy batch, and the data that the pass skipped on the way to it.
     pub(super) fn count_copy_batch(&mut self, data_bytes: u64, deferred_bytes: u64) {
         self.unscanned_bytes = self
             .unscanned_bytes
@@ -59,11 +60,14 @@ impl FirstPass {
         self.deferred_bytes += deferred_bytes;
     }
 
+    /// Returns whether the guest has written ahead of the pass, and the last measurement is old.
     pub(super) fn needs_measuring(&self, written_ahead_bytes: u64, now: Instant) -> bool {
         written_ahead_bytes > self.last.written_ahead_bytes
             && now >= self.measured_at + MEASURE_INTERVAL
     }
 
+    /// Adds the data that has appeared ahead of the pass. Each counter overstates that amount, so
+    /// the smaller rise is used.
     pub(super) fn measured(&mut self, measurement: Measurement, now: Instant) {
         let allocated = measurement
             .allocated_bytes

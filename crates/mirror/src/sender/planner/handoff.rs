@@ -1,4 +1,4 @@
-//! The stream's part in a handoff: the run-up, and "go".
+//! The planner's part in a handoff: the preparation, and the cutover message.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -13,17 +13,19 @@ use crate::sender::cutover::Cutover;
 use super::{Outbound, Preparation, SendAllowance};
 
 impl Outbound {
-    /// Starts on a handoff: the peer gets ready to ask for the next epoch, and syncs what it has.
+    /// Begins to prepare a handoff from `epoch`. The peer gets ready to ask for the next epoch, and
+    /// then the pre-sync has it sync what it has received.
     pub fn prepare(&mut self, epoch: Epoch) {
         self.preparation = Preparation::Requested;
         self.plan(Message::Prepare(epoch).into(), AckAction::Prepared);
     }
 
+    /// Returns whether no preparation is under way.
     pub fn is_prepared(&self) -> bool {
         matches!(self.preparation, Preparation::Done)
     }
 
-    /// Advances the run-up to a handoff, and says whether its next round starts now.
+    /// Advances the pre-sync, and returns whether its next round starts now.
     pub(super) fn is_time_to_sync(&mut self, now: Instant, allowance: &SendAllowance) -> bool {
         if self.is_prepared() {
             return false;
@@ -50,8 +52,9 @@ impl Outbound {
         !self.is_prepared()
     }
 
-    /// Plans the last writes and "go", and says whether it did. It does not if a block is dirty,
-    /// or if the source has given the handoff up and won a later epoch since `cutover` was made.
+    /// Plans the last writes and the cutover message, and returns whether it planned that message.
+    /// It does not if a block is dirty, or if the source has given the handoff up and won a later
+    /// epoch since `cutover` was made. After `true`, the caller must plan nothing more.
     pub fn send_cutover(
         &mut self,
         now: Instant,

@@ -1,7 +1,7 @@
-//! A standby that lacks nothing, and that no guest waits for, is seldom spoken to.
+//! Sends fewer heartbeats to a standby that lacks nothing, and that no guest waits for.
 //!
-//! Most disks idle, so this is most of what standbys cost. Their lag does not suffer: until the
-//! next heartbeat is due, the owner can tell by itself that nothing has been written.
+//! Most disks are idle, so heartbeats are most of what standbys cost. The reported lag does not
+//! grow, because until the next heartbeat the owner can tell by itself that nothing was written.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,10 +11,13 @@ use tidewater_volume::{Backlog, PeerTracker, Tracker};
 
 use super::{Outbound, Preparation};
 
-/// How much later a resting stream's heartbeat comes, which makes it one a second.
+/// How much later an idle stream's heartbeat comes, which makes it one a second.
 const IDLE_HEARTBEAT_DELAY: Duration = Duration::from_millis(800);
 
-/// The standby durably has the disk at `sequence`, and need not be heard from before `until`.
+/// Evidence that a standby is current, which another thread can check without the stream.
+///
+/// The standby durably has the disk at `sequence`. The evidence counts only up to `until`, when the
+/// next heartbeat is due, so the lag of a standby that has died still grows.
 #[derive(Clone, Debug)]
 pub struct IdleState {
     tracker: Arc<Tracker>,
@@ -24,9 +27,11 @@ pub struct IdleState {
 }
 
 impl IdleState {
-    /// The standby durably has all that was acknowledged before this. `None` after any write.
+    /// Returns the time before which every write acknowledged to the guest is durable on the
+    /// standby, or `None` if the guest has written since the stream became idle.
     pub fn as_of(&self) -> Option<Instant> {
-        // First, since a write that is acknowledged after this may not be in the backlog yet.
+        // This is read before the backlog. A write that is acknowledged after this time may not be
+        // in the backlog yet, but every earlier one is.
         let applied_until = self.tracker.applied_until();
         is_still_at(&self.peer_tracker.backlog(), self.sequence)
             .then(|| applied_until.min(self.until))
@@ -38,6 +43,7 @@ fn is_still_at(backlog: &Backlog, sequence: Sequence) -> bool {
 }
 
 impl Outbound {
+    /// Returns the idle state, if the peer is a standby that lacks nothing and owes no reply.
     pub fn idle_state(&self) -> Option<IdleState> {
         let standby = self
             .standby

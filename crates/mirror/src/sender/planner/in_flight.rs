@@ -1,4 +1,7 @@
-//! The frames that have been planned and not yet applied by the peer, and how fast that goes.
+//! Tracks the frames that have been planned and not yet acknowledged, and bounds their size.
+//!
+//! The bound follows the bandwidth-delay product, which is measured from the acknowledgements. The
+//! constants are judgements, and were not tuned one by one.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -7,32 +10,41 @@ use tidewater_volume::StandbyProgress;
 
 use crate::pacing::bytes_in;
 
-/// How much time's worth of data to keep in flight, beyond the round trip. It covers a read here
-/// and a write over there; more would only make the guest's writes queue.
+/// Data for this much time is kept in flight, on top of the round trip. It covers a read on the
+/// sender and a write on the receiver. More would only make the guest's writes queue.
 const PIPELINE_TIME: Duration = Duration::from_millis(40);
+/// The least that may be in flight, so that a stream can start before its rate is known.
 const BYTES_MIN: u64 = 4 << 20;
+/// Bounds the memory of one stream's frames.
 const BYTES_MAX: u64 = 48 << 20;
+/// Bounds the number of frames that have little or no payload.
 const FRAMES_MAX: usize = 1024;
-/// The rate is the best of this many periods, so that one slow moment doesn't shrink the flight.
+/// The rate is the best of this many periods, so that one slow moment does not shrink the bound.
 const PERIODS: usize = 5;
 const PERIOD: Duration = Duration::from_millis(50);
 
-/// What it means when a frame has been applied.
+/// What the planner does when the peer acknowledges a frame.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum AckAction {
     Nothing,
-    /// The guest's writes have arrived, up to this much of `Backpressure::written`.
+    /// Record that the guest's writes have arrived, up to this value of `Backpressure::written`.
     Writes {
         cost_bytes: u64,
     },
+    /// Close the oldest open copy batch.
     CopyBatch,
+    /// Nothing is done on acknowledgement. The pre-sync notes when such a frame is sent.
     Checkpoint,
+    /// Count the result of a verification step.
     Comparison,
-    /// If the point is durable, the standby has all that was acknowledged before `as_of`.
+    /// Release the guests that wait for `progress`. `as_of` is set if the recovery point is
+    /// durable: the standby then has every write that was acknowledged to the guest before that
+    /// time.
     Point {
         progress: StandbyProgress,
         as_of: Option<Instant>,
     },
+    /// Start the pre-sync.
     Prepared,
 }
 
@@ -43,6 +55,8 @@ struct Entry {
     sent_at: Option<Instant>,
 }
 
+/// The queue of unacknowledged frames, oldest first. Each frame is planned, sent and acknowledged,
+/// and all frames go through each of these steps in the same order.
 #[derive(Debug)]
 pub(crate) struct InFlight {
     entries: VecDeque<Entry>,
@@ -52,6 +66,7 @@ pub(crate) struct InFlight {
     planned: u64,
     acknowledged_at: Instant,
     round_trip: Duration,
+    /// The bytes that were acknowledged in each of the last periods, newest first.
     periods: [u64; PERIODS],
     period_started: Instant,
 }
@@ -84,6 +99,7 @@ impl InFlight {
         self.entries.is_empty()
     }
 
+    /// Returns whether another planning round may start. That round may exceed the bound.
     pub(crate) fn has_room(&self) -> bool {
         self.bytes < self.bytes_max() && self.entries.len() < FRAMES_MAX
     }
@@ -93,7 +109,7 @@ impl InFlight {
             .clamp(BYTES_MIN, BYTES_MAX)
     }
 
-    /// The shortest so far.
+    /// Returns the shortest time in which a frame has been acknowledged.
     pub(crate) fn round_trip(&self) -> Duration {
         self.round_trip
     }
@@ -104,7 +120,7 @@ impl InFlight {
         best * 1000 / u64::from(PERIOD.subsec_millis())
     }
 
-    /// How long the peer has left a frame unanswered.
+    /// Returns how long the peer has sent no acknowledgement although one is due.
     pub(crate) fn silence(&self, now: Instant) -> Duration {
         let sent_at = self.entries.front().and_then(|entry| entry.sent_at);
         sent_at.map_or(Duration::ZERO, |at| {
@@ -122,7 +138,7 @@ impl InFlight {
         self.planned += 1;
     }
 
-    /// The next frame is going to the socket. Returns what that frame means.
+    /// Records that the next frame is going to the socket, and returns that frame's action.
     pub(crate) fn sending(&mut self, now: Instant) -> AckAction {
         let entry = &mut self.entries[self.sent];
         entry.sent_at = Some(now);
@@ -130,7 +146,7 @@ impl InFlight {
         entry.action
     }
 
-    /// The oldest frame has been applied. `None` if none was sent.
+    /// Removes the oldest frame, and returns its action. Returns `None` if no frame was sent.
     pub(crate) fn acknowledge(&mut self, now: Instant) -> Option<AckAction> {
         let sent_at = self.entries.front()?.sent_at?;
         let entry = self.entries.pop_front()?;

@@ -1,8 +1,13 @@
 //! Decides what goes on one stream, and what the peer's replies mean.
 //!
-//! The stream is planned in turns. A turn takes the guest's mirrored writes, then some blocks to
-//! copy, then perhaps marks a point or a checkpoint, all under one lock of the backlog. Frames must
-//! be sent in the order in which they were planned.
+//! [`Outbound`] is the central type. Its methods are spread by subject over [`round`], [`handoff`],
+//! [`idle`] and [`verify`]. The other modules are small state machines that it owns, and that do no
+//! I/O.
+//!
+//! Amounts of the guest's writes are measured in *cost bytes*, on the scale of
+//! `Backpressure::written`. That counter rises with every write that the volume accepts. The *lag*
+//! is how far it is ahead of what the peer has applied, and the *window* is the lag that is
+//! allowed.
 
 mod checkpoints;
 mod convergence;
@@ -41,80 +46,121 @@ use crate::sender::error::Error;
 use crate::sender::reader::Reader;
 use crate::sender::verification::Verification;
 
-/// A peer that is silent for this long no longer holds the guest back.
+/// A peer that is silent for this long is stalled, and causes no more backpressure. This is a
+/// judgement of how long a guest should wait for a peer that may be dead.
 const STALL_TIMEOUT: Duration = Duration::from_millis(600);
-/// Between a standby's durable points, and an idle stream's signs of life.
+/// The time between a standby's durable recovery points, and between the pings of a quiet stream.
+/// With this value the 99th percentile of a standby's lag was 0.27 s (`journal/standby.md`).
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+/// The largest window. It is half of what the mirror queue holds, so that backpressure sets in
+/// before the queue overflows.
 const WINDOW_BYTES_MAX: u64 = 32 << 20;
-/// What trails a guest is held in memory, so the moves of one host share this much.
+/// Writes that the peer lacks are held in memory, so the windows of one host's moves share this
+/// much. `journal/data-path.md` has the memory use that led to this limit.
 const WINDOWS_BYTES_MAX: u64 = 128 << 20;
-/// A standby's writes are sent early once they weigh this much.
+/// A standby's queued writes are sent before the next heartbeat once they cost this much. The value
+/// is a judgement, well below the size at which the mirror queue overflows.
 const POINT_BYTES: u64 = 24 << 20;
 
-/// One frame of the stream.
+/// One planned frame of the stream.
 #[derive(Debug)]
 pub enum Item {
+    /// A frame that can be sent as it is.
     Ready(Frame),
-    /// Becomes a frame through [`Reader::read`].
+    /// Blocks that become a frame through [`Reader::read`].
     Unread(CopyBatch),
 }
 
-/// What the link allows a turn.
+/// What the rate limits allow one planning round to do.
 #[derive(Clone, Copy, Debug)]
 pub struct SendAllowance {
+    /// The amount of data to put into one frame. It must not be zero.
     pub frame_bytes: u64,
+    /// Whether there are tokens for a copy batch now.
     pub may_copy: bool,
-    /// The tightest limit on the guest's writes, if there is any.
+    /// The lowest rate limit that applies to this stream's mirrored writes, if there is any.
     pub bytes_per_second: Option<u64>,
     /// How many other moves are leaving this host.
     pub other_moves: u64,
 }
 
+/// Plans the frames of one stream from the owner to a peer.
+///
+/// The caller creates it with [`open`](Self::open), and then repeats these steps:
+///
+/// - Call [`plan_frames`](Self::plan_frames) after any write or reply, and by the
+///   [`deadline`](Self::deadline) at the latest.
+/// - Take the frames from [`next_item`](Self::next_item), and call [`sending`](Self::sending) as
+///   each goes to the socket. They must be sent in that order.
+/// - Pass the peer's replies to [`applied`](Self::applied) and [`saved`](Self::saved).
+/// - Apply the [`backpressure_limit`](Self::backpressure_limit) to the volume.
+///
+/// A block that the peer lacks is always accounted for in the peer's backlog, until a checkpoint
+/// after it has been saved. Dropping the planner rewinds the backlog, so that the next stream sends
+/// again whatever was not saved.
+///
+/// The planner uses no socket and never sleeps, and its timeouts use the `now` that it is given.
+/// But it is not pure. Opening may sync the intent log and draws random numbers, planning looks up
+/// the image's extents, and the age of a recovery point comes from the volume's clock.
 #[derive(Debug)]
 pub struct Outbound {
     volume: Arc<Volume>,
     tracker: Arc<Tracker>,
     peer_tracker: Arc<PeerTracker>,
     reader: Arc<Reader>,
+    /// The frames that have been planned, and that the caller has not yet taken.
     items: VecDeque<Item>,
     in_flight: InFlight,
     convergence: Convergence,
-    /// `None` for a move's destination, which keeps no points.
+    /// `None` for a move's destination, which keeps no recovery points.
     standby: Option<StandbyState>,
     first_pass: FirstPass,
-    /// What copying may still claim as its share of the writes that have been mirrored.
+    /// The bytes that copying has earned as its share of the mirrored writes, and not yet used.
     copy_share_bytes: u64,
     checkpoints: Checkpoints,
-    /// How much of `Backpressure::written` has been planned, and how much has arrived.
+    /// The guest's writes up to this value of `Backpressure::written` have been planned.
     planned_cost_bytes: u64,
+    /// The peer has applied the writes up to this value. It is at most `planned_cost_bytes`.
     arrived_cost_bytes: u64,
+    /// Whether the peer has been silent for [`STALL_TIMEOUT`].
     is_stalled: bool,
     preparation: Preparation,
     verification: Option<Verification>,
+    /// When the next heartbeat is due, unless the stream is idle.
     heartbeat_at: Instant,
 }
 
+/// How far the preparation for a handoff has come.
 #[derive(Debug)]
 enum Preparation {
+    /// [`Message::Prepare`] has been planned.
     Requested,
+    /// The peer has acknowledged that message.
     Acknowledged,
+    /// The pre-sync is running.
     Syncing(PreSync),
+    /// The preparation has finished, or none was requested.
     Done,
 }
 
+/// What a stream to a standby knows about its recovery points.
 #[derive(Debug, Default)]
 struct StandbyState {
+    /// Whether [`Message::CatchUp`] has been planned, and no recovery point since.
     is_catching_up: bool,
+    /// What the standby will have confirmed once it has applied the last planned recovery point.
     sent: StandbyProgress,
-    /// Whether any has been committed on this stream.
+    /// Whether the standby has acknowledged any recovery point on this stream.
     has_sealed_point: bool,
-    /// The standby durably has all that was acknowledged before this.
+    /// The standby durably has every write that was acknowledged to the guest before this time.
     as_of: Option<Instant>,
     sync_wait: SyncWait,
 }
 
 impl Outbound {
-    /// Resumes from the checkpoint that both ends name. If there is none, starts a first pass.
+    /// Starts a stream to `peer`, and plans its first frame. The stream resumes if the checkpoint
+    /// in the peer's hello is of the owner's lineage, and no older than the last that the owner
+    /// completed. Otherwise it starts a first pass. This may block on the disk.
     pub fn open(
         volume: &Arc<Volume>,
         peer: CopyId,
@@ -217,23 +263,27 @@ impl Outbound {
         Ok(outbound)
     }
 
+    /// Returns the tracker of the blocks that this peer lacks.
     pub fn peer_tracker(&self) -> &Arc<PeerTracker> {
         &self.peer_tracker
     }
 
+    /// Returns the volume's write tracker.
     pub fn tracker(&self) -> &Arc<Tracker> {
         &self.tracker
     }
 
+    /// Returns the reader for this stream's [`Item::Unread`] frames.
     pub fn reader(&self) -> &Arc<Reader> {
         &self.reader
     }
 
+    /// Takes the oldest planned frame.
     pub fn next_item(&mut self) -> Option<Item> {
         self.items.pop_front()
     }
 
-    /// Call as each item, in order, goes to the socket.
+    /// Records that the next frame is going to the socket. Call it once for each item, in order.
     pub fn sending(&mut self, now: Instant) {
         if let (AckAction::Checkpoint, Preparation::Syncing(pre_sync)) =
             (self.in_flight.sending(now), &mut self.preparation)
@@ -242,11 +292,12 @@ impl Outbound {
         }
     }
 
+    /// Returns how long the peer has sent no acknowledgement although one is due.
     pub fn silence(&self, now: Instant) -> Duration {
         self.in_flight.silence(now)
     }
 
-    /// The latest time for the next turn, if nothing happens before.
+    /// Returns the latest time for the next planning round, if nothing happens before then.
     pub fn deadline(&self, now: Instant) -> Instant {
         match self.preparation {
             Preparation::Syncing(_) if self.checkpoints.are_saved() => now,
@@ -256,6 +307,7 @@ impl Outbound {
         }
     }
 
+    /// Returns how much is left to copy. During the first pass this is an estimate.
     pub fn bytes_remaining(&self) -> u64 {
         let backlog = self.peer_tracker.backlog();
         let unscanned = if backlog.unscanned().is_empty() {
@@ -266,13 +318,13 @@ impl Outbound {
         unscanned + backlog.dirty_bytes()
     }
 
-    /// Whether a turn would copy, if the link let it.
+    /// Returns whether a planning round would copy blocks, if the rate limits allowed it.
     pub fn wants_to_copy(&self) -> bool {
         let has_room = self.in_flight.has_room() && self.checkpoints.may_copy();
         has_room && self.peer_tracker.backlog().has_blocks_to_copy()
     }
 
-    /// Whether the peer lacks nothing but the guest's latest writes, and those are on their way.
+    /// Returns whether the peer lacks only the guest's latest writes, and those are on their way.
     pub fn is_caught_up(&self) -> bool {
         let backlog = self.peer_tracker.backlog();
         let has_point = self
@@ -286,24 +338,26 @@ impl Outbound {
             && !self.is_stalled
     }
 
-    /// Whether guests have waited too long for this standby, however promptly it answers.
+    /// Returns whether guests have waited too long for this standby, even if it acknowledges
+    /// frames.
     pub fn is_sync_wait_overdue(&self) -> bool {
         self.standby
             .as_ref()
             .is_some_and(|standby| standby.sync_wait.is_overdue())
     }
 
-    /// The standby durably has all that was acknowledged before this.
+    /// Returns the time before which every write acknowledged to the guest is durable on the
+    /// standby.
     pub fn standby_as_of(&self) -> Option<Instant> {
         self.standby.as_ref()?.as_of
     }
 
-    /// How much of `Backpressure::written` the peer has applied.
+    /// Returns the value of `Backpressure::written` up to which the peer has applied the writes.
     pub fn arrived(&self) -> u64 {
         self.arrived_cost_bytes
     }
 
-    /// How much the guest has written that the peer has not applied.
+    /// Returns the cost of the guest's writes that the peer has not yet applied.
     pub fn lag_bytes(&self) -> u64 {
         self.volume
             .backpressure()
@@ -311,7 +365,8 @@ impl Outbound {
             .saturating_sub(self.arrived_cost_bytes)
     }
 
-    /// What the link carries in `time`, by the limit if there is one, or else by measurement.
+    /// Returns how much the stream carries in `time`, at the rate limit or else at the measured
+    /// rate.
     pub fn bytes_in(&self, time: Duration, allowance: &SendAllowance) -> u64 {
         bytes_in(
             time,
@@ -321,7 +376,8 @@ impl Outbound {
         )
     }
 
-    /// How far `Backpressure::written` may go, if this stream is to hold the guest back.
+    /// Returns the value of `Backpressure::written` at which the guest's writes should wait, or
+    /// `None` if this stream needs no backpressure now.
     pub fn backpressure_limit(&self, now: Instant, allowance: &SendAllowance) -> Option<u64> {
         let pre_sync = match &self.preparation {
             Preparation::Syncing(pre_sync) => pre_sync.backpressure_limit(now),
@@ -336,7 +392,8 @@ impl Outbound {
         })
     }
 
-    /// How far the guest may run ahead of the peer.
+    /// Returns how far the guest may run ahead of the peer. At a limited rate that is 150 ms of the
+    /// link, so that a full window arrives well before the peer would count as stalled.
     fn window(&self, allowance: &SendAllowance) -> u64 {
         let by_limit = allowance
             .bytes_per_second
@@ -346,7 +403,7 @@ impl Outbound {
             .clamp(64 << 10, WINDOW_BYTES_MAX)
     }
 
-    /// The peer has applied its next frame.
+    /// Handles the peer's acknowledgement of its next frame. The `differing` blocks become dirty.
     pub fn applied(&mut self, differing: &Runs, now: Instant) -> Result<(), Error> {
         let blocks = self.peer_tracker.backlog().unscanned().end;
         if differing
@@ -388,7 +445,8 @@ impl Outbound {
         Ok(())
     }
 
-    /// The peer has made checkpoint `number` durable. The caller then has the tracker settle it.
+    /// Records that the peer has made checkpoint `number` durable. The caller must then call
+    /// [`Tracker::complete_checkpoint`], which blocks.
     pub fn saved(&mut self, number: u64) {
         self.checkpoints.saved(number);
     }
@@ -402,6 +460,7 @@ impl Outbound {
         }
     }
 
+    /// Appends `frame` to the stream. `action` is carried out when the peer acknowledges it.
     fn plan(&mut self, frame: Frame, action: AckAction) {
         self.in_flight.plan(frame.payload_bytes(), action);
         self.items.push_back(Item::Ready(frame));

@@ -1,32 +1,46 @@
-//! x
+//! The syncs that come before a handoff, so that the sync within the guest's pause is short.
+//!
+//! `journal/convergence.md` tells what went wrong on slow disks. The thresholds are judgements,
+//! which this file's tests check against a model of a disk.
 
 use std::time::{Duration, Instant};
 
 use crate::pacing::bytes_in;
 
-/// A sync this short is a fit pause for a handoff.
+/// A sync of this length is acceptable within the guest's pause, and ends the pre-sync.
 const SHORT_SYNC: Duration = Duration::from_millis(8);
-/// One this long is worth slowing the guest for.
+/// If syncs stay this long, slowing the guest is better than pausing it for one of them.
 const LONG_SYNC: Duration = Duration::from_millis(400);
+/// Bounds the rounds, apart from those that wait for a busy device.
 const ROUNDS_MAX: u32 = 12;
-/// A sync this long may have met a burst of other work on the device. A handoff waits for that to
-/// pass, though for no longer than `TIMEOUT`.
+/// A sync of this length may have met a burst of other work on the device. The handoff waits for
+/// the burst to pass.
 pub(crate) const BUSY_SYNC: Duration = Duration::from_millis(40);
+/// The longest wait for a busy device. Handoffs that met the kernel's periodic write-back took 300
+/// to 480 ms without the wait, and at most 159 ms with it.
 pub(crate) const BUSY_DEVICE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The syncs before a handoff, one after the other. Each has only what arrived during the last, so
-/// they get shorter, and so does the one that the guest must wait for. If the peer's disk is too
-/// slow for that, the guest is slowed until they do.
+/// Decides how many rounds of syncing precede a handoff.
+///
+/// Each round is one checkpoint. It has to sync only what arrived during the previous round, so the
+/// rounds get shorter. If the peer's disk is too slow for that, the guest is limited to a third of
+/// the rate at which that disk syncs.
 #[derive(Debug)]
 pub(crate) struct PreSync {
+    /// Until this time, a busy device is waited for.
     wait_until: Instant,
+    /// When this round began.
     started: Instant,
-    /// When this round's checkpoint left the stream's queue, where large writes can keep it for long.
+    /// When this round's checkpoint went to the socket. Large writes ahead of it can delay that.
     sent_at: Instant,
+    /// The value of `Backpressure::written` when this round began.
     written_at_start: u64,
+    /// Its value when the previous round began. This round syncs the writes between the two.
     written_at_previous_start: u64,
+    /// How long the previous round took, if this round can be compared with it.
     last: Option<Duration>,
     rounds: u32,
+    /// The rate to which the guest is limited, once that has become necessary.
     bytes_per_second: Option<u64>,
 }
 
@@ -44,13 +58,13 @@ impl PreSync {
         }
     }
 
-    /// This round's checkpoint is going to the socket.
+    /// Records that this round's checkpoint is going to the socket.
     pub(crate) fn checkpoint_sent(&mut self, now: Instant) {
         self.sent_at = now;
     }
 
-    /// A round's sync has ended. Says whether another is worth it. `travel` is how much of a
-    /// round the link accounts for.
+    /// Ends a round, and returns whether another is worthwhile. `travel` is how much of the round's
+    /// time was spent on the link, and not in the peer's sync.
     pub(crate) fn needs_another_round(
         &mut self,
         written: u64,
@@ -76,7 +90,8 @@ impl PreSync {
         took > SHORT_SYNC && self.rounds < ROUNDS_MAX && (has_shrunk || must_slow)
     }
 
-    /// How far `Backpressure::written` may go, if the guest must be slowed. It never stops the guest.
+    /// Returns the limit for `Backpressure::written`, if the guest must be slowed. The limit rises
+    /// by at least 1 MiB a second, so it never stops the guest.
     pub(crate) fn backpressure_limit(&self, now: Instant) -> Option<u64> {
         let time = now.saturating_duration_since(self.started);
         let rate = self.bytes_per_second?.max(1 << 20);

@@ -1,4 +1,9 @@
-//! One turn: the guest's writes, blocks to copy, a point and a checkpoint.
+//! One planning round.
+//!
+//! A round plans the guest's queued writes, then some copy batches, then a recovery point and a
+//! checkpoint if they are due. It holds the backlog's lock throughout. No write can therefore join
+//! the backlog in between, and the recovery point and the checkpoint describe exactly the frames
+//! before them.
 
 use std::io;
 use std::sync::Arc;
@@ -16,11 +21,12 @@ use super::{
     HEARTBEAT_INTERVAL, Item, Outbound, POINT_BYTES, Preparation, STALL_TIMEOUT, SendAllowance,
 };
 
-/// The most that copying saves up of its share. It is about the share of a full feed of 64 MiB.
+/// The most that copying saves up of its share. It is about the share of a full mirror queue of 64
+/// MiB.
 const COPY_SHARE_BYTES_MAX: u64 = 8 << 20;
 
 impl Outbound {
-    /// Plans whatever is due. `unix_millis` only labels points.
+    /// Plans whatever is due. `unix_millis` is the time of day, which only labels recovery points.
     pub fn plan_frames(
         &mut self,
         now: Instant,
@@ -72,6 +78,7 @@ impl Outbound {
         }
     }
 
+    /// Starts or stops mirroring the guest's writes. A standby's are always mirrored.
     fn choose_mode(&mut self, now: Instant, allowance: &SendAllowance) {
         self.is_stalled = self.in_flight.silence(now) >= STALL_TIMEOUT;
         debug_assert!(
@@ -101,7 +108,8 @@ impl Outbound {
             is_window_full,
         };
         let mode = self.convergence.observe(observation, now);
-        // After a stall, a guest that is far ahead would be held until the peer had caught up.
+        // A guest that is far ahead of a stalled peer would have to wait for all of that lag once
+        // the peer returned. Its writes are marked as dirty instead.
         if mode == Mode::Passes || (self.is_stalled && is_ahead) {
             backlog.stop_mirroring();
         } else if !backlog.is_mirroring() && !self.is_stalled {
@@ -111,7 +119,7 @@ impl Outbound {
         }
     }
 
-    /// Whether something is waiting that should not wait for the next heartbeat.
+    /// Returns whether there is something to send that should not wait for the next heartbeat.
     fn has_urgent_work(&self) -> bool {
         let backlog = self.peer_tracker.backlog();
         let Some(standby) = &self.standby else {
@@ -131,6 +139,9 @@ impl Outbound {
         is_awaited || can_end_catch_up || backlog.queued_write_bytes() >= POINT_BYTES
     }
 
+    /// Plans one round. `copy_bytes` is how much the rate limits allow it to copy. If it
+    /// `is_forced`, its recovery point is durable, and during a pre-sync it also begins a
+    /// checkpoint.
     pub(super) fn plan_round(
         &mut self,
         now: Instant,
@@ -157,8 +168,9 @@ impl Outbound {
         let share = queued_write_bytes / BULK_GUARANTEE;
         let mut wanted = copy_bytes.map_or(0, |bytes| bytes.max(share));
         if self.convergence.mode() == Mode::Converging && backlog.has_blocks_to_copy() {
-            // A guest that is held back fills the link for good, so the link may never be free at
-            // a moment when the flight has room. The share is therefore saved up and taken anyway.
+            // A guest under backpressure keeps the link full, so there may never be tokens and room
+            // in flight at the same moment. The share is therefore saved up, and used without
+            // waiting for tokens (`journal/large-writes.md`).
             self.copy_share_bytes = COPY_SHARE_BYTES_MAX.min(self.copy_share_bytes + share);
             if !is_forced && self.checkpoints.may_copy() {
                 wanted = wanted
@@ -186,6 +198,7 @@ impl Outbound {
         Ok(())
     }
 
+    /// Plans all writes in the mirror queue, and returns their cost in bytes.
     fn plan_queued_writes(&mut self, backlog: &mut Backlog, frame_bytes: u64) -> u64 {
         let writes = backlog.take_queued_writes();
         if let Some(verification) = &mut self.verification {
@@ -239,6 +252,8 @@ impl Outbound {
         total
     }
 
+    /// Plans a recovery point, if the peer is a standby. The backlog must be consistent, which
+    /// means that the frames so far bring the standby to one instant of the disk.
     fn plan_point(
         &mut self,
         backlog: &Backlog,
@@ -281,9 +296,10 @@ impl Outbound {
         self.plan(Message::Point { point, durably }.into(), action);
     }
 
+    /// Plans a checkpoint, if there is anything to save and one is due or forced.
     fn plan_checkpoint(&mut self, backlog: &mut Backlog, now: Instant, is_forced: bool) {
-        // A round of the run-up ends when all is saved. With syncs slower than the usual interval,
-        // further cuts would keep that from ever happening.
+        // A round of the pre-sync ends when every checkpoint is saved. If syncs took longer than
+        // the usual interval, routine checkpoints would keep that from ever happening.
         let is_due =
             !matches!(self.preparation, Preparation::Syncing(_)) && self.checkpoints.is_due(now);
         if backlog.needs_checkpoint() && (is_forced || is_due) {

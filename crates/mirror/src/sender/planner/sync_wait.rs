@@ -12,9 +12,9 @@ use tidewater_volume::StandbyProgress;
 /// enough to resend a few damaged blocks with the syncs around them, and close to the 1.5 s that a
 /// silent standby gets.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
-/// A standby that is only behind a slow link is worth more patience, since slowing the guest is
-/// what its operator asked for. A wait can last for twice this, which is still under the 30 s after
-/// which a Linux guest gives a request up.
+/// A standby that is only behind a slow link gets longer, since slowing the guest is what its
+/// operator asked for. A wait can last for twice this, which is still under the 30 s after which a
+/// Linux guest gives a request up.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Times the guests' waits from the stream's side, so that a guest's request reads no clock.
@@ -30,7 +30,7 @@ pub(crate) struct SyncWait {
 }
 
 impl SyncWait {
-    /// The standby has applied a point.
+    /// Records that the standby has applied a recovery point.
     pub(crate) fn confirm(&mut self, progress: StandbyProgress) {
         self.confirmed = self.confirmed.join(progress);
     }

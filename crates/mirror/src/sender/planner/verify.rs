@@ -1,4 +1,4 @@
-//! The stream's part in a verification: when a step is read, and when its hashes are sent.
+//! The planner's part in a verification: when a step is read, and when its hashes are sent.
 
 use std::io;
 use std::time::Instant;
@@ -28,12 +28,14 @@ impl Outbound {
                 self.peer_tracker.backlog().unscanned().start,
             )));
         }
-        // The syncs before a handoff go first. A step would add a checkpoint to each round.
+        // The pre-sync of a handoff goes first. A step would add a checkpoint to each of its
+        // rounds.
         if !self.is_prepared() || !self.in_flight.has_room() {
             return Ok(VerifyAction::Wait);
         }
         if self.may_plan_step() {
-            // This brings the stream level with the image, and a standby to a point it can read.
+            // This round lets the stream catch up with the image, and gives a standby a recovery
+            // point to compare.
             self.plan_round(now, unix_millis, allowance, None, true)?;
             let size_bytes = self.volume.size_bytes();
             let frame = (self.verification.as_mut()).and_then(|verification| {
