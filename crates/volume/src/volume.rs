@@ -308,6 +308,7 @@ impl Volume {
 
     /// Stores `memory`. Winning an epoch also ends the last one's doubts about the cache.
     pub fn persist_epochs(&self, memory: DurableEpochs) -> io::Result<()> {
+        memory.assert_follows(&self.epochs());
         if memory.won > self.epochs().won {
             self.history.note_win(memory.won)?;
         }
