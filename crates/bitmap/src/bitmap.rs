@@ -263,10 +263,12 @@ impl LockedLeaf<'_> {
     }
 
     fn assign(&mut self, bits: &Range<usize>, value: bool) {
-        let (old_count, old_bytes) = (self.leaf.count(), self.leaf.heap_bytes());
+        let old_count = self.leaf.count();
+        let old_bytes = self.leaf.heap_bytes();
         let bits = self.local(bits);
         self.leaf.assign(bits, value);
-        let (count, bytes) = (self.leaf.count(), self.leaf.heap_bytes());
+        let count = self.leaf.count();
+        let bytes = self.leaf.heap_bytes();
         // Adding a wrapped difference subtracts.
         if count != old_count {
             self.bitmap

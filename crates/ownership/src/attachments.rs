@@ -163,7 +163,9 @@ impl Attachments {
         if self.on(host).is_some() {
             return Ok(());
         }
-        if let (AttachMode::Exclusive, Some(other)) = (mode, self.live.first()) {
+        if mode == AttachMode::Exclusive
+            && let Some(other) = self.live.first()
+        {
             return Err(Refusal::AttachedElsewhere(other.host.clone()));
         }
         require(self.live.len() < ATTACHED_MAX, Refusal::Attachments)?;

@@ -62,8 +62,8 @@ impl GuestFence {
     }
 
     /// Takes in a list from the registry, however old. Returns whether it held anything new.
-    pub fn learn(&mut self, heard: &Attachments) -> bool {
-        let merged = self.known.merge(heard);
+    pub fn learn(&mut self, received: &Attachments) -> bool {
+        let merged = self.known.merge(received);
         let is_new = merged != self.known;
         self.known = merged;
         is_new

@@ -321,7 +321,7 @@ impl DiskRecord {
     pub fn standby_locations(&self) -> impl Iterator<Item = &CopyLocation> {
         self.standby
             .iter()
-            .flat_map(|it| std::iter::once(&it.location).chain(&it.replacement))
+            .flat_map(|standby| std::iter::once(&standby.location).chain(&standby.replacement))
     }
 
     /// The copies that the owner mirrors to.
@@ -337,8 +337,8 @@ impl DiskRecord {
     pub fn in_sync(&self) -> Option<&CopyLocation> {
         self.standby
             .as_ref()
-            .filter(|it| it.in_sync_from.is_some())
-            .map(|it| &it.location)
+            .filter(|standby| standby.in_sync_from.is_some())
+            .map(|standby| &standby.location)
     }
 
     pub fn is_rebuilding(&self, copy: CopyId) -> bool {

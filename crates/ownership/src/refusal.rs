@@ -11,7 +11,7 @@ pub enum Refusal {
     Uninitialized,
     #[error("the disk is at epoch {now}, not {expected}")]
     Epoch { expected: Epoch, now: Epoch },
-    #[error("copy {0} does not have that part in the disk")]
+    #[error("copy {0} does not have that role in the disk")]
     Copy(CopyId),
     #[error("copy {0} may hold flushed writes that the owner lacks, so it is kept")]
     Kept(CopyId),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use common::{
     ASH, BIRCH, CEDAR, FIRST, SECOND, SIZE_BYTES, add_standby, location, promote, start_move,
-    unborn_disk,
+    uninitialized_disk,
 };
 use tidewater_ownership::{
     Action, Change, CopyId, CopyMachine, DiskRecord, DurableEpochs, Effect, EnrollmentEvent,
@@ -30,7 +30,7 @@ struct Rig {
     handoff: Option<HandoffOperation>,
     enrollment: Option<EnrollmentOperation>,
     failover: Option<FailoverOperation>,
-    swap: Option<Change>,
+    pending_cas: Option<Change>,
     are_guests_waiting: bool,
     announced: Option<DiskRecord>,
     ended: Option<Result<(), HandoffAbort>>,
@@ -41,14 +41,14 @@ impl Rig {
         let ownership = OwnershipMachine::new(copy, SIZE_BYTES, DurableEpochs::default(), false);
         Self {
             machine: CopyMachine::new(ownership, TIMING),
-            record: unborn_disk(),
+            record: uninitialized_disk(),
             stream: StreamState::CaughtUp,
             is_controller_in_touch: true,
             is_current_standby: true,
             handoff: None,
             enrollment: None,
             failover: None,
-            swap: None,
+            pending_cas: None,
             are_guests_waiting: false,
             announced: None,
             ended: None,
@@ -59,7 +59,7 @@ impl Rig {
     fn owner(order: &Change) -> Self {
         let mut rig = Self::new(ASH);
         rig.step(Input::Ownership(Event::RecordReceived(rig.record.clone())));
-        rig.win_swap();
+        rig.win_cas();
         rig.order(order);
         rig
     }
@@ -68,7 +68,7 @@ impl Rig {
     fn promoted_standby() -> Self {
         let mut owner = Self::owner(&add_standby(BIRCH, Mode::Sync));
         owner.confirm(Epoch(1));
-        owner.win_swap();
+        owner.win_cas();
         let mut rig = Self {
             record: owner.record,
             ..Self::new(BIRCH)
@@ -102,7 +102,9 @@ impl Rig {
                 Effect::WaitForStandby(_) => self.are_guests_waiting = true,
                 Effect::Announce(record) => self.announced = Some(*record),
                 Effect::HandoffEnded { result, .. } => self.ended = Some(result),
-                Effect::Ownership(Action::CompareAndSwap(change)) => self.swap = Some(change),
+                Effect::Ownership(Action::CompareAndSwap(change)) => {
+                    self.pending_cas = Some(change)
+                }
                 Effect::Ownership(Action::Open(_)) => self.are_guests_waiting = false,
                 Effect::Ownership(_) => {}
             }
@@ -121,8 +123,11 @@ impl Rig {
         self.step(Input::Ownership(Event::RecordReceived(self.record.clone())));
     }
 
-    fn win_swap(&mut self) {
-        let change = self.swap.take().expect("the copy has asked for a swap");
+    fn win_cas(&mut self) {
+        let change = self
+            .pending_cas
+            .take()
+            .expect("the copy has requested a compare-and-swap");
         self.record = self.after(&change);
         let record = self.record.clone();
         self.step(Input::Ownership(Event::CasResult {
@@ -169,7 +174,7 @@ impl Rig {
         self.step(Input::Handoff(HandoffEvent::Failed(
             HandoffAbort::CommitTimedOut(timeout),
         )));
-        self.win_swap();
+        self.win_cas();
         timeout
     }
 
@@ -199,7 +204,7 @@ fn commit_by_birch() -> Change {
 }
 
 #[test]
-fn the_drains_timeout_doubles_up_to_its_limit_and_the_gate_reopens_without_a_swap() {
+fn the_drains_timeout_doubles_up_to_its_limit_and_the_gate_reopens_without_a_cas() {
     let mut rig = Rig::owner(&start_move(FIRST, BIRCH));
     let timeouts: Vec<_> = (0..8).map(|_| rig.time_out_drain().as_millis()).collect();
     assert_eq!(
@@ -271,7 +276,7 @@ fn an_abort_after_the_cutover_keeps_the_gate_closed_until_the_source_has_won() {
     rig.order(&Change::Abort(FIRST));
     assert_eq!(rig.serving(), None);
     assert_eq!(rig.ended, None);
-    rig.win_swap();
+    rig.win_cas();
     assert_eq!(rig.ended, Some(Err(HandoffAbort::Superseded)));
     assert_eq!(rig.serving(), Some(Epoch(2)));
 }
@@ -302,16 +307,16 @@ fn an_answer_that_names_a_stranger_as_the_owner_is_a_refusal() {
         ..rig.after(&commit_by_birch())
     });
     assert_eq!(rig.announced, None);
-    rig.win_swap();
+    rig.win_cas();
     assert_eq!(rig.ended, Some(Err(HandoffAbort::CommitRefused)));
 }
 
 #[test]
 fn guests_wait_for_a_standby_before_it_is_listed_and_until_a_new_epoch_drops_it() {
     let mut rig = Rig::owner(&add_standby(BIRCH, Mode::Sync));
-    assert!(rig.are_guests_waiting && rig.swap.is_none());
+    assert!(rig.are_guests_waiting && rig.pending_cas.is_none());
     rig.confirm(Epoch(1));
-    rig.win_swap();
+    rig.win_cas();
     rig.stream = StreamState::Lost;
     rig.step(Input::Enrollment(EnrollmentEvent::Finished));
 
@@ -319,10 +324,10 @@ fn guests_wait_for_a_standby_before_it_is_listed_and_until_a_new_epoch_drops_it(
     assert_eq!(rig.enrollment, Some(EnrollmentOperation::CheckController));
     rig.step(Input::Enrollment(EnrollmentEvent::Failed));
     rig.step(Input::Enrollment(EnrollmentEvent::Finished));
-    assert_eq!(rig.swap, None);
+    assert_eq!(rig.pending_cas, None);
     rig.step(Input::Enrollment(EnrollmentEvent::Finished));
     assert!(rig.are_guests_waiting);
-    rig.win_swap();
+    rig.win_cas();
     assert!(!rig.are_guests_waiting && rig.record.in_sync().is_none());
 }
 
@@ -346,7 +351,7 @@ fn a_new_epoch_cancels_a_confirmation() {
     ));
     rig.stream = StreamState::Behind;
     rig.step(Input::Ownership(Event::StandbyLost));
-    rig.win_swap();
+    rig.win_cas();
     assert_eq!(rig.enrollment, None);
     assert!(!rig.are_guests_waiting);
 }
@@ -370,13 +375,13 @@ fn a_standby_asks_for_the_disk_only_after_a_good_inspection_and_admits_lost_writ
     let mut rig = Rig::promoted_standby();
     rig.step(Input::Failover(FailoverEvent::Finished));
     rig.step(Input::Failover(FailoverEvent::Unfit));
-    assert_eq!(rig.swap, None);
+    assert_eq!(rig.pending_cas, None);
 
     rig.step(Input::Failover(FailoverEvent::Finished));
     rig.step(Input::Failover(FailoverEvent::Current {
         lost_writes: true,
     }));
-    rig.win_swap();
+    rig.win_cas();
     assert_eq!(rig.serving(), Some(Epoch(2)));
     assert_eq!(rig.record.no_loss_since, Epoch(2));
 }
@@ -405,7 +410,10 @@ fn a_source_that_gives_up_during_another_claim_reclaims_the_disk_when_that_claim
         lost_writes: false,
         size_bytes: SIZE_BYTES,
     });
-    let pending = rig.swap.take().expect("the source claims the next epoch");
+    let pending = rig
+        .pending_cas
+        .take()
+        .expect("the source claims the next epoch");
     rig.step(Input::Handoff(HandoffEvent::Failed(
         HandoffAbort::CommitTimedOut(timeout),
     )));
@@ -417,7 +425,7 @@ fn a_source_that_gives_up_during_another_claim_reclaims_the_disk_when_that_claim
         record: backup,
     }));
     assert_eq!(rig.serving(), None);
-    rig.win_swap();
+    rig.win_cas();
     assert_eq!(rig.serving(), Some(Epoch(2)));
     assert_eq!(rig.ended, Some(Err(HandoffAbort::CommitTimedOut(timeout))));
 }

@@ -20,14 +20,14 @@ fn record(epoch: u64) -> DiskRecord {
 }
 
 #[track_caller]
-fn swap(mut actions: Vec<Action>) -> Change {
+fn requested_change(mut actions: Vec<Action>) -> Change {
     match actions.pop() {
         Some(Action::CompareAndSwap(change)) => change,
-        other => panic!("expected a swap, not {other:?}"),
+        other => panic!("expected a compare-and-swap, not {other:?}"),
     }
 }
 
-fn answer(change: Change, won: bool, epoch: u64) -> Event {
+fn cas_result(change: Change, won: bool, epoch: u64) -> Event {
     Event::CasResult {
         change,
         won,
@@ -46,19 +46,20 @@ fn caught_up(epoch: u64) -> Event {
 }
 
 fn restarted(lost_writes: bool) -> OwnershipMachine {
-    let memory = DurableEpochs {
+    let epochs = DurableEpochs {
         won: Epoch(1),
         asked: Epoch(1),
         ..DurableEpochs::default()
     };
-    OwnershipMachine::new(OWNER, 512, memory, lost_writes)
+    OwnershipMachine::new(OWNER, 512, epochs, lost_writes)
 }
 
 fn serving_at_epoch_2() -> OwnershipMachine {
-    let mut custody = restarted(false);
-    let claim = swap(custody.step(Event::RecordReceived(record(1))));
-    let _ = custody.step(answer(claim, true, 2));
-    custody
+    let mut machine = restarted(false);
+    let claim = requested_change(machine.step(Event::RecordReceived(record(1))));
+    let actions = machine.step(cas_result(claim, true, 2));
+    assert_eq!(actions.last(), Some(&Action::Open(Epoch(2))));
+    machine
 }
 
 #[test]
@@ -72,63 +73,70 @@ fn lost_writes_are_admitted_until_a_claim_is_known_to_have_won() {
             }
         )
     };
-    let mut custody = restarted(true);
-    let first = swap(custody.step(Event::RecordReceived(record(1))));
-    let second = swap(custody.step(answer(first.clone(), false, 2)));
+    let mut machine = restarted(true);
+    let first = requested_change(machine.step(Event::RecordReceived(record(1))));
+    let second = requested_change(machine.step(cas_result(first.clone(), false, 2)));
     assert!(admits(&first) && admits(&second));
 
-    let _ = custody.step(answer(second, true, 3));
-    assert!(!admits(&swap(custody.step(Event::StandbyLost))));
+    let actions = machine.step(cas_result(second, true, 3));
+    assert_eq!(actions.last(), Some(&Action::Open(Epoch(3))));
+    assert!(!admits(&requested_change(machine.step(Event::StandbyLost))));
 }
 
 #[test]
-fn news_of_a_standby_that_was_dropped_changes_nothing() {
-    let mut custody = serving_at_epoch_2();
-    let enrol = swap(custody.step(caught_up(2)));
-    let claim = swap(custody.step(Event::StandbyLost));
-    assert_eq!(custody.step(answer(enrol, true, 2)), []);
+fn a_late_event_about_a_standby_that_was_dropped_changes_nothing() {
+    let mut machine = serving_at_epoch_2();
+    let mark_in_sync = requested_change(machine.step(caught_up(2)));
+    let claim = requested_change(machine.step(Event::StandbyLost));
+    assert_eq!(machine.step(cas_result(mark_in_sync, true, 2)), []);
 
     assert_eq!(
-        custody.step(answer(claim, true, 3)).last(),
+        machine.step(cas_result(claim, true, 3)).last(),
         Some(&Action::Open(Epoch(3)))
     );
-    assert_eq!(custody.step(caught_up(2)), []);
+    assert_eq!(machine.step(caught_up(2)), []);
 }
 
 #[test]
 fn a_source_that_gave_up_claims_again_once_a_restored_record_has_caught_up() {
-    let mut custody = serving_at_epoch_2();
-    let _ = custody.step(Event::StartHandoff);
-    let _ = custody.step(Event::Drained);
-    let claim = swap(custody.step(Event::HandoffAbandoned));
-    assert_eq!(custody.step(answer(claim.clone(), false, 1)), []);
+    let mut machine = serving_at_epoch_2();
+    assert_eq!(
+        machine.step(Event::StartHandoff).last(),
+        Some(&Action::Drain)
+    );
+    assert_eq!(machine.step(Event::Drained), []);
+    let claim = requested_change(machine.step(Event::HandoffAbandoned));
+    assert_eq!(machine.step(cas_result(claim.clone(), false, 1)), []);
 
-    assert_eq!(swap(custody.step(Event::RecordReceived(record(2)))), claim);
+    assert_eq!(
+        requested_change(machine.step(Event::RecordReceived(record(2)))),
+        claim
+    );
 }
 
 #[test]
 fn a_rolled_back_standby_that_finds_itself_owner_fences_the_former_owner_for_good() {
-    let before_seizing = DurableEpochs {
+    let before_failover = DurableEpochs {
         asked: Epoch(2),
         fence: Epoch(1),
         ..DurableEpochs::default()
     };
-    let actions = OwnershipMachine::new(OWNER, 512, before_seizing, false)
+    let actions = OwnershipMachine::new(OWNER, 512, before_failover, false)
         .step(Event::RecordReceived(record(2)));
-    let Action::Persist(memory) = actions[0] else {
+    let Action::Persist(epochs) = actions[0] else {
         panic!("{actions:?}")
     };
-    assert!(!OwnershipMachine::new(OWNER, 512, memory, false).accepts_stream(Epoch(1)));
+    assert!(!OwnershipMachine::new(OWNER, 512, epochs, false).accepts_stream(Epoch(1)));
 }
 
 #[test]
 fn an_epoch_that_a_copy_never_asked_for_proves_a_rollback() {
-    let mut custody = restarted(false);
+    let mut machine = restarted(false);
     assert_eq!(
-        custody.step(Event::RecordReceived(record(2)))[0],
+        machine.step(Event::RecordReceived(record(2)))[0],
         Action::Refuse
     );
-    assert_eq!(custody.epochs().validity, Validity::Quarantined);
+    assert_eq!(machine.epochs().validity, Validity::Quarantined);
 }
 
 #[test]
@@ -139,10 +147,10 @@ fn a_standby_admits_the_writes_that_it_finds_lost_while_it_fences_the_owner() {
         id: MoveId(1),
         lost_writes: true,
     };
-    let mut custody = OwnershipMachine::new(CopyId(2), 512, DurableEpochs::default(), false);
-    assert_eq!(custody.step(fenced.clone()), [], "the fence comes first");
+    let mut machine = OwnershipMachine::new(CopyId(2), 512, DurableEpochs::default(), false);
+    assert_eq!(machine.step(fenced.clone()), [], "the fence comes first");
 
-    let actions = custody.step(Event::OwnerSilent { from });
+    let actions = machine.step(Event::OwnerSilent { from });
     assert!(matches!(
         actions[..],
         [Action::Persist(DurableEpochs {
@@ -151,7 +159,7 @@ fn a_standby_admits_the_writes_that_it_finds_lost_while_it_fences_the_owner() {
         })]
     ));
     assert!(matches!(
-        swap(custody.step(fenced)),
+        requested_change(machine.step(fenced)),
         Change::Failover {
             lost_writes: true,
             ..

@@ -4,7 +4,7 @@ mod common;
 
 use common::{
     ASH, ASH_AGAIN, BIRCH, CEDAR, FIRST, SECOND, SIZE_BYTES, add_standby, job, location, promote,
-    start_move, unborn_disk,
+    start_move, uninitialized_disk,
 };
 use tidewater_ownership::{
     AttachMode, Change, CopyId, DiskRecord, Epoch, KeepReason, Mode, Move, MoveStats, Outcome,
@@ -29,7 +29,7 @@ fn commit(copy: CopyId, from: u64) -> Change {
     }
 }
 
-fn seize(copy: CopyId, from: u64) -> Change {
+fn fail_over(copy: CopyId, from: u64) -> Change {
     Change::Failover {
         copy,
         from: Epoch(from),
@@ -38,7 +38,7 @@ fn seize(copy: CopyId, from: u64) -> Change {
     }
 }
 
-fn enrol(standby: CopyId, epoch: u64) -> Change {
+fn mark_in_sync(standby: CopyId, epoch: u64) -> Change {
     Change::MarkInSync {
         copy: ASH,
         standby,
@@ -52,7 +52,7 @@ fn enrol(standby: CopyId, epoch: u64) -> Change {
 /// The record of a disk that ash owned at epoch 1, after these changes.
 #[track_caller]
 fn after(changes: &[Change]) -> DiskRecord {
-    let mut record = unborn_disk();
+    let mut record = uninitialized_disk();
     for change in [claim(ASH, 0, false)].iter().chain(changes) {
         record = record
             .apply(change, 0)
@@ -79,7 +79,7 @@ fn only_the_first_claim_sets_the_size() {
         lost_writes: false,
         size_bytes,
     };
-    let born = unborn_disk()
+    let born = uninitialized_disk()
         .apply(&sized(Epoch::UNINITIALIZED, 512), 0)
         .unwrap()
         .record;
@@ -91,9 +91,12 @@ fn only_the_first_claim_sets_the_size() {
 }
 
 #[test]
-fn an_unborn_disk_is_not_copied() {
+fn an_uninitialized_disk_is_not_copied() {
     for change in [start_move(FIRST, BIRCH), add_standby(BIRCH, Mode::Async)] {
-        assert_eq!(refusal(&unborn_disk(), &change), Refusal::Uninitialized);
+        assert_eq!(
+            refusal(&uninitialized_disk(), &change),
+            Refusal::Uninitialized
+        );
     }
 }
 
@@ -145,13 +148,14 @@ fn of_a_commit_and_an_abort_exactly_one_wins() {
 }
 
 #[test]
-fn a_move_hands_over_only_when_admitted_and_let_go() {
+fn a_move_hands_over_only_when_admitted_and_released() {
     let start = Change::StartMove(Move {
         admitted: false,
         held: true,
         ..job(FIRST, BIRCH)
     });
-    let (admit, release_hold) = (Change::Admit(FIRST), Change::ReleaseHold(FIRST));
+    let admit = Change::Admit(FIRST);
+    let release_hold = Change::ReleaseHold(FIRST);
     for half in [&admit, &release_hold] {
         let record = after(&[start.clone(), half.clone()]);
         assert_eq!(refusal(&record, &commit(BIRCH, 1)), Refusal::Held(FIRST));
@@ -192,7 +196,8 @@ fn a_disk_has_one_move_one_standby_and_one_live_copy_a_host() {
 
 #[test]
 fn an_order_that_arrives_twice_never_revives_a_retired_copy() {
-    let (start, add) = (start_move(FIRST, BIRCH), add_standby(BIRCH, Mode::Async));
+    let start = start_move(FIRST, BIRCH);
+    let add = add_standby(BIRCH, Mode::Async);
     let redirect = Change::Redirect {
         id: FIRST,
         to: location(CEDAR),
@@ -213,24 +218,25 @@ fn an_order_that_arrives_twice_never_revives_a_retired_copy() {
 }
 
 #[test]
-fn a_standby_seizes_only_while_it_is_listed_as_in_sync() {
-    let (add, promotion) = (add_standby(BIRCH, Mode::Sync), promote(FIRST, BIRCH));
+fn a_standby_fails_over_only_while_it_is_listed_as_in_sync() {
+    let add = add_standby(BIRCH, Mode::Sync);
+    let promotion = promote(FIRST, BIRCH);
     let unlisted = after(&[add.clone(), promotion.clone()]);
-    assert_eq!(refusal(&unlisted, &seize(BIRCH, 1)), Refusal::OutOfSync);
+    assert_eq!(refusal(&unlisted, &fail_over(BIRCH, 1)), Refusal::OutOfSync);
 
     let dropped = after(&[
         add.clone(),
-        enrol(BIRCH, 1),
+        mark_in_sync(BIRCH, 1),
         promotion.clone(),
         claim(ASH, 1, false),
     ]);
-    assert_eq!(refusal(&dropped, &seize(BIRCH, 2)), Refusal::OutOfSync);
+    assert_eq!(refusal(&dropped, &fail_over(BIRCH, 2)), Refusal::OutOfSync);
     assert!(matches!(
-        refusal(&dropped, &enrol(BIRCH, 1)),
+        refusal(&dropped, &mark_in_sync(BIRCH, 1)),
         Refusal::Epoch { .. }
     ));
 
-    let seized = after(&[add, enrol(BIRCH, 1), promotion, seize(BIRCH, 1)]);
+    let seized = after(&[add, mark_in_sync(BIRCH, 1), promotion, fail_over(BIRCH, 1)]);
     let roles = [BIRCH, ASH, ASH_AGAIN].map(|copy| seized.role(copy));
     assert_eq!(
         roles,
@@ -240,13 +246,13 @@ fn a_standby_seizes_only_while_it_is_listed_as_in_sync() {
 }
 
 #[test]
-fn a_plain_move_to_the_standby_is_no_licence_to_seize() {
+fn a_plain_move_to_the_standby_is_no_licence_to_fail_over() {
     let record = after(&[
         add_standby(BIRCH, Mode::Sync),
-        enrol(BIRCH, 1),
+        mark_in_sync(BIRCH, 1),
         start_move(FIRST, BIRCH),
     ]);
-    assert_eq!(refusal(&record, &seize(BIRCH, 1)), Refusal::Held(FIRST));
+    assert_eq!(refusal(&record, &fail_over(BIRCH, 1)), Refusal::Held(FIRST));
     assert_eq!(
         refusal(&record, &Change::RemoveStandby),
         Refusal::Moving(FIRST)
@@ -256,18 +262,24 @@ fn a_plain_move_to_the_standby_is_no_licence_to_seize() {
 #[test]
 fn an_async_standby_is_never_listed_as_in_sync() {
     let record = after(&[add_standby(BIRCH, Mode::Async)]);
-    assert_eq!(refusal(&record, &enrol(BIRCH, 1)), Refusal::Copy(BIRCH));
+    assert_eq!(
+        refusal(&record, &mark_in_sync(BIRCH, 1)),
+        Refusal::Copy(BIRCH)
+    );
 }
 
 #[test]
 fn a_replacement_does_not_inherit_being_in_sync() {
     let record = after(&[
         add_standby(BIRCH, Mode::Sync),
-        enrol(BIRCH, 1),
+        mark_in_sync(BIRCH, 1),
         Change::RehomeStandby(Some(location(CEDAR))),
         Change::ReplaceStandby { with: CEDAR },
     ]);
-    assert_eq!(refusal(&record, &enrol(BIRCH, 1)), Refusal::Copy(BIRCH));
+    assert_eq!(
+        refusal(&record, &mark_in_sync(BIRCH, 1)),
+        Refusal::Copy(BIRCH)
+    );
     assert_eq!(record.role(BIRCH), Some(Role::Discarded));
     assert_eq!(record.standby.unwrap().in_sync_from, None);
 }
@@ -301,7 +313,7 @@ fn a_deleted_disk_stays_until_every_copy_is_released() {
 }
 
 #[test]
-fn a_disk_grows_only_at_rest_and_never_shrinks() {
+fn a_disk_grows_only_without_a_move_and_never_shrinks() {
     let grow = |size_bytes| Change::Grow { size_bytes };
     assert_eq!(after(&[grow(2 * SIZE_BYTES)]).size_bytes, 2 * SIZE_BYTES);
     assert_eq!(
@@ -354,7 +366,7 @@ fn an_attachment_outlives_moves_and_ends_with_the_disk() {
 fn a_record_survives_json() {
     let record = after(&[
         add_standby(CEDAR, Mode::Sync),
-        enrol(CEDAR, 1),
+        mark_in_sync(CEDAR, 1),
         start_move(FIRST, BIRCH),
     ]);
     let text = serde_json::to_string(&record).unwrap();

@@ -78,7 +78,8 @@ impl Enrollment {
             return;
         }
 
-        let (Some(standby), Some(epoch)) = (standby, context.ownership.serving()) else {
+        let Some(standby) = standby else { return };
+        let Some(epoch) = context.ownership.serving() else {
             return;
         };
         let copy = standby.location.copy;

@@ -140,7 +140,7 @@ pub struct OwnershipMachine {
     epochs: DurableEpochs,
     gate: GateState,
     /// The swap whose answer counts. Earlier ones may still land, but can win nothing from it.
-    asking: Option<Change>,
+    pending_cas: Option<Change>,
     /// Whether acknowledged writes may have been lost, and no swap has said so yet.
     lost_writes: bool,
 }
@@ -148,13 +148,13 @@ pub struct OwnershipMachine {
 impl OwnershipMachine {
     /// A copy as it is after a start: closed, whatever it was before. Its memory may have been
     /// rolled back, so show it a record read since the start before it takes any stream.
-    pub fn new(copy: CopyId, size_bytes: u64, memory: DurableEpochs, lost_writes: bool) -> Self {
+    pub fn new(copy: CopyId, size_bytes: u64, epochs: DurableEpochs, lost_writes: bool) -> Self {
         Self {
             copy,
             size_bytes,
-            epochs: memory,
+            epochs,
             gate: GateState::Closed,
-            asking: None,
+            pending_cas: None,
             lost_writes,
         }
     }
@@ -175,7 +175,7 @@ impl OwnershipMachine {
 
     /// Returns whether this copy has never owned the disk, and is not asking for it now.
     pub fn is_idle_replica(&self) -> bool {
-        self.epochs.won == Epoch::UNINITIALIZED && self.is_live() && self.asking.is_none()
+        self.epochs.won == Epoch::UNINITIALIZED && self.is_live() && self.pending_cas.is_none()
     }
 
     /// Returns whether this copy is neither stale nor quarantined.
@@ -212,11 +212,11 @@ impl OwnershipMachine {
                 _ => Vec::new(),
             };
         }
-        let idle = self.asking.is_none();
+        let is_idle = self.pending_cas.is_none();
         let copy = self.copy;
         match (self.gate, event) {
-            (_, Event::RecordReceived(record)) => self.saw(&record),
-            (_, Event::RolledBack) => self.stand_down(Validity::Quarantined),
+            (_, Event::RecordReceived(record)) => self.on_record(&record),
+            (_, Event::RolledBack) => self.invalidate(Validity::Quarantined),
             (
                 _,
                 Event::CasResult {
@@ -224,7 +224,7 @@ impl OwnershipMachine {
                     won,
                     record,
                 },
-            ) => self.answered(&change, won, &record),
+            ) => self.on_cas_result(&change, won, &record),
 
             // A former owner may not know it yet, and would put its old bytes over newer ones.
             (GateState::Closed, Event::Connected(epoch))
@@ -234,9 +234,9 @@ impl OwnershipMachine {
                 vec![Action::Persist(self.epochs)]
             }
 
-            (GateState::Open, Event::StartHandoff) if idle => {
+            (GateState::Open, Event::StartHandoff) if is_idle => {
                 // Remembered now, so that taking the disk back costs the guest no sync.
-                let mut actions = self.will_ask(self.epochs.won.next());
+                let mut actions = self.raise_asked(self.epochs.won.next());
                 self.gate = GateState::Draining;
                 actions.push(Action::Drain);
                 actions
@@ -250,13 +250,13 @@ impl OwnershipMachine {
                 vec![Action::Resume]
             }
             // Silence proves nothing: the destination may own the disk by now. Only a swap decides.
-            (GateState::CutoverSent, Event::HandoffAbandoned) if idle => {
+            (GateState::CutoverSent, Event::HandoffAbandoned) if is_idle => {
                 self.gate = GateState::Closed;
                 self.claim(self.epochs.won)
             }
 
             (GateState::Closed, Event::Prepare(from)) if self.accepts_stream(from) => {
-                self.will_ask(from.next())
+                self.raise_asked(from.next())
             }
             (
                 GateState::Closed,
@@ -265,7 +265,7 @@ impl OwnershipMachine {
                     id,
                     move_stats,
                 },
-            ) if self.accepts_stream(from) => self.ask(Change::Commit {
+            ) if self.accepts_stream(from) => self.request_cas(Change::Commit {
                 copy,
                 from,
                 id,
@@ -273,9 +273,9 @@ impl OwnershipMachine {
             }),
 
             (GateState::Open, Event::StandbyCaughtUp { standby, at })
-                if idle && at.epoch == self.epochs.won =>
+                if is_idle && at.epoch == self.epochs.won =>
             {
-                self.ask(Change::MarkInSync {
+                self.request_cas(Change::MarkInSync {
                     copy,
                     standby,
                     from: at,
@@ -286,7 +286,9 @@ impl OwnershipMachine {
                 self.claim(self.epochs.won)
             }
             (GateState::Closed, Event::OwnerSilent { from })
-                if idle && self.epochs.won == Epoch::UNINITIALIZED && self.epochs.fence <= from =>
+                if is_idle
+                    && self.epochs.won == Epoch::UNINITIALIZED
+                    && self.epochs.fence <= from =>
             {
                 self.epochs.fence = from.next();
                 self.epochs.asked = self.epochs.asked.max(from.next());
@@ -299,9 +301,9 @@ impl OwnershipMachine {
                     id,
                     lost_writes,
                 },
-            ) if idle && self.epochs.won == Epoch::UNINITIALIZED && self.epochs.fence > from => {
+            ) if is_idle && self.epochs.won == Epoch::UNINITIALIZED && self.epochs.fence > from => {
                 self.lost_writes |= lost_writes;
-                self.ask(Change::Failover {
+                self.request_cas(Change::Failover {
                     copy,
                     from,
                     id,
@@ -310,7 +312,7 @@ impl OwnershipMachine {
             }
 
             (GateState::Closed, Event::Rebuilt(from)) if self.accepts_stream(from) => {
-                self.ask(Change::PromoteRebuilt { copy, from })
+                self.request_cas(Change::PromoteRebuilt { copy, from })
             }
 
             // Late or repeated. No wildcard: a new event must be handled to compile.
@@ -331,12 +333,12 @@ impl OwnershipMachine {
         }
     }
 
-    fn saw(&mut self, record: &DiskRecord) -> Vec<Action> {
+    fn on_record(&mut self, record: &DiskRecord) -> Vec<Action> {
         if record.role(self.copy) != Some(Role::Owner) {
             return self.retire_if_replaced(record);
         }
         if record.epoch > self.epochs.asked {
-            return self.stand_down(Validity::Quarantined);
+            return self.invalidate(Validity::Quarantined);
         }
         // An epoch below `won` is old news, or a restored backup that has yet to catch up.
         let must_claim = self.gate == GateState::Closed || record.epoch > self.epochs.won;
@@ -350,8 +352,12 @@ impl OwnershipMachine {
         Vec::new()
     }
 
-    fn answered(&mut self, change: &Change, won: bool, record: &DiskRecord) -> Vec<Action> {
-        if self.asking.take_if(|asked| asked == change).is_none() {
+    fn on_cas_result(&mut self, change: &Change, won: bool, record: &DiskRecord) -> Vec<Action> {
+        if self
+            .pending_cas
+            .take_if(|pending| pending == change)
+            .is_none()
+        {
             return Vec::new();
         }
         match change.target_epoch() {
@@ -366,7 +372,7 @@ impl OwnershipMachine {
                 vec![Action::Persist(self.epochs), Action::Open(epoch)]
             }
             // An earlier try may have landed. If so the record names this copy, which claims anew.
-            _ => self.saw(record),
+            _ => self.on_record(record),
         }
     }
 
@@ -380,16 +386,16 @@ impl OwnershipMachine {
         // against it in full knowledge of its epoch.
         let is_decided = record.epoch >= self.epochs.won || record.keep_reason(self.copy).is_some();
         if replaced && is_decided && self.epochs.validity != Validity::Stale {
-            self.stand_down(Validity::Stale)
+            self.invalidate(Validity::Stale)
         } else {
             Vec::new()
         }
     }
 
-    fn stand_down(&mut self, standing: Validity) -> Vec<Action> {
-        self.epochs.validity = standing;
+    fn invalidate(&mut self, validity: Validity) -> Vec<Action> {
+        self.epochs.validity = validity;
         self.gate = GateState::Closed;
-        self.asking = None;
+        self.pending_cas = None;
         vec![Action::Refuse, Action::Persist(self.epochs)]
     }
 
@@ -400,7 +406,7 @@ impl OwnershipMachine {
             size_bytes,
             ..
         } = *self;
-        self.ask(Change::Claim {
+        self.request_cas(Change::Claim {
             copy,
             from,
             lost_writes,
@@ -408,17 +414,17 @@ impl OwnershipMachine {
         })
     }
 
-    fn ask(&mut self, change: Change) -> Vec<Action> {
+    fn request_cas(&mut self, change: Change) -> Vec<Action> {
         let mut actions = change
             .target_epoch()
-            .map(|epoch| self.will_ask(epoch))
+            .map(|epoch| self.raise_asked(epoch))
             .unwrap_or_default();
-        self.asking = Some(change.clone());
+        self.pending_cas = Some(change.clone());
         actions.push(Action::CompareAndSwap(change));
         actions
     }
 
-    fn will_ask(&mut self, epoch: Epoch) -> Vec<Action> {
+    fn raise_asked(&mut self, epoch: Epoch) -> Vec<Action> {
         if self.epochs.asked >= epoch {
             return Vec::new();
         }
@@ -428,7 +434,7 @@ impl OwnershipMachine {
 
     /// Whether the copy waits for the verdict of a swap that would win it an epoch.
     pub fn is_asking_for_epoch(&self) -> bool {
-        self.asking
+        self.pending_cas
             .as_ref()
             .is_some_and(|change| change.target_epoch().is_some())
     }

@@ -39,7 +39,7 @@ impl DiskRecord {
     pub(super) fn retired_mut(&mut self, copy: CopyId) -> Result<&mut Retired, Refusal> {
         self.retired
             .iter_mut()
-            .find(|it| it.location.copy == copy)
+            .find(|retired| retired.location.copy == copy)
             .ok_or(Refusal::Copy(copy))
     }
 

@@ -6,7 +6,7 @@ use crate::refusal::{Refusal, require};
 
 impl DiskRecord {
     pub(super) fn grow(&mut self, size_bytes: u64) -> Result<(), Refusal> {
-        self.expect_at_rest()?;
+        self.expect_no_move()?;
         require(
             size_bytes >= self.size_bytes,
             Refusal::Shrink(self.size_bytes),
@@ -16,17 +16,16 @@ impl DiskRecord {
     }
 
     pub(super) fn delete(&mut self, now: UnixSeconds) -> Option<(Move, Outcome)> {
-        self.attached
-            .clone()
-            .iter()
-            .for_each(|host| self.detach(host));
+        for host in self.attached.clone() {
+            self.detach(&host);
+        }
         let cause = "the disk was deleted".to_owned();
         let ended = self.end_any_move(Outcome::Aborted(Some(cause)), now);
         self.discard_standbys(now);
         self.retire(self.owner.clone(), Some(self.epoch), now);
-        self.retired
-            .iter_mut()
-            .for_each(|retired| retired.discard |= retired.kept.is_none());
+        for retired in &mut self.retired {
+            retired.discard |= retired.kept.is_none();
+        }
         self.deleted = true;
         ended
     }

@@ -42,7 +42,7 @@ impl DiskRecord {
         let standby = self.standby_mut()?;
         require(standby.location.copy == copy, Refusal::Copy(copy))?;
         require(standby.in_sync_from.is_some(), Refusal::OutOfSync)?;
-        require(self.job(id)?.may_fail_over, Refusal::Held(id))?;
+        require(self.move_mut(id)?.may_fail_over, Refusal::Held(id))?;
         self.advance(from, lost_writes)?;
         self.hand_over(id, copy, from, MoveStats::default(), now)
     }
@@ -144,7 +144,7 @@ impl DiskRecord {
         move_stats: MoveStats,
         now: UnixSeconds,
     ) -> Result<(Move, Outcome), Refusal> {
-        let job = self.job(id)?.clone();
+        let job = self.move_mut(id)?.clone();
         require(job.to.copy == copy, Refusal::Copy(copy))?;
         require(job.admitted && !job.held, Refusal::Held(id))?;
         let old = std::mem::replace(&mut self.owner, job.to.clone());

@@ -89,13 +89,13 @@ impl DiskRecord {
             } => ended = self.adopt(owner, *epoch, *no_loss_since, *size_bytes, now)?,
 
             Change::StartMove(job) => self.start_move(job)?,
-            Change::Admit(id) => self.job(*id)?.admitted = true,
+            Change::Admit(id) => self.move_mut(*id)?.admitted = true,
             Change::Redirect { id, to } => self.redirect(*id, to, now)?,
-            Change::ReleaseHold(id) => self.job(*id)?.held = false,
+            Change::ReleaseHold(id) => self.move_mut(*id)?.held = false,
             Change::SetLimit {
                 id,
                 bytes_per_second,
-            } => self.job(*id)?.limit_bytes_per_second = *bytes_per_second,
+            } => self.move_mut(*id)?.limit_bytes_per_second = *bytes_per_second,
             Change::Abort(id) => ended = Some(self.end_move(*id, Outcome::Aborted(None), now)?),
             Change::Fail { id, reason } => {
                 ended = Some(self.end_move(*id, Outcome::Failed(reason.clone()), now)?)

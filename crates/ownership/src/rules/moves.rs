@@ -6,7 +6,7 @@ use crate::refusal::Refusal;
 
 impl DiskRecord {
     pub(super) fn start_move(&mut self, job: &Move) -> Result<(), Refusal> {
-        self.expect_at_rest()?;
+        self.expect_no_move()?;
         if !self.is_promotion(job) {
             self.expect_room_for(&job.to)?;
         }
@@ -56,14 +56,14 @@ impl DiskRecord {
         Some(ended.expect("the move with this id is under way"))
     }
 
-    pub(super) fn job(&mut self, id: MoveId) -> Result<&mut Move, Refusal> {
+    pub(super) fn move_mut(&mut self, id: MoveId) -> Result<&mut Move, Refusal> {
         self.moving
             .as_mut()
             .filter(|job| job.id == id)
             .ok_or(Refusal::MoveEnded(id))
     }
 
-    pub(super) fn expect_at_rest(&self) -> Result<(), Refusal> {
+    pub(super) fn expect_no_move(&self) -> Result<(), Refusal> {
         self.expect_initialized()?;
         self.moving
             .as_ref()

@@ -27,7 +27,7 @@ pub(crate) fn location(copy: CopyId) -> CopyLocation {
     }
 }
 
-pub(crate) fn unborn_disk() -> DiskRecord {
+pub(crate) fn uninitialized_disk() -> DiskRecord {
     let name = "db".parse().expect("a valid name");
     DiskRecord::new(
         DiskId::nil(),

@@ -11,7 +11,7 @@ use crate::driver::TIMING;
 /// All that survives a crash, and what a rollback replaces.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Directory {
-    pub(crate) memory: DurableEpochs,
+    pub(crate) epochs: DurableEpochs,
     /// The data, reduced to what the promises ask of it: has it every acknowledged write? A write
     /// clears this wherever it does not land, so the number of writes needs no bound.
     pub(crate) is_current: bool,
@@ -28,7 +28,7 @@ pub(crate) struct Stream {
 
 /// A swap that awaits its answer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Call {
+pub(crate) struct PendingCas {
     pub(crate) change: Change,
     /// One of its tries has landed. The answer may still be another try's refusal.
     pub(crate) has_won: bool,
@@ -39,7 +39,7 @@ pub(crate) struct Agent {
     pub(crate) directory: Directory,
     pub(crate) machine: CopyMachine,
     /// The latest only. Earlier swaps live on as strays.
-    pub(crate) call: Option<Call>,
+    pub(crate) pending_cas: Option<PendingCas>,
 
     /// The epoch of the last `Open` since the start. Only a copy that has one sends streams.
     pub(crate) opened: Option<Epoch>,
@@ -59,7 +59,7 @@ pub(crate) struct Agent {
 
     pub(crate) inbound: Option<Stream>,
     /// Arrived behind all the data. It too may be delivered late, and often.
-    pub(crate) go: Option<(Epoch, MoveId)>,
+    pub(crate) received_cutover: Option<(Epoch, MoveId)>,
 }
 
 impl Agent {
@@ -67,10 +67,10 @@ impl Agent {
         Self {
             directory,
             machine: CopyMachine::new(
-                OwnershipMachine::new(copy, SIZE_BYTES, directory.memory, false),
+                OwnershipMachine::new(copy, SIZE_BYTES, directory.epochs, false),
                 &TIMING,
             ),
-            call: None,
+            pending_cas: None,
             opened: None,
             is_open: false,
             handoff: None,
@@ -79,7 +79,7 @@ impl Agent {
             enrollment: None,
             is_inspecting: false,
             inbound: None,
-            go: None,
+            received_cutover: None,
         }
     }
 

@@ -17,7 +17,8 @@ use tidewater_ownership::{
 };
 
 use crate::common::{
-    ASH, BIRCH, CEDAR, FIRST, SIZE_BYTES, add_standby, location, promote, start_move, unborn_disk,
+    ASH, BIRCH, CEDAR, FIRST, SIZE_BYTES, add_standby, location, promote, start_move,
+    uninitialized_disk,
 };
 use crate::shared::{Shared, digest};
 
@@ -113,7 +114,7 @@ enum Gate {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     AttachNextGuest,
-    Hear { list: usize },
+    Receive { list: usize },
     AdvanceStore,
     OfferWrite(Requester),
     LandWrite(Requester),
@@ -131,7 +132,7 @@ impl World {
     }
 
     /// Applies `change`, unless the record refuses it, and returns whether it did.
-    fn swap(&mut self, change: &Change) -> bool {
+    fn compare_and_swap(&mut self, change: &Change) -> bool {
         let Ok(applied) = self.record.apply(change, 0) else {
             return false;
         };
@@ -147,7 +148,10 @@ impl World {
     }
 
     fn win_epoch(&mut self, change: &Change) {
-        assert!(self.swap(change), "nobody else asks for the epoch");
+        assert!(
+            self.compare_and_swap(change),
+            "nobody else asks for the epoch"
+        );
         self.copy.gate = Gate::Won(self.record.attachments());
     }
 
@@ -200,7 +204,10 @@ impl World {
             }
         };
         for preparation in &preparations {
-            assert!(self.swap(preparation), "the record accepts {preparation:?}");
+            assert!(
+                self.compare_and_swap(preparation),
+                "the record accepts {preparation:?}"
+            );
         }
         *self.copy = DiskCopy::default();
         self.win_epoch(&change);
@@ -251,10 +258,13 @@ impl World {
             Step::AttachNextGuest => {
                 let host = location([ASH, BIRCH, CEDAR][self.guests_attached]).host;
                 let attach = Change::Attach(host, search.modes[self.guests_attached]);
-                assert!(self.swap(&attach), "the record accepts {attach:?}");
+                assert!(
+                    self.compare_and_swap(&attach),
+                    "the record accepts {attach:?}"
+                );
                 self.guests_attached += 1;
             }
-            Step::Hear { list } => {
+            Step::Receive { list } => {
                 self.copy.fence.learn(&self.lists[list]);
             }
             Step::AdvanceStore => self.copy.advance_store(),
@@ -286,7 +296,7 @@ impl World {
                 self.takeovers.dedup();
             }
             Step::LandTakeover(copy, attachment) => {
-                self.swap(&Change::TakeOver { copy, attachment });
+                self.compare_and_swap(&Change::TakeOver { copy, attachment });
             }
             Step::Claim => self.claim(),
             Step::Open => {
@@ -338,7 +348,7 @@ impl Model for Search {
 
     fn init_states(&self) -> Vec<World> {
         let mut world = World {
-            record: Shared::new(unborn_disk()),
+            record: Shared::new(uninitialized_disk()),
             lists: Shared::new(Vec::new()),
             copy: Shared::new(DiskCopy::default()),
             takeovers: Vec::new(),
@@ -361,9 +371,9 @@ impl Model for Search {
                 .map(|&(copy, guest)| Step::LandTakeover(copy, guest)),
         );
         let fence = &world.copy.fence;
-        let is_news = |list: &usize| fence.clone().learn(&world.lists[*list]);
-        let news = (0..world.lists.len()).filter(is_news);
-        steps.extend(news.map(|list| Step::Hear { list }));
+        let is_new = |list: &usize| fence.clone().learn(&world.lists[*list]);
+        let new_lists = (0..world.lists.len()).filter(is_new);
+        steps.extend(new_lists.map(|list| Step::Receive { list }));
         steps.extend(fence.unenforced().map(|_| Step::AdvanceStore));
         steps.extend(fence.wanted_takeover().map(|_| Step::SendTakeover));
         steps.extend((!world.has_crashed).then_some(Step::Crash));

@@ -143,7 +143,7 @@ fn a_disk_moves_there_and_back() {
 }
 
 #[test]
-fn a_sync_standby_is_promoted_by_handoff_or_seizure() {
+fn a_sync_standby_is_promoted_by_handoff_or_failover() {
     Scenario {
         prepares_at_once: false,
         ..sync_promotion()
@@ -215,19 +215,19 @@ fn a_sync_standby_lives_through_a_move_and_is_promoted() {
 }
 
 #[test]
-fn a_witnessed_rollback_during_a_move_loses_nothing() {
-    rolled_back(one_move(), Rollback::Witnessed).keeps_every_promise();
+fn a_detectable_rollback_during_a_move_loses_nothing() {
+    rolled_back(one_move(), Rollback::Detectable).keeps_every_promise();
 }
 
 #[test]
-fn a_witnessed_rollback_during_a_promotion_loses_nothing() {
-    rolled_back(sync_promotion(), Rollback::Witnessed).keeps_every_promise();
+fn a_detectable_rollback_during_a_promotion_loses_nothing() {
+    rolled_back(sync_promotion(), Rollback::Detectable).keeps_every_promise();
 }
 
 #[test]
-fn an_unwitnessed_rollback_can_lose_writes_but_never_makes_two_writers() {
+fn an_undetectable_rollback_can_lose_writes_but_never_makes_two_writers() {
     for scenario in [one_move(), sync_promotion()] {
-        let scenario = rolled_back(scenario, Rollback::Unwitnessed);
+        let scenario = rolled_back(scenario, Rollback::Undetectable);
         scenario.clone().breaks(NOTHING_LOST);
         scenario.keeps_all_but(&[NOTHING_LOST]);
     }
@@ -239,8 +239,8 @@ fn without_the_epoch_check_there_are_two_writers() {
 }
 
 #[test]
-fn reopening_after_go_without_a_swap_makes_two_writers() {
-    flawed(one_move(), Flaw::ReopenAfterGo).breaks(ONE_WRITER);
+fn reopening_after_the_cutover_without_a_cas_makes_two_writers() {
+    flawed(one_move(), Flaw::ReopenAfterCutover).breaks(ONE_WRITER);
 }
 
 #[test]
@@ -249,7 +249,7 @@ fn a_stream_that_obeys_a_late_cutover_loses_writes() {
 }
 
 #[test]
-fn dropping_a_sync_standby_without_a_swap_loses_writes() {
+fn dropping_a_sync_standby_without_a_cas_loses_writes() {
     flawed(sync_promotion(), Flaw::DropStandbyAtOnce).breaks(NOTHING_LOST);
 }
 
@@ -259,7 +259,7 @@ fn without_a_fence_at_connection_a_former_owner_overwrites_the_next() {
 }
 
 #[test]
-fn asking_witnesses_only_at_start_up_misses_a_late_commit() {
-    let scenario = rolled_back(one_move(), Rollback::Witnessed);
-    flawed(scenario, Flaw::WitnessOnlyAtStart).breaks(NOTHING_LOST);
+fn checking_for_a_rollback_only_at_start_up_misses_a_late_commit() {
+    let scenario = rolled_back(one_move(), Rollback::Detectable);
+    flawed(scenario, Flaw::RollbackCheckOnlyAtStart).breaks(NOTHING_LOST);
 }

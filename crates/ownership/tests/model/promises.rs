@@ -5,16 +5,16 @@ use tidewater_ownership::{CopyId, EnrollmentOperation, Validity};
 
 use crate::common::index;
 use crate::scenario::Scenario;
-use crate::steps::{News, Step};
+use crate::steps::{Message, Step};
 use crate::world::{COPIES, World};
 
 pub(crate) const ONE_WRITER: &str = "at most one copy can acknowledge a write or serve a read";
 pub(crate) const STALE_STAYS_SHUT: &str = "a stale copy never serves again";
 pub(crate) const ONE_OWNER_AN_EPOCH: &str = "epochs only rise, and each has one owner";
 pub(crate) const NOTHING_LOST: &str = "the copy that serves has every acknowledged write";
-pub(crate) const ONE_PART_A_COPY: &str = "the record gives a copy one part";
-pub(crate) const SWAP_IS_FINAL: &str = "an owner serves nothing once the record names another";
-pub(crate) const NO_WEDGE: &str = "once faults end, the disk is served again";
+pub(crate) const ONE_ROLE_A_COPY: &str = "the record gives a copy one role";
+pub(crate) const CAS_IS_FINAL: &str = "an owner serves nothing once the record names another";
+pub(crate) const RECOVERS: &str = "once faults end, the disk is served again";
 
 type Promise = fn(&Scenario, &World) -> bool;
 
@@ -25,9 +25,9 @@ const PROMISES: [(&str, Promise); 7] = [
     (NOTHING_LOST, |_, world| {
         serving(world).all(|copy| world[copy].directory.is_current)
     }),
-    (ONE_PART_A_COPY, |_, world| one_part_a_copy(world)),
-    (SWAP_IS_FINAL, |_, world| swap_is_final(world)),
-    (NO_WEDGE, recovers),
+    (ONE_ROLE_A_COPY, |_, world| one_role_a_copy(world)),
+    (CAS_IS_FINAL, |_, world| cas_is_final(world)),
+    (RECOVERS, recovers),
 ];
 
 fn serving(world: &World) -> impl Iterator<Item = CopyId> {
@@ -45,7 +45,7 @@ fn stale_stays_shut(world: &World) -> bool {
 
 /// A standby that is rolled back with its seizure in flight loses its fence until it hears of the
 /// swap. The former owner is the only writer meanwhile, and the standby gets all its writes.
-fn swap_is_final(world: &World) -> bool {
+fn cas_is_final(world: &World) -> bool {
     let owner = world.registry.record().owner.copy;
     world.rolled_back == Some(owner) || serving(world).all(|copy| copy == owner)
 }
@@ -55,23 +55,24 @@ fn one_owner_an_epoch(world: &World) -> bool {
     let in_order = versions().zip(versions().skip(1)).all(|(old, new)| {
         new.epoch > old.epoch || (new.epoch == old.epoch && new.owner == old.owner)
     });
-    let owned = |copy, epoch| versions().any(|it| it.epoch == epoch && it.owner.copy == copy);
+    let owned =
+        |copy, epoch| versions().any(|record| record.epoch == epoch && record.owner.copy == copy);
     in_order
         && COPIES
             .into_iter()
             .all(|copy| world[copy].opened.is_none_or(|at| owned(copy, at)))
 }
 
-fn one_part_a_copy(world: &World) -> bool {
-    let parts = |copy| {
+fn one_role_a_copy(world: &World) -> bool {
+    let roles = |copy| {
         world
             .registry
             .record()
             .copies()
-            .filter(|it| it.0.copy == copy)
+            .filter(|(location, _)| location.copy == copy)
             .count()
     };
-    COPIES.into_iter().all(|copy| parts(copy) <= 1)
+    COPIES.into_iter().all(|copy| roles(copy) <= 1)
 }
 
 /// Runs the owner alone, with timeouts firing and the registry answering. It gets no help from a
@@ -82,45 +83,48 @@ fn recovers(scenario: &Scenario, world: &World) -> bool {
     for _ in 0..3 {
         world.take(
             scenario,
-            Step::Tell(
+            Step::Deliver(
                 owner,
-                News::Saw {
+                Message::Record {
                     version: world.registry.newest(),
                 },
             ),
         );
         if world[owner].handoff.is_some() {
-            world.take(scenario, Step::Tell(owner, News::HandoffStepFailed));
+            world.take(scenario, Step::Deliver(owner, Message::HandoffStepFailed));
         }
         if world[owner].waits_for.is_some() {
             let version = world.registry.newest();
-            let all_lost = News::Situation {
+            let all_lost = Message::Situation {
                 version,
                 is_caught_up: [false; 4],
             };
-            world.take(scenario, Step::Tell(owner, all_lost));
+            world.take(scenario, Step::Deliver(owner, all_lost));
         }
         if world[owner].enrollment == Some(EnrollmentOperation::CheckController) {
-            world.take(scenario, Step::Tell(owner, News::ControllerChecked));
+            world.take(scenario, Step::Deliver(owner, Message::ControllerChecked));
         }
-        if let Some(call) = world[owner].call.clone() {
-            world.take(scenario, Step::Land(call.change));
-            let has_won = world[owner].call.as_ref().is_some_and(|call| call.has_won);
-            let news = if has_won {
-                News::Won
+        if let Some(pending_cas) = world[owner].pending_cas.clone() {
+            world.take(scenario, Step::Land(pending_cas.change));
+            let has_won = world[owner]
+                .pending_cas
+                .as_ref()
+                .is_some_and(|pending_cas| pending_cas.has_won);
+            let message = if has_won {
+                Message::Won
             } else {
-                News::Refused {
+                Message::Refused {
                     version: world.registry.newest(),
                 }
             };
-            world.take(scenario, Step::Tell(owner, news));
+            world.take(scenario, Step::Deliver(owner, message));
         }
-        if world[owner].call.is_none() && world.can_acknowledge(owner) {
+        if world[owner].pending_cas.is_none() && world.can_acknowledge(owner) {
             return true;
         }
     }
     world.rolled_back == Some(owner)
-        && world[owner].directory.memory.validity == Validity::Quarantined
+        && world[owner].directory.epochs.validity == Validity::Quarantined
 }
 
 struct Search {
@@ -150,7 +154,7 @@ impl Model for Search {
         world
             .agents
             .iter()
-            .all(|it| it.directory.memory.asked.0 <= self.scenario.epoch_max)
+            .all(|agent| agent.directory.epochs.asked.0 <= self.scenario.epoch_max)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -181,7 +185,8 @@ fn ending() -> Property<Search> {
     Property::sometimes(
         "every order is carried out, and a new owner serves",
         |search: &Search, world: &World| {
-            let (first, record) = (world.registry.version(0), world.registry.record());
+            let first = world.registry.version(0);
+            let record = world.registry.record();
             world.orders_given == search.scenario.orders.len()
                 && world.interruptions == 0
                 && record.moving.is_none()
@@ -205,7 +210,7 @@ impl Scenario {
         });
         self.crashes_max += deeper;
         let mut properties = promises();
-        properties.retain(|it| !excused.contains(&it.name));
+        properties.retain(|property| !excused.contains(&property.name));
         properties.push(ending());
         let search = Search {
             scenario: self,
@@ -230,7 +235,7 @@ impl Scenario {
     /// Prints a shortest way to break the promise.
     pub(crate) fn breaks(self, promise: &'static str) {
         let mut properties = promises();
-        properties.retain(|it| it.name == promise);
+        properties.retain(|property| property.name == promise);
         let done = Search {
             scenario: self,
             properties,

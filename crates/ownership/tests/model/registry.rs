@@ -34,7 +34,7 @@ impl Registry {
     }
 
     /// Whether the change was accepted. One that alters nothing makes no new version.
-    pub(crate) fn swap(&mut self, change: &Change) -> bool {
+    pub(crate) fn compare_and_swap(&mut self, change: &Change) -> bool {
         let Ok(applied) = self.record().apply(change, 0) else {
             return false;
         };
@@ -56,7 +56,7 @@ pub(crate) fn expected_epoch(change: &Change) -> Epoch {
         _ => Epoch(
             change
                 .target_epoch()
-                .expect("custody asks only to enrol, or for an epoch")
+                .expect("a copy requests only an in-sync mark or an epoch")
                 .0
                 - 1,
         ),

@@ -35,8 +35,8 @@ impl Scenario {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Rollback {
     /// A survivor knows the position of the last acknowledged write.
-    Witnessed,
-    Unwitnessed,
+    Detectable,
+    Undetectable,
 }
 
 /// A rule left out on purpose, to show that the search would notice.
@@ -45,7 +45,7 @@ pub(crate) enum Flaw {
     /// The registry takes a commit from any epoch.
     NoEpochCheck,
     /// A source that hears nothing after "go" reopens without a swap.
-    ReopenAfterGo,
+    ReopenAfterCutover,
     /// A stream obeys a command to send a cutover, although the source has won a later epoch.
     ObeyLateCutover,
     /// An owner stops waiting for its sync standby without a swap.
@@ -55,5 +55,5 @@ pub(crate) enum Flaw {
     /// A standby gives its point to a rebuilt copy without fencing the owner first.
     NoFenceAtFetch,
     /// Witnesses are asked at start-up, and never again.
-    WitnessOnlyAtStart,
+    RollbackCheckOnlyAtStart,
 }

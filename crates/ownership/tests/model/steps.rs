@@ -19,8 +19,8 @@ use crate::shared::digest;
 use crate::world::{COPIES, World};
 
 thread_local! {
-    /// The results of [`World::news_of_records`], by a hash of all that they depend on.
-    static NEWS_OF_RECORDS: RefCell<AHashMap<u64, Vec<News>>> = RefCell::default();
+    /// The results of [`World::messages_from_records`], by a hash of all that they depend on.
+    static MESSAGES_FROM_RECORDS: RefCell<AHashMap<u64, Vec<Message>>> = RefCell::default();
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -29,9 +29,9 @@ pub(crate) enum Step {
     Interrupt(Change),
     /// Any try of any swap reaches the registry.
     Land(Change),
-    Tell(CopyId, News),
+    Deliver(CopyId, Message),
     /// The agent crashes when it has performed only so many of the actions.
-    TellAndCrash(CopyId, News, usize),
+    DeliverAndCrash(CopyId, Message, usize),
     Write(CopyId),
     /// Replaces the replica's stream, and makes its data the source's.
     Connect {
@@ -57,8 +57,8 @@ pub(crate) enum Step {
 
 /// An [`Input`] or a [`Situation`], short enough to read in a trace.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum News {
-    Saw {
+pub(crate) enum Message {
+    Record {
         version: usize,
     },
     /// The machine observes this version of the record. The streams to the copies that are marked
@@ -72,7 +72,7 @@ pub(crate) enum News {
         version: usize,
     },
     Prepare(Epoch),
-    Go(Epoch, MoveId),
+    Cutover(Epoch, MoveId),
     HandoffStepFinished,
     HandoffStepFailed,
     /// The destination answers the cutover, while the source knows this version of the record.
@@ -96,20 +96,20 @@ impl World {
         scenario: &Scenario,
         copy: CopyId,
         machine: &mut CopyMachine,
-        news: News,
+        message: Message,
     ) -> Vec<Effect> {
         let record = |version| self.registry.version(version).clone();
         let answer = |won, version| Event::CasResult {
             change: self[copy]
-                .call
+                .pending_cas
                 .clone()
-                .expect("a swap awaits its answer")
+                .expect("a compare-and-swap is pending")
                 .change,
             won,
             record: record(version),
         };
-        let input = match news {
-            News::Situation {
+        let input = match message {
+            Message::Situation {
                 version,
                 is_caught_up,
             } => {
@@ -121,7 +121,7 @@ impl World {
                     record: self.registry.version(version),
                     streams: &streams,
                     is_controller_in_touch: true,
-                    is_current_standby: !self.is_behind_witness(scenario, copy),
+                    is_current_standby: !self.is_behind_high_water_mark(scenario, copy),
                 };
                 let mut effects = driver::observe(scenario, machine, &situation);
                 if scenario.prepares_at_once {
@@ -140,29 +140,29 @@ impl World {
                 }
                 return effects;
             }
-            News::Saw { version } => Input::Ownership(Event::RecordReceived(record(version))),
-            News::Won => Input::Ownership(answer(true, self.registry.newest())),
-            News::Refused { version } => Input::Ownership(answer(false, version)),
-            News::Prepare(from) => Input::Ownership(Event::Prepare(from)),
-            News::Go(from, id) => Input::Ownership(Event::Cutover {
+            Message::Record { version } => Input::Ownership(Event::RecordReceived(record(version))),
+            Message::Won => Input::Ownership(answer(true, self.registry.newest())),
+            Message::Refused { version } => Input::Ownership(answer(false, version)),
+            Message::Prepare(from) => Input::Ownership(Event::Prepare(from)),
+            Message::Cutover(from, id) => Input::Ownership(Event::Cutover {
                 from,
                 id,
                 move_stats: MoveStats::default(),
             }),
-            News::Fenced => Input::Ownership(Event::StandbyLost),
-            News::Rebuilt(from) => Input::Ownership(Event::Rebuilt(from)),
-            News::HandoffStepFinished => Input::Handoff(HandoffEvent::Finished),
-            News::HandoffStepFailed => {
+            Message::Fenced => Input::Ownership(Event::StandbyLost),
+            Message::Rebuilt(from) => Input::Ownership(Event::Rebuilt(from)),
+            Message::HandoffStepFinished => Input::Handoff(HandoffEvent::Finished),
+            Message::HandoffStepFailed => {
                 Input::Handoff(HandoffEvent::Failed(HandoffAbort::Superseded))
             }
-            News::CutoverAnswered { known } => Input::Handoff(HandoffEvent::Answered {
+            Message::CutoverAnswered { known } => Input::Handoff(HandoffEvent::Answered {
                 claimed: Box::new(self.registry.record().clone()),
                 known: Box::new(record(known)),
             }),
-            News::ControllerChecked => Input::Enrollment(EnrollmentEvent::Finished),
-            News::EnrollmentStepFailed => Input::Enrollment(EnrollmentEvent::Failed),
-            News::Inspected(event) => Input::Failover(event),
-            News::Confirmed => {
+            Message::ControllerChecked => Input::Enrollment(EnrollmentEvent::Finished),
+            Message::EnrollmentStepFailed => Input::Enrollment(EnrollmentEvent::Failed),
+            Message::Inspected(event) => Input::Failover(event),
+            Message::Confirmed => {
                 let epoch = self[copy].opened.expect("only an owner enrolls a standby");
                 Input::Enrollment(EnrollmentEvent::Confirmed(Position {
                     epoch,
@@ -193,7 +193,7 @@ impl World {
     }
 
     fn is_prepared(&self, attempt: Attempt) -> bool {
-        self[attempt.to].directory.memory.asked > attempt.from
+        self[attempt.to].directory.epochs.asked > attempt.from
     }
 
     pub(crate) fn steps(&self, scenario: &Scenario, steps: &mut Vec<Step>) {
@@ -203,7 +203,7 @@ impl World {
         if self.interruptions < scenario.interruptions_max {
             steps.extend(scenario.interruptions.iter().cloned().map(Step::Interrupt));
         }
-        steps.extend(self.strays.iter().cloned().map(Step::Land));
+        steps.extend(self.in_flight.iter().cloned().map(Step::Land));
         if self.snapshot.is_some() {
             steps.push(Step::RollBack);
         }
@@ -214,7 +214,7 @@ impl World {
             steps.extend(may_crash.then_some(Step::Crash(copy)));
             steps.extend(may_snapshot.then_some(Step::Snapshot(copy)));
             steps.extend(self.can_acknowledge(copy).then_some(Step::Write(copy)));
-            self.hearing(scenario, copy, steps);
+            self.receiving(scenario, copy, steps);
             self.ending_operations(scenario, copy, steps);
             self.sending(copy, steps);
         }
@@ -223,35 +223,35 @@ impl World {
         }
     }
 
-    fn hearing(&self, scenario: &Scenario, copy: CopyId, steps: &mut Vec<Step>) {
+    fn receiving(&self, scenario: &Scenario, copy: CopyId, steps: &mut Vec<Step>) {
         let agent = &self[copy];
-        let mut news: Vec<_> = agent
-            .go
-            .map(|(from, id)| News::Go(from, id))
+        let mut messages: Vec<_> = agent
+            .received_cutover
+            .map(|(from, id)| Message::Cutover(from, id))
             .into_iter()
             .collect();
-        news.extend(agent.directory.rebuilt_at.map(News::Rebuilt));
+        messages.extend(agent.directory.rebuilt_at.map(Message::Rebuilt));
         let is_fenced = |epoch| {
             self.agents
                 .iter()
-                .any(|other| other.directory.memory.fence > epoch)
+                .any(|other| other.directory.epochs.fence > epoch)
         };
         if agent.opened.is_some_and(is_fenced) {
-            news.push(News::Fenced);
+            messages.push(Message::Fenced);
         }
-        news.extend(
+        messages.extend(
             agent
-                .call
+                .pending_cas
                 .iter()
-                .filter(|call| call.has_won)
-                .map(|_| News::Won),
+                .filter(|pending_cas| pending_cas.has_won)
+                .map(|_| Message::Won),
         );
-        news.extend(self.remembered_news_of_records(scenario, copy));
+        messages.extend(self.cached_messages_from_records(scenario, copy));
         for record in self.registry.versions() {
             if let Some(standby) = record.in_sync()
                 && record.is_rebuilding(copy)
                 && agent.directory.rebuilt_at.is_none()
-                && !self.is_behind_witness(scenario, standby.copy)
+                && !self.is_behind_high_water_mark(scenario, standby.copy)
             {
                 steps.push(Step::Fetch {
                     standby: standby.copy,
@@ -260,58 +260,62 @@ impl World {
                 });
             }
         }
-        steps.extend(news.into_iter().map(|news| Step::Tell(copy, news)));
+        steps.extend(
+            messages
+                .into_iter()
+                .map(|message| Step::Deliver(copy, message)),
+        );
     }
 
-    /// Looks up [`World::news_of_records`], which is the same in a great many states.
-    fn remembered_news_of_records(&self, scenario: &Scenario, copy: CopyId) -> Vec<News> {
+    /// Looks up [`World::messages_from_records`], which is the same in a great many states.
+    fn cached_messages_from_records(&self, scenario: &Scenario, copy: CopyId) -> Vec<Message> {
         let agent = &self[copy];
         let peers = self.agents.each_ref();
         let key = digest(&(
-            (&agent.machine, agent.opened, &agent.call),
-            peers.map(|peer| (peer.takes_data_from(copy), peer.directory.memory.asked)),
+            (&agent.machine, agent.opened, &agent.pending_cas),
+            peers.map(|peer| (peer.takes_data_from(copy), peer.directory.epochs.asked)),
             &self.registry,
-            self.is_behind_witness(scenario, copy),
+            self.is_behind_high_water_mark(scenario, copy),
             scenario.prepares_at_once,
             scenario.has_slow_checks,
         ));
-        NEWS_OF_RECORDS.with_borrow_mut(|known| {
+        MESSAGES_FROM_RECORDS.with_borrow_mut(|known| {
             known
                 .entry(key)
-                .or_insert_with(|| self.news_of_records(scenario, copy))
+                .or_insert_with(|| self.messages_from_records(scenario, copy))
                 .clone()
         })
     }
 
     /// Returns what `copy` may hear from any version of the record. Where several versions would
     /// have exactly the same outcome, only the first of them is returned.
-    fn news_of_records(&self, scenario: &Scenario, copy: CopyId) -> Vec<News> {
+    fn messages_from_records(&self, scenario: &Scenario, copy: CopyId) -> Vec<Message> {
         let agent = &self[copy];
         let mut outcomes = Vec::new();
         let mut distinct = Vec::new();
         for (version, record) in self.registry.versions().enumerate() {
-            let mut candidates = vec![News::Saw { version }];
+            let mut candidates = vec![Message::Record { version }];
             if agent.opened.is_some() || record.moving.is_some() {
                 candidates.extend(self.situations(copy, version));
             }
-            if let Some(call) = &agent.call
-                && record.epoch >= expected_epoch(&call.change)
-                && record.apply(&call.change, 0).is_err()
+            if let Some(pending_cas) = &agent.pending_cas
+                && record.epoch >= expected_epoch(&pending_cas.change)
+                && record.apply(&pending_cas.change, 0).is_err()
             {
-                candidates.push(News::Refused { version });
+                candidates.push(Message::Refused { version });
             }
-            for news in candidates {
+            for message in candidates {
                 let mut machine = agent.machine.clone();
-                let effects = self.drive(scenario, copy, &mut machine, news);
+                let effects = self.drive(scenario, copy, &mut machine, message);
                 let matters = !effects.is_empty()
                     || machine != agent.machine
-                    || matches!(news, News::Refused { .. });
+                    || matches!(message, Message::Refused { .. });
                 // A record that names the copy as the owner also makes it ask its witness.
                 let is_named = record.owner.copy == copy;
-                let outcome = (std::mem::discriminant(&news), is_named, machine, effects);
+                let outcome = (std::mem::discriminant(&message), is_named, machine, effects);
                 if matters && !outcomes.contains(&outcome) {
                     outcomes.push(outcome);
-                    distinct.push(news);
+                    distinct.push(message);
                 }
             }
         }
@@ -319,7 +323,7 @@ impl World {
     }
 
     /// Any stream that has a replica at its other end may seem caught up, or may seem lost.
-    fn situations(&self, copy: CopyId, version: usize) -> impl Iterator<Item = News> {
+    fn situations(&self, copy: CopyId, version: usize) -> impl Iterator<Item = Message> {
         let record = self.registry.version(version);
         let mut choices = vec![[false; 4]];
         for replica in record
@@ -333,7 +337,7 @@ impl World {
         }
         choices
             .into_iter()
-            .map(move |is_caught_up| News::Situation {
+            .map(move |is_caught_up| Message::Situation {
                 version,
                 is_caught_up,
             })
@@ -342,45 +346,49 @@ impl World {
     /// Any operation may time out or fail at any moment.
     fn ending_operations(&self, scenario: &Scenario, copy: CopyId, steps: &mut Vec<Step>) {
         let agent = &self[copy];
-        let mut news = Vec::new();
-        news.extend(agent.handoff.map(|_| News::HandoffStepFailed));
+        let mut messages = Vec::new();
+        messages.extend(agent.handoff.map(|_| Message::HandoffStepFailed));
         match agent.handoff {
             Some(HandoffOperation::Prepare(attempt)) => {
-                news.extend(
+                messages.extend(
                     self.is_prepared(attempt)
-                        .then_some(News::HandoffStepFinished),
+                        .then_some(Message::HandoffStepFinished),
                 );
             }
-            Some(HandoffOperation::Drain { .. }) => news.push(News::HandoffStepFinished),
+            Some(HandoffOperation::Drain { .. }) => messages.push(Message::HandoffStepFinished),
             // While the epoch has not changed, the answer can only be a refusal. That differs
             // from a timeout in nothing but the reason that is reported.
             Some(HandoffOperation::CutOver { attempt, .. })
                 if agent.cutovers.is_empty() && self.registry.record().epoch > attempt.from =>
             {
-                news.extend(
-                    (0..=self.registry.newest()).map(|known| News::CutoverAnswered { known }),
+                messages.extend(
+                    (0..=self.registry.newest()).map(|known| Message::CutoverAnswered { known }),
                 );
             }
             _ => {}
         }
         if let Some(operation) = agent.enrollment {
-            news.push(match operation {
-                EnrollmentOperation::CheckController => News::ControllerChecked,
-                _ => News::Confirmed,
+            messages.push(match operation {
+                EnrollmentOperation::CheckController => Message::ControllerChecked,
+                _ => Message::Confirmed,
             });
-            news.extend(
+            messages.extend(
                 scenario
                     .has_slow_checks
-                    .then_some(News::EnrollmentStepFailed),
+                    .then_some(Message::EnrollmentStepFailed),
             );
         }
         if agent.is_inspecting {
-            news.push(News::Inspected(FailoverEvent::Current {
+            messages.push(Message::Inspected(FailoverEvent::Current {
                 lost_writes: false,
             }));
-            news.push(News::Inspected(FailoverEvent::Unfit));
+            messages.push(Message::Inspected(FailoverEvent::Unfit));
         }
-        steps.extend(news.into_iter().map(|news| Step::Tell(copy, news)));
+        steps.extend(
+            messages
+                .into_iter()
+                .map(|message| Step::Deliver(copy, message)),
+        );
         steps.extend(agent.cutovers.first().map(|_| Step::SendCutover(copy)));
     }
 
@@ -412,7 +420,7 @@ impl World {
                 // The message may have been sent for an attempt that has been given up since.
                 let job = record.moving.as_ref().filter(|job| job.to == *location);
                 if job.is_some_and(|job| job.admitted && !job.held) {
-                    offer(Step::Tell(replica, News::Prepare(epoch)));
+                    offer(Step::Deliver(replica, Message::Prepare(epoch)));
                 }
             }
         }
@@ -420,12 +428,14 @@ impl World {
 
     fn crashes_between_actions(&self, scenario: &Scenario, steps: &mut Vec<Step>) {
         for offered in 0..steps.len() {
-            if let Step::Tell(copy, news) = steps[offered] {
-                let effects = self.drive(scenario, copy, &mut self[copy].machine.clone(), news);
+            if let Step::Deliver(copy, message) = steps[offered] {
+                let effects = self.drive(scenario, copy, &mut self[copy].machine.clone(), message);
                 let actions = effects
                     .iter()
                     .filter(|effect| matches!(effect, Effect::Ownership(_)));
-                steps.extend((1..actions.count()).map(|done| Step::TellAndCrash(copy, news, done)));
+                steps.extend(
+                    (1..actions.count()).map(|done| Step::DeliverAndCrash(copy, message, done)),
+                );
             }
         }
     }

@@ -9,13 +9,13 @@ use tidewater_ownership::{
     Action, Change, CopyId, CopyMachine, Effect, Epoch, Event, HandoffOperation, Input, Validity,
 };
 
-use crate::agent::{Agent, Call, Directory, Stream};
-use crate::common::{ASH, ASH_AGAIN, BIRCH, CEDAR, index, unborn_disk};
+use crate::agent::{Agent, Directory, PendingCas, Stream};
+use crate::common::{ASH, ASH_AGAIN, BIRCH, CEDAR, index, uninitialized_disk};
 use crate::driver;
 use crate::registry::{Registry, expected_epoch};
 use crate::scenario::{Flaw, Rollback, Scenario};
 use crate::shared::{Shared, digest};
-use crate::steps::{News, Step};
+use crate::steps::{Message, Step};
 
 pub(crate) const COPIES: [CopyId; 4] = [ASH, BIRCH, CEDAR, ASH_AGAIN];
 
@@ -25,7 +25,7 @@ pub(crate) struct World {
     pub(crate) agents: [Shared<Agent>; 4],
     /// Every swap ever sent that might yet land, whether or not its sender lives or still cares.
     /// They may land in any order, so they are kept sorted, and their order makes no new state.
-    pub(crate) strays: Shared<Vec<Change>>,
+    pub(crate) in_flight: Shared<Vec<Change>>,
     pub(crate) snapshot: Option<(CopyId, Directory)>,
     pub(crate) rolled_back: Option<CopyId>,
 
@@ -59,9 +59,9 @@ impl World {
             ..Directory::default()
         };
         Self {
-            registry: Registry::new(unborn_disk()),
+            registry: Registry::new(uninitialized_disk()),
             agents: COPIES.map(|copy| Shared::new(Agent::start(copy, directory(copy)))),
-            strays: Shared::new(Vec::new()),
+            in_flight: Shared::new(Vec::new()),
             snapshot: None,
             rolled_back: None,
             orders_given: 0,
@@ -83,11 +83,11 @@ impl World {
         self[copy].is_open
             && self[copy]
                 .waits_for
-                .is_none_or(|it| self[it].takes_data_from(copy))
+                .is_none_or(|standby| self[standby].takes_data_from(copy))
     }
 
-    pub(crate) fn is_behind_witness(&self, scenario: &Scenario, copy: CopyId) -> bool {
-        scenario.rollback == Some(Rollback::Witnessed)
+    pub(crate) fn is_behind_high_water_mark(&self, scenario: &Scenario, copy: CopyId) -> bool {
+        scenario.rollback == Some(Rollback::Detectable)
             && self.rolled_back == Some(copy)
             && !self[copy].directory.is_current
     }
@@ -95,14 +95,18 @@ impl World {
     pub(crate) fn take(&mut self, scenario: &Scenario, step: Step) {
         match step {
             Step::NextOrder => {
-                let accepted = self.registry.swap(&scenario.orders[self.orders_given]);
+                let accepted = self
+                    .registry
+                    .compare_and_swap(&scenario.orders[self.orders_given]);
                 self.orders_given += usize::from(accepted);
             }
-            Step::Interrupt(change) => self.interruptions += u8::from(self.registry.swap(&change)),
+            Step::Interrupt(change) => {
+                self.interruptions += u8::from(self.registry.compare_and_swap(&change))
+            }
             Step::Land(change) => self.land(scenario, &change),
-            Step::Tell(copy, news) => self.tell(scenario, copy, news, usize::MAX),
-            Step::TellAndCrash(copy, news, done) => {
-                self.tell(scenario, copy, news, done);
+            Step::Deliver(copy, message) => self.deliver(scenario, copy, message, usize::MAX),
+            Step::DeliverAndCrash(copy, message, done) => {
+                self.deliver(scenario, copy, message, done);
                 self.take(scenario, Step::Crash(copy));
             }
             Step::Write(copy) => self.write(copy),
@@ -141,57 +145,59 @@ impl World {
         if !checks_epochs && let Change::Commit { from, .. } = &mut sent {
             *from = self.registry.record().epoch;
         }
-        if !self.registry.swap(&sent) {
+        if !self.registry.compare_and_swap(&sent) {
             return;
         }
         for agent in &mut self.agents {
             if agent
-                .call
+                .pending_cas
                 .as_ref()
-                .is_some_and(|call| call.change == *change && !call.has_won)
+                .is_some_and(|pending_cas| pending_cas.change == *change && !pending_cas.has_won)
             {
-                agent.call = Some(Call {
+                agent.pending_cas = Some(PendingCas {
                     change: change.clone(),
                     has_won: true,
                 });
             }
         }
-        self.forget_dead_strays(scenario);
+        self.forget_refused_requests(scenario);
     }
 
     /// A swap that is refused now that its epoch has passed is refused for good.
-    fn forget_dead_strays(&mut self, scenario: &Scenario) {
+    fn forget_refused_requests(&mut self, scenario: &Scenario) {
         let record = self.registry.record();
-        let is_dead = |stray: &Change| {
-            expected_epoch(stray) < record.epoch && record.apply(stray, 0).is_err()
+        let is_dead = |request: &Change| {
+            expected_epoch(request) < record.epoch && record.apply(request, 0).is_err()
         };
-        if scenario.flaw != Some(Flaw::NoEpochCheck) && self.strays.iter().any(is_dead) {
-            self.strays.retain(|stray| !is_dead(stray));
+        if scenario.flaw != Some(Flaw::NoEpochCheck) && self.in_flight.iter().any(is_dead) {
+            self.in_flight.retain(|request| !is_dead(request));
         }
     }
 
-    fn tell(&mut self, scenario: &Scenario, copy: CopyId, news: News, actions_max: usize) {
-        let shown = match news {
-            News::Saw { version } | News::Refused { version } => Some(version),
-            News::Won => Some(self.registry.newest()),
+    fn deliver(&mut self, scenario: &Scenario, copy: CopyId, message: Message, actions_max: usize) {
+        let shown = match message {
+            Message::Record { version } | Message::Refused { version } => Some(version),
+            Message::Won => Some(self.registry.newest()),
             _ => None,
         };
-        let call = self[copy].call.clone();
+        let pending_cas = self[copy].pending_cas.clone();
         if shown.is_some_and(|version| self.registry.version(version).owner.copy == copy)
             && self[copy].opened.is_none()
-            && scenario.flaw != Some(Flaw::WitnessOnlyAtStart)
+            && scenario.flaw != Some(Flaw::RollbackCheckOnlyAtStart)
         {
-            self.ask_witness(scenario, copy);
+            self.check_high_water_mark(scenario, copy);
         }
         // A quarantine forgets the call, but its answer is on its way all the same.
-        self[copy].call = call;
+        self[copy].pending_cas = pending_cas;
         let mut machine = self[copy].machine.clone();
-        let effects = self.drive(scenario, copy, &mut machine, news);
+        let effects = self.drive(scenario, copy, &mut machine, message);
         let agent = &mut self[copy];
         agent.machine = machine;
-        match news {
-            News::Won | News::Refused { .. } => agent.call = None,
-            News::HandoffStepFailed => agent.is_open |= scenario.flaw == Some(Flaw::ReopenAfterGo),
+        match message {
+            Message::Won | Message::Refused { .. } => agent.pending_cas = None,
+            Message::HandoffStepFailed => {
+                agent.is_open |= scenario.flaw == Some(Flaw::ReopenAfterCutover)
+            }
             _ => {}
         }
         let mut actions_left = actions_max;
@@ -211,11 +217,11 @@ impl World {
             self.apply(copy, effect);
         }
         // A command that the stream would drop can do nothing more, since epochs only rise.
-        let epoch = self[copy].directory.memory.won;
+        let epoch = self[copy].directory.epochs.won;
         self[copy]
             .cutovers
             .retain(|attempt| scenario.obeys_cutover(attempt, epoch));
-        self.forget_dead_strays(scenario);
+        self.forget_refused_requests(scenario);
     }
 
     fn raise(&mut self, scenario: &Scenario, copy: CopyId, event: Event) {
@@ -247,34 +253,36 @@ impl World {
     /// The cutover names the epoch that the source has by now, as the real stream's does.
     fn send_cutover(&mut self, scenario: &Scenario, source: CopyId) {
         let attempt = self[source].cutovers.remove(0);
-        let epoch = self[source].directory.memory.won;
+        let epoch = self[source].directory.epochs.won;
         if scenario.obeys_cutover(&attempt, epoch) && self[attempt.to].takes_data_from(source) {
             self.mirror(source, attempt.to);
-            self[attempt.to].go = Some((epoch, attempt.id));
+            self[attempt.to].received_cutover = Some((epoch, attempt.id));
         }
     }
 
     fn perform(&mut self, copy: CopyId, action: Action) {
         let agent = &mut self[copy];
         match action {
-            Action::Persist(memory) => {
-                agent.directory.memory = memory;
-                agent.inbound.take_if(|stream| stream.epoch < memory.fence);
+            Action::Persist(epochs) => {
+                agent.directory.epochs = epochs;
+                agent.inbound.take_if(|stream| stream.epoch < epochs.fence);
             }
             Action::CompareAndSwap(change) => {
-                agent.call = Some(Call {
+                agent.pending_cas = Some(PendingCas {
                     change: change.clone(),
                     has_won: false,
                 });
-                if !self.strays.contains(&change) {
-                    self.strays.push(change);
-                    self.strays.sort_by_key(digest);
+                if !self.in_flight.contains(&change) {
+                    self.in_flight.push(change);
+                    self.in_flight.sort_by_key(digest);
                 }
             }
             Action::Open(epoch) => {
-                (agent.opened, agent.is_open, agent.waits_for) = (Some(epoch), true, None);
+                agent.opened = Some(epoch);
+                agent.is_open = true;
+                agent.waits_for = None;
                 agent.inbound = None;
-                agent.go = None;
+                agent.received_cutover = None;
                 self.highest_opened = self.highest_opened.max(epoch);
             }
             Action::Drain => agent.is_open = false,
@@ -312,7 +320,8 @@ impl World {
             self.raise(scenario, replica, Event::Connected(epoch));
         }
         if self[replica].machine.ownership().accepts_stream(epoch) {
-            (self[replica].inbound, self[replica].go) = (Some(Stream { source, epoch }), None);
+            self[replica].inbound = Some(Stream { source, epoch });
+            self[replica].received_cutover = None;
             // A command never reaches a later stream.
             if !self[source].cutovers.is_empty() {
                 self[source]
@@ -349,9 +358,9 @@ impl World {
         let (copy, directory) = self.snapshot.take().expect("a snapshot was taken");
         self.rolled_back = Some(copy);
         self.restart(copy, directory);
-        if directory.memory.won > Epoch::UNINITIALIZED || self.registry.record().owner.copy == copy
+        if directory.epochs.won > Epoch::UNINITIALIZED || self.registry.record().owner.copy == copy
         {
-            self.ask_witness(scenario, copy);
+            self.check_high_water_mark(scenario, copy);
         }
         self.raise(
             scenario,
@@ -360,8 +369,8 @@ impl World {
         );
     }
 
-    fn ask_witness(&mut self, scenario: &Scenario, copy: CopyId) {
-        if self.is_behind_witness(scenario, copy) {
+    fn check_high_water_mark(&mut self, scenario: &Scenario, copy: CopyId) {
+        if self.is_behind_high_water_mark(scenario, copy) {
             self.raise(scenario, copy, Event::RolledBack);
         }
     }
