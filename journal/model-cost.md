@@ -46,6 +46,27 @@ The changes were measured together, so the share of each is not known. The searc
 | a move, with an unwitnessed rollback | 43,160 | with the next |
 | a promotion, with an unwitnessed rollback | 1,012,554 | 21 |
 
+## What a later audit found
+
+The three ways of merging states, the shared hashes and the cache's key were checked again by
+reading, and are sound. Forgetting a refused compare-and-swap relies on the record's epoch never
+falling, so it would be wrong in a model that restores the registry. Three other shortcuts hid
+behaviour:
+
+- A handoff's preparation took no time in every search with a sync standby. It now takes any time in
+  the promotion by handoff or failover, which has 172,727 states instead of 128,020.
+- The owner's check of its controller and the standby's inspection always succeeded at once. A
+  comment claimed that no input can arrive during an inspection, but one can arrive before its
+  result. A new search makes both of them steps of their own that may also fail. It has 406,588
+  states. The other searches still finish them at once, so no search combines them with a rollback.
+- A record that changed a machine's state without any effect was never delivered. It now is. No count
+  of the searches without a rollback or a racing promotion changed, so this hid nothing in them.
+
+None of these found a fault. One fault was found by reading, and needs a restored registry, which the
+model lacks. A source that gave up a handoff while another claim was pending never asked for the disk
+back if that claim was refused with the old epoch. The handoff now repeats `HandoffAbandoned` until the
+ownership machine accepts it, and `crates/ownership/tests/machine.rs` has the regression test.
+
 ## The attachment fence
 
 `crates/ownership/tests/model/fence.rs` drives the shipped `GuestFence` and `Record::apply`. Records,

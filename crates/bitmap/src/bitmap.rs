@@ -1,4 +1,6 @@
-//! A bitmap whose memory and search time follow what is set, not its length.
+//! A bitmap whose memory use and search time depend on how much is set, and not on its length.
+//!
+//! The bitmap is a tree. Each level has summary bits that say which parts below it have a set bit:
 //!
 //! ```text
 //!            covers, of a disk     summary bit, one level up, means    memory
@@ -8,9 +10,10 @@
 //! ```
 //!
 //! Invariant: whenever a leaf is unlocked and has a set bit, the summary bits above it are set.
-//! Each has one guardian: a leaf's bit changes under the leaf's lock, and a branch's bit under the
-//! branch's, which is taken second and only when a leaf becomes or stops being empty. Searches
-//! read summaries without a lock, and yet never miss a bit that stays set while they run.
+//! A leaf's summary bit changes only under the leaf's lock, and a branch's summary bit only under
+//! the branch's lock. The branch's lock is taken second, and only when a leaf becomes empty or
+//! stops being empty. Searches read the summaries without a lock, and yet never miss a bit that
+//! stays set while they run.
 
 use std::{
     fmt, iter,
@@ -27,26 +30,35 @@ use crate::leaf::{LEAF_BITS, Leaf, WORD_BITS, first_one};
 
 const LEAVES_PER_BRANCH: usize = WORD_BITS;
 
-/// A set of block numbers below a fixed length, shared between threads.
+/// A set of block numbers below a fixed length, which threads can share. A *run* is a range of
+/// consecutive set bits.
 ///
-/// An operation is atomic for each bit, not for a whole range. What a thread did before it set a
-/// bit is visible to the thread that finds or takes that bit, even if it was set already.
+/// An operation is atomic for each bit, but not for a whole range. Whatever a thread did before it
+/// set a bit is visible to the thread that finds or takes that bit, even if the bit was set
+/// already.
 pub struct Bitmap {
     len: usize,
+    /// The number of set bits.
     count: AtomicU64,
+    /// The memory that has been allocated for branches and leaves.
     heap_bytes: AtomicUsize,
+    /// One bit for each branch, which is set if any leaf of that branch has a set bit.
     summary: Box<[AtomicU64]>,
     branches: Box<[OnceLock<Box<Branch>>]>,
 }
 
+/// The middle level of the tree. It is allocated when one of its bits is first set.
 struct Branch {
+    /// One bit for each leaf, which is set if that leaf has a set bit.
     summary: AtomicU64,
+    /// Held while `summary`, and this branch's bit in the bitmap's summary, are changed.
     summary_writer: Mutex<()>,
     leaves: [Mutex<Leaf>; LEAVES_PER_BRANCH],
 }
 
 impl Bitmap {
-    /// All clear. It takes 4 KiB for 2^29 bits.
+    /// Makes a bitmap of `len` clear bits. An empty bitmap of 2^29 bits, for a 2 TiB disk, takes 4
+    /// KiB.
     pub fn new(len: u64) -> Self {
         let len = usize::try_from(len).expect("a bitmap's length fits the address size");
         let branches = len.div_ceil(LEAF_BITS * LEAVES_PER_BRANCH);
@@ -63,29 +75,34 @@ impl Bitmap {
         }
     }
 
-    /// The number of bits, set or not.
+    /// Returns the number of bits, whether they are set or clear.
     pub fn len(&self) -> u64 {
         self.len as u64
     }
 
-    /// The number of set bits.
+    /// Returns the number of set bits.
     pub fn count(&self) -> u64 {
         self.count.load(SeqCst)
     }
 
-    /// Whether no bit is set.
+    /// Returns whether no bit is set.
     pub fn is_empty(&self) -> bool {
         self.count() == 0
     }
 
-    /// A leaf is freed when it becomes all clear or all set. Branches stay.
+    /// Returns the memory that the bitmap uses. A leaf's memory is freed when the leaf becomes all
+    /// clear or all set. A branch's memory is never freed.
     pub fn memory_bytes(&self) -> usize {
         let fixed = size_of::<Self>() + size_of_val(&*self.summary) + size_of_val(&*self.branches);
         fixed + self.heap_bytes.load(SeqCst)
     }
 
+    /// Sets every bit in `bits`.
+    ///
     /// # Panics
-    /// If `bits` reaches past the end: a mark that is dropped is a write that is lost.
+    ///
+    /// Panics if `bits` reaches past the end. Ignoring those bits would lose track of a guest's
+    /// write.
     pub fn set(&self, bits: Range<u64>) {
         assert!(
             bits.is_empty() || bits.end <= self.len(),
@@ -99,6 +116,7 @@ impl Bitmap {
         }
     }
 
+    /// Clears every bit in `bits`. Bits past the end are ignored.
     pub fn clear(&self, bits: Range<u64>) {
         let mut rest = self.clip(bits);
         while let Some(mut leaf) = self.next_leaf(&rest) {
@@ -107,18 +125,21 @@ impl Bitmap {
         }
     }
 
+    /// Returns whether `bit` is set.
     pub fn contains(&self, bit: u64) -> bool {
         self.next_run(bit..bit.saturating_add(1)).is_some()
     }
 
-    /// The first run of set bits, clipped to `within`. It costs time for the run's own length,
-    /// and one word's load for every 2^27 clear bits skipped.
+    /// Returns the first run of set bits, clipped to `within`.
+    ///
+    /// The time taken grows with the run's length. Skipping clear bits costs one load for every
+    /// 2^27 of them.
     pub fn next_run(&self, within: Range<u64>) -> Option<Range<u64>> {
         self.find_run(self.clip(within), usize::MAX, |_, _| {})
     }
 
-    /// The runs of set bits in order, clipped to `within`. No lock is held between them, and a
-    /// bit that is set once the iteration has begun may be passed over.
+    /// Returns the runs of set bits in ascending order, clipped to `within`. No lock is held
+    /// between two runs, so a bit that is set after the iteration has begun may be missed.
     pub fn runs(&self, within: Range<u64>) -> impl Iterator<Item = Range<u64>> {
         let mut rest = self.clip(within);
         iter::from_fn(move || {
@@ -130,8 +151,10 @@ impl Bitmap {
         })
     }
 
-    /// Clears and returns the first run in `within`, or its first `len_max` bits. A racing `set`
-    /// is either returned or stays set, and racing takers never get the same mark.
+    /// Clears and returns the first run in `within`, or the first `len_max` bits of that run.
+    ///
+    /// A bit that another thread sets meanwhile is either returned or stays set. Two threads that
+    /// take runs at once never both get a bit that was set only once.
     pub fn take_run(&self, within: Range<u64>, len_max: u64) -> Option<Range<u64>> {
         assert!(len_max > 0, "a run has at least one bit");
         let len_max = usize::try_from(len_max).unwrap_or(usize::MAX);
@@ -140,7 +163,8 @@ impl Bitmap {
         })
     }
 
-    /// Calls `visit` on each leaf's part of the run, under the lock that it was found under.
+    /// Finds the first run in `within`, up to `len_max` bits. It calls `visit` with each leaf's
+    /// part of the run, before it releases the lock under which it found that part.
     fn find_run(
         &self,
         mut within: Range<usize>,
@@ -211,7 +235,8 @@ impl Bitmap {
     fn flip_summaries(&self, leaf_index: usize) {
         let index = leaf_index / LEAVES_PER_BRANCH;
         let branch = self.branch(index);
-        // Without it, a mark in a sibling leaf could return before the branch's bit was set.
+        // Without this lock, a `set` in a sibling leaf could return before the branch's bit was
+        // set.
         let _writer = branch.summary_writer.lock();
         let leaf_bit = 1 << (leaf_index % LEAVES_PER_BRANCH);
         let other_leaves = branch.summary.fetch_xor(leaf_bit, SeqCst) & !leaf_bit;
@@ -236,8 +261,10 @@ impl fmt::Debug for Bitmap {
     }
 }
 
-/// Takes the bitmap's bit numbers, and keeps its totals and summaries in step with the leaf.
-/// Ranges must overlap the leaf, and are clipped to it.
+/// A leaf whose lock is held. It translates the bitmap's bit numbers to the leaf's, and keeps the
+/// bitmap's totals and summaries consistent with the leaf.
+///
+/// A range that is passed to it must overlap the leaf, and is clipped to the leaf.
 struct LockedLeaf<'a> {
     bitmap: &'a Bitmap,
     index: usize,
@@ -269,7 +296,7 @@ impl LockedLeaf<'_> {
         self.leaf.assign(bits, value);
         let count = self.leaf.count();
         let bytes = self.leaf.heap_bytes();
-        // Adding a wrapped difference subtracts.
+        // If a total has fallen, the difference wraps around, and adding it subtracts.
         if count != old_count {
             self.bitmap
                 .count

@@ -1,16 +1,20 @@
-//! The bottom of the tree: a fixed number of bits, used by one thread at a time.
+//! The bottom level of a bitmap's tree. A leaf holds a fixed number of bits, and is used by one
+//! thread at a time.
 
 use std::ops::Range;
 
 pub(crate) const WORD_BITS: usize = u64::BITS as usize;
 const WORDS: usize = 512;
-/// 4 KiB of memory, for 128 MiB of a disk with 4 KiB blocks.
+/// The number of bits in a leaf. They take one 4 KiB page, and cover 128 MiB of a disk with 4 KiB
+/// blocks.
 pub(crate) const LEAF_BITS: usize = WORDS * WORD_BITS;
 
-/// Invariant: `Mixed` has both set and clear bits.
+/// The bits of one leaf, in one of two representations.
 pub(crate) enum Leaf {
-    /// Clear, full, one lone write or a sequential writer's trail: none needs memory of its own.
+    /// The set bits are one consecutive run, which needs no allocation. This covers a leaf that is
+    /// clear, one that is full, a single write and a sequential writer.
     Run(Range<usize>),
+    /// The bits are stored one by one. Invariant: some of them are set, and some are clear.
     Mixed(Box<Words>),
 }
 
@@ -20,7 +24,10 @@ impl Default for Leaf {
     }
 }
 
-/// Invariant: bit `n` of `summary` is set exactly when `words[n]` is not zero.
+/// A leaf's bits as an array, with a summary that lets a search skip words that are zero.
+///
+/// Invariant: bit `n` of `summary` is set exactly when `words[n]` is not zero, and `count` is the
+/// number of set bits in `words`.
 #[repr(C)] // Keeps the count and the summary side by side.
 pub(crate) struct Words {
     count: usize,
@@ -44,7 +51,7 @@ impl Leaf {
         }
     }
 
-    /// `bits` must not be empty.
+    /// Sets or clears `bits`, which must not be empty.
     pub(crate) fn assign(&mut self, bits: Range<usize>, value: bool) {
         debug_assert!(
             bits.start <= bits.end && bits.end <= LEAF_BITS,
@@ -79,7 +86,7 @@ impl Leaf {
         }
     }
 
-    /// The first run of set bits, clipped to `within`, and to `len_max` bits.
+    /// Returns the first run of set bits, clipped to `within` and to at most `len_max` bits.
     pub(crate) fn next_run(&self, within: Range<usize>, len_max: usize) -> Option<Range<usize>> {
         let start = match self {
             Self::Run(run) => run.start.max(within.start),
@@ -96,7 +103,7 @@ impl Leaf {
     }
 }
 
-/// `None` if the result is two runs.
+/// Returns `run` with `bits` added, or `None` if that makes two separate runs.
 fn union(run: &Range<usize>, bits: &Range<usize>) -> Option<Range<usize>> {
     if run.is_empty() {
         return Some(bits.clone());
@@ -105,7 +112,7 @@ fn union(run: &Range<usize>, bits: &Range<usize>) -> Option<Range<usize>> {
     touching.then(|| run.start.min(bits.start)..run.end.max(bits.end))
 }
 
-/// `None` if the result is two runs.
+/// Returns `run` with `bits` removed, or `None` if that makes two separate runs.
 fn difference(run: &Range<usize>, bits: &Range<usize>) -> Option<Range<usize>> {
     let before = run.start..run.end.min(bits.start);
     let after = run.start.max(bits.end)..run.end;
@@ -132,9 +139,11 @@ impl Words {
         }
     }
 
+    /// Returns the first set bit at or after `from`.
     fn next_set(&self, from: usize) -> Option<usize> {
         let mut next_word = from / WORD_BITS;
-        // Twice at most: only the first word can have all its bits before `from`.
+        // This loops at most twice, because only the first word can have all of its set bits before
+        // `from`.
         loop {
             let index = first_one(next_word..WORDS, |index| self.summary[index])?;
             let bits = from.max(index * WORD_BITS)..(index + 1) * WORD_BITS;
@@ -150,7 +159,7 @@ fn assign_mask(word: u64, mask: u64, value: bool) -> u64 {
     if value { word | mask } else { word & !mask }
 }
 
-/// The first set bit among `bits`, in the array whose words `word` reads.
+/// Returns the first set bit among `bits`, in an array whose word at an index is `word(index)`.
 pub(crate) fn first_one(bits: Range<usize>, word: impl Fn(usize) -> u64) -> Option<usize> {
     let mut at = bits.start;
     while at < bits.end {

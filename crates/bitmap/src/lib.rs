@@ -1,9 +1,11 @@
-//! Sets of block numbers, with no I/O.
+//! Two in-memory sets of block numbers.
 //!
-//! [`Bitmap`] is for what guests dirty: any number of scattered blocks, marked from many
-//! threads. [`RangeSet`] is for one owner's few long ranges, such as the blocks in flight.
+//! [`Bitmap`] tracks the blocks that guests have written. It holds any number of scattered blocks,
+//! and many threads can update it at once. [`RangeSet`] holds a few long ranges for one thread,
+//! such as the blocks that have been sent but not yet acknowledged.
 
 #![forbid(unsafe_code)]
+#![warn(missing_docs)]
 
 mod bitmap;
 mod leaf;

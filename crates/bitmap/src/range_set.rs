@@ -1,10 +1,14 @@
-//! A few long ranges, for one owner.
+//! A set of numbers that is stored as a few long ranges.
+//!
+//! The `rangemap` crate has a similar set, but is not a direct substitute. Callers here pass empty
+//! ranges, on which that crate panics, and they need overlapping ranges to be clipped.
 
 use std::{collections::BTreeMap, fmt, ops::Range};
 
-/// A set of numbers, kept as ranges.
+/// A set of numbers, stored as half-open ranges.
 ///
-/// Invariant: no range is empty, and no two overlap or touch, so equal sets compare equal.
+/// Invariant: no range is empty, and no two ranges overlap or touch. Two sets with the same numbers
+/// therefore compare equal.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct RangeSet {
     end_by_start: BTreeMap<u64, u64>,
@@ -12,24 +16,27 @@ pub struct RangeSet {
 }
 
 impl RangeSet {
+    /// Makes an empty set.
     pub fn new() -> Self {
         Self::default()
     }
 
-    /// The number of elements, not of ranges.
+    /// Returns how many numbers are in the set.
     pub fn count(&self) -> u64 {
         self.count
     }
 
-    /// The number of separate ranges.
+    /// Returns how many separate ranges the set has.
     pub fn range_count(&self) -> usize {
         self.end_by_start.len()
     }
 
+    /// Returns whether the set has no numbers.
     pub fn is_empty(&self) -> bool {
         self.count == 0
     }
 
+    /// Adds every number in `range`, which may be empty.
     pub fn insert(&mut self, range: Range<u64>) {
         if range.is_empty() {
             return;
@@ -42,6 +49,7 @@ impl RangeSet {
         self.add(start..end);
     }
 
+    /// Removes every number in `range`, which may be empty.
     pub fn remove(&mut self, range: Range<u64>) {
         if range.is_empty() {
             return;
@@ -52,12 +60,12 @@ impl RangeSet {
         }
     }
 
-    /// The ranges, in order.
+    /// Returns the ranges in ascending order.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = Range<u64>> {
         self.end_by_start.iter().map(|(&start, &end)| start..end)
     }
 
-    /// The ranges that overlap `within`, in order, clipped to it.
+    /// Returns the ranges that overlap `within`, in ascending order and clipped to `within`.
     pub fn overlapping(&self, within: Range<u64>) -> impl Iterator<Item = Range<u64>> {
         let Range {
             start: from,
@@ -70,7 +78,8 @@ impl RangeSet {
         clipped.filter(|range| !range.is_empty())
     }
 
-    /// Takes out the last range that starts at or before `start_max`, if it reaches `end_min`.
+    /// Removes and returns the last range that starts at or before `start_max`, provided that it
+    /// ends at or after `end_min`.
     fn take_last(&mut self, start_max: u64, end_min: u64) -> Option<Range<u64>> {
         let last = self.end_by_start.range(..=start_max).next_back();
         let (&start, &end) = last.filter(|(_, end)| **end >= end_min)?;
@@ -79,7 +88,7 @@ impl RangeSet {
         Some(start..end)
     }
 
-    /// `range` must touch no other.
+    /// Stores `range` unless it is empty. It must not overlap or touch a stored range.
     fn add(&mut self, range: Range<u64>) {
         if !range.is_empty() {
             self.end_by_start.insert(range.start, range.end);

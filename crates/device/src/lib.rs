@@ -1,83 +1,117 @@
-//! The one trait between what guests speak and what stores their bytes.
+//! The interface between the protocols that guests speak and the storage behind them.
 //!
-//! A request is a value, so that it can be forwarded to another host and tried again.
+//! The NBD and vhost-user servers translate each guest's command into a [`Request`], and pass it to
+//! a [`BlockDevice`]. A request is a plain value, so it can be forwarded to another host and
+//! retried.
+
+#![warn(missing_docs)]
 
 use bytes::Bytes;
 
-/// Offsets and lengths are multiples of this.
+/// The size of a sector. Every request's offset and length is a multiple of it.
 pub const SECTOR_BYTES: u64 = 512;
 
-/// The largest disk.
+/// The size of the largest disk that Tidewater accepts, which is 64 TiB.
 pub const DISK_BYTES_MAX: u64 = 64 << 40;
 
-/// The most that one read or write may carry.
+/// The most data that one read or write may carry. The NBD specification advises clients to assume
+/// this maximum when a server states none.
 pub const PAYLOAD_BYTES_MAX: u32 = 32 << 20;
 
 /// A disk as one guest connection sees it.
 ///
-/// Each connection has a thread to itself, so `execute` may block briefly on that guest's own
-/// disk (a write to the page cache, say). Anything slower yields.
+/// Each connection has a thread to itself. So `execute` may block briefly on that guest's own disk,
+/// for example to write to the page cache. It must yield during anything slower.
 pub trait BlockDevice: Send + Sync + 'static {
+    /// Returns the disk's size.
     fn size_bytes(&self) -> u64;
 
+    /// Returns whether every write to this device is refused.
     fn is_read_only(&self) -> bool;
 
-    /// Requests may overlap in time, and finish in any order. The caller has passed each through
-    /// [`Request::check`], and polls it to its end, even if the guest has gone.
+    /// Carries out one request. Several may be in progress at once, and may finish in any order.
+    ///
+    /// The caller must have passed the request through [`Request::check`]. It must poll the future
+    /// to its end, even if the guest has disconnected.
     fn execute(&self, request: Request) -> impl Future<Output = Result<Reply, Error>> + Send;
 
-    /// The guest has gone without waiting for its answers. Requests that have not touched the disk
-    /// should end now, or they could land over what it writes when it is back.
+    /// Tells the device that the guest has disconnected without waiting for its replies.
+    ///
+    /// Requests that have not touched the disk should end now. They could otherwise overwrite what
+    /// the guest writes after it reconnects.
     fn hang_up(&self) {}
 
-    /// Replies have been given to the guest's TCP socket. If the guest is dead, a reset will follow.
+    /// Tells the device that replies were written to the guest's TCP socket. If the guest is dead,
+    /// its host will respond with a TCP reset.
     fn replies_sent(&self) {}
 }
 
+/// One command from a guest. Offsets and lengths are in bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
+    /// Reads a range, and is answered with [`Reply::Data`].
     Read {
+        /// Where the range starts.
         offset: u64,
+        /// How many bytes to read.
         length: u32,
     },
+    /// Writes a range.
     Write {
+        /// Where the range starts.
         offset: u64,
+        /// The bytes to write.
         data: Bytes,
+        /// Force unit access: the write must be durable before it is acknowledged.
         fua: bool,
     },
-    /// A trim or a write of zeroes: either way the range reads as zeroes, and takes no space.
+    /// Trims a range or writes zeroes to it. Either way the range then reads as zeroes, and takes
+    /// no space.
     Zero {
+        /// Where the range starts.
         offset: u64,
+        /// How many bytes to set to zero.
         length: u64,
+        /// Force unit access: the change must be durable before it is acknowledged.
         fua: bool,
     },
-    /// Covers every write acknowledged before it, on any connection to the disk.
+    /// Makes every write durable that was acknowledged before it, on any connection to the disk.
     Flush,
-    /// Asks which parts of the range are holes.
+    /// Asks which parts of a range are holes, and is answered with [`Reply::Extents`].
     Extents {
+        /// Where the range starts.
         offset: u64,
+        /// How many bytes to describe.
         length: u64,
     },
 }
 
+/// The result of a [`Request`] that has succeeded.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
+    /// A write, a zeroing or a flush has finished.
     Done,
+    /// The bytes that were read.
     Data(Bytes),
-    /// At least one extent, consecutive from the request's offset. They may stop short of its end.
+    /// One or more consecutive extents, starting at the request's offset. They may stop short of
+    /// the end of the requested range.
     Extents(Vec<Extent>),
 }
 
+/// A range of a disk that is either all hole or all data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {
+    /// The extent's length in bytes.
     pub length: u64,
-    /// A hole takes no space and reads as zeroes.
+    /// Whether the extent is a hole, which takes no space and reads as zeroes.
     pub hole: bool,
 }
 
+/// Why a [`Request`] failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// The request had no effect, and never will.
+    /// The copy does not own the disk. The request had no effect and never will, so it can be
+    /// retried at the owner.
     #[error("this copy does not own the disk")]
     NotOwner,
     /// The export is a standby's, or it is a plain export of a disk that is attached.
@@ -86,20 +120,28 @@ pub enum Error {
     /// The request had no effect, and neither will any other from the same attachment.
     #[error("this attachment has been fenced or detached")]
     Fenced,
+    /// The request's range is empty, misaligned, too long or outside the disk.
     #[error("{length} bytes at {offset} are misaligned, too many or outside the disk")]
-    Invalid { offset: u64, length: u64 },
+    Invalid {
+        /// The request's offset.
+        offset: u64,
+        /// The request's length.
+        length: u64,
+    },
+    /// The host's file system is full, or a write reaches past the end of the disk.
     #[error("no space is left for the write")]
     NoSpace,
-    /// A write that fails like this may or may not have landed.
+    /// The storage failed. A write that fails in this way may or may not have reached the disk.
     #[error("I/O error: {0}")]
     Io(String),
-    /// Any answer could mislead the guest, so its connection must be dropped without one.
+    /// Any reply could mislead the guest, so its connection must be closed without one.
     #[error("the connection cannot go on: {0}")]
     MustDisconnect(String),
 }
 
 impl Request {
-    /// The one gate for requests from outside.
+    /// Checks that `device` can carry out this request. Every request from a guest or a peer must
+    /// pass this check before it is executed.
     pub fn check(&self, device: &impl BlockDevice) -> Result<(), Error> {
         let (offset, length, carries_data) = match self {
             Self::Flush => return Ok(()),
@@ -126,6 +168,7 @@ impl Request {
         }
     }
 
+    /// Returns whether this request changes the disk's contents.
     pub fn is_write(&self) -> bool {
         matches!(self, Self::Write { .. } | Self::Zero { .. })
     }

@@ -73,7 +73,8 @@ pub enum AttachMode {
 pub struct Attachments {
     /// The highest number that any attachment of the disk has had.
     issued: AttachmentNumber,
-    /// Oldest first. The oldest may write. The others are newcomers, which a migration has added.
+    /// The attachments, oldest first. Only the oldest may write. The others are *newcomers*: a live
+    /// migration has added them, and their guests have not written yet.
     live: Vec<Attachment>,
 }
 
@@ -133,7 +134,7 @@ impl Attachments {
         self.has_issued(number) && self.get(number).is_none()
     }
 
-    /// Combines two versions of the list. An attachment that either has fenced stays fenced.
+    /// Combines two versions of the list. An attachment that is fenced in either one stays fenced.
     #[must_use]
     pub fn merge(&self, other: &Self) -> Self {
         let (newer, older) = if self.issued >= other.issued {

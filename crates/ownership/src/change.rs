@@ -1,8 +1,9 @@
-//! Every way in which a record can change.
+//! Every way in which a disk record can change.
 //!
-//! A change may be delayed for any time, and may arrive twice. So each that a copy asks for names
-//! what it expects to find, in terms that never recur: an epoch, a move or a copy. A controller's
-//! order that arrives twice may be obeyed twice, but never gives one copy two parts.
+//! A request for a change may be delayed for any time, and may arrive twice. So each change that a
+//! copy requests names what it expects to find in the record, using values that are never reused:
+//! an epoch, a move's id or a copy's id. A controller's change that arrives twice may be applied
+//! twice, but it never gives one copy two roles.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,138 +11,199 @@ use crate::attachments::{AttachMode, AttachmentNumber, Attachments};
 use crate::ids::{CopyId, Epoch, HostName, MoveId, Position};
 use crate::record::{CopyLocation, KeepReason, Mode, Move, MoveStats};
 
+/// One change to a [`crate::DiskRecord`], which [`crate::DiskRecord::apply`] carries out or
+/// refuses.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Change {
-    // What a copy asks for itself.
-    /// The owner takes the next epoch: at start-up, after a "go" that went unanswered, and to
-    /// carry on without its sync standby. `lost_writes` admits that unflushed ones may be gone.
+    // The changes that a copy requests for itself.
+    /// The owner takes the next epoch. It does so at start-up, after a cutover that got no
+    /// response, and in order to carry on without its sync standby.
     Claim {
+        /// The owner's copy.
         copy: CopyId,
+        /// The epoch that the record must be at.
         from: Epoch,
+        /// Whether acknowledged writes that were not flushed may be gone. This ends the write
+        /// session.
         lost_writes: bool,
+        /// The size of the copy's image. Only the first claim stores it, which an import relies on.
         size_bytes: u64,
     },
-    /// The destination takes the next epoch, after "go".
+    /// A move's destination takes the next epoch, after it has received the cutover.
     Commit {
+        /// The destination's copy.
         copy: CopyId,
+        /// The epoch that the cutover named, which the record must be at.
         from: Epoch,
+        /// The move that this completes.
         id: MoveId,
+        /// The statistics to store with the move's outcome.
         #[serde(rename = "tally")]
         move_stats: MoveStats,
     },
-    /// An in-sync standby that has fenced `from` takes the next epoch.
+    /// An in-sync standby that has fenced the owner takes the next epoch.
     #[serde(rename = "Seize")]
     Failover {
+        /// The standby's copy.
         copy: CopyId,
+        /// The epoch that the standby has fenced, which the record must be at.
         from: Epoch,
+        /// The promotion that this completes.
         id: MoveId,
+        /// Whether acknowledged writes that were not flushed may be gone. This ends the write
+        /// session.
         lost_writes: bool,
     },
-    /// A rebuilt copy takes the next epoch, with the point of a standby that has fenced `from`.
+    /// A copy that was rebuilt from the standby's recovery point takes the next epoch.
     #[serde(rename = "Supplant")]
     PromoteRebuilt {
+        /// The rebuilt copy.
         copy: CopyId,
+        /// The epoch that the standby had fenced, which the record must be at.
         from: Epoch,
     },
-    /// The owner lists its sync standby as in sync.
+    /// The owner marks its sync standby as in sync.
     #[serde(rename = "Enrol")]
     MarkInSync {
+        /// The owner's copy.
         copy: CopyId,
+        /// The standby's copy.
         standby: CopyId,
+        /// A position that the standby durably holds. The record must be at this position's epoch.
         from: Position,
     },
-    /// A discarded copy has been deleted.
+    /// A host reports that it has deleted a discarded copy, which removes the copy from the record.
     Release {
+        /// The deleted copy.
         copy: CopyId,
     },
     /// A migrating guest is about to write for the first time, so the owner has every older
     /// attachment fenced.
     TakeOver {
+        /// The owner's copy.
         copy: CopyId,
+        /// The migrating guest's attachment.
         attachment: AttachmentNumber,
     },
 
-    // What a controller decides.
+    // The changes that a controller decides on.
+    /// Starts or queues a move. The disk must not have another one.
     StartMove(Move),
+    /// Takes a move out of the queue, so that its source starts to send.
     Admit(MoveId),
-    /// Sends a move elsewhere, and back to the queue.
+    /// Gives a move another destination, and puts it back in the queue.
     Redirect {
+        /// The move to redirect.
         id: MoveId,
+        /// The new destination.
         to: CopyLocation,
     },
+    /// Lets a held move go on to its handoff.
     #[serde(rename = "LetGo")]
     ReleaseHold(MoveId),
+    /// Changes a move's rate limit.
     SetLimit {
+        /// The move to limit.
         id: MoveId,
+        /// The new limit, or `None` to remove it.
         bytes_per_second: Option<u64>,
     },
+    /// Ends a move on request. The disk stays with its owner.
     Abort(MoveId),
+    /// Ends a move that cannot be completed. The disk stays with its owner.
     Fail {
+        /// The move that has failed.
         id: MoveId,
+        /// The explanation that operators see.
         reason: String,
     },
+    /// Gives the disk a standby. It must not have one yet.
     AddStandby {
+        /// The standby's new copy.
         #[serde(rename = "holder")]
         location: CopyLocation,
+        /// Whether guests' writes are to wait for the standby.
         mode: Mode,
     },
+    /// Discards the standby and any replacement for it. This is refused during a promotion.
     RemoveStandby,
     /// Starts, changes or cancels the seeding of a replacement for the standby.
     RehomeStandby(Option<CopyLocation>),
+    /// Makes the replacement the standby, and discards the old standby.
     ReplaceStandby {
+        /// The replacement's copy.
         with: CopyId,
     },
-    /// Has the owner's host make this copy from the standby.
+    /// Tells the owner's host to make a new copy from the standby, which must be in sync.
     Rebuild {
+        /// The id of the new copy.
         copy: CopyId,
     },
-    /// Retires a standby or a move's destination that can take no stream any more. A new copy with
-    /// the id `replacement` takes its part, on the same host.
+    /// Retires a standby or a move's destination that can no longer accept a stream, and gives its
+    /// role to a new copy on the same host.
     Reseed {
+        /// The replica to retire.
         #[serde(rename = "holder")]
         location: CopyLocation,
+        /// The id of the new copy.
         replacement: CopyId,
     },
-    /// Lets its host delete a retired copy. This is refused for a copy that is kept.
+    /// Lets a retired copy's host delete it. This is refused for a copy that is kept.
     Discard {
+        /// The retired copy.
         copy: CopyId,
     },
     /// Retires a copy that may hold flushed writes which the owner lacks, and keeps it until an
     /// operator discards it. The record need not name the copy yet.
     Keep {
+        /// The copy to keep.
         #[serde(rename = "holder")]
         location: CopyLocation,
         /// The epoch of the copy's newest writes.
         owned: Epoch,
+        /// Why the copy may hold writes that the owner lacks.
         reason: KeepReason,
-        /// If the copy has a part in the disk, a new copy with this id takes it, on the same host.
-        /// A replica is then seeded again. An owner is missing, so the disk is unavailable.
+        /// If the copy has a role in the disk, a new copy with this id takes that role on the same
+        /// host. A new replica is then seeded. A new owner has no data, so the disk is unavailable.
         replacement: CopyId,
     },
-    /// An operator's order to delete a copy that is kept.
+    /// Lets a kept copy's host delete it. Only an operator may order this.
     DiscardKept {
+        /// The kept copy.
         copy: CopyId,
     },
+    /// Makes the disk larger. This is refused during a move.
     Grow {
+        /// The new size, which must not be smaller than the current one.
         size_bytes: u64,
     },
+    /// Attaches the disk to a host. The mode says what happens to attachments on other hosts.
     Attach(HostName, AttachMode),
+    /// Fences the host's attachment, if it has one, and removes its socket.
     Detach(HostName),
-    /// Brings a record that was restored from a backup up to the attachments that a copy stored.
+    /// Updates a record that was restored from a backup with the attachments that a copy has
+    /// stored.
     AdoptAttachments(Attachments),
+    /// Deletes the disk. This ends its move and its attachments, and discards every copy that is
+    /// not kept.
     Delete,
-    /// Brings a record that was restored from a backup up to what a copy has won since.
+    /// Updates a record that was restored from a backup with an epoch that a copy has won since.
     Adopt {
+        /// The copy that won the epoch.
         owner: CopyLocation,
+        /// The epoch that it won, which must be higher than the record's.
         epoch: Epoch,
+        /// The epoch since which no acknowledged write can have been lost.
         #[serde(rename = "unbroken_since")]
         no_loss_since: Epoch,
+        /// The size of that copy. The record keeps its own size if that is larger.
         size_bytes: u64,
     },
 }
 
 impl Change {
-    /// The copy that asks for this. Only its host may; all other changes are a controller's.
+    /// Returns the copy that requests this change, or `None` for a controller's change. Only that
+    /// copy's host is allowed to send the request.
     pub fn requesting_copy(&self) -> Option<CopyId> {
         match self {
             Self::Claim { copy, .. }
@@ -155,7 +217,7 @@ impl Change {
         }
     }
 
-    /// The epoch that this would win.
+    /// Returns the epoch that the requesting copy wins if this change is applied, if it wins any.
     pub fn target_epoch(&self) -> Option<Epoch> {
         match self {
             Self::Claim { from, .. }

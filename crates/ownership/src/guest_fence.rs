@@ -9,10 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::attachments::{AttachmentNumber, Attachments};
 
-/// On whose behalf a request is made.
+/// The guest or client on whose behalf a request is made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Requester {
-    /// A client of a plain export, which may write only while the disk has no attachment.
+    /// A client of a plain export, which is one whose name includes no attachment. It may write
+    /// only while the disk has no attachment.
     Plain,
     /// The guest of this attachment.
     Attached(AttachmentNumber),
@@ -25,7 +26,8 @@ pub enum Admission {
     Admit,
     /// Ask again after the fence has changed.
     Wait,
-    /// Like `Wait`, for a newcomer's first write. [`GuestFence::wanted_takeover`] has changed.
+    /// Ask again after the fence has changed. This is a migrating guest's first write, so
+    /// [`GuestFence::wanted_takeover`] has changed and the caller must act on it.
     WaitAndTakeOver,
     /// Refuse this write, because it came through a plain export and the disk is attached.
     ReadOnly,
@@ -41,12 +43,13 @@ pub enum Admission {
 /// attachment, the caller asks the registry for [`crate::Change::TakeOver`] and learns the result.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct GuestFence {
-    /// All that this copy has heard. Refusals are based on this list.
+    /// The merge of every list that this copy has received. Refusals are based on it.
     known: Attachments,
     /// The list that is durable, and whose writer is the only one with writes in progress.
     enforced: Attachments,
+    /// The number of writes that have been admitted and have not finished.
     writes_in_progress: usize,
-    /// The newest newcomer that has tried to write.
+    /// The newest attachment of a migrating guest that has tried to write.
     takeover: Option<AttachmentNumber>,
 }
 
@@ -61,7 +64,8 @@ impl GuestFence {
         }
     }
 
-    /// Takes in a list from the registry, however old. Returns whether it held anything new.
+    /// Merges in a list from the registry, which may be of any age. Returns whether it held
+    /// anything new.
     pub fn learn(&mut self, received: &Attachments) -> bool {
         let merged = self.known.merge(received);
         let is_new = merged != self.known;
@@ -106,7 +110,8 @@ impl GuestFence {
         self.writes_in_progress == 0 && self.known.writer() != self.enforced.writer()
     }
 
-    /// The newcomer whose write is waiting for the registry to fence the older attachments.
+    /// Returns the migrating guest's attachment whose write is waiting for the registry to fence
+    /// the older attachments.
     pub fn wanted_takeover(&self) -> Option<AttachmentNumber> {
         let is_newcomer = |number: &AttachmentNumber| {
             self.known.get(*number).is_some() && self.known.writer() != Some(*number)
@@ -134,7 +139,8 @@ impl GuestFence {
         true
     }
 
-    /// The list that is durable and in force. No write that it forbids can land any more.
+    /// Returns the list that is durable and in force. No write that it forbids can reach the disk
+    /// any more.
     pub fn enforced(&self) -> &Attachments {
         &self.enforced
     }

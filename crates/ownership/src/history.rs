@@ -23,8 +23,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{Epoch, Position};
 
-/// An entry takes at most 31 bytes, so a full history fits one block of 4 KiB. Replacing the stored
-/// history then needs no new space, and an owner can start on a full file system.
+/// The most restarts in a history. An entry takes at most 31 bytes, so a full history fits one
+/// block of 4 KiB. Replacing the stored history then needs no new space, and an owner can start on
+/// a full file system.
 const RESTARTS_MAX: usize = 120;
 
 /// The grounds on which a restarted owner took its copy to be current.
@@ -32,7 +33,7 @@ const RESTARTS_MAX: usize = 120;
 pub enum StartGrounds {
     /// Its files had not been touched, or every replica said that it was not ahead.
     Proven,
-    /// Nothing spoke against it, but some replica could not be asked.
+    /// There was no sign of a rollback, but some replica could not be asked.
     Presumed,
     /// An operator told it not to wait for a replica, and accepted that writes may be missing.
     Forced,
@@ -88,7 +89,7 @@ impl RestartHistory {
     /// crashes again and again does not push out the restarts that matter.
     pub fn record(&mut self, mut restart: Restart) {
         // An owner that died after storing an entry, but before storing its epoch, starts from the
-        // same position again. What was in doubt then still is.
+        // same position again. The new entry keeps the weaker of the two grounds.
         if let Some(unfinished) = self.0.pop_if(|last| last.from == restart.from) {
             restart.grounds = restart.grounds.max(unfinished.grounds);
         }

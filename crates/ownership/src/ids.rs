@@ -1,4 +1,5 @@
-//! Names and numbers that must not mix.
+//! The identifiers, names and counters of disks. Each has its own type, so that they cannot be
+//! mixed up.
 
 use std::fmt;
 use std::num::ParseIntError;
@@ -6,16 +7,21 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-/// One period of ownership of a disk. It only grows, and has one owner.
+/// The number of one period of ownership of a disk. Each epoch has exactly one owner.
+///
+/// The epoch rises whenever the owner changes or restarts, so a message from an earlier owner can
+/// be recognized and refused.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct Epoch(pub u64);
 
 impl Epoch {
-    /// A disk whose first copy has not been made yet.
+    /// The epoch of a disk whose first copy has not been made yet. It is also the `won` epoch of a
+    /// copy that has never owned its disk.
     pub const UNINITIALIZED: Self = Self(0);
 
+    /// Returns the epoch after this one.
     #[must_use]
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))
@@ -83,10 +89,10 @@ impl fmt::Display for Position {
     }
 }
 
-/// A disk for all time. Its name may be used again; this never is.
+/// The permanent identity of a disk. A deleted disk's name may be used again, but its id never is.
 pub type DiskId = uuid::Uuid;
 
-/// Gives a type its text form in JSON as well.
+/// Serializes a type as its `Display` text, and deserializes it with `FromStr`.
 macro_rules! serde_as_text {
     ($name:ident) => {
         impl Serialize for $name {
@@ -105,13 +111,14 @@ macro_rules! serde_as_text {
     };
 }
 
+/// Defines a random 64-bit id that is written as 16 hexadecimal digits.
 macro_rules! random_id {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
         pub struct $name(pub u64);
 
-        /// As operators see it, so that they can search a log for it.
+        /// Prints the id as operators see it, so that they can search a log for it.
         impl fmt::Debug for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
                 fmt::Display::fmt(self, formatter)
@@ -137,15 +144,18 @@ macro_rules! random_id {
 }
 
 random_id! {
-    /// One copy of a disk. Random and never reused: old bytes that seed a copy get a new one.
+    /// Identifies one copy of a disk. It is random and never reused. When an old copy's data seeds
+    /// a new copy, the new copy gets a new id.
     CopyId
 }
 
 random_id! {
-    /// One move. Random and never reused.
+    /// Identifies one move. It is random and never reused.
     MoveId
 }
 
+/// The error for text that is not a valid [`DiskName`] or [`HostName`]. It holds the start of that
+/// text.
 #[derive(Debug, thiserror::Error)]
 #[error(
     "{0:?} is not a valid name: use up to 128 letters, digits, '.', '_' and '-', starting with a \
@@ -163,6 +173,7 @@ fn check_name(text: &str) -> Result<(), BadName> {
     }
 }
 
+/// Defines a string type whose values have all passed `check_name`.
 macro_rules! name {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*
@@ -170,6 +181,7 @@ macro_rules! name {
         pub struct $name(std::sync::Arc<str>);
 
         impl $name {
+            /// Returns the name as text.
             pub fn as_str(&self) -> &str {
                 &self.0
             }
@@ -194,11 +206,11 @@ macro_rules! name {
 }
 
 name! {
-    /// Safe in a path, a URL and an export's name.
+    /// A disk's name. It is safe to use in a path, a URL and an export's name without escaping.
     DiskName
 }
 
 name! {
-    /// Safe in a path and a URL.
+    /// A host's name. It is safe to use in a path and a URL without escaping.
     HostName
 }

@@ -1,10 +1,32 @@
-//! Who may write to a disk. Nothing here does I/O or reads a clock.
+//! Decides which copy of a disk may serve it, and which guest may write to it.
 //!
-//! The registry holds one [`DiskRecord`] for each disk. It changes only through [`DiskRecord::apply`],
-//! under a compare-and-swap, so changes cannot race. Each copy of the disk runs a
-//! [`CopyMachine`], which opens that copy's write gate only on winning a swap to the next [`Epoch`].
-//! Behind the gate, a [`GuestFence`] lets one guest write at a time, as the record's
-//! [`Attachments`] say.
+//! Nothing in this crate does I/O or reads a clock, so the model checker and the simulation run the
+//! same code as the agent and the controller.
+//!
+//! # Terms
+//!
+//! - A *copy* is one host's data directory for one disk. The *owner* is the copy that serves
+//!   guests. A *replica* is a copy to which the owner mirrors its writes: a standby, or the
+//!   destination of a move.
+//! - A copy's *gate* admits guests' requests while it is open, and holds them while it is closed.
+//! - An [`Epoch`] is one numbered period of ownership. Each epoch has exactly one owner.
+//! - The *registry* is the controllers' consistent store. It is *restored* when it is put back from
+//!   a backup. A copy is *rolled back* when its directory is replaced by an older snapshot.
+//!
+//! # How the parts fit together
+//!
+//! The registry holds one [`DiskRecord`] for each disk. A controller applies a [`Change`] to the
+//! record with [`DiskRecord::apply`] and stores the result with a compare-and-swap, so two changes
+//! cannot race.
+//!
+//! Each copy runs a [`CopyMachine`]. That machine lets the copy serve only after the copy has won a
+//! compare-and-swap that raises the record's epoch. Behind the gate, a [`GuestFence`] lets one
+//! guest write at a time, as the record's [`Attachments`] say.
+//!
+//! [`StartEvidence`] and [`RestartHistory`] detect an owner that was rolled back. [`Resumed`] and
+//! [`Predecessors`] detect copies whose histories have diverged after a restore.
+
+#![warn(missing_docs)]
 
 mod attachments;
 mod change;

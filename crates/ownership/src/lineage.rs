@@ -18,11 +18,13 @@ pub struct Resumed {
     pub from: Epoch,
 }
 
-/// An honest record has a few former owners at most. The bound keeps reports and notes small.
+/// The most predecessors that are listed. An honest record has only a few former owners, so the
+/// value is a generous judgement. The bound keeps reports and a copy's stored notes small.
 const PREDECESSORS_MAX: usize = 16;
 
-/// The earlier owners that a copy descends from, each with the last epoch of theirs that it took
-/// in. A replica notes them before it can win, so they outlast the registry that knew them.
+/// The earlier owners whose writes a copy contains, each with the last of its epochs that the copy
+/// includes. A replica stores this list before it can win an epoch, so the list survives a restore
+/// of the registry.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Predecessors(Vec<(CopyId, Epoch)>);
 
@@ -88,8 +90,8 @@ impl DiskRecord {
         self.possible_owners.clear();
     }
 
-    /// Whether the record discards `copy` without knowing that it has won the epoch `won`. The
-    /// registry has then been rolled back, and the copy may hold writes that no other has.
+    /// Returns whether the record discards `copy` without knowing that it has won the epoch `won`.
+    /// The registry has then been restored, and the copy may hold writes that no other copy has.
     pub fn discards_unknown_winner(&self, copy: CopyId, won: Epoch, generation: u64) -> bool {
         let is_unaware = self.retired.iter().any(|retired| {
             retired.location.copy == copy
@@ -102,8 +104,9 @@ impl DiskRecord {
             && (won > self.epoch || self.has_diverged(copy, won, generation))
     }
 
-    /// Whether `copy` has won the epoch `won` as a rival of the owner, and is neither a predecessor
-    /// of the owner nor its successor. `generation` is the registry's present one.
+    /// Returns whether `copy` won the epoch `won` on another branch of the disk's history, so that
+    /// it is neither a predecessor of the owner nor its successor. `generation` is the registry's
+    /// current one.
     pub fn has_diverged(&self, copy: CopyId, won: Epoch, generation: u64) -> bool {
         let is_known_winner = self.owner.copy == copy
             || self

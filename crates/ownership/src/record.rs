@@ -1,4 +1,6 @@
-//! All that must be decided once about a disk.
+//! The disk record, which is the registry's entry for one disk, and the types of its fields.
+//!
+//! This module only reads records. The rules that change them are in the `rules` module.
 
 use std::path::PathBuf;
 
@@ -8,39 +10,61 @@ use crate::attachments::Attachments;
 use crate::ids::{CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
 use crate::lineage::Resumed;
 
-/// For people and for retention. No promise rests on it.
+/// Wall-clock time, in seconds since 1970. It is shown to people and decides when retired copies
+/// expire. No safety promise depends on it.
 pub type UnixSeconds = u64;
 
-/// Agents send it to each other in a format without field names, so no field may ever be skipped.
+/// Everything about one disk that all hosts must agree on: who owns it, where its other copies are,
+/// and which guests may use it.
+///
+/// A controller changes a record by calling [`DiskRecord::apply`] and storing the result with a
+/// compare-and-swap. Agents hold cached versions, which may be of any age. These things stay true:
+///
+/// - The epoch never falls, and no two copies own the disk in the same epoch.
+/// - A copy has one role at a time.
+/// - At most one move is under way, and there is at most one standby.
+///
+/// Agents send records to each other in a format without field names, so serialization must never
+/// skip a field.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DiskRecord {
+    /// The disk's permanent identity.
     pub id: DiskId,
+    /// The name by which operators and guests refer to the disk.
     pub name: DiskName,
-    /// Disks with the same label move to one host, and hand over together.
+    /// The label of the disk's virtual machine. Disks with the same label move to one host, and
+    /// hand over together.
     pub vm: Option<String>,
-    /// Rises with every change, so that old news can be told from new.
+    /// Rises with every change, so that an older record can be told from a newer one.
     pub version: u64,
-    /// For an import, 0 until the first claim.
+    /// The disk's size. For an import it is 0 until the owner's first claim reports the file's
+    /// size.
     pub size_bytes: u64,
     /// What the first copy is made from.
     pub origin: Origin,
+    /// The newest epoch that any copy has won.
     pub epoch: Epoch,
     /// The epoch since which no acknowledged write can have been lost.
     #[serde(rename = "unbroken_since")]
     pub no_loss_since: Epoch,
+    /// The only copy that may claim an epoch and serve guests.
     pub owner: CopyLocation,
-    /// The one move under way.
+    /// The move that is queued or under way, if there is one.
     pub moving: Option<Move>,
+    /// The disk's standby, if it has one.
     pub standby: Option<Standby>,
-    /// A new copy on the owner's host, to be filled from the standby and take the place of one that
-    /// is lost. It lasts only as long as the standby is listed as in sync.
+    /// A new copy on the owner's host, which is filled from the standby and then replaces an
+    /// owner's copy that was lost. It is discarded if the standby stops being listed as in sync.
     #[serde(default)]
     pub rebuilding: Option<CopyLocation>,
+    /// The copies that no longer have a role, and whose hosts have not yet deleted them.
     pub retired: Vec<Retired>,
-    /// The registry's generation in which this was made anew from a host's report, if it ever was.
+    /// The registry's generation in which this record was recreated from a host's report, if it
+    /// ever was. A new generation begins whenever a restore is detected.
     #[serde(default)]
     pub rebuilt_in: Option<u64>,
-    /// The owner's copy has held every epoch from this one on. Older versions did not record it.
+    /// The owner's copy has held every epoch from this one on. Records that were written by older
+    /// versions of Tidewater do not have it.
     #[serde(default)]
     pub owner_since: Option<Epoch>,
     /// After a restore: the replicas that may have taken the disk from the recorded owner without
@@ -48,7 +72,7 @@ pub struct DiskRecord {
     #[serde(default)]
     #[serde(rename = "rivals")]
     pub possible_owners: Vec<CopyLocation>,
-    /// Where the latest restored registry carried on from, once it has.
+    /// The epoch from which the registry carried on with this disk after its latest restore.
     #[serde(default)]
     pub resumed: Option<Resumed>,
     /// The hosts that keep a socket for the disk's guest, whoever owns it. A host whose attachment
@@ -59,73 +83,98 @@ pub struct DiskRecord {
     /// Read this through [`DiskRecord::attachments`], which also understands older records.
     #[serde(default)]
     pub attachments: Attachments,
-    /// The tombstone. The record stays until every holder has released its copy.
+    /// The disk's tombstone. The record stays until every host has deleted and released its copy.
     pub deleted: bool,
 }
 
+/// The data that a disk's first copy starts with.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Origin {
+    /// The disk starts empty.
     Zeroes,
-    /// The copy that adopts this file in place. The file is never deleted.
+    /// The first copy uses an existing file in place. Tidewater never deletes that file.
     Import {
+        /// The copy that uses the file. Later copies have images of their own.
         copy: CopyId,
+        /// The file's path on that copy's host.
         path: PathBuf,
         /// The operator has said that the file is raw, even if it looks like another format.
         #[serde(default)]
         is_declared_raw: bool,
     },
-    /// A standby's point or a stale copy of another disk, on the same host.
+    /// The data comes from a standby's recovery point or a stale copy of another disk.
     Recovery {
+        /// The copy to read, which is on the same host.
         from: CopyId,
     },
 }
 
+/// One copy of a disk, and the host that stores it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CopyLocation {
+    /// The host that stores the copy.
     pub host: HostName,
+    /// The copy's id.
     pub copy: CopyId,
 }
 
+/// A request to pass a disk's ownership to a copy on another host. A move whose destination is the
+/// disk's standby is a *promotion*.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Move {
+    /// The move's id.
     pub id: MoveId,
-    /// The standby's own holder, if the move goes to the standby's host.
+    /// The destination. For a promotion, this is the standby's own location.
     pub to: CopyLocation,
-    /// What the old owner's bytes will be called, if they become the standby.
+    /// The id that the old owner's data gets if it becomes the standby, as it does after a
+    /// promotion.
     pub successor: CopyId,
-    /// Until it is admitted, the move is queued.
+    /// Whether the controller has let the move start. Until then the move is queued.
     pub admitted: bool,
-    /// Set by `--hold`, and cleared for good when the move is let go.
+    /// Whether the move must stop short of its handoff. `--hold` sets this, and releasing the hold
+    /// clears it for good.
     pub held: bool,
-    /// A promotion: an in-sync standby may take the disk from an owner that is silent.
+    /// Whether an in-sync standby may take the disk from an owner that is silent.
     #[serde(rename = "may_seize")]
     pub may_fail_over: bool,
+    /// The operator's rate limit for this move, if there is one.
     pub limit_bytes_per_second: Option<u64>,
+    /// How long the move may be without its peer before it fails. `--give-up` sets this.
     pub give_up_seconds: u64,
+    /// The id of the evacuation that started this move, if one did.
     pub evacuation: Option<String>,
-    /// Among the moves that share a link, the lowest goes first.
+    /// The move's priority. Among the moves that share a link, the one with the lowest rank goes
+    /// first.
     pub rank: u64,
+    /// When the move was requested.
     pub started_at: UnixSeconds,
 }
 
+/// How a move ended.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
+    /// The destination owns the disk.
     Completed(MoveStats),
-    /// With a cause, unless the move's end was asked for.
+    /// The move was called off. There is a cause unless the abort itself was requested.
     Aborted(Option<String>),
+    /// The move could not be completed, for this reason.
     Failed(String),
 }
 
-/// What a move cost.
+/// The statistics of one move.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MoveStats {
+    /// The number of passes that the source has made over the disk's dirty blocks.
     pub passes: u64,
+    /// The number of bytes that the source has sent to the destination.
     pub bytes_sent: u64,
+    /// How long the handoff paused the guest.
     pub pause_micros: u64,
 }
 
 impl MoveStats {
-    /// Each figure only ever rises, so of two accounts the higher is the later.
+    /// Combines two reports about the same move. Each figure only rises, so the higher is the
+    /// newer.
     #[must_use]
     pub fn higher(self, other: Self) -> Self {
         Self {
@@ -136,35 +185,44 @@ impl MoveStats {
     }
 }
 
+/// A replica that the owner keeps current, so that it can replace the owner.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Standby {
+    /// The standby's copy.
     #[serde(rename = "holder")]
     pub location: CopyLocation,
+    /// Whether guests' writes are meant to wait for the standby.
     pub mode: Mode,
-    /// While this is set, the standby holds every acknowledged write, and has this position at
-    /// least. Every change of epoch clears it.
+    /// The in-sync mark. While it is set, the standby holds every acknowledged write, and has
+    /// reached at least this position. Every change of epoch clears it.
     pub in_sync_from: Option<Position>,
-    /// Takes the holder's place once it has a point.
+    /// A copy on another host that is being seeded. It becomes the standby once it has a recovery
+    /// point.
     pub replacement: Option<CopyLocation>,
 }
 
+/// How closely a standby follows the owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Mode {
+    /// Guests do not wait for the standby, so it may lack their latest writes.
     Async,
+    /// While the standby is in sync, a guest's write is acknowledged only after the standby has it.
     Sync,
 }
 
 /// A copy that will never serve again.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Retired {
+    /// The retired copy.
     #[serde(rename = "holder")]
     pub location: CopyLocation,
-    /// The last epoch that it owned. An abandoned replica has none, and its bytes match no
-    /// point of the disk.
+    /// The last epoch in which this copy owned the disk. An abandoned replica has none, and its
+    /// data may not match any state that the disk ever had.
     pub owned: Option<Epoch>,
+    /// When the copy was retired.
     pub since: UnixSeconds,
-    /// The tombstone for this copy: its host may now delete it.
+    /// The copy's tombstone. Once it is set, the copy's host may delete the copy.
     pub discard: bool,
     /// Set if the copy may hold flushed writes that the owner lacks. Such a copy does not expire,
     /// and is not reused as a seed. Only an operator can discard it. This stays set afterwards, as
@@ -174,7 +232,8 @@ pub struct Retired {
 }
 
 impl Retired {
-    /// Whether the copy is still there, and may expire or be reused as a seed.
+    /// Returns whether the copy is neither discarded nor kept, so that it may expire or seed a new
+    /// copy.
     pub fn is_expendable(&self) -> bool {
         !self.discard && self.kept.is_none()
     }
@@ -194,28 +253,35 @@ pub enum KeepReason {
     AheadOfOwner,
 }
 
-/// Who owned a disk at one epoch.
+/// A disk's owner and its epoch, without the rest of the record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OwnerEpoch {
+    /// The copy that won the epoch.
     pub owner: CopyId,
+    /// The epoch that it won.
     pub epoch: Epoch,
+    /// The value of [`DiskRecord::no_loss_since`] in that epoch.
     #[serde(rename = "unbroken_since")]
     pub no_loss_since: Epoch,
 }
 
-/// The part that a record gives a copy.
+/// The role that a record gives to a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Role {
+    /// The copy serves the disk, or may claim an epoch in order to do so.
     Owner,
-    /// A move's destination, or a copy that is being rebuilt.
+    /// The copy is a move's destination, or is being rebuilt.
     Incoming,
-    /// Also a replacement, and a standby that is being promoted.
+    /// The copy is the standby, even during its promotion, or is the standby's replacement.
     Standby,
+    /// The copy will never serve again, but its host must not delete it yet.
     Retired,
+    /// The copy is retired, and its host may delete it.
     Discarded,
 }
 
 impl DiskRecord {
+    /// Makes the record of an uninitialized disk, whose first copy `owner` has yet to be created.
     pub fn new(
         id: DiskId,
         name: DiskName,
@@ -247,7 +313,8 @@ impl DiskRecord {
         }
     }
 
-    /// Every copy, once. A queued move's destination holds none yet.
+    /// Returns each copy of the disk with its role. A queued move has no copy at its destination
+    /// yet.
     pub fn copies(&self) -> impl Iterator<Item = (&CopyLocation, Role)> {
         let owner = (!self.deleted).then_some((&self.owner, Role::Owner));
         let standbys = self
@@ -276,14 +343,14 @@ impl DiskRecord {
             .chain(retired)
     }
 
-    /// The hosts whose orders carry this record. One may come twice.
+    /// Returns the hosts whose orders include this record. A host may be returned more than once.
     pub fn hosts(&self) -> impl Iterator<Item = &HostName> {
         self.copies()
             .map(|(location, _)| &location.host)
             .chain(&self.attached)
     }
 
-    /// Which guests may use the disk.
+    /// Returns the attachments, which say which guests may use the disk.
     pub fn attachments(&self) -> Attachments {
         if self.attachments.is_unused() {
             return Attachments::from_unnumbered(&self.attached);
@@ -291,25 +358,27 @@ impl DiskRecord {
         self.attachments.clone()
     }
 
+    /// Returns the role of `copy`, or `None` if the record does not list it.
     pub fn role(&self, copy: CopyId) -> Option<Role> {
         self.copies()
             .find(|(location, _)| location.copy == copy)
             .map(|(_, role)| role)
     }
 
-    /// The retired copies that only an operator may discard, each with the reason for that.
+    /// Returns the retired copies that only an operator may discard, each with the reason for that.
     pub fn kept_copies(&self) -> impl Iterator<Item = (&Retired, KeepReason)> {
         let present = self.retired.iter().filter(|retired| !retired.discard);
         present.filter_map(|retired| Some((retired, retired.kept?)))
     }
 
-    /// Why `copy` is kept until an operator discards it, if it is.
+    /// Returns why `copy` is kept until an operator discards it, if it is.
     pub fn keep_reason(&self, copy: CopyId) -> Option<KeepReason> {
         self.kept_copies()
             .find(|(retired, _)| retired.location.copy == copy)
             .map(|(_, reason)| reason)
     }
 
+    /// Returns the current owner and its epoch.
     pub fn owner_epoch(&self) -> OwnerEpoch {
         OwnerEpoch {
             owner: self.owner.copy,
@@ -318,13 +387,14 @@ impl DiskRecord {
         }
     }
 
+    /// Returns the standby and its replacement, where they exist.
     pub fn standby_locations(&self) -> impl Iterator<Item = &CopyLocation> {
         self.standby
             .iter()
             .flat_map(|standby| std::iter::once(&standby.location).chain(&standby.replacement))
     }
 
-    /// The copies that the owner mirrors to.
+    /// Returns the copies that the owner mirrors its writes to.
     pub fn replicas(&self) -> impl Iterator<Item = &CopyLocation> {
         let job = self
             .moving
@@ -333,7 +403,7 @@ impl DiskRecord {
         self.standby_locations().chain(job.map(|job| &job.to))
     }
 
-    /// The standby, if it is listed as holding every acknowledged write.
+    /// Returns the standby, if it is listed as holding every acknowledged write.
     pub fn in_sync(&self) -> Option<&CopyLocation> {
         self.standby
             .as_ref()
@@ -341,20 +411,22 @@ impl DiskRecord {
             .map(|standby| &standby.location)
     }
 
+    /// Returns whether `copy` is being rebuilt from the standby.
     pub fn is_rebuilding(&self, copy: CopyId) -> bool {
         self.rebuilding
             .as_ref()
             .is_some_and(|location| location.copy == copy)
     }
 
-    /// Whether `job` goes to the standby, so that the two copies will swap roles.
+    /// Returns whether `job` goes to the standby, so that the owner and the standby will exchange
+    /// roles.
     pub fn is_promotion(&self, job: &Move) -> bool {
         self.standby
             .as_ref()
             .is_some_and(|standby| standby.location == job.to)
     }
 
-    /// The image's path, if `copy` adopted a file of the operator's.
+    /// Returns the path of the imported file, if `copy` is the copy that uses it.
     pub fn imported_path(&self, copy: CopyId) -> Option<&PathBuf> {
         match &self.origin {
             Origin::Import {
@@ -366,7 +438,7 @@ impl DiskRecord {
         }
     }
 
-    /// Whether nothing is left of a deleted disk, so that its record can go.
+    /// Returns whether the disk is deleted and has no copy left, so that its record can be removed.
     pub fn is_gone(&self) -> bool {
         self.deleted && self.retired.is_empty()
     }

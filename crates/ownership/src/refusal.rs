@@ -1,47 +1,70 @@
-//! Why a record would not take a change.
+//! The reasons for which a disk record refuses a change.
 
 use crate::attachments::{ATTACHED_MAX, AttachmentNumber};
 use crate::ids::{CopyId, Epoch, HostName, MoveId};
 
+/// Why [`crate::DiskRecord::apply`] refused a change. Operators see these messages.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
+    /// The disk is deleted, and the change is not about one of its retired copies.
     #[error("the disk has been deleted")]
     Deleted,
+    /// The disk's first copy has not claimed an epoch yet.
     #[error("the disk is still being created; try again shortly")]
     Uninitialized,
+    /// The change does not fit the record's epoch, usually because another request won first.
     #[error("the disk is at epoch {now}, not {expected}")]
-    Epoch { expected: Epoch, now: Epoch },
+    Epoch {
+        /// The epoch that the change named.
+        expected: Epoch,
+        /// The record's epoch.
+        now: Epoch,
+    },
+    /// The change needs this copy to have a role that it does not have.
     #[error("copy {0} does not have that role in the disk")]
     Copy(CopyId),
+    /// The change would discard or reuse a copy that is kept for an operator.
     #[error("copy {0} may hold flushed writes that the owner lacks, so it is kept")]
     Kept(CopyId),
+    /// The change must wait until this move has ended.
     #[error("move {0} is under way; wait for it, or end it with `tidewater move abort {0}`")]
     Moving(MoveId),
+    /// The change is about a move that is not the disk's current one.
     #[error("move {0} has ended")]
     MoveEnded(MoveId),
+    /// The move is queued or held, or does not allow a failover.
     #[error("move {0} may not hand over yet")]
     Held(MoveId),
+    /// This host already has a live copy of the disk, or the new copy's id is in use.
     #[error("{0} already holds a copy of the disk; choose another host")]
     Occupied(HostName),
+    /// The disk already has a standby, which is on this host.
     #[error("the disk already has a standby, on {0}; remove that one first")]
     HasStandby(HostName),
+    /// The change needs a standby, and the disk has none.
     #[error("the disk has no standby; add one with `tidewater standby add`")]
     NoStandby,
+    /// The change needs a standby that is marked as in sync.
     #[error("the standby is not in sync, so it may lack flushed writes")]
     OutOfSync,
+    /// The requested size is below the disk's current size, which is this many bytes.
     #[error("a disk can only grow, and this one has {0} bytes")]
     Shrink(u64),
+    /// The disk has as many attachments as it may have.
     #[error("the disk is attached to {ATTACHED_MAX} hosts; free one with `tidewater disk detach`")]
     Attachments,
+    /// An exclusive attachment was requested while the disk is attached to this other host.
     #[error(
         "it is attached to {0}, and only one guest may write. Detach it there first, or pass \
          --migrating for a live migration, or --force to fence the guest on {0}"
     )]
     AttachedElsewhere(HostName),
+    /// The attachment that wanted to take over has itself been fenced.
     #[error("attachment {0} has been fenced")]
     Fenced(AttachmentNumber),
 }
 
+/// Returns `refusal` as an error unless `condition` holds.
 pub(crate) fn require(condition: bool, refusal: Refusal) -> Result<(), Refusal> {
     if condition { Ok(()) } else { Err(refusal) }
 }

@@ -1,18 +1,20 @@
-//! Decides whether a starting owner must hear from its replicas before it serves.
+//! Decides whether a starting owner must get a response from its replicas before it serves.
 //!
-//! An owner whose directory was rolled back cannot tell that from the directory. It needs either a
-//! sign that the files were never replaced, or a witness that saw how far the disk had got.
+//! An owner whose directory was rolled back cannot tell that from the directory's contents. It
+//! needs either a sign that the files were never replaced, or a controller or replica that saw how
+//! far the disk had got.
 //!
-//! The registry may have been rolled back instead, and have forgotten that a replica took the disk
+//! The registry may have been restored instead, and have forgotten that a replica took the disk
 //! over. Only a controller that has run since the owner last served can rule that out.
 
 use std::time::Duration;
 
-/// How long an owner that needs no answer still listens for one. A replica that is up answers
+/// How long an owner that needs no response still waits for one. A replica that is up responds
 /// within milliseconds, and this is the most that a dead one adds to an agent's restart.
 const BRIEF_WAIT: Duration = Duration::from_secs(1);
-/// The same for an in-sync standby, which may hold flushed writes that were too recent for the
-/// controller to have heard of. It is a third of the 30 s in which a disk must be served again.
+/// How long such an owner waits for an in-sync standby, which may hold flushed writes that were too
+/// recent to have been reported to the controller. It is a third of the 30 s in which a disk must
+/// be served again.
 const IN_SYNC_WAIT: Duration = Duration::from_secs(10);
 
 /// What a copy's files say about what happened to them since they were last known to be current.
@@ -33,11 +35,13 @@ pub enum FileEvidence {
 pub struct StartEvidence {
     /// What its own files say.
     pub files: FileEvidence,
-    /// Whether the leading controller heard this copy at work, and has been listening ever since.
-    /// The position that the controller has witnessed is then as recent as the copy's last report.
+    /// Whether the leading controller had a report from this copy while it served, and has been
+    /// receiving reports ever since. The controller's high-water mark for the copy, which is the
+    /// latest position that it saw, is then as recent as the copy's last report.
     pub was_monitored: bool,
-    /// Whether the leading controller heard this copy at work, and has led ever since. The registry
-    /// then cannot have gone back to before that moment without the controller's noticing.
+    /// Whether the leading controller had a report from this copy while it served, and has led ever
+    /// since. The controller would then have noticed if the registry was restored to an earlier
+    /// state.
     pub is_registry_vouched_for: bool,
     /// Whether this copy may have begun a handoff in the last epoch that it won.
     pub may_have_handed_over: bool,
@@ -46,15 +50,17 @@ pub struct StartEvidence {
 /// How long a starting owner waits for a replica that does not answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReplicaWait {
-    /// It serves after this time. Should the replica turn out to be ahead, the replica refuses it.
+    /// The owner serves after this time. If the replica turns out to be ahead, it refuses the
+    /// owner's stream.
     AtMost(Duration),
-    /// It waits until the replica answers or leaves the record, or an operator overrules the wait.
+    /// The owner waits until the replica responds or leaves the record, or an operator forces the
+    /// start.
     UntilAnswered,
 }
 
 impl StartEvidence {
-    /// How long to wait for one replica. `is_in_sync` says whether the record lists that replica as
-    /// holding every acknowledged write.
+    /// Returns how long to wait for one replica. `is_in_sync` says whether the record lists that
+    /// replica as holding every acknowledged write.
     pub fn wait_for_replica(self, is_in_sync: bool) -> ReplicaWait {
         let may_own_the_disk = is_in_sync || self.may_have_handed_over;
         if may_own_the_disk && !self.is_registry_vouched_for {

@@ -1,4 +1,5 @@
-//! What a guest relies on when it reconnects.
+//! Tells a guest that reconnects whether the disk still has every write that was acknowledged to
+//! it.
 
 use std::fmt;
 use std::str::FromStr;
@@ -6,20 +7,26 @@ use std::str::FromStr;
 use crate::ids::Epoch;
 use crate::record::DiskRecord;
 
-/// One stretch of one disk's life in which no acknowledged write can have been lost. Moves and
-/// restarts don't end it. The owner's loss of power does, and so does deleting the disk.
+/// A period of one disk's life in which no acknowledged write can have been lost.
+///
+/// Moves and restarts of an agent do not end a session. A power loss at the owner does, because it
+/// may drop writes that were not flushed, and so does deleting the disk. A guest presents its
+/// session when it reconnects, as the text after the `@` in an export's name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WriteSession {
+    /// The epoch in which the session began.
     pub since: Epoch,
-    /// Random bits of the disk's id, which tell it from a later disk of the same name.
+    /// 32 random bits of the disk's id, which distinguish it from a later disk of the same name.
     pub disk: u64,
 }
 
+/// The error for text that is not a [`WriteSession`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("what follows the @ must be as `tidewater disk attach` printed it")]
 pub struct InvalidWriteSession;
 
 impl DiskRecord {
+    /// Returns the disk's current write session.
     pub fn write_session(&self) -> WriteSession {
         let disk = self.id.as_u64_pair().1 & u64::from(u32::MAX);
         WriteSession {
@@ -28,7 +35,8 @@ impl DiskRecord {
         }
     }
 
-    /// Whether this record shows that `write_session` is over. An older record cannot.
+    /// Returns whether this record shows that `write_session` has ended. A record from before that
+    /// session began does not.
     pub fn has_session_ended(&self, write_session: WriteSession) -> bool {
         let now = self.write_session();
         self.deleted || now.disk != write_session.disk || now.since > write_session.since

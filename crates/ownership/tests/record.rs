@@ -236,13 +236,13 @@ fn a_standby_fails_over_only_while_it_is_listed_as_in_sync() {
         Refusal::Epoch { .. }
     ));
 
-    let seized = after(&[add, mark_in_sync(BIRCH, 1), promotion, fail_over(BIRCH, 1)]);
-    let roles = [BIRCH, ASH, ASH_AGAIN].map(|copy| seized.role(copy));
+    let promoted = after(&[add, mark_in_sync(BIRCH, 1), promotion, fail_over(BIRCH, 1)]);
+    let roles = [BIRCH, ASH, ASH_AGAIN].map(|copy| promoted.role(copy));
     assert_eq!(
         roles,
         [Role::Owner, Role::Discarded, Role::Standby].map(Some)
     );
-    assert_eq!(seized.standby.unwrap().in_sync_from, None);
+    assert_eq!(promoted.standby.unwrap().in_sync_from, None);
 }
 
 #[test]

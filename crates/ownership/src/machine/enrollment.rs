@@ -1,8 +1,8 @@
-//! The owner's side of a sync standby: listing it as in sync, and dropping it when it is lost.
+//! The owner's side of a sync standby: marking it as in sync, and dropping it when it is lost.
 //!
-//! Invariant: while the record may list the standby as in sync, guests wait for that standby.
-//! So the owner makes guests wait *before* it asks for the listing. It lets them go only when it
-//! has won a new epoch, because every new epoch clears the listing.
+//! Invariant: while the record may list the standby as in sync, guests' requests wait for that
+//! standby's acknowledgement. So the owner makes guests wait *before* it asks for the in-sync mark.
+//! It stops waiting only when it has won a new epoch, because every new epoch clears the mark.
 
 use std::time::Duration;
 
@@ -22,10 +22,11 @@ pub enum EnrollmentOperation {
         /// When to fail.
         timeout: Duration,
     },
-    /// Ask a controller for the record, and fail if there is no answer.
+    /// Ask a controller for the record, and fail if there is no response.
     ///
-    /// An owner that can send but not receive would unlist its standby and never learn that it
-    /// had. Then neither copy could serve. So the owner first shows that it can get an answer.
+    /// An owner that can send but not receive would clear its standby's in-sync mark and never
+    /// learn that it had. Then neither copy could serve. So the owner first checks that responses
+    /// reach it.
     CheckController,
     /// Wait for this long.
     Pause(Duration),
@@ -60,6 +61,7 @@ enum Phase {
 }
 
 impl Enrollment {
+    /// Starts to drop a standby that guests wait for in vain, or to mark one that has caught up.
     pub(super) fn observe(&mut self, situation: &Situation, context: &mut Context) {
         let record = situation.record;
         let standby = record.standby.as_ref().filter(|standby| {
@@ -90,7 +92,8 @@ impl Enrollment {
         {
             return;
         }
-        // Only a controller can release guests that wait, so none are made to while it is away.
+        // Guests can stop waiting only through a compare-and-swap. So they are not made to start
+        // waiting while no controller is reachable.
         if !situation.is_controller_in_touch {
             return self.pause(context);
         }
@@ -104,6 +107,7 @@ impl Enrollment {
         self.enter(Phase::Confirming(copy), Some(operation), context);
     }
 
+    /// Acts on the result of the current operation, and then pauses before any other.
     pub(super) fn step(&mut self, event: EnrollmentEvent, context: &mut Context) {
         match (self.phase, event) {
             (Phase::Confirming(standby), EnrollmentEvent::Confirmed(at)) => {
@@ -122,10 +126,11 @@ impl Enrollment {
         }
     }
 
-    /// Starts afresh once guests no longer wait: after a new epoch, or when the copy stands down.
+    /// Starts afresh once guests no longer wait, which is after a new epoch or when the copy has
+    /// become stale or quarantined.
     ///
-    /// A confirmation that is under way must be cancelled then. Guests were released during it,
-    /// so it no longer proves that the standby has every acknowledged write.
+    /// A confirmation that is under way must be cancelled then. Guests were released during it, so
+    /// it no longer proves that the standby has every acknowledged write.
     pub(super) fn follow_ownership(&mut self, context: &mut Context) {
         let Some((_, since)) = self.awaited else {
             return;

@@ -22,8 +22,9 @@ pub enum FailoverOperation {
         /// How long an owner that is not silent gets to hand the disk over.
         timeout: Duration,
     },
-    /// Forget what an unsuccessful cutover said about other standbys, and find out whether this
-    /// copy is still current. Fencing reads the journal again, and may find that points are gone.
+    /// Discard any state of other standbys that an unsuccessful cutover delivered, and find out
+    /// whether this copy is still current. Fencing reads the journal again, and may find that
+    /// recovery points are missing.
     Inspect,
     /// Wait for this long.
     Pause(Duration),
@@ -67,6 +68,7 @@ enum Phase {
 }
 
 impl Failover {
+    /// Starts or cancels the failover as the record asks, and fences the owner once that is due.
     pub(super) fn observe(&mut self, situation: &Situation, context: &mut Context) {
         let Some(wanted) = wanted_promotion(situation, context) else {
             if self.promotion.take().is_some() {
@@ -96,6 +98,7 @@ impl Failover {
         }
     }
 
+    /// Acts on the result of the current operation.
     pub(super) fn step(&mut self, event: FailoverEvent, context: &mut Context) {
         let (promotion, phase) = self.promotion.expect("only a promotion has operations");
         match (phase, event) {

@@ -57,8 +57,8 @@ pub enum HandoffOperation {
     /// Do all that can be done while the guest runs. Both ends check that they can reach a
     /// controller, because a closed gate opens only through one, and the destination syncs.
     Prepare(Attempt),
-    /// Slow the guest until the writes that the destination lacks would take a moment to send.
-    /// Keep the guest held back until the next operation has ended.
+    /// Throttle the guest until the writes that the destination lacks would take only a moment to
+    /// send. Keep that final throttle in force until the next operation has ended.
     Throttle(Attempt),
     /// Wait until no request is inside the closed gate, and every write is in the image.
     Drain {
@@ -81,9 +81,9 @@ pub enum HandoffOperation {
 pub enum HandoffEvent {
     /// The operation has done its work.
     Finished,
-    /// The destination has tried its compare-and-swap, and has answered the cutover.
+    /// The destination has tried its compare-and-swap, and has responded to the cutover.
     Answered {
-        /// The record as the destination claims that it was afterwards.
+        /// The record after that compare-and-swap, as the destination reports it.
         claimed: Box<DiskRecord>,
         /// The newest record that the source has from a controller.
         known: Box<DiskRecord>,
@@ -125,6 +125,8 @@ pub(super) struct Handoff {
     failures: Failures,
 }
 
+/// The phases in this module's diagram. Each of the first four after `Idle` waits for one
+/// [`HandoffOperation`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 enum Phase {
     #[default]
@@ -166,6 +168,7 @@ impl Handoff {
         )
     }
 
+    /// Starts an attempt when a move is ready, and gives one up when its move or stream has ended.
     pub(super) fn observe(&mut self, situation: &Situation, context: &mut Context) {
         let is_caught_up = |copy| situation.stream(copy) == StreamState::CaughtUp;
         self.forget_failures_of_other_move(situation.record, context);
@@ -203,8 +206,8 @@ impl Handoff {
         }
     }
 
-    /// A new move, or a new destination, starts at once and with the first timeouts. Otherwise a
-    /// destination that dies could pause the guest for as long as a slow one needed before it.
+    /// Resets the timeouts and the backoff when the move or its destination has changed. Otherwise
+    /// a destination that dies could pause the guest for as long as an earlier, slow one needed.
     fn forget_failures_of_other_move(&mut self, record: &DiskRecord, context: &mut Context) {
         if self
             .failures
@@ -218,6 +221,7 @@ impl Handoff {
         }
     }
 
+    /// Goes on to the next phase when the current phase's operation has ended.
     pub(super) fn step(&mut self, event: HandoffEvent, context: &mut Context) {
         match (&self.phase, event) {
             (&Phase::Preparing(attempt), HandoffEvent::Finished) => {
@@ -297,7 +301,7 @@ impl Handoff {
         );
         context.raise(Event::StartHandoff);
         if context.ownership.gate() != GateState::Draining {
-            // The copy is waiting for the answer to some other compare-and-swap.
+            // The copy is waiting for the result of some other compare-and-swap.
             return self.back_off(attempt, HandoffAbort::Superseded, context);
         }
         let timeout = context.timing.drain.after(self.failures.drain_timeouts);
@@ -323,6 +327,8 @@ impl Handoff {
         self.enter(Phase::AwaitingCommit(attempt), Some(operation), context);
     }
 
+    /// Abandons the attempt. Before the cutover that reopens the gate, and after it the source must
+    /// reclaim the disk.
     fn give_up(&mut self, attempt: Attempt, reason: HandoffAbort, context: &mut Context) {
         let timing = context.timing;
         let failures = &mut self.failures;
@@ -349,6 +355,7 @@ impl Handoff {
         }
     }
 
+    /// Reports that the attempt has failed, and waits before the next one.
     fn back_off(&mut self, attempt: Attempt, reason: HandoffAbort, context: &mut Context) {
         context.effects.push(Effect::HandoffEnded {
             id: attempt.id,
@@ -371,11 +378,12 @@ impl Handoff {
     }
 }
 
-/// Returns the record after the handoff, if the destination claims to have won it.
+/// Returns the record after the handoff, if the destination reports that it has won.
 ///
-/// The destination could have won whenever it liked, so its word is taken for that and for nothing
-/// else. The rest of the record is worked out from the `known` one. A forged record could otherwise
-/// make this host delete its copy, send data to a stranger, or ignore the registry from then on.
+/// A destination that has received the cutover can win whenever it likes, so the source trusts it
+/// on that one point. The rest of the record is derived from the `known` one. A forged record could
+/// otherwise make this host delete its copy, send data to a stranger, or ignore the registry from
+/// then on.
 fn validate_commit(
     attempt: Attempt,
     claimed: &DiskRecord,

@@ -56,7 +56,7 @@ pub struct CopyMachine {
     reason = "an input is passed on at once, and never stored"
 )]
 pub enum Input {
-    /// A record, an answer from a controller, or a message from a peer has arrived.
+    /// A record, a controller's response or a peer's message has arrived.
     Ownership(Event),
     /// The handoff's operation has ended.
     Handoff(HandoffEvent),
@@ -77,10 +77,10 @@ pub enum Effect {
     Enrollment(Option<EnrollmentOperation>),
     /// Cancel the failover's operation, and start this one if there is one.
     Failover(Option<FailoverOperation>),
-    /// Answer no guest before this standby has confirmed the request, until the next
+    /// Reply to no guest's request before this standby has confirmed it, until the next
     /// [`Action::Open`].
     WaitForStandby(CopyId),
-    /// Tell the rest of the host of this record, which was worked out from a peer's answer.
+    /// Tell the rest of the host about this record, which was derived from a peer's response.
     Announce(Box<DiskRecord>),
     /// Report how an attempt at a handoff has ended.
     HandoffEnded {
@@ -91,7 +91,7 @@ pub enum Effect {
     },
 }
 
-/// How things stand around a copy. Any of it may be out of date.
+/// The state of a copy's surroundings, as its driver last saw them. Any of it may be out of date.
 #[derive(Clone, Copy, Debug)]
 pub struct Situation<'a> {
     /// The disk's record.
@@ -100,8 +100,8 @@ pub struct Situation<'a> {
     pub streams: &'a [(CopyId, StreamState)],
     /// Whether a controller has answered this host lately.
     pub is_controller_in_touch: bool,
-    /// Whether this copy has all that the record and the controller say its standby has. An empty
-    /// or older directory in the standby's place does not.
+    /// Whether this copy has reached every position that the record and the controller attribute to
+    /// the standby. That is false if the standby's directory was emptied or rolled back.
     pub is_current_standby: bool,
 }
 
@@ -117,6 +117,7 @@ pub enum StreamState {
 }
 
 impl Situation<'_> {
+    /// Returns the state of the stream to `replica`.
     fn stream(&self, replica: CopyId) -> StreamState {
         let listed = self.streams.iter().find(|(copy, _)| *copy == replica);
         listed.map_or(StreamState::Lost, |(_, state)| *state)

@@ -1,7 +1,11 @@
-//! One copy's side of ownership.
+//! The state machine that decides when one copy's gate may be open.
 //!
-//! Invariant: the gate opens only on winning a swap to the next epoch. Reading the record is never
-//! enough, since a paused peer may be about to swap, and a swap that timed out may still land.
+//! Invariant: a copy begins to serve only after it has won a compare-and-swap to the next epoch.
+//! Reading the record is never enough. A paused peer may be about to win an epoch, and a
+//! compare-and-swap that timed out may still take effect.
+//!
+//! The machine takes [`Event`]s and returns [`Action`]s. It is driven through
+//! [`crate::CopyMachine`], whose other parts decide when to raise the events.
 
 use serde::{Deserialize, Serialize};
 
@@ -9,16 +13,20 @@ use crate::change::Change;
 use crate::ids::{CopyId, Epoch, MoveId, Position};
 use crate::record::{DiskRecord, MoveStats, Role};
 
-/// What a copy must remember through a crash. Nothing in it goes backwards.
+/// The ownership state that a copy stores on disk, so that it survives a crash.
+///
+/// None of the epochs ever falls, which [`DurableEpochs::assert_follows`] checks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DurableEpochs {
     /// The highest epoch that this copy knows it has won.
     pub won: Epoch,
-    /// The highest epoch that it may have asked for. A record that gives it a higher one proves
-    /// that its directory was rolled back.
+    /// The highest epoch that this copy may have requested. It is stored before the request is
+    /// sent. So a record that makes this copy the owner at a higher epoch proves that the copy's
+    /// directory was rolled back.
     pub asked: Epoch,
-    /// It acknowledges nothing to an owner of a lower epoch.
+    /// This copy accepts no writes from an owner whose epoch is lower than this one.
     pub fence: Epoch,
+    /// Whether this copy may still take part in the disk.
     #[serde(rename = "standing")]
     pub validity: Validity,
 }
@@ -45,109 +53,153 @@ impl DurableEpochs {
     }
 }
 
+/// Whether a copy may still serve guests or accept a stream.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Validity {
+    /// The copy may be the owner or a replica, as the record says.
     #[default]
     Live,
-    /// Has come back older than it was seen to be. It doesn't serve, and repairs nobody.
+    /// The copy was found to be older than it had been seen to be, so its directory was rolled
+    /// back. It does not serve guests, and it sends its data to no replica.
     Quarantined,
-    /// For good.
+    /// The copy has been retired, or another copy has taken its place. This state is final.
     Stale,
 }
 
+/// An input of the [`OwnershipMachine`]. An event that does not fit the machine's state is ignored,
+/// because it may have been delayed or repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
-    /// A record arrived. It may be old news.
+    /// A version of the disk's record has arrived. It may be older than one that arrived before.
     RecordReceived(DiskRecord),
-    /// A witness saw this copy at a later position than it has now. Look for that at start-up, and
-    /// again before showing a closed copy a record that calls it owner: a swap from before the
-    /// rollback may have landed since.
+    /// A controller or a replica has seen this copy at a later position than it has now.
+    ///
+    /// The driver checks for this at start-up. It checks again before it shows a closed copy a
+    /// record that names it as the owner, because a compare-and-swap from before the rollback may
+    /// have taken effect since.
     RolledBack,
-    /// The controller's verdict on a swap, and the record as it then stood.
+    /// A controller has responded to an [`Action::CompareAndSwap`].
     CasResult {
+        /// The change that was requested.
         change: Change,
+        /// Whether this try was applied. If it was refused, an earlier try may still have been
+        /// applied.
         won: bool,
+        /// The record as it was after the try.
         record: DiskRecord,
     },
 
-    /// Replica: an owner at this epoch opens a stream. Nothing may be taken from it before this.
+    /// On a replica: an owner at this epoch is opening a stream. The replica must take no data from
+    /// that stream before it has raised this event.
     Connected(Epoch),
 
-    /// Source: the destination has nearly everything, and a controller is in reach.
+    /// On a move's source: the destination has nearly every write, and a controller is reachable.
     StartHandoff,
-    /// Source: the gate is closed, and every write is on its way.
+    /// On a move's source: the gate is closed and no request is inside it. From now on the cutover
+    /// may be sent, which is the message that tells the destination to take the disk.
     Drained,
-    /// Source: the handoff is taking too long, or the stream broke.
+    /// On a move's source: the handoff has timed out, or cannot go on.
     HandoffAbandoned,
 
-    /// Destination: "go" is coming.
+    /// On a move's destination: the source, which is at this epoch, will soon send the cutover.
     Prepare(Epoch),
-    /// Destination: all that "go" named is applied and durable.
+    /// On a move's destination: the cutover has arrived, and every write before it is durable.
     Cutover {
+        /// The source's epoch.
         from: Epoch,
+        /// The move that the cutover completes.
         id: MoveId,
+        /// The move's statistics, as the source has counted them.
         move_stats: MoveStats,
     },
 
-    /// Owner: guests wait for this standby, and it has all that was acknowledged. `at` bears the
-    /// epoch at which they began to wait.
-    StandbyCaughtUp { standby: CopyId, at: Position },
-    /// Owner: guests must not wait for the standby any longer.
+    /// On an owner: guests wait for a sync standby, and that standby has every acknowledged write.
+    StandbyCaughtUp {
+        /// The standby's copy.
+        standby: CopyId,
+        /// The standby's durable position. Its epoch is the one in which guests began to wait.
+        at: Position,
+    },
+    /// On an owner: guests must stop waiting for the sync standby.
     StandbyLost,
-    /// Standby: the record asks for a promotion, and the owner is silent or slow to hand over.
-    OwnerSilent { from: Epoch },
-    /// Standby: it has fenced `from`, made all that it holds durable, and is still current.
-    /// Only now is it known whether a failed sync has dropped writes that it had acknowledged.
-    OwnerFenced {
+    /// On a standby: the record asks for a promotion, and the owner is silent or slow to hand over.
+    OwnerSilent {
+        /// The owner's epoch, which the standby now fences.
         from: Epoch,
+    },
+    /// On a standby: it has fenced the owner, has made all of its data durable, and is still
+    /// current.
+    OwnerFenced {
+        /// The owner's epoch.
+        from: Epoch,
+        /// The move that the promotion started.
         id: MoveId,
+        /// Whether a power cut or a failed sync may have dropped writes that the standby had
+        /// acknowledged. This cannot be known before the standby has synced.
         lost_writes: bool,
     },
-    /// Rebuilt copy: it durably equals the point that the standby had once it had fenced this epoch.
+    /// On a rebuilt copy: it durably holds the recovery point that the standby had after fencing
+    /// this epoch.
     Rebuilt(Epoch),
 }
 
-/// Actions are carried out in order, each finished before the next.
+/// Something that the driver of an [`OwnershipMachine`] must do. The driver carries out actions in
+/// order, and finishes each one before it starts the next.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Action {
-    /// Make this durable. If its fence rose, first stop any stream of a lower epoch, and make all
-    /// that it brought durable.
+    /// Store these epochs durably. If the fence has risen, first stop any stream from an owner of a
+    /// lower epoch, and make the data that it delivered durable.
     Persist(DurableEpochs),
-    /// Ask until a controller answers, and report that with [`Event::CasResult`].
+    /// Start to request this change from the registry, and retry until a controller responds.
+    /// Report the response with [`Event::CasResult`].
     CompareAndSwap(Change),
-    /// Serve at this epoch, waiting for no standby.
+    /// Open the gate and serve at this epoch. Guests no longer wait for any standby.
     Open(Epoch),
-    /// Close the gate, and report with [`Event::Drained`].
+    /// Close the gate. Raise [`Event::Drained`] once no request is inside it.
     Drain,
-    /// Open the gate again. "Go" was never said.
+    /// Open the gate again in the same epoch. That is safe because no cutover was sent.
     Resume,
-    /// Refuse all guests' requests, those that wait included.
+    /// Refuse every guest's request from now on, including those that are waiting at the gate.
     Refuse,
 }
 
+/// The state of a copy's gate, as the machine has ordered it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum GateState {
+    /// The copy must win an epoch before it serves.
     Closed,
+    /// The copy serves guests.
     Open,
+    /// The gate is closed for a handoff, but may simply be opened again.
     Draining,
+    /// The destination may have received the cutover, so only a new epoch opens the gate again.
     CutoverSent,
 }
 
+/// Decides when one copy may serve guests, and whose streams it may accept.
+///
+/// The driver passes each [`Event`] to [`OwnershipMachine::step`], and carries out the [`Action`]s
+/// that it returns. The machine always asks for an epoch to be persisted before it requests that
+/// epoch, and before it opens the gate in that epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct OwnershipMachine {
     copy: CopyId,
     size_bytes: u64,
     epochs: DurableEpochs,
     gate: GateState,
-    /// The swap whose answer counts. Earlier ones may still land, but can win nothing from it.
+    /// The compare-and-swap whose result the machine is waiting for. Earlier ones may still take
+    /// effect in the registry, but their results are ignored and never open the gate.
     pending_cas: Option<Change>,
-    /// Whether acknowledged writes may have been lost, and no swap has said so yet.
+    /// Whether acknowledged writes may have been lost, and the record is not yet known to say so.
     lost_writes: bool,
 }
 
 impl OwnershipMachine {
-    /// A copy as it is after a start: closed, whatever it was before. Its memory may have been
-    /// rolled back, so show it a record read since the start before it takes any stream.
+    /// Makes the machine of a copy that has just started. Its gate is closed, whatever it was
+    /// before.
+    ///
+    /// The copy's directory may have been rolled back, and `epochs` with it. So the driver must
+    /// show the machine a record that was read after the start, before the copy accepts any stream.
     pub fn new(copy: CopyId, size_bytes: u64, epochs: DurableEpochs, lost_writes: bool) -> Self {
         Self {
             copy,
@@ -159,16 +211,17 @@ impl OwnershipMachine {
         }
     }
 
+    /// Returns the epochs that the copy has persisted, or has been told to persist.
     pub fn epochs(&self) -> DurableEpochs {
         self.epochs
     }
 
-    /// The epoch at which the gate is open.
+    /// Returns the epoch in which the copy serves, if its gate is open.
     pub fn serving(&self) -> Option<Epoch> {
         (self.gate == GateState::Open).then_some(self.epochs.won)
     }
 
-    /// Whether this copy may let an owner at `epoch` write to it.
+    /// Returns whether this copy may accept writes from an owner at `epoch`.
     pub fn accepts_stream(&self, epoch: Epoch) -> bool {
         self.is_idle_replica() && epoch >= self.epochs.fence
     }
@@ -191,6 +244,7 @@ impl OwnershipMachine {
         self.gate
     }
 
+    /// Takes one event, and returns the actions that the driver must carry out.
     #[must_use]
     pub fn step(&mut self, event: Event) -> Vec<Action> {
         let before = self.epochs;
@@ -226,7 +280,8 @@ impl OwnershipMachine {
                 },
             ) => self.on_cas_result(&change, won, &record),
 
-            // A former owner may not know it yet, and would put its old bytes over newer ones.
+            // Raising the fence keeps out a former owner that does not know of its successor yet.
+            // That owner would otherwise write its old data over newer data.
             (GateState::Closed, Event::Connected(epoch))
                 if self.accepts_stream(epoch) && epoch > self.epochs.fence =>
             {
@@ -235,7 +290,8 @@ impl OwnershipMachine {
             }
 
             (GateState::Open, Event::StartHandoff) if is_idle => {
-                // Remembered now, so that taking the disk back costs the guest no sync.
+                // The next epoch is persisted now, so that reclaiming the disk after a failed
+                // cutover can begin without a sync.
                 let mut actions = self.raise_asked(self.epochs.won.next());
                 self.gate = GateState::Draining;
                 actions.push(Action::Drain);
@@ -249,7 +305,8 @@ impl OwnershipMachine {
                 self.gate = GateState::Open;
                 vec![Action::Resume]
             }
-            // Silence proves nothing: the destination may own the disk by now. Only a swap decides.
+            // The destination may own the disk by now, even though it has not said so. Only a
+            // compare-and-swap can decide between the two copies.
             (GateState::CutoverSent, Event::HandoffAbandoned) if is_idle => {
                 self.gate = GateState::Closed;
                 self.claim(self.epochs.won)
@@ -281,7 +338,8 @@ impl OwnershipMachine {
                     from: at,
                 })
             }
-            // A new epoch unlists the standby, and outruns any enrolment or seizure under way.
+            // A new epoch removes the standby's in-sync mark. It also makes the registry refuse any
+            // `MarkInSync` or `Failover` that is still on its way.
             (GateState::Open, Event::StandbyLost) if !self.is_asking_for_epoch() => {
                 self.claim(self.epochs.won)
             }
@@ -315,7 +373,8 @@ impl OwnershipMachine {
                 self.request_cas(Change::PromoteRebuilt { copy, from })
             }
 
-            // Late or repeated. No wildcard: a new event must be handled to compile.
+            // These events are late or repeated. They are listed by name, so that the compiler
+            // rejects a new event until it is handled.
             (
                 _,
                 Event::Connected(_)
@@ -333,6 +392,8 @@ impl OwnershipMachine {
         }
     }
 
+    /// Compares the copy's epochs with a record of any age. If the record names this copy as the
+    /// owner of an epoch in which it is not serving, the copy claims the next one.
     fn on_record(&mut self, record: &DiskRecord) -> Vec<Action> {
         if record.role(self.copy) != Some(Role::Owner) {
             return self.retire_if_replaced(record);
@@ -340,7 +401,8 @@ impl OwnershipMachine {
         if record.epoch > self.epochs.asked {
             return self.invalidate(Validity::Quarantined);
         }
-        // An epoch below `won` is old news, or a restored backup that has yet to catch up.
+        // A record whose epoch is below `won` is out of date, or comes from a restored registry
+        // that has yet to catch up. The copy waits for a newer one.
         let must_claim = self.gate == GateState::Closed || record.epoch > self.epochs.won;
         if must_claim && record.epoch >= self.epochs.won && !self.is_asking_for_epoch() {
             if self.epochs.won == Epoch::UNINITIALIZED {
@@ -352,6 +414,7 @@ impl OwnershipMachine {
         Vec::new()
     }
 
+    /// Opens the gate if the pending compare-and-swap has won an epoch.
     fn on_cas_result(&mut self, change: &Change, won: bool, record: &DiskRecord) -> Vec<Action> {
         if self
             .pending_cas
@@ -371,19 +434,21 @@ impl OwnershipMachine {
                 self.lost_writes = false;
                 vec![Action::Persist(self.epochs), Action::Open(epoch)]
             }
-            // An earlier try may have landed. If so the record names this copy, which claims anew.
+            // An earlier try may have been applied although this one was refused. The record then
+            // names this copy as the owner, and the copy claims the epoch after that.
             _ => self.on_record(record),
         }
     }
 
+    /// Makes the copy stale if `record` shows that it has no role in the disk any more.
     fn retire_if_replaced(&mut self, record: &DiskRecord) -> Vec<Action> {
         let replaced = match record.role(self.copy) {
             Some(Role::Retired | Role::Discarded) => true,
             Some(Role::Owner | Role::Incoming | Role::Standby) => false,
             None => self.epochs.won > Epoch::UNINITIALIZED && record.epoch > self.epochs.won,
         };
-        // A record with a lower epoch may be old news. But one that keeps this copy has decided
-        // against it in full knowledge of its epoch.
+        // A record with a lower epoch may be out of date. But a record that lists this copy as kept
+        // was written by a controller that knew the copy's epoch.
         let is_decided = record.epoch >= self.epochs.won || record.keep_reason(self.copy).is_some();
         if replaced && is_decided && self.epochs.validity != Validity::Stale {
             self.invalidate(Validity::Stale)
@@ -392,6 +457,7 @@ impl OwnershipMachine {
         }
     }
 
+    /// Closes the gate for good, and stores the reason.
     fn invalidate(&mut self, validity: Validity) -> Vec<Action> {
         self.epochs.validity = validity;
         self.gate = GateState::Closed;
@@ -399,6 +465,7 @@ impl OwnershipMachine {
         vec![Action::Refuse, Action::Persist(self.epochs)]
     }
 
+    /// Requests the epoch after `from` for a copy that the record names as the owner.
     fn claim(&mut self, from: Epoch) -> Vec<Action> {
         let Self {
             copy,
@@ -414,6 +481,7 @@ impl OwnershipMachine {
         })
     }
 
+    /// Requests `change` in place of any pending compare-and-swap.
     fn request_cas(&mut self, change: Change) -> Vec<Action> {
         let mut actions = change
             .target_epoch()
@@ -424,6 +492,7 @@ impl OwnershipMachine {
         actions
     }
 
+    /// Persists that the copy may request `epoch`, unless it has already done so.
     fn raise_asked(&mut self, epoch: Epoch) -> Vec<Action> {
         if self.epochs.asked >= epoch {
             return Vec::new();
@@ -432,7 +501,8 @@ impl OwnershipMachine {
         vec![Action::Persist(self.epochs)]
     }
 
-    /// Whether the copy waits for the verdict of a swap that would win it an epoch.
+    /// Returns whether the copy is waiting for the result of a compare-and-swap that would win it
+    /// an epoch.
     pub fn is_asking_for_epoch(&self) -> bool {
         self.pending_cas
             .as_ref()

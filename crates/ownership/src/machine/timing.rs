@@ -25,8 +25,9 @@ impl Timing {
     /// The values that the agent uses.
     pub const DEFAULT: Self = Self {
         // The drain and the commit together keep a guest's pause under 3 s when the destination
-        // dies, with time left for the compare-and-swap that takes the disk back. Both limits
-        // stay under the 30 s after which a Linux guest gives up on a request.
+        // dies, with time left for the compare-and-swap that takes the disk back. Both limits stay
+        // under the 30 s after which a Linux guest gives up on a request. The other values are
+        // judgements, for which no measurement is recorded.
         drain: Doubling {
             first: Duration::from_millis(350),
             max: Duration::from_secs(12),

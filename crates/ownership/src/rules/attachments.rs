@@ -39,8 +39,8 @@ impl DiskRecord {
         Ok(())
     }
 
-    /// Lists the host of every live attachment. If that makes too many, the fenced hosts that have
-    /// been listed for longest lose their sockets.
+    /// Adds the host of every live attachment to `attached`. If that makes too many hosts, the
+    /// fenced hosts that have been listed for longest lose their sockets.
     fn give_sockets(&mut self) {
         for attachment in self.attachments.live() {
             if !self.attached.contains(&attachment.host) {

@@ -1,4 +1,7 @@
-//! A copy's life: there is room for it, it is retired, it is discarded, and its host releases it.
+//! The rules for adding a copy to a record, and for removing it again.
+//!
+//! A copy that loses its role is *retired*. It is later *discarded*, which lets its host delete it.
+//! The host then *releases* it, which removes it from the record.
 //!
 //! A retired copy that may hold flushed writes which the owner lacks is *kept*. No change except an
 //! operator's [`crate::Change::DiscardKept`] discards it, not even the deletion of its disk.
@@ -8,8 +11,8 @@ use crate::record::{CopyLocation, DiskRecord, KeepReason, Retired, UnixSeconds};
 use crate::refusal::{Refusal, require};
 
 impl DiskRecord {
-    /// A host has at most one live copy of a disk, and a retired copy never lives again: its
-    /// tombstone would fall on live data.
+    /// Checks that `new` may be added. A host has at most one live copy of a disk. A retired copy's
+    /// id is never used again, because its tombstone would then let the host delete live data.
     pub(super) fn expect_room_for(&self, new: &CopyLocation) -> Result<(), Refusal> {
         let mut live = std::iter::once(&self.owner)
             .chain(self.standby_locations())
@@ -21,6 +24,7 @@ impl DiskRecord {
         )
     }
 
+    /// Lists a copy as retired. The caller must remove it from its former role.
     pub(super) fn retire(
         &mut self,
         location: CopyLocation,
@@ -50,8 +54,10 @@ impl DiskRecord {
         Ok(())
     }
 
-    /// This takes back a discard that the host has not confirmed. The host may have obeyed it
-    /// already, and then reports the copy as missing.
+    /// Retires a copy and keeps it for an operator.
+    ///
+    /// This takes back a discard that the host has not confirmed. The host may have deleted the
+    /// copy already, and then reports it as missing.
     pub(super) fn keep(
         &mut self,
         location: &CopyLocation,
@@ -85,11 +91,12 @@ impl DiskRecord {
         Ok(())
     }
 
-    /// Gives every part that `old` has in the disk to a new copy on the same host.
+    /// Gives every role that `old` has in the disk to a new copy on the same host.
     fn replace_copy(&mut self, old: &CopyLocation, new: CopyId) -> Result<(), Refusal> {
         require(self.role(new).is_none(), Refusal::Copy(new))?;
         if self.owner == *old && !self.deleted {
-            // An agent would make the missing owner of an unborn disk, and serve it empty.
+            // An agent creates the owner of an uninitialized disk if it is missing. It would then
+            // serve an empty disk in place of the real one.
             self.expect_initialized()?;
             self.owner.copy = new;
         }

@@ -1,4 +1,4 @@
-//! The disk as a whole: its size and its end.
+//! The rules for growing and deleting a disk.
 
 use crate::ids::Epoch;
 use crate::record::{DiskRecord, Move, Outcome, UnixSeconds};
@@ -30,7 +30,8 @@ impl DiskRecord {
         ended
     }
 
-    /// A disk is born when its first copy has been made, and has claimed an epoch.
+    /// Checks that the disk is initialized, which means that its first copy exists and has claimed
+    /// an epoch.
     pub(super) fn expect_initialized(&self) -> Result<(), Refusal> {
         require(self.epoch > Epoch::UNINITIALIZED, Refusal::Uninitialized)
     }

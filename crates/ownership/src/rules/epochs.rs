@@ -1,4 +1,7 @@
-//! Winning the next epoch. Of all who ask from one epoch, the first wins and the rest are refused.
+//! The rules for winning the next epoch.
+//!
+//! Each request names the epoch that it expects the record to be at. Of all requests that name the
+//! same epoch, the first valid one wins, and the others are refused.
 
 use crate::ids::{CopyId, Epoch, MoveId};
 use crate::record::{CopyLocation, DiskRecord, Move, MoveStats, Outcome, UnixSeconds};
@@ -56,12 +59,13 @@ impl DiskRecord {
         require(self.in_sync().is_some(), Refusal::OutOfSync)?;
         let new = self.rebuilding.take_if(|location| location.copy == copy);
         let old = std::mem::replace(&mut self.owner, new.ok_or(Refusal::Copy(copy))?);
-        // The standby may have lost power too.
+        // The write session ends, because the standby may have lost power along with the owner.
         self.advance(from, true)?;
         self.retire(old, Some(from), now);
         Ok(())
     }
 
+    /// Moves a restored record forward to an epoch that `owner` won after the backup was taken.
     pub(super) fn adopt(
         &mut self,
         owner: &CopyLocation,
@@ -94,7 +98,8 @@ impl DiskRecord {
                 .standby_locations()
                 .any(|location| location.host == owner.host)
             {
-                // None is discarded: one that has yet to report may have owned the disk since.
+                // Neither the standby nor its replacement is discarded. A copy that has not
+                // reported yet may have owned the disk since the backup.
                 for location in self.standby_locations().cloned().collect::<Vec<_>>() {
                     self.retire(location, None, now);
                 }
@@ -123,7 +128,7 @@ impl DiskRecord {
         )
     }
 
-    /// The only way up for the epoch, restored backups aside.
+    /// Raises the epoch by one, if the record is at `from`, and clears the standby's in-sync mark.
     fn advance(&mut self, from: Epoch, lost_writes: bool) -> Result<(), Refusal> {
         self.expect_epoch(from)?;
         self.epoch = from.next();
@@ -136,6 +141,8 @@ impl DiskRecord {
         Ok(())
     }
 
+    /// Makes the move's destination the owner, and retires the old owner. After a promotion, a new
+    /// copy on the old owner's host becomes the standby.
     fn hand_over(
         &mut self,
         id: MoveId,
@@ -153,7 +160,7 @@ impl DiskRecord {
                 host: old.host.clone(),
                 copy: job.successor,
             };
-            // The successor takes over the bytes, unless they are in a file of the operator's.
+            // The new standby reuses the old owner's data, unless that is in an imported file.
             self.retire(old, Some(from), now).discard = true;
         } else {
             self.retire(old, Some(from), now);

@@ -1,6 +1,7 @@
-//! What each [`Change`] requires of a record, and does to it.
+//! What each [`Change`] requires of a disk record, and what it does to the record.
 //!
-//! The rules work on a clone, so one that refuses halfway has changed nothing.
+//! The rules work on a clone of the record. So a rule may modify the record before it has checked
+//! everything, and a refusal halfway through still changes nothing.
 
 mod attachments;
 mod copies;
@@ -13,14 +14,21 @@ use crate::change::Change;
 use crate::record::{DiskRecord, Move, Outcome, UnixSeconds};
 use crate::refusal::{Refusal, require};
 
+/// The result of a change that a record has accepted.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Applied {
+    /// The record after the change.
     pub record: DiskRecord,
-    /// To be stored in the same transaction as the record.
+    /// The move that the change ended, if any. It must be stored in the same transaction as the
+    /// record.
     pub ended: Option<(Move, Outcome)>,
 }
 
 impl DiskRecord {
+    /// Returns the record as it is after `change`, or the reason why the change is refused.
+    ///
+    /// The caller must store the result with a compare-and-swap against this version of the record.
+    /// `now` is used only to note when copies were retired.
     pub fn apply(&self, change: &Change, now: UnixSeconds) -> Result<Applied, Refusal> {
         let concerns_retired_copy = matches!(
             change,
@@ -35,7 +43,8 @@ impl DiskRecord {
             "a disk's epoch never falls, but {change:?} lowered it"
         );
         if record.owner != self.owner {
-            // No copy has won an epoch in the place of an owner that is written off.
+            // An owner that is replaced without a new epoch was written off as lost. Its
+            // replacement has not held any epoch yet.
             let has_won = record.epoch > self.epoch;
             record.owner_since = Some(if has_won {
                 record.epoch
@@ -54,7 +63,7 @@ impl DiskRecord {
         Ok(Applied { record, ended })
     }
 
-    /// Returns the move that the change ended, if any.
+    /// Runs the rule for `change`, and returns the move that it ended, if any.
     fn change(
         &mut self,
         change: &Change,

@@ -1,4 +1,5 @@
-//! A move's start, and its ends other than a handoff.
+//! The rules for starting, redirecting, aborting and failing a move. The `epochs` module completes
+//! one.
 
 use crate::ids::MoveId;
 use crate::record::{CopyLocation, DiskRecord, Move, Outcome, UnixSeconds};
@@ -30,6 +31,8 @@ impl DiskRecord {
         Ok(())
     }
 
+    /// Ends the move without a handoff. Its destination is retired, unless that is the standby or
+    /// was never created.
     pub(super) fn end_move(
         &mut self,
         id: MoveId,
@@ -56,6 +59,7 @@ impl DiskRecord {
         Some(ended.expect("the move with this id is under way"))
     }
 
+    /// Returns the current move, if it has this id.
     pub(super) fn move_mut(&mut self, id: MoveId) -> Result<&mut Move, Refusal> {
         self.moving
             .as_mut()
@@ -63,6 +67,7 @@ impl DiskRecord {
             .ok_or(Refusal::MoveEnded(id))
     }
 
+    /// Checks that the disk is initialized and has no move.
     pub(super) fn expect_no_move(&self) -> Result<(), Refusal> {
         self.expect_initialized()?;
         self.moving

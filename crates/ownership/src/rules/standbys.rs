@@ -1,4 +1,5 @@
-//! A disk's standby: listing it, moving it, and rebuilding an owner from it.
+//! The rules for a disk's standby: adding it, marking it as in sync, moving it to another host,
+//! removing it, and rebuilding an owner from it.
 
 use crate::ids::{CopyId, Position};
 use crate::record::{CopyLocation, DiskRecord, Mode, Standby, UnixSeconds};

@@ -12,8 +12,9 @@ use crate::driver::TIMING;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Directory {
     pub(crate) epochs: DurableEpochs,
-    /// The data, reduced to what the promises ask of it: has it every acknowledged write? A write
-    /// clears this wherever it does not land, so the number of writes needs no bound.
+    /// Whether the copy has every acknowledged write, which is all that the promises ask about its
+    /// data. A write clears this in each copy that it does not reach, so the number of writes needs
+    /// no bound.
     pub(crate) is_current: bool,
     /// The epoch that the standby had fenced when this copy was rebuilt from it.
     pub(crate) rebuilt_at: Option<Epoch>,
@@ -26,11 +27,11 @@ pub(crate) struct Stream {
     pub(crate) epoch: Epoch,
 }
 
-/// A swap that awaits its answer.
+/// A compare-and-swap whose result the copy is waiting for.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct PendingCas {
     pub(crate) change: Change,
-    /// One of its tries has landed. The answer may still be another try's refusal.
+    /// Whether one of its tries has been applied. The result may still be another try's refusal.
     pub(crate) has_won: bool,
 }
 
@@ -38,7 +39,7 @@ pub(crate) struct PendingCas {
 pub(crate) struct Agent {
     pub(crate) directory: Directory,
     pub(crate) machine: CopyMachine,
-    /// The latest only. Earlier swaps live on as strays.
+    /// The latest compare-and-swap. Earlier ones stay in `World::in_flight`.
     pub(crate) pending_cas: Option<PendingCas>,
 
     /// The epoch of the last `Open` since the start. Only a copy that has one sends streams.
@@ -58,7 +59,8 @@ pub(crate) struct Agent {
     pub(crate) is_inspecting: bool,
 
     pub(crate) inbound: Option<Stream>,
-    /// Arrived behind all the data. It too may be delivered late, and often.
+    /// A cutover that has arrived, after all of the data. It may reach the machine late, and
+    /// repeatedly.
     pub(crate) received_cutover: Option<(Epoch, MoveId)>,
 }
 

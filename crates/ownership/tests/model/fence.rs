@@ -1,13 +1,13 @@
 //! Model-checks the `GuestFence` that ships, together with the record's rules for attachments.
 //!
 //! Guests write through ash, which owns the disk, and later through birch. Every channel is slow.
-//! A copy may hear any list of attachments that the record has ever held. A store, a write and a
+//! A copy may receive any list of attachments that the record has ever held. A store, a write and a
 //! takeover may each take any time, and a takeover may arrive after its sender has crashed.
 //!
 //! The ownership model shows that only one copy serves at a time. This model relies on that, so a
 //! change of owner is one step here, after which no write through the former owner lands.
 //!
-//! Only the owner's copy is kept. Birch hears and stores lists while it is a replica too, but nothing
+//! Only the owner's copy is kept. Birch receives and stores lists while it is a replica too, but nothing
 //! else depends on when it does. So the search lets it do all that between its win and its opening.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};

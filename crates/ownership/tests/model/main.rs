@@ -1,7 +1,9 @@
-//! Model-checks the `Record::apply` and `CopyMachine` that ship.
+//! Model-checks the `DiskRecord::apply` and `CopyMachine` that ship.
 //!
-//! Every search allows any number of writes, pauses, timeouts, reconnections, old records, and
-//! lost, late or repeated swaps. Only crashes, epochs and the operator's orders are bounded.
+//! Every search allows any number of writes, pauses, timeouts, reconnections and old records. Any
+//! compare-and-swap may be lost, delayed or repeated. Only crashes, epochs and the operator's
+//! orders are bounded. The registry is never restored from a backup.
+//!
 //! `--nocapture` shows the number of states, and the trace for each flaw.
 
 mod agent;
@@ -23,6 +25,8 @@ use promises::{NOTHING_LOST, ONE_WRITER};
 use scenario::{Flaw, Rollback, Scenario};
 use tidewater_ownership::{Change, Mode, Move};
 
+/// Returns a scenario in which the operator gives `orders`. Searches with a sync standby are the
+/// largest, so their handoffs prepare at once unless a test says otherwise.
 fn story(orders: &[Change], crashes_max: u8, epoch_max: u64) -> Scenario {
     let prepares_at_once = orders.iter().any(|order| {
         matches!(

@@ -43,8 +43,9 @@ fn stale_stays_shut(world: &World) -> bool {
         && serving(world).all(|copy| world[copy].opened == Some(world.highest_opened))
 }
 
-/// A standby that is rolled back with its seizure in flight loses its fence until it hears of the
-/// swap. The former owner is the only writer meanwhile, and the standby gets all its writes.
+/// Checks that only the record's owner serves, with one exception. A standby that is rolled back
+/// while its failover is in flight loses its fence until it learns that it has won. The former
+/// owner is the only writer meanwhile, and the standby gets all of its writes.
 fn cas_is_final(world: &World) -> bool {
     let owner = world.registry.record().owner.copy;
     world.rolled_back == Some(owner) || serving(world).all(|copy| copy == owner)
@@ -75,8 +76,9 @@ fn one_role_a_copy(world: &World) -> bool {
     COPIES.into_iter().all(|copy| roles(copy) <= 1)
 }
 
-/// Runs the owner alone, with timeouts firing and the registry answering. It gets no help from a
-/// peer, an operator or a restart. Only its own rollback excuses it, and only into quarantine.
+/// Checks that the owner can serve again by itself, if its timeouts fire and the registry responds.
+/// It gets no help from a peer, an operator or a restart. An owner that was rolled back may end up
+/// quarantined instead.
 fn recovers(scenario: &Scenario, world: &World) -> bool {
     let owner = world.registry.record().owner.copy;
     let mut world = world.clone();
@@ -180,7 +182,7 @@ fn promises() -> Vec<Property<Search>> {
     ]
 }
 
-/// Proves that a search was not idle: it got to the end of the story.
+/// Requires the search to reach the end of its story, which shows that it explored something.
 fn ending() -> Property<Search> {
     Property::sometimes(
         "every order is carried out, and a new owner serves",

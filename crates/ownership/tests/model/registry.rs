@@ -4,7 +4,7 @@ use tidewater_ownership::{Change, DiskRecord, Epoch};
 
 use crate::shared::Shared;
 
-/// News may be any age, so any copy may act on any version at any time.
+/// Keeps every version of the record, because any copy may receive any version at any time.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Registry {
     versions: Shared<Vec<Shared<DiskRecord>>>,
@@ -33,7 +33,8 @@ impl Registry {
         self.version(self.newest())
     }
 
-    /// Whether the change was accepted. One that alters nothing makes no new version.
+    /// Applies `change`, and returns whether it was accepted. A change that alters nothing makes no
+    /// new version.
     pub(crate) fn compare_and_swap(&mut self, change: &Change) -> bool {
         let Ok(applied) = self.record().apply(change, 0) else {
             return false;
@@ -49,7 +50,7 @@ impl Registry {
     }
 }
 
-/// The epoch that a copy's swap expects to find.
+/// Returns the epoch that a copy's compare-and-swap expects the record to be at.
 pub(crate) fn expected_epoch(change: &Change) -> Epoch {
     match change {
         Change::MarkInSync { from, .. } => from.epoch,

@@ -31,11 +31,12 @@ impl Scenario {
     }
 }
 
-/// Once, any copy's directory goes back to any earlier moment.
+/// Lets one copy's directory go back to any earlier moment, once in a search.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Rollback {
-    /// A survivor knows the position of the last acknowledged write.
+    /// Another host knows the position of the last acknowledged write.
     Detectable,
+    /// No other host saw the writes that the rollback undoes.
     Undetectable,
 }
 
@@ -44,16 +45,16 @@ pub(crate) enum Rollback {
 pub(crate) enum Flaw {
     /// The registry takes a commit from any epoch.
     NoEpochCheck,
-    /// A source that hears nothing after "go" reopens without a swap.
+    /// A source that gets no response to its cutover reopens its gate without a compare-and-swap.
     ReopenAfterCutover,
     /// A stream obeys a command to send a cutover, although the source has won a later epoch.
     ObeyLateCutover,
-    /// An owner stops waiting for its sync standby without a swap.
+    /// An owner stops waiting for its sync standby without a compare-and-swap.
     DropStandbyAtOnce,
-    /// A replica is not told of connections, so only a seizure raises its fence.
+    /// A replica is not told of connections, so only a failover raises its fence.
     NoFenceAtConnection,
     /// A standby gives its point to a rebuilt copy without fencing the owner first.
     NoFenceAtFetch,
-    /// Witnesses are asked at start-up, and never again.
+    /// A copy compares its position with the high-water mark at start-up, and never again.
     RollbackCheckOnlyAtStart,
 }

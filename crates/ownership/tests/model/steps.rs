@@ -1,6 +1,7 @@
-//! What may happen next.
+//! The steps that are possible in each state of the model.
 //!
-//! Nothing ever has to happen, and that covers pauses, partitions and lost messages.
+//! No step ever has to be taken, and that is how the model covers pauses, partitions and lost
+//! messages.
 
 use std::cell::RefCell;
 
@@ -27,7 +28,7 @@ thread_local! {
 pub(crate) enum Step {
     NextOrder,
     Interrupt(Change),
-    /// Any try of any swap reaches the registry.
+    /// One try of a compare-and-swap reaches the registry.
     Land(Change),
     Deliver(CopyId, Message),
     /// The agent crashes when it has performed only so many of the actions.
@@ -90,7 +91,8 @@ pub(crate) enum Message {
 }
 
 impl World {
-    /// Tells `news` to a machine in the state of `copy`'s, and returns the effects.
+    /// Passes `message` to `machine`, which is in the same state as that of `copy`, and returns the
+    /// effects.
     pub(crate) fn drive(
         &self,
         scenario: &Scenario,
@@ -267,7 +269,8 @@ impl World {
         );
     }
 
-    /// Looks up [`World::messages_from_records`], which is the same in a great many states.
+    /// Returns [`World::messages_from_records`] from a cache, because it is the same in a great
+    /// many states. The key must include everything that the result depends on.
     fn cached_messages_from_records(&self, scenario: &Scenario, copy: CopyId) -> Vec<Message> {
         let agent = &self[copy];
         let peers = self.agents.each_ref();
@@ -287,8 +290,8 @@ impl World {
         })
     }
 
-    /// Returns what `copy` may hear from any version of the record. Where several versions would
-    /// have exactly the same outcome, only the first of them is returned.
+    /// Returns the messages that `copy` may receive about any version of the record. Where several
+    /// versions would have exactly the same outcome, only the first of them is returned.
     fn messages_from_records(&self, scenario: &Scenario, copy: CopyId) -> Vec<Message> {
         let agent = &self[copy];
         let mut outcomes = Vec::new();
@@ -310,7 +313,7 @@ impl World {
                 let matters = !effects.is_empty()
                     || machine != agent.machine
                     || matches!(message, Message::Refused { .. });
-                // A record that names the copy as the owner also makes it ask its witness.
+                // A record that names the copy as the owner also makes it check for a rollback.
                 let is_named = record.owner.copy == copy;
                 let outcome = (std::mem::discriminant(&message), is_named, machine, effects);
                 if matters && !outcomes.contains(&outcome) {
@@ -392,7 +395,8 @@ impl World {
         steps.extend(agent.cutovers.first().map(|_| Step::SendCutover(copy)));
     }
 
-    /// A source may be following any version that ever called it owner.
+    /// Offers the steps of a source's streams. The source may be acting on any version of the
+    /// record that named it as the owner.
     fn sending(&self, source: CopyId, steps: &mut Vec<Step>) {
         let agent = &self[source];
         let Some(epoch) = agent.opened else { return };

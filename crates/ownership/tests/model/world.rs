@@ -1,7 +1,8 @@
-//! The state of one disk everywhere, and what each step does to it.
+//! The state of one disk on every host, and what each step does to it.
 //!
-//! An event and its actions are one step. A pause between two actions looks, to everyone else,
-//! like a late event or a late swap; a crash between them does not, and is a step of its own.
+//! An event and its actions are one step. To every other host, a pause between two actions looks
+//! like a late event or a late compare-and-swap. A crash between them does not, so it is a step of
+//! its own.
 
 use std::ops::{Index, IndexMut};
 
@@ -19,12 +20,14 @@ use crate::steps::{Message, Step};
 
 pub(crate) const COPIES: [CopyId; 4] = [ASH, BIRCH, CEDAR, ASH_AGAIN];
 
+/// One state of the model.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct World {
     pub(crate) registry: Registry,
     pub(crate) agents: [Shared<Agent>; 4],
-    /// Every swap ever sent that might yet land, whether or not its sender lives or still cares.
-    /// They may land in any order, so they are kept sorted, and their order makes no new state.
+    /// Every compare-and-swap that was sent and might still take effect, even if its sender has
+    /// crashed or given up. They may arrive in any order, so the list is kept sorted, and its order
+    /// does not make a new state.
     pub(crate) in_flight: Shared<Vec<Change>>,
     pub(crate) snapshot: Option<(CopyId, Directory)>,
     pub(crate) rolled_back: Option<CopyId>,
@@ -33,7 +36,7 @@ pub(crate) struct World {
     pub(crate) interruptions: u8,
     pub(crate) crashes: u8,
 
-    /// For the promises alone, as is the next field: no agent reads them.
+    /// Only the promises read this field and the next one. No agent does.
     pub(crate) highest_opened: Epoch,
     pub(crate) was_stale: [bool; 4],
 }
@@ -78,7 +81,8 @@ impl World {
             .any(|record| record.role(copy).is_some())
     }
 
-    /// Reads wait for a sync standby as writes do, so this is also "can serve a read".
+    /// Returns whether `copy` can acknowledge a write. Reads wait for a sync standby as writes do,
+    /// so this also says whether the copy can serve a read.
     pub(crate) fn can_acknowledge(&self, copy: CopyId) -> bool {
         self[copy].is_open
             && self[copy]
@@ -86,6 +90,7 @@ impl World {
                 .is_none_or(|standby| self[standby].takes_data_from(copy))
     }
 
+    /// Returns whether `copy` was rolled back to before a write that another host knows about.
     pub(crate) fn is_behind_high_water_mark(&self, scenario: &Scenario, copy: CopyId) -> bool {
         scenario.rollback == Some(Rollback::Detectable)
             && self.rolled_back == Some(copy)
@@ -163,7 +168,8 @@ impl World {
         self.forget_refused_requests(scenario);
     }
 
-    /// A swap that is refused now that its epoch has passed is refused for good.
+    /// Drops the requests that are refused and whose epoch has passed. The record's epoch never
+    /// falls, so they would be refused for good.
     fn forget_refused_requests(&mut self, scenario: &Scenario) {
         let record = self.registry.record();
         let is_dead = |request: &Change| {
@@ -174,6 +180,8 @@ impl World {
         }
     }
 
+    /// Passes `message` to the machine of `copy`, and carries out at most `actions_max` of its
+    /// actions.
     fn deliver(&mut self, scenario: &Scenario, copy: CopyId, message: Message, actions_max: usize) {
         let shown = match message {
             Message::Record { version } | Message::Refused { version } => Some(version),
@@ -187,7 +195,7 @@ impl World {
         {
             self.check_high_water_mark(scenario, copy);
         }
-        // A quarantine forgets the call, but its answer is on its way all the same.
+        // A quarantine forgets the pending request, but its result is on its way all the same.
         self[copy].pending_cas = pending_cas;
         let mut machine = self[copy].machine.clone();
         let effects = self.drive(scenario, copy, &mut machine, message);
@@ -288,7 +296,7 @@ impl World {
             Action::Drain => agent.is_open = false,
             Action::Resume => agent.is_open = true,
             Action::Refuse => {
-                // A copy that has stood down ignores all else, so only its epochs are kept.
+                // A stale or quarantined copy ignores everything else, so only its epochs are kept.
                 let machine = CopyMachine::new(agent.machine.ownership().clone(), &driver::TIMING);
                 let is_stale = machine.ownership().epochs().validity == Validity::Stale;
                 self.restart(copy, self[copy].directory);
@@ -352,8 +360,10 @@ impl World {
         }
     }
 
-    /// An agent that starts takes no stream until it has read the record afresh. Only a rollback
-    /// needs that, so after a plain crash the search allows it anything.
+    /// Puts a copy's directory back to the snapshot, and restarts its agent.
+    ///
+    /// An agent that starts accepts no stream until it has read the record afresh. Only a rollback
+    /// depends on that, so the search does not impose it after a plain crash.
     fn roll_back(&mut self, scenario: &Scenario) {
         let (copy, directory) = self.snapshot.take().expect("a snapshot was taken");
         self.rolled_back = Some(copy);
