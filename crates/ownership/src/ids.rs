@@ -69,13 +69,15 @@ impl fmt::Display for Sequence {
     }
 }
 
-/// A place in a disk's history. It belongs to the disk, so the copies' positions compare.
+/// A point in a disk's history of writes. Every copy of the disk uses the same numbering, so the
+/// positions of two copies can be compared. The epoch is compared first.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct Position {
+    /// The epoch of the owner that made the writes.
     pub epoch: Epoch,
-    /// Rises with the guest's writes, within an epoch.
+    /// The number that rises with the guest's writes within that epoch.
     pub sequence: Sequence,
 }
 
