@@ -66,7 +66,10 @@ pub(crate) fn deletion(cluster: &Cluster, record: &DiskRecord) -> Vec<Change> {
             && !cluster.is_up(&location.host)
     });
     let keeps = away.map(|location| keep(location, record.epoch, KeepReason::DeletedWhileAway));
-    std::iter::once(Change::Delete).chain(keeps).collect()
+    std::iter::once(Change::Delete)
+        .chain(keeps)
+        .chain(restore::keep_newer_standbys(cluster, record))
+        .collect()
 }
 
 /// The change that keeps a deleted disk's last copy, if its host turns out to have been down.

@@ -52,7 +52,7 @@ impl Firing {
     }
 }
 
-fn advice_for_lost_owner(record: &DiskRecord, state: CopyState) -> String {
+fn advice_for_lost_owner(cluster: &Cluster, record: &DiskRecord, state: CopyState) -> String {
     let (disk, host) = (&record.name, &record.owner.host);
     if let Some(standby) = record.in_sync() {
         return format!(
@@ -66,8 +66,10 @@ fn advice_for_lost_owner(record: &DiskRecord, state: CopyState) -> String {
     if record.standby.is_some() {
         ways.push(format!("from the standby's point with {recover}`"));
     }
-    ways.push(match state {
-        CopyState::Quarantined | CopyState::Stale => {
+    let newer = restore::newer_standbys(cluster, record).max_by_key(|(_, epoch)| *epoch);
+    ways.push(match (newer, state) {
+(Some((CopyLocation { host, .. }, epoch)), _) => format!("from the former standby on {host}, which has writes of epoch {epoch}, with {recover} --from {host}`"),
+        (None, CopyState::Quarantined | CopyState::Stale) => {
             format!("from this copy with {recover} --from {host}`")
         }
         _ => format!("from any stale copy with {recover} --from HOST`"),
@@ -249,7 +251,7 @@ fn check_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport, firing: &mu
         firing.about_disk(AlertKind::OwnerWaiting, record, host, message);
     }
     let advice = match record.role(copy.copy) {
-        Some(Role::Owner) => advice_for_lost_owner(record, copy.state),
+        Some(Role::Owner) => advice_for_lost_owner(cluster, record, copy.state),
         Some(Role::Standby) => {
             "If it does not catch up, remove the standby and add it again".to_owned()
         }
@@ -279,11 +281,7 @@ fn check_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport, firing: &mu
         // Without an error it has just handed over, and the mirror is a moment behind.
         (CopyState::Stale, Some(_)) if record.owner.copy == copy.copy => {
             // Just after a restore, the copy that took over has had no time to report.
-            let since = cluster
-                .fleet
-                .generation_since
-                .max(cluster.fleet.listening_since);
-            if cluster.now - since < UP_SECONDS {
+            if !restore::have_hosts_had_time(cluster) {
                 return;
             }
             let what = "is stale, and no host has reported the copy that took over from it";

@@ -2,11 +2,11 @@
 
 use tidewater_api::agent::{CopyState, IMAGE_FILE, copy_directory};
 use tidewater_api::{CopyRole, Disk, DiskCopy};
-use tidewater_ownership::{CopyLocation, DiskRecord, HostName, KeepReason, Role};
+use tidewater_ownership::{CopyLocation, DiskRecord, Epoch, HostName, KeepReason, Role};
 
 use super::standbys::standby;
 use crate::cluster::Cluster;
-use crate::decide;
+use crate::{decide, restore};
 
 pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
     let owner = cluster.copy_report(&record.owner);
@@ -59,14 +59,7 @@ fn copy(
         Role::Incoming => (CopyRole::Incoming, record.epoch),
         Role::Standby => (CopyRole::Standby, record.epoch),
         Role::Retired if cluster.is_missing(location) => return None,
-        Role::Retired => (
-            CopyRole::Stale,
-            record
-                .retired
-                .iter()
-                .find(|it| it.location == *location)?
-                .owned?,
-        ),
+        Role::Retired => (CopyRole::Stale, retired_epoch(cluster, record, location)?),
         Role::Discarded => return None,
     };
     let path = record.imported_path(location.copy).cloned().or_else(|| {
@@ -114,6 +107,19 @@ pub(super) fn explain(reason: KeepReason) -> &'static str {
         KeepReason::HostRemoved => "its host was removed while it may have had the newest data",
         KeepReason::DeletedWhileAway => "the disk was deleted while its host was down",
         KeepReason::Diverged => "it served the disk without the knowledge of the restored registry",
-        KeepReason::AheadOfOwner => "the owner's copy may have been rolled back to an older state",
+        KeepReason::AheadOfOwner => "the owner's copy may be older than it, or lost",
     }
+}
+
+/// The epoch of a retired copy's newest writes, or `None` if it holds nothing worth listing.
+fn retired_epoch(cluster: &Cluster, record: &DiskRecord, location: &CopyLocation) -> Option<Epoch> {
+    let retired = record
+        .retired
+        .iter()
+        .find(|retired| retired.location == *location)?;
+    retired.owned.or_else(|| {
+        restore::newer_standbys(cluster, record)
+            .find(|(standby, _)| *standby == location)
+            .map(|(_, epoch)| epoch)
+    })
 }

@@ -4,7 +4,7 @@
 use tidewater_ownership::HostName;
 
 use crate::cluster::Cluster;
-use crate::fleet::HostStatus;
+use crate::fleet::{HostStatus, UP_SECONDS};
 
 pub(crate) fn awaited_hosts<'a>(cluster: &'a Cluster) -> impl Iterator<Item = &'a HostName> {
     cluster
@@ -22,4 +22,13 @@ pub(crate) fn post_restore_report<'a>(
     cluster
         .host_status(host)
         .filter(|it| it.measured_since(cluster.fleet.generation_since))
+}
+
+/// Whether every host that is up has had time to report to this leader in this generation.
+pub(crate) fn have_hosts_had_time(cluster: &Cluster) -> bool {
+    let since = cluster
+        .fleet
+        .generation_since
+        .max(cluster.fleet.listening_since);
+    cluster.now - since >= UP_SECONDS
 }

@@ -46,6 +46,9 @@
 //!   forced a start or nobody noticed the restore in time. The record keeps one as the owner. The
 //!   other is *kept*: it raises an alert, can be recovered as a new disk, and is deleted only on an
 //!   operator's order (`branches`).
+//! - **The last owner is gone too.** The record then names an outdated or missing copy, which
+//!   cannot serve. A standby with a newer recovery point is kept, and the alert offers it for `disk
+//!   recover` (`newer_standbys`).
 //! - **A host lies.** It could invent both a restore and a copy, in order to be given any disk.
 //!   When only a host reports the restore, the generation is *unconfirmed*, and a report changes
 //!   another host's disk only if the record, that disk's owner or an operator confirms it
@@ -61,6 +64,7 @@ mod evidence;
 mod hosts;
 mod invalidate;
 mod lost_cas;
+mod newer_standbys;
 mod possible_owners;
 mod repair;
 mod replicas;
@@ -68,8 +72,9 @@ mod trust;
 mod updates;
 
 pub(crate) use evidence::RestoreEvidence;
-pub(crate) use hosts::{awaited_hosts, post_restore_report};
+pub(crate) use hosts::{awaited_hosts, have_hosts_had_time, post_restore_report};
 pub(crate) use invalidate::invalidate_restored;
+pub(crate) use newer_standbys::{keep_newer_standbys, newer_standbys};
 pub(crate) use possible_owners::{overrule_wait, unknown_owners, wait_after_restore};
 pub(crate) use repair::repair_records;
 pub(crate) use trust::disputes;

@@ -11,6 +11,7 @@ use super::branches::{keep_copy, keep_despite_deletion, keep_unfounded_winner};
 use super::hosts::{awaited_hosts, post_restore_report};
 use super::invalidate::invalidate_restored;
 use super::lost_cas::{LostCasOutcome, lost_cas_outcome};
+use super::newer_standbys::keep_all_newer_standbys;
 use super::possible_owners::rule_out_possible_owners;
 use super::replicas::{replace_absent_replicas, replace_spent_replica};
 use super::trust::{ReportTrust, disputes, report_trust};
@@ -27,6 +28,7 @@ pub(crate) fn repair_records(cluster: &Cluster) -> Vec<RegistryUpdate> {
     let mut updates: Vec<_> = contested
         .filter_map(|record| rule_out_possible_owners(cluster, record))
         .collect();
+    updates.extend(keep_all_newer_standbys(cluster));
     for host in awaited_hosts(cluster) {
         let Some(status) = post_restore_report(cluster, host) else {
             continue;

@@ -1,5 +1,5 @@
 use tidewater_api::*;
-use tidewater_ownership::{CopyId, DiskRecord, Epoch, Position, Role, Sequence};
+use tidewater_ownership::{CopyId, DiskRecord, Epoch, Origin, Position, Role, Sequence};
 use tidewater_registry::Transaction;
 
 use crate::agent::claim;
@@ -24,6 +24,8 @@ on_both_registries! {
     a_removed_host_that_returns_with_the_disk_gets_it_if_nobody_has_served_since,
     a_second_winner_of_an_epoch_is_kept_though_nobody_tells_of_the_rollback,
     an_owner_that_no_record_knows_raises_an_alert,
+    a_standby_that_is_newer_than_a_rebuilt_record_is_kept,
+    a_newer_standby_is_kept_though_it_reported_before_the_record_was_rebuilt,
 }
 
 async fn thawed(cluster: &Cluster, former_generation: u64) {
@@ -542,4 +544,89 @@ async fn an_owner_that_no_record_knows_raises_an_alert(cluster: Cluster) {
 
     cluster.client.new_generation().await.unwrap();
     until(async || cluster.alert(AlertKind::CopyKept).await).await;
+}
+
+/// Leaves `db` with a stale copy of epoch 1 on `ash` and a standby of epoch 2 on `beech`. Its owner
+/// is gone for good. Returns the standby's copy.
+async fn lose_owner_after_a_move(cluster: &mut Cluster) -> CopyId {
+    cluster.create("db", "ash").await;
+    let source = cluster.record("db").await.owner.copy;
+    cluster.relocate("db", "birch").await;
+    until_stale(cluster, "ash", source).await;
+    cluster.protect("db", Some("beech"), false).await;
+    let standby = cluster.record("db").await.standby.unwrap().location.copy;
+    until(async || {
+        let mut beech = cluster.agents["beech"].state.lock();
+        beech
+            .copies
+            .get_mut(&standby)
+            .map(|copy| copy.durable.epoch = Epoch(2))
+    })
+    .await;
+    cluster.agent("birch").stop().await;
+    // A real agent reports an error for a stale copy that the record names as the owner.
+    cluster.agents["ash"].script(|report| report.copies[0].error = Some("stale".to_owned()));
+    standby
+}
+
+async fn assert_standby_is_kept_and_offered(cluster: &Cluster, standby: CopyId) {
+    let stale = until(async || cluster.alert(AlertKind::CopyStale).await).await;
+    assert!(stale.message.contains("--from beech"), "{}", stale.message);
+    let kept = until(async || cluster.alert(AlertKind::CopyKept).await).await;
+    assert_eq!(kept.host, Some(name("beech")));
+
+    let disk = cluster.disk_until("db", |_| true).await;
+    let listed = disk.copies.iter().find(|copy| copy.host == name("beech"));
+    assert_eq!(listed.map(|copy| copy.epoch), Some(Epoch(2)));
+
+    let request = RecoverDisk {
+        new_name: name("db-2"),
+        from: Some(name("beech")),
+    };
+    cluster
+        .client
+        .recover_disk(&name("db"), &request)
+        .await
+        .unwrap();
+    assert_eq!(
+        cluster.record("db-2").await.origin,
+        Origin::Recovery { from: standby }
+    );
+}
+
+async fn a_standby_that_is_newer_than_a_rebuilt_record_is_kept(mut cluster: Cluster) {
+    let standby = lose_owner_after_a_move(&mut cluster).await;
+    cluster.agent("beech").stop().await;
+    cluster.restore(None).await;
+    cluster.record("db").await;
+    cluster.agent("beech").start();
+    cluster
+        .disk_until("db", |disk| disk.copies.len() == 2)
+        .await;
+    assert_standby_is_kept_and_offered(&cluster, standby).await;
+}
+
+async fn a_newer_standby_is_kept_though_it_reported_before_the_record_was_rebuilt(
+    mut cluster: Cluster,
+) {
+    let standby = lose_owner_after_a_move(&mut cluster).await;
+    let generation = cluster.client.status().await.unwrap().generation;
+    cluster.agent("ash").stop().await;
+    cluster.restore(None).await;
+    until(async || {
+        cluster
+            .client
+            .hosts(&HostFilter::default())
+            .await
+            .ok()?
+            .into_iter()
+            .find(|host| host.name == name("beech"))
+    })
+    .await;
+    thawed(&cluster, generation).await;
+    cluster.agent("ash").start();
+    cluster
+        .disk_until("db", |disk| disk.copies.len() == 2)
+        .await;
+    assert_standby_is_kept_and_offered(&cluster, standby).await;
 }
