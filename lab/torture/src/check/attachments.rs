@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use super::restores::Restores;
 use crate::{
     attachment::{AttachMode, AttachmentCommand, AttachmentOrder, LATE_EFFECT},
-    history::{Action, Answer, Connection, DiskHistory, Export, NEVER, Span, Time},
+    history::{Action, Answer, Connection, DiskHistory, Export, NEVER, Outcome, Span, Time},
 };
 
 /// One attachment, however often `disk attach` printed it.
@@ -101,6 +101,8 @@ pub(super) struct Attachments<'a> {
     by_command: BTreeMap<usize, usize>,
     /// The times in which the disk was certainly attached to some host. They don't overlap.
     attached: Vec<Span>,
+    /// For each `disk attach` that may have taken effect, how long its attachment may have existed.
+    possibly_attached: Vec<Span>,
 }
 
 impl<'a> Attachments<'a> {
@@ -111,6 +113,7 @@ impl<'a> Attachments<'a> {
             all: Vec::new(),
             by_command: BTreeMap::new(),
             attached: Vec::new(),
+            possibly_attached: Vec::new(),
         };
         attachments.identify();
         disk.connections
@@ -119,6 +122,7 @@ impl<'a> Attachments<'a> {
         attachments.find_fences();
         attachments.find_live_times();
         attachments.find_attached_times();
+        attachments.find_possibly_attached_times();
         attachments
     }
 
@@ -144,15 +148,20 @@ impl<'a> Attachments<'a> {
             .find(|attached| attached.contains(span))
     }
 
-    /// Whether any `disk attach` may have taken effect by `time`.
-    pub(super) fn may_have_been_attached(&self, time: Time) -> bool {
-        let attaches = self
-            .commands
+    /// Whether an attachment may have existed at any time in `span`.
+    pub(super) fn may_be_attached(&self, span: Span) -> bool {
+        self.possibly_attached
             .iter()
-            .filter(|command| command.attach().is_some());
-        attaches
+            .any(|attached| attached.overlaps(span))
+    }
+
+    /// Whether a `disk attach` may have taken effect at any time in `span`.
+    pub(super) fn may_become_attached(&self, span: Span) -> bool {
+        self.commands
+            .iter()
+            .filter(|command| command.attach().is_some())
             .filter_map(|command| self.effect(command))
-            .any(|effect| effect.start <= time)
+            .any(|effect| effect.overlaps(span))
     }
 
     /// When a command may have taken effect. One that was refused by a replaced registry may have
@@ -314,6 +323,32 @@ impl<'a> Attachments<'a> {
             }
         }
         self.attached = attached;
+    }
+
+    /// An attachment may exist until it is known to be fenced, or until a later command that detaches
+    /// or fences it has succeeded. A registry that is being replaced may forget such a command.
+    fn find_possibly_attached_times(&mut self) {
+        for (index, command) in self.commands.iter().enumerate() {
+            let Some(((host, _), effect)) = command.attach().zip(self.effect(command)) else {
+                continue;
+            };
+            let detach = AttachmentOrder::Detach(host.into());
+            let ending = self.commands[index..].iter().find(|other| {
+                other.span.start > effect.end
+                    && other.outcome == Outcome::Done
+                    && !self.restores.overlap(other.span)
+                    && (other.order == detach || forces_out(other, host))
+            });
+            let fence = self
+                .by_command
+                .get(&index)
+                .and_then(|position| self.all[*position].fence);
+            let ended = ending.map_or(NEVER, |ending| ending.span.end);
+            self.possibly_attached.push(Span {
+                start: effect.start,
+                end: fence.map_or(ended, |fence| fence.since.min(ended)),
+            });
+        }
     }
 
     /// The start of the first command that `fits` and may have taken effect after `command` began.

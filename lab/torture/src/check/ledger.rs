@@ -14,6 +14,8 @@ use crate::history::{
 
 /// What NBD calls a refusal, as opposed to an I/O error.
 pub(super) const EPERM: u32 = 1;
+/// NBD's I/O error, which does not say whether a write landed.
+pub(super) const EIO: u32 = 5;
 
 pub(super) struct Write<'a> {
     pub(super) connection: &'a Connection,

@@ -20,7 +20,7 @@ pub use verdict::{Breach, Violation};
 use crate::history::{Action, Answer, DiskHistory, History, RECOVERY};
 use attachments::Attachments;
 use handoffs::Handoffs;
-use ledger::Ledger;
+use ledger::{EIO, EPERM, Ledger};
 use ownership::Owners;
 use restores::Restores;
 use verdict::Findings;
@@ -58,8 +58,11 @@ pub fn check(history: &History) -> Vec<Violation> {
     findings.into_violations()
 }
 
-/// With no fault about, a `follow/` guest sees no error and no reconnect, whatever is moved.
-/// Nor does the guest of a live attachment. Plain writes may fail once a disk has been attached.
+/// Checks that a `follow/` guest sees no error and no reconnect while there is no fault, whatever is
+/// moved. The same holds for the guest of a live attachment.
+///
+/// A plain write may be refused while the disk may be attached. It may get an I/O error only if the
+/// attachment may have begun while the write was on its way, since a first try may then have landed.
 fn check_calms(
     history: &History,
     disk: &DiskHistory,
@@ -75,12 +78,15 @@ fn check_calms(
         for request in &connection.requests {
             let is_excused = || match attachments.of(connection) {
                 Some(attachment) => !attachment.is_live(request.span),
-                None => {
-                    matches!(
-                        (&request.action, request.answer),
-                        (Action::Write { .. }, Answer::Error(_))
-                    ) && attachments.may_have_been_attached(request.span.end)
-                }
+                None => match (&request.action, request.answer) {
+                    (Action::Write { .. }, Answer::Error(EPERM)) => {
+                        attachments.may_be_attached(request.span)
+                    }
+                    (Action::Write { .. }, Answer::Error(EIO)) => {
+                        attachments.may_become_attached(request.span)
+                    }
+                    _ => false,
+                },
             };
             match (request.answer, last_success) {
                 (Answer::Done, _) => last_success = Some(request.span),

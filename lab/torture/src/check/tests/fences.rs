@@ -6,11 +6,13 @@ use crate::{
         AttachMode::{self, Exclusive, Force, Migrating},
         AttachmentCommand, AttachmentOrder, LATE_EFFECT,
     },
-    check::{Breach::*, Counts, ledger::EPERM},
+    check::{
+        Breach::*,
+        Counts,
+        ledger::{EIO, EPERM},
+    },
     history::{Answer, Content::*, Export, FaultKind, NEVER, Outcome, Span},
 };
-
-const EIO: u32 = 5;
 
 impl Story {
     fn give(&mut self, order: AttachmentOrder, outcome: Outcome, export: Option<String>) -> usize {
@@ -249,6 +251,50 @@ fn a_live_attachment_is_neither_replaced_nor_disturbed() {
         after_attaching(|story, guest| story.read(guest, &[Zero])),
         [LostWrite]
     );
+}
+
+#[test]
+fn a_plain_write_may_be_refused_in_a_calm_only_while_an_attachment_may_exist() {
+    let fail_after = |error, commands: fn(&mut Story)| {
+        breaches(|story| {
+            story.history.calms.push(Span {
+                start: 0,
+                end: NEVER,
+            });
+            story.write(0, 0, Stamp(1));
+            commands(story);
+            story.write(0, 0, Stamp(2)).answer = Answer::Error(error);
+        })
+    };
+    let attach = |story: &mut Story| {
+        story.attach("ash", Exclusive, 1);
+    };
+    assert_eq!(fail_after(EPERM, |_| {}), [GuestDisturbed]);
+    assert_eq!(fail_after(EPERM, attach), []);
+    assert_eq!(fail_after(EIO, attach), [GuestDisturbed]);
+
+    let maybe_attach = |story: &mut Story| story.fail_to_attach("ash", Exclusive, unknown());
+    assert_eq!(fail_after(EPERM, maybe_attach), []);
+    // This attachment may have taken effect while the write was on its way.
+    assert_eq!(fail_after(EIO, maybe_attach), []);
+
+    let attach_and_detach = |story: &mut Story| {
+        story.attach("ash", Exclusive, 1);
+        story.attach("birch", Force, 2);
+        story.detach("birch", Outcome::Done);
+    };
+    assert_eq!(fail_after(EPERM, attach_and_detach), [GuestDisturbed]);
+    let detach_one_of_two = |story: &mut Story| {
+        story.attach("ash", Exclusive, 1);
+        story.attach("birch", Migrating, 2);
+        story.detach("birch", Outcome::Done);
+    };
+    assert_eq!(fail_after(EPERM, detach_one_of_two), []);
+    let maybe_detach = |story: &mut Story| {
+        story.attach("ash", Exclusive, 1);
+        story.detach("ash", unknown());
+    };
+    assert_eq!(fail_after(EPERM, maybe_detach), []);
 }
 
 #[test]
