@@ -12,6 +12,7 @@ mod nbd;
 mod nemesis;
 mod operator;
 pub mod outside;
+mod replicas;
 mod rivals;
 pub mod run;
 mod sector;

@@ -13,8 +13,9 @@ use tidewater_rig::{CopyRole, Node, wait_for};
 
 use super::{Aftermath, Nemesis, weighted};
 use crate::{
-    history::{Command, Fault, FaultKind, Order, RECOVERY, Recovery, SECOND, Time},
+    history::{Command, Fault, FaultKind, Order, RECOVERY, Recovery, SECOND, Span, Time},
     operator::outcome,
+    replicas,
     stage::{Aim, sleep_ms},
 };
 
@@ -30,6 +31,13 @@ impl<'a> Nemesis<'a> {
         {
             return Ok(self.aftermath(None));
         }
+        let calm_began = self
+            .stage
+            .history
+            .lock()
+            .calms
+            .last()
+            .map_or(0, |calm| calm.start);
         let backup = self.cluster.sandbox().path("registry-backup.json");
         let backup = (kind == FaultKind::RegistryRestored).then_some(backup);
         if let Some(backup) = &backup {
@@ -65,6 +73,7 @@ impl<'a> Nemesis<'a> {
             .try_for_each(|node| self.revive(node))?;
         let start = self.stage.now();
         self.cluster.replace_registry(backup.as_deref())?;
+        let replaced = self.stage.now();
         // The registry was the witness of these.
         self.snapshots.lock().clear();
         self.end_outage(first_outage)?;
@@ -74,7 +83,10 @@ impl<'a> Nemesis<'a> {
         let aftermath = self.aftermath(None);
         self.await_thaw(aftermath.ended);
         if kind == FaultKind::RegistryLost {
-            self.vouch_for_the_hosts();
+            self.force_start_waiting_owners(Span {
+                start: calm_began,
+                end: replaced,
+            });
         }
         let span = self.stage.since(start);
         let fault = Fault {
@@ -146,11 +158,14 @@ impl<'a> Nemesis<'a> {
         }
     }
 
-    /// A registry that started empty can't know that every host has reported. So an owner waits
-    /// for an operator's word if a replica that could have taken its disk has been deleted since.
-    /// The word is given only once every host is up, and only about hosts that have no copy or an
-    /// older one. It excuses nothing: if it ever causes a loss, the checker reports that loss.
-    fn vouch_for_the_hosts(&self) {
+    /// Runs `disk force-start` for each owner that waits for a replica which has been deleted.
+    ///
+    /// A registry that started empty cannot know that every host has reported, so such an owner
+    /// waits for an operator. The command is given only once every host is up. Each awaited host must
+    /// have no copy or an older one, and the history must show that its replica was given up during
+    /// `round`, when the owner may not have heard of that. Any other wait fails the recovery.
+    /// The command excuses nothing: if it ever causes a loss, the checker reports that loss.
+    fn force_start_waiting_owners(&self, round: Span) {
         if self.stage.ensure_hosts_are_up().is_err() {
             return;
         }
@@ -166,7 +181,14 @@ impl<'a> Nemesis<'a> {
                 let mut copies = view.copies.iter().filter(|copy| *host == *copy.host);
                 copies.all(|copy| copy.role == CopyRole::Stale && copy.epoch < view.epoch)
             };
-            if awaited.is_some_and(|hosts| hosts.iter().all(has_nothing_newer)) {
+            let was_given_up = |host: &Value| {
+                let host = host.as_str().unwrap_or_default();
+                self.stage.record(&view.name, |history| {
+                    replicas::was_given_up(history, host, round)
+                })
+            };
+            let may_overrule = |host| has_nothing_newer(host) && was_given_up(host);
+            if awaited.is_some_and(|hosts| !hosts.is_empty() && hosts.iter().all(may_overrule)) {
                 let answer = self
                     .stage
                     .ask(|cli| cli.run(&["disk", "force-start", &view.name]));

@@ -4,6 +4,7 @@ use super::story::{Story, breaches};
 use crate::{
     check::Breach::*,
     history::{Content::*, Export::*, FaultKind, FaultKind::*, Order, Outcome, SECOND, Span},
+    replicas,
 };
 
 #[test]
@@ -106,4 +107,41 @@ fn a_clock_jump_is_no_reason_to_refuse_a_promotion() {
     assert_eq!(refuse(Pause, ClockJump), [PromotionRefused]);
     assert_eq!(refuse(Pause, SlowSyncs), []);
     assert_eq!(refuse(ThreadStall, ClockJump), []);
+}
+
+#[test]
+fn a_wait_is_overruled_only_for_a_replica_that_was_given_up_in_this_round() {
+    let is_given_up = |host, events: fn(&mut Story)| {
+        let mut story = Story::default();
+        story.show_move_to("dogwood", "aborted", None);
+        story.disk().moves[0].value.id = "earlier".into();
+        let start = story.tick().end;
+        story.show(1, "ash", 0.0);
+        events(&mut story);
+        let end = story.tick().end;
+        replicas::was_given_up(story.disk(), host, Span { start, end })
+    };
+    fn remove_standby(story: &mut Story, outcome: Outcome) {
+        story.order(Order::Other("standby remove db".into()), outcome);
+    }
+    assert!(!is_given_up("cedar", |_| {}));
+    assert!(!is_given_up("dogwood", |_| {}));
+    assert!(is_given_up("cedar", |story| remove_standby(
+        story,
+        Outcome::Done
+    )));
+    assert!(!is_given_up("birch", |story| remove_standby(
+        story,
+        Outcome::Done
+    )));
+    assert!(!is_given_up("cedar", |story| remove_standby(
+        story,
+        Outcome::Refused("no".into())
+    )));
+    assert!(!is_given_up("birch", |story| story.show_move("copying")));
+    assert!(is_given_up("birch", |story| story.show_move("aborted")));
+    assert!(is_given_up("birch", |story| {
+        story.show_move("copying");
+        story.order(Order::Abort("m".into()), Outcome::Done);
+    }));
 }
