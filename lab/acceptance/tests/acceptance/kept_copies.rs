@@ -161,10 +161,16 @@ fn a_damaged_standby_keeps_its_image_while_no_owner_can_send_it_again() -> Resul
         let mut first_byte = [0];
         std::io::Read::read_exact(&mut std::fs::File::open(&image)?, &mut first_byte)?;
         assert_eq!(first_byte, [7]);
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Seeding)?;
 
         cluster.node("ash").start()?;
-        // The standby serves a point only once the owner has seeded it again.
-        assert_eq!(read_mark(cluster, "db", "birch")?, 7);
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        let standby = Connection::open(&cluster.node("birch").copy_uri("db"))?;
+        assert_eq!(standby.read(0, 512)?[0], 7);
         cluster.operate("disk verify db").map(drop)
     })
 }

@@ -4,9 +4,11 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use serde_json::Value;
 use tidewater_acceptance::{Connection, Pattern};
 use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_until};
 
+use crate::kept_copies::read_mark;
 use crate::stage::{Stage, finish, story};
 
 /// Outlasts every test, so whatever waits for the stalled thread fails the test.
@@ -59,8 +61,18 @@ fn a_verification_whose_read_hangs_holds_up_neither_the_guest_nor_a_promotion() 
             "the verification ended without its read"
         );
         cluster.cli().standby_promote("db")?;
-        // The command asks the new owner, or reports that the old one no longer serves the disk.
-        verification.wait()?;
+        // The command either fails, or asks the new owner. It must not report on the comparison
+        // with birch, which was cut short.
+        let output = verification.wait_with_output()?;
+        let printed = String::from_utf8_lossy(&output.stdout);
+        let verdict: Value = serde_json::from_str(&printed).unwrap_or_default();
+        let mut compared = verdict["compared"].as_array().into_iter().flatten();
+        let is_honest = match output.status.code() {
+            Some(0) => verdict["equal"] == true && compared.all(|copy| copy["host"] == "ash"),
+            Some(1) => verdict["equal"].is_null(),
+            _ => false,
+        };
+        ensure!(is_honest, "{}: {printed}", output.status);
         cluster.ensure_owner("db", "birch", &guest)
     })
 }
@@ -102,6 +114,19 @@ fn a_guest_stops_waiting_for_a_sync_standby_that_answers_but_cannot_catch_up() -
             !verification.wait()?.success(),
             "a verification of a damaged copy succeeded"
         );
+
+        // The repair never happened, so the owner must find the difference when it returns.
+        owner.start()?;
+        read_mark(cluster, "db", "ash")?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        let (code, verdict) = finish(cluster.begin("disk verify db")?)?;
+        ensure!(
+            code == Some(1) && verdict["equal"] == false,
+            "the damage was not reported: {verdict}"
+        );
+        cluster.cli().disk_verify("db")?;
         Ok(())
     })
 }
