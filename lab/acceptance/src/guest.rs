@@ -98,7 +98,9 @@ impl Guest {
     }
 
     fn spawn(&self, uri: &str, pattern: Pattern, reconnects: bool) -> Result<Writing> {
-        let (guest, uri, shared) = (self.clone(), uri.to_owned(), Arc::<Progress>::default());
+        let guest = self.clone();
+        let uri = uri.to_owned();
+        let shared = Arc::<Progress>::default();
         let progress = shared.clone();
         let work = async move {
             let mut steps = pattern.steps(&guest.layout, guest.random.lock().fork());
@@ -150,7 +152,8 @@ impl Guest {
             fua,
             then_flush,
         } = step;
-        let (offset, end) = (sectors.start * SECTOR_BYTES, sectors.end * SECTOR_BYTES);
+        let offset = sectors.start * SECTOR_BYTES;
+        let end = sectors.end * SECTOR_BYTES;
         let write = self.ledger.lock().send(sectors, is_zero);
         let request = match is_zero {
             true => Request::Zero {

@@ -155,7 +155,8 @@ mod tests {
     fn either_of_two_overlapping_writes_may_win() {
         let mut ledger = Ledger::default();
         let slow = ledger.send(7..8, false);
-        let (first, second) = (slow.data(), written(&mut ledger, Outcome::Acknowledged));
+        let first = slow.data();
+        let second = written(&mut ledger, Outcome::Acknowledged);
         ledger.end(slow, Outcome::Acknowledged);
         assert!(ledger.check(7, &first).is_ok() && ledger.check(7, &second).is_ok());
     }

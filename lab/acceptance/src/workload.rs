@@ -22,10 +22,8 @@ impl Layout {
     /// About `data_bytes`, spread evenly. Both ends are used, and so is each side of the evenly
     /// spaced edges between, which are powers of two if the sizes are.
     pub fn scattered(size_bytes: u64, data_bytes: u64) -> Self {
-        let (sectors, pieces) = (
-            size_bytes / SECTOR_BYTES,
-            data_bytes / SECTOR_BYTES / PIECE_SECTORS,
-        );
+        let sectors = size_bytes / SECTOR_BYTES;
+        let pieces = data_bytes / SECTOR_BYTES / PIECE_SECTORS;
         assert!(
             pieces > 0 && sectors / pieces >= 2 * PIECE_SECTORS,
             "the pieces would overlap"
@@ -124,7 +122,8 @@ impl Pattern {
                 }
                 Self::Sequential => {
                     let length = 16 * BLOCK_SECTORS;
-                    let (piece, within) = (number * length / PIECE_SECTORS, number * length);
+                    let piece = number * length / PIECE_SECTORS;
+                    let within = number * length;
                     let start = start_of(piece % pieces) + within % PIECE_SECTORS;
                     Step::write(start..start + length)
                 }

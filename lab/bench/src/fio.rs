@@ -213,7 +213,8 @@ impl Guest {
         );
         fio.arg("--ioengine=nbd").arg(format!("--uri={uri}"));
         let process = sandbox.spawn(name, &mut fio)?;
-        let (think_seconds, trims_are_hints) = (job.think_seconds()?, at.trims_are_hints);
+        let think_seconds = job.think_seconds()?;
+        let trims_are_hints = at.trims_are_hints;
         Ok(Self {
             process,
             directory,
@@ -287,7 +288,8 @@ fn give_certificates(wrapper: &mut Command, home: &Path, certificates: &str) -> 
 /// `[TIME] FILE ACTION OFFSET LENGTH`, among lines of other kinds.
 fn parse_issued(line: &str) -> Option<Request> {
     let mut words = line.rsplit(' ');
-    let (length, offset) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
+    let length = words.next()?.parse().ok()?;
+    let offset = words.next()?.parse().ok()?;
     let kind = match words.next()? {
         "write" => Kind::Write,
         "trim" => Kind::Trim,
@@ -310,7 +312,8 @@ fn parse_done(line: &str) -> Result<(Request, Completion)> {
         bail!("cannot read fio's log line {line:?}");
     };
     let kind = [Kind::Read, Kind::Write, Kind::Trim][usize::try_from(direction)?];
-    let (at, latency_seconds) = (at_ms as f64 / 1e3, latency_ns as f64 / 1e9);
+    let at = at_ms as f64 / 1e3;
+    let latency_seconds = latency_ns as f64 / 1e9;
     Ok((
         Request {
             kind,

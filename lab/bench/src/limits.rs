@@ -14,8 +14,10 @@ use crate::{
 
 /// iperf3's goodput, in bytes a second, between two hosts with this cap.
 pub(crate) fn goodput(dir: &Path, link_mbit: u64) -> Result<f64> {
-    let (sandbox, network) = (Sandbox::new(dir)?, Network::bridged()?);
-    let (sender, receiver) = (network.add(link_mbit)?, network.add(link_mbit)?);
+    let sandbox = Sandbox::new(dir)?;
+    let network = Network::bridged()?;
+    let sender = network.add(link_mbit)?;
+    let receiver = network.add(link_mbit)?;
     let _server = sandbox.spawn("iperf3", receiver.command("iperf3").arg("--server"))?;
     wait_for("iperf3 to measure the link", TIMEOUT, || {
         let mut client = sender.command("iperf3");

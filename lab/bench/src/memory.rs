@@ -36,7 +36,8 @@ pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Re
 
 /// Writes are marked only while they can't be mirrored, so the destination is paused for them.
 fn measure(cluster: &Cluster, count: u64, size_mib: u64) -> Result<Figures> {
-    let (cli, [source, destination]) = (cluster.cli(), HOSTS.map(|host| cluster.node(host)));
+    let cli = cluster.cli();
+    let [source, destination] = HOSTS.map(|host| cluster.node(host));
     let disks = in_parallel(0..count, |number| {
         let content = Content::new(size_mib, 16, Layout::Scattered, number);
         let disk = Imported::new(cluster, &format!("disk-{number}"), HOSTS[0], &content)?;

@@ -27,15 +27,15 @@ impl Daemon {
     /// `number` tells it from other daemons at the same place. Its node and export are `disk`.
     pub(crate) fn start(
         sandbox: &Sandbox,
-        (place, number): (&Place, usize),
+        place: &Place,
+        number: usize,
         image: &Path,
         file_options: &str,
     ) -> Result<Self> {
-        let (host, port) = (place.address(), 20000 + 2 * u16::try_from(number)?);
-        let (nbd, monitor) = (
-            SocketAddr::from((host, port)),
-            SocketAddr::from((host, port + 1)),
-        );
+        let host = place.address();
+        let port = 20000 + 2 * u16::try_from(number)?;
+        let nbd = SocketAddr::from((host, port));
+        let monitor = SocketAddr::from((host, port + 1));
         let file = format!("filename={},discard=unmap,{file_options}", image.display());
         let socket = format!(
             "host={host},port={},server=on,wait=off,nodelay=on",
@@ -84,7 +84,8 @@ impl Daemon {
 
     /// How another daemon names this one's export.
     pub(crate) fn as_blockdev(&self, node_name: &str) -> Value {
-        let (host, port) = (self.nbd.ip().to_string(), self.nbd.port().to_string());
+        let host = self.nbd.ip().to_string();
+        let port = self.nbd.port().to_string();
         json!({
             "driver": "nbd", "node-name": node_name, "export": "disk", "discard": "unmap",
             "server": {"type": "inet", "host": host, "port": port},

@@ -128,7 +128,8 @@ fn interrupted_move(
     let mut guest = Guest::recorded(cluster.sandbox(), &disk.own_copy()?, &job, content)?;
     sleep(2.0);
 
-    let (source, destination) = (cluster.node("source"), cluster.node("destination"));
+    let source = cluster.node("source");
+    let destination = cluster.node("destination");
     let victim = cluster.node(crash.map_or("destination", |crash| crash.victim));
     // Its counters run on through the crash.
     let survivor = if victim.name() == "source" {
@@ -142,7 +143,8 @@ fn interrupted_move(
             .traffic()
             .map(|t| t.sent_bytes + t.received_bytes)
     };
-    let (cli, data_bytes) = (cluster.cli(), content.allocated_bytes());
+    let cli = cluster.cli();
+    let data_bytes = content.allocated_bytes();
     // Held, so that the crash can't come too late.
     let id = cli
         .move_start("disk", &["--to", "destination", "--hold"])?
@@ -187,7 +189,8 @@ fn interrupted_move(
     let read_bytes = bytes_read(&before[0], survivor)? + bytes_read(&before[1], victim)?;
     let wire_bytes = wire_bytes()?;
 
-    let (record, moved) = (guest.finish()?, disk.owners_image()?);
+    let record = guest.finish()?;
+    let moved = disk.owners_image()?;
     image::ensure_identical(&disk.path, &moved).context("WRONG DATA")?;
     // This guest never flushes, so a source that lost power may have lost any of its writes.
     if crash.is_none_or(|crash| crash.victim != "source" || crash.power.is_none()) {

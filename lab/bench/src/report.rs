@@ -76,7 +76,8 @@ impl Column {
     /// Of an even number of runs, the median is the worse of the middle two.
     fn summary(&self, name: &str) -> Option<Summary> {
         let figures: Vec<_> = self.runs.iter().filter_map(|run| run.find(name)).collect();
-        let (values, runs) = (figures.iter().map(|figure| figure.value), figures.len());
+        let values = figures.iter().map(|figure| figure.value);
+        let runs = figures.len();
         let (median, worst) = if figures.first()?.higher_is_better {
             (percentile(values.clone(), 0.5), lowest(values))
         } else {
@@ -140,7 +141,8 @@ impl Report {
     /// `{CONTENDER: {"median": FIGURES, "worst": FIGURES, "runs": [FIGURES]}}`
     pub(crate) fn to_json(&self) -> Value {
         let describe = |column: &Column| {
-            let (mut median, mut worst) = (Map::new(), Map::new());
+            let mut median = Map::new();
+            let mut worst = Map::new();
             for name in self.names() {
                 if let Some(summary) = column.summary(name) {
                     median.insert(name.into(), summary.median.into());

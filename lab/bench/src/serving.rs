@@ -63,19 +63,19 @@ impl Options {
 
 /// Both go through the page cache. Each pattern gets a fresh, full, cold disk.
 pub(crate) fn against_qemu(setup: &Setup, options: &Options, report: &mut Report) -> Result<()> {
-    let (patterns, content) = (
-        options.patterns(),
-        Content::full(setup.scaled_mib(1024.0), 0),
-    );
+    let patterns = options.patterns();
+    let content = Content::full(setup.scaled_mib(1024.0), 0);
     let mut columns = Vec::new();
     for engine in ["threads", "io_uring"] {
         let totals = patterns.iter().map(|pattern| {
-            let (sandbox, network) = (Sandbox::new(&setup.dir)?, Network::bridged()?);
-            let (image, place) = (sandbox.path("image"), network.add(0)?);
+            let sandbox = Sandbox::new(&setup.dir)?;
+            let network = Network::bridged()?;
+            let image = sandbox.path("image");
+            let place = network.add(0)?;
             content.write(&image)?;
             let file_options = format!("cache.direct=off,aio={engine}");
             sandbox.explain(
-                Daemon::start(&sandbox, (&place, 0), &image, &file_options).and_then(|daemon| {
+                Daemon::start(&sandbox, &place, 0, &image, &file_options).and_then(|daemon| {
                     Guest::measure(
                         &sandbox,
                         &daemon.attachment(),
@@ -98,7 +98,7 @@ pub(crate) fn against_qemu(setup: &Setup, options: &Options, report: &mut Report
             patterns.iter().map(measure).collect::<Result<_>>()?,
         ));
     }
-    compare(&patterns, &columns, (rivals, "best_qemu"), report);
+    compare(&patterns, &columns, rivals, "best_qemu", report);
     Ok(())
 }
 
@@ -139,7 +139,8 @@ pub(crate) fn while_mirrored(setup: &Setup, options: &Options, report: &mut Repo
         compare(
             &patterns,
             &columns,
-            (1, baseline.context("no state has that name")?),
+            1,
+            baseline.context("no state has that name")?,
             report,
         );
     }
@@ -185,7 +186,8 @@ fn mirror(cluster: &Cluster, state: Mirrored) -> Result<()> {
 fn compare(
     patterns: &[Pattern],
     columns: &[(String, Vec<Totals>)],
-    (baselines, baseline_name): (usize, &str),
+    baselines: usize,
+    baseline_name: &str,
     report: &mut Report,
 ) {
     for (label, column) in columns {

@@ -82,7 +82,8 @@ fn with_standby(
     content: &Content,
     alone: &Record,
 ) -> Result<Figures> {
-    let (cli, standby) = (cluster.cli(), cluster.node("standby"));
+    let cli = cluster.cli();
+    let standby = cluster.node("standby");
     let disk = Imported::new(cluster, "disk", "owner", content)?;
     cli.standby_add("disk", &["--to", "standby"])?;
     cli.wait_for_standby("disk", StandbyState::Current)?;
@@ -96,7 +97,8 @@ fn with_standby(
     let before = counters()?;
     let guest = Guest::recorded(cluster.sandbox(), &disk.following()?, job, content)?;
     let probe = start_probe(cluster, &disk)?;
-    let (mut reported, end) = (Vec::new(), now() + options.seconds);
+    let mut reported = Vec::new();
+    let end = now() + options.seconds;
     while now() < end {
         reported.push(
             cli.disk("disk")?
@@ -115,7 +117,8 @@ fn with_standby(
     let after = counters()?;
     cli.disk_verify("disk").context("WRONG DATA")?;
 
-    let (life, life_alone) = (&timeline.life, &alone.timeline.life);
+    let life = &timeline.life;
+    let life_alone = &alone.timeline.life;
     let rate_alone = alone.timeline.bytes_per_second(life_alone);
     let per_guest_byte = |at: usize| (after[at] - before[at]) as f64 / timeline.bytes(life) as f64;
     let mut figures = Figures::default();

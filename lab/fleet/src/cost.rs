@@ -54,35 +54,37 @@ impl<'a> Baseline<'a> {
     pub(crate) fn describe_agents(&self, figures: &Figures, are_idle: bool) -> Result<()> {
         let costs = self.costs(Role::Agent)?;
         let mean = |of: fn(&Cost) -> f64| costs.iter().map(of).sum::<f64>() / costs.len() as f64;
-        let (percent, mib) = (100.0 * mean(|it| it.cores), worst(&costs, |it| it.mib));
+        let percent = 100.0 * mean(|cost| cost.cores);
+        let mib = worst(&costs, |cost| cost.mib);
         match are_idle {
             true => figures.at_most("agent: mean CPU, % of a core", percent, 0.2),
             false => figures.note("agent: mean CPU, % of a core", percent),
         }
         figures.at_most("agent: largest PSS, MiB", mib, 20.0);
-        figures.note("agent: mean PSS, MiB", mean(|it| it.mib));
-        figures.note("agent: mean threads", mean(|it| it.threads));
+        figures.note("agent: mean PSS, MiB", mean(|cost| cost.mib));
+        figures.note("agent: mean threads", mean(|cost| cost.threads));
         Ok(())
     }
 
     pub(crate) fn describe_controllers(&self, figures: &Figures) -> Result<()> {
-        let (costs, etcd) = (self.costs(Role::Controller)?, self.costs(Role::Etcd)?);
+        let costs = self.costs(Role::Controller)?;
+        let etcd = self.costs(Role::Etcd)?;
         figures.at_most(
             "controller: most CPU, cores",
-            worst(&costs, |it| it.cores),
+            worst(&costs, |cost| cost.cores),
             2.0,
         );
         figures.note(
             "controller: all together, cores",
-            costs.iter().map(|it| it.cores).sum(),
+            costs.iter().map(|cost| cost.cores).sum(),
         );
         figures.at_most(
             "controller: largest PSS, MiB",
-            worst(&costs, |it| it.mib),
+            worst(&costs, |cost| cost.mib),
             1024.0,
         );
-        figures.note("etcd: most CPU, cores", worst(&etcd, |it| it.cores));
-        figures.note("etcd: largest PSS, MiB", worst(&etcd, |it| it.mib));
+        figures.note("etcd: most CPU, cores", worst(&etcd, |cost| cost.cores));
+        figures.note("etcd: largest PSS, MiB", worst(&etcd, |cost| cost.mib));
         Ok(())
     }
 }

@@ -56,12 +56,14 @@ impl Trial {
         meddle: impl AsyncFnOnce(&Watcher) -> Result<Vec<HostName>>,
     ) -> Result<()> {
         population.fill(&self.sources).await?;
-        let (client, load) = (population.client.clone(), population.load);
+        let client = population.client.clone();
+        let load = population.load;
         let all_disks = population.tenants.keys().cloned().collect();
         let crowd = Arc::new(Crowd::default());
         let guests = self.start_guests(population, &crowd).await?;
         sleep(WARM_UP).await;
-        let (before, since) = (crowd.written_bytes.load(Relaxed), Instant::now());
+        let before = crowd.written_bytes.load(Relaxed);
+        let since = Instant::now();
         sleep(WARM_UP).await;
         let written = (crowd.written_bytes.load(Relaxed) - before) as f64;
         let rate = written / since.elapsed().as_secs_f64();
@@ -79,7 +81,8 @@ impl Trial {
         let watcher = Watcher::start(&client, outset, evacuation, all_disks);
         let ended = until("the evacuation", async || {
             let seen = watcher.seen();
-            let (disks, standbys) = (seen.latest.disks_left, seen.latest.standbys_left);
+            let disks = seen.latest.disks_left;
+            let standbys = seen.latest.standbys_left;
             ensure!(
                 seen.latest.state.is_final(),
                 "{disks} disks, {standbys} standbys are left"
@@ -93,7 +96,8 @@ impl Trial {
         let guests = timeout(TIMEOUT, guests.join_all())
             .await
             .context("a guest hangs")?;
-        let (mut written_to, mut stalls) = (BTreeSet::new(), Vec::new());
+        let mut written_to = BTreeSet::new();
+        let mut stalls = Vec::new();
         for (
             name,
             tenant,
@@ -140,7 +144,8 @@ impl Trial {
         population: &mut Population,
         crowd: &Arc<Crowd>,
     ) -> Result<Guests> {
-        let (link, mut protected) = (population.load.link as f64, 0_usize);
+        let link = population.load.link as f64;
+        let mut protected = 0_usize;
         let busy = population.tenants.extract_if(.., |_, tenant| {
             protected += usize::from(tenant.is_protected);
             self.sources.contains(&tenant.home)
@@ -187,7 +192,8 @@ impl Trial {
             .moves
             .iter()
             .filter(|job| job.state == MoveState::Completed);
-        let (completed, wanted) = (completed.count(), self.sources.len() * disks_per_host);
+        let completed = completed.count();
+        let wanted = self.sources.len() * disks_per_host;
         ensure!(
             completed == wanted,
             "{completed} moves completed, of {wanted}"
@@ -208,7 +214,12 @@ impl Trial {
         let seconds = ended_at.duration_since(evacuation.started_at).as_secs_f64();
         let data_bytes = evacuation.moves.len() as f64 * disk_bytes;
         let wire_limit = data_bytes / self.capacity as f64;
-        let show_ms = |percent| percentile(seen.show_seconds.iter().map(|it| it * 1e3), percent);
+        let show_ms = |percent| {
+            percentile(
+                seen.show_seconds.iter().map(|seconds| seconds * 1e3),
+                percent,
+            )
+        };
         let is_fair = !self.has_faults;
         let judge = |name, value, target, applies| match applies {
             true => figures.at_most(name, value, target),

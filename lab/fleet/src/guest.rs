@@ -88,7 +88,8 @@ impl Guest {
         let mut random = Rng::with_seed(self.seed ^ crowd.written_bytes.load(Relaxed));
         let interval = Duration::from_secs_f64(BLOCK_BYTES as f64 / rate);
         let mut due = Instant::now() + interval.mul_f64(random.f64());
-        let (mut experience, mut client) = (Experience::default(), None);
+        let mut experience = Experience::default();
+        let mut client = None;
         while !crowd.is_stopping.load(Relaxed) {
             sleep_until(due).await;
             let block = random.usize(..self.versions.len());
@@ -116,7 +117,8 @@ impl Guest {
         client: &mut Option<Client>,
         experience: &mut Experience,
     ) -> bool {
-        let (offset, version) = (self.offset(block), self.versions[block] + 1);
+        let offset = self.offset(block);
+        let version = self.versions[block] + 1;
         let mut is_in_doubt = false;
         loop {
             if client.is_none() {
@@ -167,7 +169,8 @@ impl Guest {
 
     /// Fails unless all the rest of the disk is zeroes.
     pub(crate) async fn verify_holes(&self, uri: &str) -> Result<()> {
-        let (client, mut offset) = (connect(uri).await?, 0);
+        let client = connect(uri).await?;
+        let mut offset = 0;
         let blocks = self.versions.len();
         let starts: Vec<_> = (0..blocks).map(|block| self.offset(block)).collect();
         while offset < self.size_bytes {

@@ -87,10 +87,8 @@ pub(crate) async fn run(options: &Options, load: Load, figures: &Figures) -> Res
         .args(Role::Agent, &["--uplink", &format!("{}bit", 8 * load.link)]);
     let mut racks = vec![Vec::new(); options.racks];
     for index in 0..options.hosts {
-        let (name, rack) = (
-            format!("host-{index:04}"),
-            index * options.racks / options.hosts,
-        );
+        let name = format!("host-{index:04}");
+        let rack = index * options.racks / options.hosts;
         racks[rack].push(name.parse()?);
         builder = builder.host(name, rack_name(rack));
     }
@@ -103,7 +101,7 @@ pub(crate) async fn run(options: &Options, load: Load, figures: &Figures) -> Res
 
     let controllers = cluster
         .with_role(Role::Controller)
-        .map(|it| it.listen_address().to_string());
+        .map(|node| node.listen_address().to_string());
     let client = Client::new(controllers.collect(), &Security::insecure());
     let population = Population::new(client, load);
     let mut fleet = Fleet {
@@ -118,7 +116,9 @@ pub(crate) async fn run(options: &Options, load: Load, figures: &Figures) -> Res
 
 impl Fleet<'_> {
     async fn perform(&mut self) -> Result<()> {
-        let (hosts, figures, started) = (self.racks.concat(), self.figures, Instant::now());
+        let hosts = self.racks.concat();
+        let figures = self.figures;
+        let started = Instant::now();
         self.population.settle(&hosts).await?;
         figures.note("disks made and written, s", started.elapsed().as_secs_f64());
         self.rest(true).await?;
@@ -150,14 +150,13 @@ impl Fleet<'_> {
     }
 
     async fn rest(&self, are_agents_idle: bool) -> Result<()> {
-        let (client, figures, seconds) = (
-            &self.population.client,
-            self.figures,
-            self.options.idle_seconds,
-        );
+        let client = &self.population.client;
+        let figures = self.figures;
+        let seconds = self.options.idle_seconds;
         sleep(Duration::from_secs(seconds / 3)).await;
         let baseline = Baseline::take(self.cluster, &[Role::Agent, Role::Controller, Role::Etcd])?;
-        let (since, before) = (Instant::now(), client.status().await?);
+        let since = Instant::now();
+        let before = client.status().await?;
         sleep(Duration::from_secs(seconds)).await;
         let writes = client.status().await?.revision - before.revision;
         let allowed = before.hosts * (since.elapsed().as_secs() + 2) / WITNESS_SECONDS
@@ -187,7 +186,8 @@ impl Fleet<'_> {
             figures,
             ..
         } = self;
-        let (client, link) = (population.client.clone(), population.load.link);
+        let client = population.client.clone();
+        let link = population.load.link;
         let saboteur = Saboteur {
             cluster,
             client: client.clone(),

@@ -123,7 +123,7 @@ impl Population {
         let tenants = self
             .tenants
             .iter_mut()
-            .filter(|(_, it)| hosts.contains(&it.home));
+            .filter(|(_, disk)| hosts.contains(&disk.home));
         let mut chosen: Vec<_> = tenants.step_by(stride).collect();
         self.random.shuffle(&mut chosen);
         let protected = for_each(chosen, async |(name, tenant)| {
@@ -158,7 +158,7 @@ impl Population {
         let tenants = self
             .tenants
             .iter_mut()
-            .filter(|(_, it)| hosts.contains(&it.home));
+            .filter(|(_, disk)| hosts.contains(&disk.home));
         let seeded: Vec<_> = tenants
             .map(|tenant| (tenant, self.random.u64(..)))
             .collect();

@@ -146,7 +146,9 @@ impl Seen {
             .collect();
         let restarted = self.latest.moves.iter().filter(|before| {
             let after = now.get(&before.disk);
-            after.is_none_or(|it| it.id != before.id || is_under_way(before) && it.to != before.to)
+            after.is_none_or(|later| {
+                later.id != before.id || is_under_way(before) && later.to != before.to
+            })
         });
         self.restarted.extend(restarted.cloned());
         let throttled = evacuation.moves.iter().filter(|job| job.throttled > 0.0);
@@ -157,6 +159,7 @@ impl Seen {
             .filter(|job| is_under_way(job))
             .count();
         self.most_under_way = self.most_under_way.max(under_way);
-        (self.latest, self.asked_at) = (evacuation, asked_at);
+        self.latest = evacuation;
+        self.asked_at = asked_at;
     }
 }

@@ -90,7 +90,7 @@ pub fn nbd_client(input: &[u8]) {
             (Request::Read { .. }, Ok(Reply::Data(data))) => assert_eq!(data.len(), 512),
             (Request::Extents { length, .. }, Ok(Reply::Extents(extents))) => {
                 assert!(extents.iter().all(|extent| extent.length > 0));
-                assert!((1..=*length).contains(&extents.iter().map(|it| it.length).sum()));
+                assert!((1..=*length).contains(&extents.iter().map(|extent| extent.length).sum()));
             }
             (Request::Write { .. } | Request::Flush, Ok(Reply::Done)) | (_, Err(_)) => {}
             (_, Ok(reply)) => panic!("{request:?} was answered with {reply:?}"),

@@ -42,7 +42,8 @@ pub fn greeting(input: &[u8]) {
     // The files are gone at once, and what was loaded from them stands.
     static HOST: LazyLock<Security> = LazyLock::new(|| {
         let directory = tempfile::tempdir().expect("a directory");
-        let (path, validity) = (directory.path(), authority::DEFAULT_VALIDITY);
+        let path = directory.path();
+        let validity = authority::DEFAULT_VALIDITY;
         authority::init(path).expect("an authority");
         authority::issue(path, Role::Host, "ash", &[], validity, path).expect("a certificate");
         Security::load(path).expect("what was just issued")

@@ -24,7 +24,7 @@ pub fn registry_entries(input: &[u8]) {
     let _ = serde_json::from_slice::<Report>(input);
     let _ = serde_json::from_slice::<Orders>(input);
     let _ = serde_json::from_slice::<CasRequest>(input);
-    if serde_json::from_slice::<serde_json::Value>(input).is_ok_and(|it| it["format"] == 1) {
+    if serde_json::from_slice::<serde_json::Value>(input).is_ok_and(|value| value["format"] == 1) {
         let directory = tempfile::tempdir().expect("a directory");
         let location = directory.path().to_string_lossy();
         let _ = block_on(tidewater_controller::restore(

@@ -108,7 +108,8 @@ pub fn inbound(input: &[u8]) {
     let mut copy = Copy::new().expect("the disk is sound");
     let mut steps = script(input).peekable();
     while steps.peek().is_some() {
-        let (mut stream, mut restarts) = (Vec::new(), false);
+        let mut stream = Vec::new();
+        let mut restarts = false;
         block_on(async {
             let mut writer = FrameWriter::new(&mut stream);
             for step in &mut steps {
@@ -160,7 +161,8 @@ fn hear_replies(
     welcome: &ReceiverHello,
     steps: &[u8],
 ) -> Result<(), Error> {
-    let (volume, mut now) = (&copy.volume, Instant::now());
+    let volume = &copy.volume;
+    let mut now = Instant::now();
     let mut outbound = Outbound::open(volume, PEER, is_standby, welcome, now)?;
     for step in script(steps) {
         match step {

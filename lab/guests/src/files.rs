@@ -30,7 +30,10 @@ fn place(name: &str) -> (&str, u32) {
     let mut parts = name.split('-');
     (
         parts.next().unwrap_or_default(),
-        parts.next().and_then(|it| it.parse().ok()).unwrap_or(0),
+        parts
+            .next()
+            .and_then(|number| number.parse().ok())
+            .unwrap_or(0),
     )
 }
 
@@ -46,10 +49,11 @@ impl Files {
     }
 
     pub(crate) fn is_well_past(&self, earlier: &Self) -> bool {
-        let (now, then) = (newest(self.names()), newest(earlier.names()));
-        WRITERS.iter().all(|it| {
-            now.get(it)
-                .is_some_and(|now| *now > then.get(it).unwrap_or(&0) + 4)
+        let now = newest(self.names());
+        let then = newest(earlier.names());
+        WRITERS.iter().all(|writer| {
+            now.get(writer)
+                .is_some_and(|now| *now > then.get(writer).unwrap_or(&0) + 4)
         })
     }
 

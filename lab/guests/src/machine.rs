@@ -59,7 +59,8 @@ impl<'a> Machine<'a> {
             .args(["-c", MAKE_INITRD, "sh"])
             .args([&tools, &root])
             .run()?;
-        let (name, host) = (name.into(), host.into());
+        let name = name.into();
+        let host = host.into();
         Ok(Self {
             sandbox,
             name,
@@ -73,8 +74,10 @@ impl<'a> Machine<'a> {
 
     /// What starts it on `host`, less its disks.
     pub fn command_line(&self, host: &str) -> String {
-        let (tools, home) = (self.tools.display(), self.sandbox.path(&self.name));
-        let (home, transcript) = (home.display(), self.transcript_path());
+        let tools = self.tools.display();
+        let home = self.sandbox.path(&self.name);
+        let home = home.display();
+        let transcript = self.transcript_path();
         let libraries = "lib/x86_64-linux-gnu";
         format!(
             "env LD_LIBRARY_PATH={tools}/usr/{libraries}:{tools}/{libraries} \
@@ -124,7 +127,8 @@ impl<'a> Machine<'a> {
         let before = self.transcript()?.len();
         let _call = self.send(command)?;
         wait_for(&format!("the guest to finish `{command}`"), TIMEOUT, || {
-            let (transcript, end) = (self.transcript()?, format!("done {} ", self.orders.get()));
+            let transcript = self.transcript()?;
+            let end = format!("done {} ", self.orders.get());
             let (output, status) = transcript[before..]
                 .split_once(&end)
                 .context("it has not")?;

@@ -232,7 +232,8 @@ impl Builder {
             // etcd is written in Go, which reads the clock without the C library.
             let has_own_clock = self.has_adjustable_clocks && role != Role::Etcd;
             Node::new(
-                (&name, role),
+                &name,
+                role,
                 place,
                 file_system,
                 has_own_clock,
@@ -353,7 +354,9 @@ fn etcd_args(node: &Node, nodes: &[Node], authority: Option<&Authority>) -> Resu
         .map(seat)
         .collect();
     // A controller with `--tls` speaks it to etcd too.
-    let issue = |it: &Authority| it.issue("controller", node.name(), Some(node.place().address()));
+    let issue = |authority: &Authority| {
+        authority.issue("controller", node.name(), Some(node.place().address()))
+    };
     let tls = authority.map(issue).transpose()?.map(|issued| {
         ["ca-cert.pem", "client-cert.pem", "client-key.pem"].map(|name| issued.join(name))
     });

@@ -42,7 +42,7 @@ impl MemberConfig {
         let scheme = if tls.is_some() { "https" } else { "http" };
         let all: Vec<_> = all
             .iter()
-            .map(|it| format!("{}=http://{}", it.name, it.peer))
+            .map(|member| format!("{}=http://{}", member.name, member.peer))
             .collect();
         let mut args = vec![
             format!("--name={name}"),
@@ -163,11 +163,14 @@ impl Etcd {
     }
 
     fn launch(members: u16, issue: impl FnOnce(IpAddr) -> Option<EtcdTls>) -> Result<Self> {
-        let (sandbox, network) = (Sandbox::new(&env::temp_dir())?, Network::loopback()?);
+        let sandbox = Sandbox::new(&env::temp_dir())?;
+        let network = Network::loopback()?;
         let address = IpAddr::from(network.add(0)?.address());
         let seat = |member| {
-            let (name, port) = (format!("etcd-{member}"), FIRST_PORT + 3 * member);
-            let (client, peer) = ((address, port).into(), (address, port + 1).into());
+            let name = format!("etcd-{member}");
+            let port = FIRST_PORT + 3 * member;
+            let client = (address, port).into();
+            let peer = (address, port + 1).into();
             MemberConfig {
                 data: sandbox.path(&name),
                 name,
@@ -231,7 +234,7 @@ impl Etcd {
     fn running(&self) -> impl Iterator<Item = usize> {
         let states = self.states.iter().enumerate();
         states
-            .filter(|(_, it)| it.process.is_some() && !it.is_paused)
+            .filter(|(_, state)| state.process.is_some() && !state.is_paused)
             .map(|(member, _)| member)
     }
 

@@ -181,8 +181,10 @@ impl Network {
     }
 
     fn plug(&self, port: &Port) -> Result<()> {
-        let (switch, place) = (self.switch()?, &port.place);
-        let (name, address) = (port_name(place), place.address());
+        let switch = self.switch()?;
+        let place = &port.place;
+        let name = port_name(place);
+        let address = place.address();
         let namespace = place
             .namespace_path()
             .context("the place has no namespace")?;

@@ -27,7 +27,9 @@ impl Usage {
             let path = format!("/proc/{process_id}/{name}");
             fs::read_to_string(&path).context(path)
         };
-        let (stat, status, io) = (read("stat")?, read("status")?, read("io")?);
+        let stat = read("stat")?;
+        let status = read("status")?;
+        let io = read("io")?;
         // The name may hold spaces. After it, user and system time are the 12th and 13th fields.
         let (_, fields) = stat.rsplit_once(')').context("no name in stat")?;
         let times = fields.split_whitespace().skip(11).take(2);

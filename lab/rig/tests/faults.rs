@@ -146,7 +146,8 @@ fn etcd_keeps_its_quorum_without_one_member_and_nothing_outlives_the_cluster() {
     cluster
         .with_role(Role::Etcd)
         .for_each(|member| member.start().unwrap());
-    let (paused, asked) = (cluster.node("etcd-0"), cluster.node("etcd-1"));
+    let paused = cluster.node("etcd-0");
+    let asked = cluster.node("etcd-1");
     paused.pause().unwrap();
     let endpoint = format!("--endpoints={}", asked.listen_address());
     let put = || {
@@ -157,7 +158,8 @@ fn etcd_keeps_its_quorum_without_one_member_and_nothing_outlives_the_cluster() {
     wait_for("a quorum", TIMEOUT, put).unwrap();
     assert!(asked.usage().unwrap().pss_bytes > 0);
 
-    let (process_id, directory) = (paused.process_id().unwrap(), paused.data_dir());
+    let process_id = paused.process_id().unwrap();
+    let directory = paused.data_dir();
     drop(cluster);
     assert!(!fs::exists(format!("/proc/{process_id}")).unwrap());
     assert!(!directory.exists());

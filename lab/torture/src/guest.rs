@@ -94,7 +94,7 @@ impl<'a> Guest<'a> {
     fn follow(mut self) {
         while self.subject.is_in_use() {
             let host = self.stage.any_host(&mut self.random);
-            self.attach((host, Export::Follow), 2000);
+            self.attach(host, Export::Follow, 2000);
         }
     }
 
@@ -105,7 +105,7 @@ impl<'a> Guest<'a> {
                 .stage
                 .last_view(&self.subject.name)
                 .map(|view| view.owner);
-            self.attach((&owner.unwrap_or_default(), Export::Copy), 500);
+            self.attach(&owner.unwrap_or_default(), Export::Copy, 500);
         }
     }
 
@@ -113,7 +113,7 @@ impl<'a> Guest<'a> {
     fn go_rogue(mut self, host: &str) {
         while self.subject.is_in_use() {
             sleep_ms(self.random.u64(50..400));
-            let opened = Session::open(self.stage, self.subject, (host, Export::Copy), TIMEOUT);
+            let opened = Session::open(self.stage, self.subject, host, Export::Copy, TIMEOUT);
             let Ok(mut session) = opened else { continue };
             let lifetime = if self.random.bool() { 3 } else { 150 };
             for _ in 0..lifetime {
@@ -131,12 +131,14 @@ impl<'a> Guest<'a> {
     fn keep_a_deep_queue(mut self) {
         while self.subject.is_in_use() {
             sleep_ms(self.random.u64(10..100));
-            let to = (self.stage.any_host(&mut self.random), Export::Follow);
-            let Ok(mut session) = Session::open(self.stage, self.subject, to, TIMEOUT) else {
+            let host = self.stage.any_host(&mut self.random);
+            let Ok(mut session) =
+                Session::open(self.stage, self.subject, host, Export::Follow, TIMEOUT)
+            else {
                 continue;
             };
             // Long rests keep the record small, and leave what was written there to be read.
-            while self.subject.is_in_use() && !session.is_broken() && !self.is_being_detached(to.0)
+            while self.subject.is_in_use() && !session.is_broken() && !self.is_being_detached(host)
             {
                 sleep_ms(self.random.u64(..2500));
                 let actions = self.deep_batch();
@@ -233,8 +235,8 @@ impl<'a> Guest<'a> {
                 .map(|(host, _)| host.to_owned())
         });
         let host = host.filter(|host| !self.is_being_detached(host))?;
-        let to = (host.as_str(), Export::Attached(command));
-        let session = Session::open(self.stage, self.subject, to, TIMEOUT).ok()?;
+        let export = Export::Attached(command);
+        let session = Session::open(self.stage, self.subject, &host, export, TIMEOUT).ok()?;
         Some((host, session))
     }
 
@@ -258,22 +260,22 @@ impl<'a> Guest<'a> {
         (0..depth).map(action).collect()
     }
 
-    fn attach(&mut self, to: (&str, Export), batches_max: u32) {
+    fn attach(&mut self, host: &str, export: Export, batches_max: u32) {
         sleep_ms(self.random.u64(10..100));
-        if self.is_being_detached(to.0) {
+        if self.is_being_detached(host) {
             return;
         }
-        let Ok(mut session) = Session::open(self.stage, self.subject, to, TIMEOUT) else {
+        let Ok(mut session) = Session::open(self.stage, self.subject, host, export, TIMEOUT) else {
             return;
         };
         // What a fault lost must be seen before it is overwritten.
-        if to.1 == Export::Follow && session.read_all().is_err() {
+        if export == Export::Follow && session.read_all().is_err() {
             return;
         }
         for _ in 0..self.random.u32(..batches_max) {
             let actions = self.batch();
-            let is_welcome = self.submit(&mut session, actions) || to.1 == Export::Follow;
-            let must_leave = !self.subject.is_in_use() || self.is_being_detached(to.0);
+            let is_welcome = self.submit(&mut session, actions) || export == Export::Follow;
+            let must_leave = !self.subject.is_in_use() || self.is_being_detached(host);
             if session.is_broken() || !is_welcome || must_leave {
                 return;
             }

@@ -2,13 +2,17 @@
 
 use std::{
     collections::HashSet,
-    sync::{Arc, atomic::Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32, Ordering},
+    },
     thread,
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
+use parking_lot::{Mutex, RwLock};
 use tidewater_rig::{
     Cli, CliError, CopyRole, Disk, Move, MoveState, StandbyMode, StandbyState, wait_for, wait_until,
 };
@@ -19,7 +23,7 @@ use crate::{
     nbd, rivals,
     sector::{Layout, SMALLEST_DISK_BYTES},
     session::{self, Session},
-    stage::{Aim, Phase, Stage, Subject, sleep_ms},
+    stage::{Aim, Phase, Stage, Subject, may_fail, sleep_ms},
 };
 
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -94,18 +98,16 @@ fn subject(stage: &Stage, name: String, layout: Layout) -> Result<Subject> {
         .as_deref()
         .map(nbd::tls_config)
         .transpose()?;
-    let (next_stamp, quiet, is_doomed, retired) = Default::default();
-    let (attaching, host_being_detached) = Default::default();
     Ok(Subject {
         name,
         layout,
         tls,
-        next_stamp,
-        quiet,
-        is_doomed,
-        retired,
-        attaching,
-        host_being_detached,
+        next_stamp: AtomicU32::new(0),
+        quiet: RwLock::default(),
+        is_doomed: AtomicBool::new(false),
+        retired: AtomicBool::new(false),
+        attaching: Mutex::default(),
+        host_being_detached: Mutex::default(),
     })
 }
 
@@ -134,7 +136,7 @@ impl Operator<'_> {
                 }
                 // Under faults any command may fail. What matters about it is in the record.
                 _ => {
-                    let _ = self.step();
+                    may_fail(self.step());
                     sleep_ms(self.random.u64(10..60));
                 }
             }
@@ -178,7 +180,7 @@ impl Operator<'_> {
             (48..54, _) => self.recover(&view),
             (54, _) => {
                 let order = Order::Other(format!("evacuate {}", view.owner));
-                let _ = self.order(order, |cli| cli.evacuate(&["--host", &view.owner]));
+                may_fail(self.order(order, |cli| cli.evacuate(&["--host", &view.owner])));
                 sleep_ms(self.random.u64(..2000));
                 uncordon(self.stage, &view.owner);
                 self.list_moves()
@@ -297,9 +299,10 @@ impl Operator<'_> {
         let order = Order::Other(format!("recover --as {name} {}", flags.join(" ")));
         let made = self.order(order, |cli| cli.disk_recover(&view.name, &name, &flags))?;
         let new = subject(self.stage, name, self.subject.layout)?;
-        let to = (made.owner.as_str(), Export::Recovered);
-        if let Ok(mut session) = Session::open(self.stage, &new, to, TIMEOUT) {
-            let _ = session.read_all();
+        if let Ok(mut session) =
+            Session::open(self.stage, &new, &made.owner, Export::Recovered, TIMEOUT)
+        {
+            may_fail(session.read_all());
             let record = session.take_record();
             self.stage
                 .record(&view.name, |history| history.connections.push(record));
@@ -310,7 +313,7 @@ impl Operator<'_> {
     /// Reads the whole disk from its owner.
     fn audit(&self) -> Result<()> {
         let owner = self.stage.view(&self.subject.name)?.owner;
-        Session::open(self.stage, self.subject, (&owner, Export::Follow), TIMEOUT)?.read_all()
+        Session::open(self.stage, self.subject, &owner, Export::Follow, TIMEOUT)?.read_all()
     }
 
     /// Whether the disk is still worth working on.
@@ -325,7 +328,8 @@ impl Operator<'_> {
             self.ensure_healthy(&view).map(|()| true)
         });
         let still_wrong = result.as_ref().err().map(|error| format!("{error:#}"));
-        let (span, disk) = (self.stage.since(since), Some(self.subject.name.clone()));
+        let span = self.stage.since(since);
+        let disk = Some(self.subject.name.clone());
         self.stage.history.lock().recoveries.push(Recovery {
             span,
             disk,
@@ -334,9 +338,9 @@ impl Operator<'_> {
         if let Ok(false) = result {
             // It may be unavailable for good. If it is not, it must not be older.
             sleep_ms(2000);
-            let _ = self.order(Order::Promote, |cli| {
+            may_fail(self.order(Order::Promote, |cli| {
                 cli.standby_promote(&self.subject.name)
-            });
+            }));
         }
         result.unwrap_or(false)
     }
@@ -365,7 +369,7 @@ impl Operator<'_> {
                 Action::Flush,
             ])?;
             // Only one host can write to a disk that is attached, but all can read it.
-            Session::open(self.stage, self.subject, (host, Export::Follow), TIMEOUT)?
+            Session::open(self.stage, self.subject, host, Export::Follow, TIMEOUT)?
                 .submit(vec![session::read(0..1)])?;
         }
         self.audit()
@@ -373,13 +377,15 @@ impl Operator<'_> {
 
     /// The last look at the disk, with its guests gone.
     fn wind_up(&self) {
-        let _ = self.audit();
-        let _ = wait_for("the list of moves", RECOVERY, || self.list_moves());
+        may_fail(self.audit());
+        may_fail(wait_for("the list of moves", RECOVERY, || {
+            self.list_moves()
+        }));
         for id in self.open_moves() {
-            let _ = self.order(Order::Abort(id.clone()), |cli| cli.move_abort(&id));
+            may_fail(self.order(Order::Abort(id.clone()), |cli| cli.move_abort(&id)));
         }
-        let _ = self.run(&["standby", "remove", &self.subject.name]);
-        let _ = self.delete(&self.subject.name);
+        may_fail(self.run(&["standby", "remove", &self.subject.name]));
+        may_fail(self.delete(&self.subject.name));
     }
 
     /// Its guests have all hung up, but its owner may not have noticed yet.

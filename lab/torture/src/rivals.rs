@@ -46,16 +46,11 @@ pub(crate) fn open_for_writing<'a>(
     timeout: Duration,
 ) -> Result<Session<'a>> {
     let Some(attached) = listed_hosts(view, "attached").pop() else {
-        return Session::open(stage, subject, (host, Export::Follow), timeout);
+        return Session::open(stage, subject, host, Export::Follow, timeout);
     };
     let command = RivalOperator { stage, subject }.attach(attached, AttachMode::Exclusive);
     let command = command.with_context(|| format!("cannot attach to {attached} again"))?;
-    Session::open(
-        stage,
-        subject,
-        (attached, Export::Attached(command)),
-        timeout,
-    )
+    Session::open(stage, subject, attached, Export::Attached(command), timeout)
 }
 
 /// The hosts in the field `attached` or `fenced` of what `disk show` printed.

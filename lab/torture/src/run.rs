@@ -121,7 +121,8 @@ pub fn run(plan: &Plan) -> Result<Report> {
     let mut random = Rng::with_seed(plan.seed);
     let reports = thread::scope(|scope| {
         let start = |index| {
-            let (random, progress) = (random.fork(), &progress);
+            let random = random.fork();
+            let progress = &progress;
             let is_enough = move |counts| {
                 let mut progress = progress.lock();
                 progress[index] = counts;

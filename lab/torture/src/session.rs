@@ -49,7 +49,8 @@ impl<'a> Session<'a> {
     pub(crate) fn open(
         stage: &'a Stage<'a>,
         subject: &'a Subject,
-        (host, export): (&str, Export),
+        host: &str,
+        export: Export,
         patience: Duration,
     ) -> Result<Self> {
         let name = match export {

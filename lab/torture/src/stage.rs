@@ -101,6 +101,10 @@ impl Subject {
     }
 }
 
+/// Marks a step that may fail under faults. Its commands and requests are in the history with their
+/// outcomes, so the checker judges the failure, and the caller carries on.
+pub(crate) fn may_fail<T>(_outcome: Result<T>) {}
+
 pub(crate) fn sleep_ms(milliseconds: u64) {
     thread::sleep(Duration::from_millis(milliseconds));
 }

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use crate::{
     history::{Export, Seen},
     session::Session,
-    stage::{Stage, Subject, sleep_ms},
+    stage::{Stage, Subject, may_fail, sleep_ms},
 };
 
 pub(crate) fn watch(stage: &Stage, subject: &Subject, mut random: Rng) {
@@ -21,8 +21,9 @@ pub(crate) fn watch(stage: &Stage, subject: &Subject, mut random: Rng) {
         if standby.lag_seconds > 5.0 {
             note_alerts(stage, &subject.name);
         }
-        let to = (standby.host.as_str(), Export::Frozen);
-        let Ok(mut session) = Session::open(stage, subject, to, Duration::from_secs(2)) else {
+        let timeout = Duration::from_secs(2);
+        let Ok(mut session) = Session::open(stage, subject, &standby.host, Export::Frozen, timeout)
+        else {
             continue;
         };
         if session.read_all().is_ok()
@@ -30,7 +31,7 @@ pub(crate) fn watch(stage: &Stage, subject: &Subject, mut random: Rng) {
             && let Some(mut earlier) = lingering.replace(session)
         {
             // It may have been disconnected, which is allowed.
-            let _ = earlier.read_all();
+            may_fail(earlier.read_all());
         }
     }
 }

@@ -32,7 +32,7 @@ fn decisions(cluster: &Cluster) -> Result<String> {
         .cli()
         .hosts()?
         .into_iter()
-        .map(|it| (it.name, it.other["cordoned"].clone()));
+        .map(|host| (host.name, host.other["cordoned"].clone()));
     Ok(format!(
         "{:?}",
         (
@@ -235,10 +235,8 @@ fn a_port_in_use_is_named_and_no_host_joins() -> Result<()> {
         let before = decisions(cluster)?;
         let address = cluster.node("ash").place().address();
         let squatter = TcpListener::bind((address, 0))?;
-        let (taken, spare) = (
-            squatter.local_addr()?.to_string(),
-            format!("{address}:17501"),
-        );
+        let taken = squatter.local_addr()?.to_string();
+        let spare = format!("{address}:17501");
         let directory = cluster.sandbox().path("latecomer");
         for (flag, line) in [
             ("--listen", agent_line(cluster, "late", &taken, &spare)),

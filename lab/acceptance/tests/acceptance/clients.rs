@@ -18,7 +18,8 @@ fn tool(line: &str) -> Result<String> {
 /// Tells `story` of an empty disk's own copy, of `follow/` on its owner, and of `follow/` elsewhere.
 fn on_every_export(size_bytes: u64, tale: impl Fn(&str, &Path) -> Result<()>) -> Result<()> {
     story(|cluster| {
-        let (ash, birch) = (cluster.node("ash"), cluster.node("birch"));
+        let ash = cluster.node("ash");
+        let birch = cluster.node("birch");
         let exports = [
             ("own", ash.copy_uri("own")),
             ("near", ash.follow_uri("near")),
@@ -131,7 +132,8 @@ fn qemu_img_converts_an_image_in_and_finds_it_equal() -> Result<()> {
 #[test]
 fn nbdcopy_copies_in_and_out_on_several_connections() -> Result<()> {
     on_every_export(GIB, |uri, scratch| {
-        let (original, copy) = (scratch.join("original.raw"), scratch.join("copy.raw"));
+        let original = scratch.join("original.raw");
+        let copy = scratch.join("copy.raw");
         sparse_file(&original)?;
         tool(&format!(
             "nbdcopy --connections=4 --threads=4 --flush {} {uri}",
@@ -166,10 +168,8 @@ on_both_registries!(fio_verifies_through_twenty_moves_without_an_error);
 
 fn fio_verifies_through_twenty_moves_without_an_error(cluster: &Cluster) -> Result<()> {
     let uri = cluster.cli().disk_create("db", GIB, "ash")?.attach_uri;
-    let (trigger, report) = (
-        cluster.sandbox().path("stop"),
-        cluster.sandbox().path("fio.json"),
-    );
+    let trigger = cluster.sandbox().path("stop");
+    let report = cluster.sandbox().path("fio.json");
     let line = format!(
         "{} --time_based --runtime=1h --trigger-file={} --output-format=json --output={}",
         fio(&uri),
@@ -212,14 +212,16 @@ fn under_tls_a_guest_opens_its_own_disk_wherever_it_is_and_no_other() -> Result<
         for disk in ["mine", "theirs"] {
             cluster.cli().disk_create(disk, GIB, "ash")?;
         }
-        let (original, ash) = (cluster.sandbox().path("original.raw"), cluster.node("ash"));
+        let original = cluster.sandbox().path("original.raw");
+        let ash = cluster.node("ash");
         let uri = cluster.guest_uri(&ash.follow_uri("mine"), "mine")?;
         sparse_file(&original)?;
         tool(&format!("nbdcopy {} {uri}", original.display()))?;
         cluster.move_to("mine", "birch")?;
 
         let certificates = cluster.issue("guest", "mine")?;
-        let (host, port) = (ash.nbd_address().ip(), ash.nbd_address().port());
+        let host = ash.nbd_address().ip();
+        let port = ash.nbd_address().port();
         tool(&format!(
             "qemu-img compare --object tls-creds-x509,id=tls,endpoint=client,dir={} --image-opts \
              driver=file,filename={} driver=nbd,host={host},port={port},export=follow/mine,tls-creds=tls",

@@ -128,8 +128,9 @@ fn an_alertmanager_keeps_the_alerts_of_a_controller_with_a_slow_clock() -> Resul
         let controller = cluster.node("controller-0");
         controller.kill();
         controller.set_clock_offset(-600)?;
-        controller
-            .start_with(|command| _ = command.arg(format!("--alertmanager=http://{address}")))?;
+        controller.start_with(|command| {
+            command.arg(format!("--alertmanager=http://{address}"));
+        })?;
 
         let is_firing = || {
             let url = format!("http://{address}/api/v2/alerts");

@@ -87,7 +87,8 @@ fn a_wait_outlasts_a_restart_of_the_controller() -> Result<()> {
             .stderr(Stdio::piped())
             .spawn()?;
         let mut remarks = BufReader::new(waiting.stderr.take().context("it is piped")?).lines();
-        let mut hear = |text| remarks.find(|line| line.as_ref().is_ok_and(|it| it.contains(text)));
+        let mut hear =
+            |text| remarks.find(|line| line.as_ref().is_ok_and(|remark| remark.contains(text)));
         ensure!(hear("ready").is_some());
 
         cluster.node("controller-0").kill();

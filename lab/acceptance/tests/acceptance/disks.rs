@@ -84,7 +84,9 @@ fn the_trip_back_to_an_imported_image_sends_only_changes_though_its_destination_
         cluster.move_to("db", "birch")?;
 
         ash.kill();
-        ash.start_with(|command| _ = command.env("TIDEWATER_CRASH_AT", "checkpoint-after-sync"))?;
+        ash.start_with(|command| {
+            command.env("TIDEWATER_CRASH_AT", "checkpoint-after-sync");
+        })?;
         cluster.wait_until_up()?;
         // At this limit the hashes take seconds, so most of them are sent after the crash.
         let back = cluster
@@ -105,10 +107,8 @@ fn the_trip_back_to_an_imported_image_sends_only_changes_though_its_destination_
 #[test]
 fn under_tls_only_files_in_the_allowed_directories_are_imported() -> Result<()> {
     play(three_hosts()?.tls(true), |cluster| {
-        let (allowed, secret) = (
-            cluster.node("ash").import_dir(),
-            cluster.sandbox().path("secret"),
-        );
+        let allowed = cluster.node("ash").import_dir();
+        let secret = cluster.sandbox().path("secret");
         File::create(&secret)?.set_len(MIB)?;
         symlink(&secret, allowed.join("link"))?;
         for path in [

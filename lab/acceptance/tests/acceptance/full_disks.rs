@@ -33,7 +33,7 @@ fn fill(cluster: &Cluster, host: &str) -> Result<PathBuf> {
     let mut file = File::create(&path)?;
     for chunk in [vec![1; 1 << 20], vec![1; 4096]] {
         let error = std::iter::repeat_with(|| file.write_all(&chunk)).find_map(Result::err);
-        ensure!(error.is_some_and(|it| it.kind() == ErrorKind::StorageFull));
+        ensure!(error.is_some_and(|error| error.kind() == ErrorKind::StorageFull));
         file.sync_all()?;
     }
     Ok(path)
@@ -114,7 +114,8 @@ fn a_full_standby_keeps_its_last_point_and_an_alert_says_why() -> Result<()> {
         write_fresh_blocks(cluster)?;
         wait_for("an alert", TIMEOUT, || {
             let alerts = cluster.cli().alerts()?;
-            let is_clear = |it: &str| it.contains("no room") || it.contains("No space");
+            let is_clear =
+                |message: &str| message.contains("no room") || message.contains("No space");
             ensure!(
                 alerts.iter().any(|alert| is_clear(&alert.message)),
                 "{alerts:?}"

@@ -13,10 +13,13 @@ const DESTINATION: &str = "birch";
 
 /// `owner` must own the disk while `victim` is dead, unless the two swaps may race.
 fn dies_at(cluster: &Cluster, victim: &str, point: &str, owner: Option<&str>) -> Result<()> {
-    let (victim, source) = (cluster.node(victim), cluster.node(SOURCE));
+    let victim = cluster.node(victim);
+    let source = cluster.node(SOURCE);
     let guest = cluster.small_disk("db", SOURCE)?;
     victim.kill();
-    victim.start_with(|agent| _ = agent.env("TIDEWATER_CRASH_AT", point))?;
+    victim.start_with(|agent| {
+        agent.env("TIDEWATER_CRASH_AT", point);
+    })?;
     let uri = cluster.node("cedar").follow_uri("db");
     let mut writing = guest.start_reconnecting(&uri, Pattern::Overlapping)?;
     let id = cluster.hold("db", DESTINATION)?.id;
@@ -37,7 +40,8 @@ fn dies_at(cluster: &Cluster, victim: &str, point: &str, owner: Option<&str>) ->
         assert_eq!(cluster.cli().disk("db")?.owner, owner);
     }
     if cluster.cli().disk("db")?.owner == DESTINATION {
-        let write = Connection::open(&source.copy_uri("db")).and_then(|it| it.write(0, &[1; 512]));
+        let write = Connection::open(&source.copy_uri("db"))
+            .and_then(|connection| connection.write(0, &[1; 512]));
         ensure!(
             write.is_err(),
             "the source took a write after the handoff was decided"

@@ -26,8 +26,8 @@ fn a_held_move_hands_over_only_when_it_is_completed(cluster: &Cluster) -> Result
         disk.copy_on("birch").map(|copy| copy.role),
         Some(CopyRole::Incoming)
     );
-    let peek =
-        Connection::open(&cluster.node("birch").copy_uri("db")).and_then(|it| it.read(0, 512));
+    let peek = Connection::open(&cluster.node("birch").copy_uri("db"))
+        .and_then(|connection| connection.read(0, 512));
     ensure!(peek.is_err(), "the incoming copy served a read");
     ensure!(
         waiting.try_wait()?.is_none(),
@@ -84,7 +84,7 @@ fn an_abort_that_races_the_handoff_tells_the_truth(cluster: &Cluster) -> Result<
             Err(error) => {
                 ensure!(error.is_refusal(), error);
                 cluster.cli().wait_for_move(&id, MoveState::Completed)?;
-                (owner, other) = (other, owner);
+                std::mem::swap(&mut owner, &mut other);
             }
         }
         finish(completing)?;

@@ -51,7 +51,8 @@ fn neither_a_reboot_nor_growth_reseeds_a_standby() -> Result<()> {
     with_power_switches(|cluster| {
         let guest = cluster.disk_with("db", "ash", Layout::scattered(GIB, 256 * MIB))?;
         cluster.operate("standby add db --to cedar")?;
-        let (ash, cedar) = (cluster.node("ash"), cluster.node("cedar"));
+        let ash = cluster.node("ash");
+        let cedar = cluster.node("cedar");
         let mut stamps = 1..;
         let mut pass_a_write = || {
             let sector = [stamps.next().unwrap_or_default(); 512];

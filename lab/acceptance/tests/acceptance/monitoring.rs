@@ -94,7 +94,7 @@ fn fetch(address: SocketAddr, identity: &Path) -> Command {
 fn in_older_format(page: &str) -> String {
     let counters = page
         .lines()
-        .filter_map(|it| it.strip_prefix("# TYPE ")?.strip_suffix(" counter"));
+        .filter_map(|line| line.strip_prefix("# TYPE ")?.strip_suffix(" counter"));
     counters.fold(page.into(), |page, name| {
         page.replace(&format!(" {name} "), &format!(" {name}_total "))
     })
@@ -107,7 +107,9 @@ fn prometheus_scrapes_every_daemon_and_answers_every_query_of_the_grafana_dashbo
         for agent in cluster.with_role(Role::Agent) {
             agent.kill();
             let flag = format!("--metrics={}", metrics_address(agent));
-            agent.start_with(|command| _ = command.arg(flag))?;
+            agent.start_with(|command| {
+                command.arg(flag);
+            })?;
         }
         let prometheus = (cluster.client().address(), 17405).into();
         let _prometheus = start_prometheus(cluster, prometheus)?;
@@ -145,10 +147,8 @@ fn prometheus_scrapes_every_daemon_and_answers_every_query_of_the_grafana_dashbo
             }
         }
 
-        let (ash, page) = (
-            metrics_address(cluster.node("ash")),
-            cluster.sandbox().path("page"),
-        );
+        let ash = metrics_address(cluster.node("ash"));
+        let page = cluster.sandbox().path("page");
         fs::write(
             &page,
             in_older_format(&fetch(ash, &cluster.issue("viewer", "vera")?).run()?),

@@ -191,7 +191,8 @@ fn holes_and_zeroes_are_neither_sent_nor_stored() -> Result<()> {
         })?;
 
         let id = cluster.move_to("db", "birch")?.id;
-        let (moved, slack) = (cluster.image("db", "birch")?, 2 * MIB);
+        let moved = cluster.image("db", "birch")?;
+        let slack = 2 * MIB;
         assert!(cluster.cli().move_show(&id)?.bytes_sent < guest.layout.filled_bytes() + slack);
         assert!(image::allocated_bytes(&moved)? < guest.layout.filled_bytes() + slack);
         image::ensure_identical(&cluster.image("db", "ash")?, &moved)

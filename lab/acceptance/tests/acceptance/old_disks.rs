@@ -41,7 +41,8 @@ fn alert(cluster: &Cluster, kind: &str) -> Result<String> {
 #[test]
 fn an_emptied_or_rolled_back_owner_catches_up_from_its_sync_standby() -> Result<()> {
     story(|cluster| {
-        let (guest, ash) = (synchronized(cluster)?, cluster.node("ash"));
+        let guest = synchronized(cluster)?;
+        let ash = cluster.node("ash");
         ash.kill();
         let old = ash.snapshot()?;
         ash.start()?;
@@ -63,7 +64,8 @@ fn an_emptied_or_rolled_back_owner_catches_up_from_its_sync_standby() -> Result<
 #[test]
 fn rebuilding_waits_for_the_standby_and_survives_crashes() -> Result<()> {
     story(|cluster| {
-        let (guest, ash) = (synchronized(cluster)?, cluster.node("ash"));
+        let guest = synchronized(cluster)?;
+        let ash = cluster.node("ash");
         ash.wipe()?;
         cluster.node("birch").kill();
         ash.start()?;
@@ -79,7 +81,9 @@ fn rebuilding_waits_for_the_standby_and_survives_crashes() -> Result<()> {
             "rebuilt-before-swap",
             "owner-before-open",
         ] {
-            ash.start_with(|command| _ = command.env("TIDEWATER_CRASH_AT", point))?;
+            ash.start_with(|command| {
+                command.env("TIDEWATER_CRASH_AT", point);
+            })?;
             wait_until(point, TIMEOUT, || Ok(ash.exit_status().is_some()))?;
         }
         ash.start()?;
@@ -90,7 +94,8 @@ fn rebuilding_waits_for_the_standby_and_survives_crashes() -> Result<()> {
 #[test]
 fn a_promotion_that_races_with_rebuilding_succeeds_and_loses_nothing() -> Result<()> {
     story(|cluster| {
-        let (guest, birch) = (synchronized(cluster)?, cluster.node("birch"));
+        let guest = synchronized(cluster)?;
+        let birch = cluster.node("birch");
         cluster.node("ash").wipe()?;
         birch.pause()?;
         cluster.node("ash").start()?;
@@ -107,7 +112,8 @@ fn a_promotion_that_races_with_rebuilding_succeeds_and_loses_nothing() -> Result
 #[test]
 fn with_no_better_copy_a_quarantined_one_serves_nothing_but_can_be_recovered() -> Result<()> {
     story(|cluster| {
-        let (guest, ash) = (cluster.small_disk("db", "ash")?, cluster.node("ash"));
+        let guest = cluster.small_disk("db", "ash")?;
+        let ash = cluster.node("ash");
         ash.kill();
         let old = ash.snapshot()?;
         ash.start()?;
@@ -122,7 +128,7 @@ fn with_no_better_copy_a_quarantined_one_serves_nothing_but_can_be_recovered() -
         cluster.operate("disk recover db --as rescued --from ash")?;
         ensure!(
             Connection::open(&uri)
-                .and_then(|it| it.read(0, 512))
+                .and_then(|connection| connection.read(0, 512))
                 .is_err(),
             "it served"
         );

@@ -22,7 +22,7 @@ fn a_paused_leader_is_replaced_and_says_nothing_stale_when_it_wakes() -> Result<
                 guest.start(&cluster.node("cedar").follow_uri("db"), Pattern::Random)?;
             let leads = |node: &&Node| {
                 node.log()
-                    .is_ok_and(|it| it.contains("this controller leads"))
+                    .is_ok_and(|log| log.contains("this controller leads"))
             };
             let leader = cluster
                 .with_role(Role::Controller)
@@ -89,7 +89,7 @@ fn what_a_move_has_sent_never_falls_while_the_leader_or_etcd_stands_still() -> R
                 etcd.resume()?;
                 asking
                     .into_iter()
-                    .try_for_each(|it| it.join().expect("no panic"))
+                    .try_for_each(|handle| handle.join().expect("no panic"))
             })
         },
     )
@@ -104,10 +104,8 @@ fn forget_a_move<Restore: FnOnce() -> Result<()>>(
     let restore = back_up()?;
     let mut writing = guest.start(&cluster.node("cedar").follow_uri("db"), Pattern::FlushHeavy)?;
     cluster.move_to("db", "birch")?;
-    let (epoch, later) = (
-        cluster.cli().disk("db")?.epoch,
-        cluster.small_disk("later", "cedar")?,
-    );
+    let epoch = cluster.cli().disk("db")?.epoch;
+    let later = cluster.small_disk("later", "cedar")?;
 
     restore()?;
     cluster.node("controller-0").start()?;
@@ -115,7 +113,9 @@ fn forget_a_move<Restore: FnOnce() -> Result<()>>(
     wait_for("the registry to catch up", TIMEOUT, || {
         let revived = Connection::open(&cluster.node("ash").copy_uri("db"));
         assert!(
-            revived.and_then(|it| it.read(0, 512)).is_err(),
+            revived
+                .and_then(|connection| connection.read(0, 512))
+                .is_err(),
             "the former owner served"
         );
         ensure!(cluster.cli().disk("db")?.epoch >= epoch && cluster.cli().disk("later").is_ok());
@@ -132,16 +132,15 @@ fn forget_a_move<Restore: FnOnce() -> Result<()>>(
 
 /// Returns what replaces the registry with the backup, and leaves the controller stopped.
 pub(crate) fn back_up(cluster: &Cluster) -> Result<impl FnOnce() -> Result<()>> {
-    let (file, controller) = (
-        cluster.sandbox().path("backup"),
-        cluster.node("controller-0"),
-    );
+    let file = cluster.sandbox().path("backup");
+    let controller = cluster.node("controller-0");
     cluster.operate(&format!("registry backup {}", file.display()))?;
     Ok(move || {
         controller.kill();
         let store = controller.data_dir();
         fs::remove_dir_all(&store)?;
-        let (file, store) = (file.display(), store.display());
+        let file = file.display();
+        let store = store.display();
         cluster
             .operate(&format!("registry restore {file} --store {store}"))
             .map(drop)
@@ -216,11 +215,14 @@ fn lose_a_verdict(
     is_promotion: bool,
     meanwhile: impl FnOnce() -> Result<()>,
 ) -> Result<Guest> {
-    let (ash, birch) = (cluster.node("ash"), cluster.node("birch"));
+    let ash = cluster.node("ash");
+    let birch = cluster.node("birch");
     let guest = cluster.small_disk("db", "ash")?;
     let restore = back_up(cluster)?;
     birch.kill();
-    birch.start_with(|agent| _ = agent.env("TIDEWATER_CRASH_AT", "destination-after-swap"))?;
+    birch.start_with(|agent| {
+        agent.env("TIDEWATER_CRASH_AT", "destination-after-swap");
+    })?;
     if is_promotion {
         cluster.cli().standby_add("db", &["--to", "birch"])?;
         cluster

@@ -147,7 +147,8 @@ fn an_owner_waits_for_its_standby_when_nobody_says_that_the_store_was_rolled_bac
 fn a_store_that_is_copied_back_in_place_counts_as_restored() -> Result<()> {
     story(|cluster| {
         let controller = cluster.node("controller-0");
-        let (store, old) = (controller.data_dir(), cluster.sandbox().path("old"));
+        let store = controller.data_dir();
+        let old = cluster.sandbox().path("old");
         let copy = |from: &Path, to: &Path| Command::new("cp").arg("-aT").args([from, to]).run();
         fail_over_unseen(cluster, || copy(&store, &old))?;
         cluster.node("birch").kill();
@@ -197,7 +198,8 @@ fn an_owner_that_a_higher_epoch_displaces_is_kept_though_its_host_is_down() -> R
 /// Takes `birch` to a higher epoch than `ash` will reach, stops it, and has the registry forget all
 /// that with `revert`. `ash` is then forced to start, and takes a write.
 fn force_former_owner(cluster: &Cluster, revert: impl FnOnce() -> Result<()>) -> Result<()> {
-    let (birch, controller) = (cluster.node("birch"), cluster.node("controller-0"));
+    let birch = cluster.node("birch");
+    let controller = cluster.node("controller-0");
     birch.restart()?;
     read_mark(cluster, "db", "birch")?;
     birch.kill();
@@ -238,7 +240,8 @@ fn removing_a_standby_does_not_delete_it_if_it_had_taken_the_disk_over() -> Resu
 fn a_source_waits_for_a_destination_whose_handoff_was_forgotten_and_that_copy_is_kept() -> Result<()>
 {
     story(|cluster| {
-        let (ash, controller) = (cluster.node("ash"), cluster.node("controller-0"));
+        let ash = cluster.node("ash");
+        let controller = cluster.node("controller-0");
         create(cluster)?;
         let job = cluster.hold("db", "birch")?;
         cluster.node("cedar").kill();

@@ -137,7 +137,8 @@ fn a_directory_that_is_copied_back_over_the_same_inodes_is_not_taken_for_untouch
     ];
     ways.into_iter().try_for_each(|copy_back| {
         story(|cluster| {
-            let (ash, old) = (cluster.node("ash"), cluster.sandbox().path("old"));
+            let ash = cluster.node("ash");
+            let old = cluster.sandbox().path("old");
             let shell = |script: &str| {
                 let mut command = Command::new("sh");
                 command
@@ -222,11 +223,13 @@ fn a_copy_that_is_put_back_without_its_intent_log_does_not_pass_for_newer() -> R
 #[test]
 fn a_standby_refuses_an_owner_that_went_back_several_epochs_with_the_registry() -> Result<()> {
     story(|cluster| {
-        let (ash, controller) = (cluster.node("ash"), cluster.node("controller-0"));
+        let ash = cluster.node("ash");
+        let controller = cluster.node("controller-0");
         create_disk(cluster)?;
         add_standby(cluster, "")?;
         controller.kill();
-        let (old_registry, old_owner) = (controller.snapshot()?, copy_owners_directory(cluster)?);
+        let old_registry = controller.snapshot()?;
+        let old_owner = copy_owners_directory(cluster)?;
         controller.start()?;
         for _ in 0..3 {
             ash.restart()?;
@@ -263,7 +266,8 @@ fn an_owner_whose_process_alone_died_serves_without_its_async_standby_or_any_wit
 #[test]
 fn a_killed_owner_waits_for_its_sync_standby_only_if_the_controller_has_restarted() -> Result<()> {
     story(|cluster| {
-        let (ash, birch) = (cluster.node("ash"), cluster.node("birch"));
+        let ash = cluster.node("ash");
+        let birch = cluster.node("birch");
         create_disk(cluster)?;
         add_standby(cluster, "--sync")?;
         write_unwitnessed_and_stop(cluster)?;
@@ -331,7 +335,8 @@ fn story_on_devices(story: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
 #[test]
 fn after_a_power_cut_an_owner_waits_for_a_dead_peer_only_if_no_controller_saw_it() -> Result<()> {
     story_on_devices(|cluster| {
-        let (ash, controller) = (cluster.node("ash"), cluster.node("controller-0"));
+        let ash = cluster.node("ash");
+        let controller = cluster.node("controller-0");
         create_disk(cluster)?;
         let job = cluster.hold("db", "birch")?;
         // The destination may get this write, and the owner loses it. That is no rollback.

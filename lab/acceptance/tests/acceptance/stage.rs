@@ -138,7 +138,8 @@ impl Stage for Cluster {
             .with_role(tidewater_rig::Role::Agent)
             .filter(|node| node.is_running());
         for node in running {
-            let wrote = Connection::open(&node.copy_uri(disk)).and_then(|it| it.write(0, &sector));
+            let wrote = Connection::open(&node.copy_uri(disk))
+                .and_then(|connection| connection.write(0, &sector));
             ensure!(
                 wrote.is_ok() == (node.name() == host),
                 "{} answered {wrote:?}",

@@ -158,7 +158,7 @@ fn lag_raises_an_alert_while_the_standby_is_away_and_then_clears() -> Result<()>
                 .cli()
                 .alerts()?
                 .iter()
-                .any(|it| it.kind == "standby_lag"))
+                .any(|alert| alert.kind == "standby_lag"))
         };
         cluster.node("birch").pause()?;
         guest
@@ -170,7 +170,7 @@ fn lag_raises_an_alert_while_the_standby_is_away_and_then_clears() -> Result<()>
                 .cli()
                 .disk("db")?
                 .standby
-                .is_some_and(|it| it.lag_seconds > 5.0)
+                .is_some_and(|standby| standby.lag_seconds > 5.0)
         );
 
         cluster.node("birch").resume()?;

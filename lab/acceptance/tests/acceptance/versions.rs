@@ -41,7 +41,8 @@ fn a_controller_tells_an_agent_of_another_protocol_what_to_do() -> Result<()> {
 #[test]
 fn a_move_to_an_agent_of_another_protocol_says_so_and_waits_for_its_upgrade() -> Result<()> {
     story(|cluster| {
-        let (birch, cli) = (cluster.node("birch"), cluster.cli());
+        let birch = cluster.node("birch");
+        let cli = cluster.cli();
         let guest = cluster.small_disk("db", "ash")?;
         let job = cluster.hold("db", "birch")?;
         birch.kill();

@@ -78,13 +78,8 @@ impl<'a> Mirror<'a> {
             disk.content.write(&images.0)?;
             File::create(&images.1)?.set_len(disk.content.size_bytes)?;
             Ok(Pair {
-                source: Daemon::start(sandbox, (&places[hosts[0]], number), &images.0, DIRECT)?,
-                destination: Daemon::start(
-                    sandbox,
-                    (&places[hosts[1]], number),
-                    &images.1,
-                    DIRECT,
-                )?,
+                source: Daemon::start(sandbox, &places[hosts[0]], number, &images.0, DIRECT)?,
+                destination: Daemon::start(sandbox, &places[hosts[1]], number, &images.1, DIRECT)?,
                 hosts,
                 images,
                 allocated_bytes: disk.content.allocated_bytes(),

@@ -92,7 +92,9 @@ impl<'a> Evacuation<'a> {
             fadvise(File::open(&disk.path)?, 0, None, Advice::DontNeed)?;
         }
         let lags_seconds = protected().next().map(|_| Vec::new());
-        let (command, moves, killed) = (None, Vec::new(), None);
+        let command = None;
+        let moves = Vec::new();
+        let killed = None;
         Ok(Self {
             cluster,
             disks,

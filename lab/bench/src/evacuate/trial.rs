@@ -78,16 +78,19 @@ impl Trial<'_> {
         let ordered = now();
         mover.order()?;
         let mut handed_over = vec![None; self.plan.len()];
-        let (mut reading, mut read_at) = (first, ordered);
+        let mut reading = first;
+        let mut read_at = ordered;
         loop {
-            let (disks, ended) = (mover.poll()?, now());
+            let disks = mover.poll()?;
+            let ended = now();
             for disk in disks {
                 handed_over[disk].get_or_insert(ended);
                 guests[disk].iter_mut().try_for_each(Guest::stop)?;
             }
             let over = !handed_over.contains(&None) || ended > ordered + self.timeout_seconds;
             if over || ended > read_at + 1.0 {
-                (reading, read_at) = (reading.next(&mover.hosts()?)?, ended);
+                reading = reading.next(&mover.hosts()?)?;
+                read_at = ended;
             }
             if over {
                 return Ok(Course {
@@ -128,7 +131,8 @@ impl Trial<'_> {
         records: &[Option<Record>],
         figures: &mut Figures,
     ) -> Result<()> {
-        let (mut source_bytes, mut destination_bytes) = (0, 0);
+        let mut source_bytes = 0;
+        let mut destination_bytes = 0;
         for (number, (disk, record)) in self.plan.iter().zip(records).enumerate() {
             let moved = course.handed_over[number].is_some();
             if let (Some(record), true) = (record, mover.guests_follow()) {
@@ -164,10 +168,8 @@ fn report_guests(course: &Course, records: &[Option<Record>], figures: &mut Figu
         .zip(&course.handed_over)
         .enumerate()
         .filter_map(|(disk, (record, handed_over))| {
-            let (timeline, left) = (
-                &record.as_ref()?.timeline,
-                handed_over.unwrap_or(course.ended),
-            );
+            let timeline = &record.as_ref()?.timeline;
+            let left = handed_over.unwrap_or(course.ended);
             let felt = Felt::new(timeline, course.ordered, left);
             if felt.has_suffered() {
                 let Felt {

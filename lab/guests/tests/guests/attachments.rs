@@ -53,7 +53,8 @@ fn a_socket_outlives_its_agent_and_holds_its_host_while_it_is_in_use() -> Result
 #[test]
 fn the_name_for_reconnecting_outlives_moves_and_restarts_but_not_the_disk() -> Result<()> {
     play(three_hosts()?, |cluster| {
-        let (cli, uri) = (cluster.cli(), attach(cluster, "nbd_uri")?);
+        let cli = cluster.cli();
+        let uri = attach(cluster, "nbd_uri")?;
         let open = |uri: &str| cluster.client().command("nbdinfo").arg(uri).run();
         cli.move_start(DISK, &["--to", "birch", "--wait"])?;
         cluster.node("birch").restart()?;

@@ -152,8 +152,9 @@ fn a_vm_leaves_with_its_disks_and_stays_running_if_its_memory_cannot() -> Result
             cursor.as_str().unwrap_or_default(),
         ])?;
         let events = told["events"].as_array().into_iter().flatten();
-        let of_disk =
-            events.filter(|it| it["kind"] == "move" && it["vm"] == "web" && it["disk"] == DISK);
+        let of_disk = events.filter(|event| {
+            event["kind"] == "move" && event["vm"] == "web" && event["disk"] == DISK
+        });
         let mut states: Vec<_> = of_disk
             .filter_map(|event| event["state"].as_str())
             .collect();

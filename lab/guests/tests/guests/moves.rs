@@ -39,10 +39,8 @@ fn a_standbys_point_mounts_with_every_file_that_was_synced_before_it() -> Result
         let guest = boot(cluster, "ash", &attach(cluster, "ash", Protocol::Vhost)?)?;
         cli.standby_add(DISK, &["--to", "cedar"])?;
         cli.wait_for_standby(DISK, StandbyState::Current)?;
-        let (first, mut inspector) = (
-            guest.synced()?,
-            Machine::new(cluster.sandbox(), "inspector", "cedar")?,
-        );
+        let first = guest.synced()?;
+        let mut inspector = Machine::new(cluster.sandbox(), "inspector", "cedar")?;
         let mut inspect = || inspect_point(cluster, &guest, &mut inspector);
 
         inspect()?;
@@ -63,7 +61,7 @@ fn a_standbys_point_mounts_with_every_file_that_was_synced_before_it() -> Result
             Ok(cli
                 .disk(DISK)?
                 .standby
-                .is_some_and(|it| it.lag_seconds < quiet_seconds))
+                .is_some_and(|standby| standby.lag_seconds < quiet_seconds))
         })?;
         all.expect_in(&inspect()?)?;
         expect_no_harm(cluster, &guest)
@@ -72,10 +70,8 @@ fn a_standbys_point_mounts_with_every_file_that_was_synced_before_it() -> Result
 
 /// Mounts the standby's point as it is now, and returns the listing of its files.
 fn inspect_point(cluster: &Cluster, guest: &Machine, inspector: &mut Machine) -> Result<String> {
-    let (uri, image) = (
-        cluster.node("cedar").copy_uri(DISK),
-        cluster.sandbox().path("point.raw"),
-    );
+    let uri = cluster.node("cedar").copy_uri(DISK);
+    let image = cluster.sandbox().path("point.raw");
     // Each connection sees a point of its own.
     let copy = || {
         cluster

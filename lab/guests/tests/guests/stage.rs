@@ -44,7 +44,7 @@ pub(crate) fn attach(cluster: &Cluster, host: &str, protocol: Protocol) -> Resul
     };
     let recipe = printed
         .split("\n\n")
-        .find(|it| it.starts_with(heading))
+        .find(|line| line.starts_with(heading))
         .context("no recipe")?;
     let lines = recipe
         .lines()
@@ -67,10 +67,8 @@ pub(crate) fn expect_no_harm(cluster: &Cluster, guest: &Machine) -> Result<()> {
     guest.run("stop_writing")?;
     guest.verify()?;
     guest.run("! dmesg | grep -E 'I/O error|EXT4-fs (error|warning)' && umount /mnt")?;
-    let (disk, image) = (
-        cluster.cli().disk(DISK)?,
-        cluster.sandbox().path("final.raw"),
-    );
+    let disk = cluster.cli().disk(DISK)?;
+    let image = cluster.sandbox().path("final.raw");
     let uri = cluster.guest_uri(&disk.attach_uri, DISK)?;
     cluster
         .client()
@@ -85,5 +83,5 @@ pub(crate) fn is_safe_to_power_off(cluster: &Cluster, host: &str) -> Result<bool
     let hosts = cluster.cli().hosts()?;
     Ok(hosts
         .iter()
-        .any(|it| it.name == host && it.other["safe_to_power_off"] == true))
+        .any(|listed| listed.name == host && listed.other["safe_to_power_off"] == true))
 }

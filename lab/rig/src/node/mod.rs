@@ -71,7 +71,8 @@ struct State {
 
 impl Node {
     pub(crate) fn new(
-        (name, role): (&str, Role),
+        name: &str,
+        role: Role,
         place: Place,
         file_system: Option<MountOptions>,
         has_own_clock: bool,
@@ -85,7 +86,8 @@ impl Node {
         let clock = has_own_clock
             .then(|| WallClock::create(directory.with_added_extension("clock")))
             .transpose()?;
-        let (name, state) = (name.into(), Mutex::default());
+        let name = name.into();
+        let state = Mutex::default();
         let node = Self {
             name,
             role,

@@ -43,7 +43,7 @@ impl Counts {
         let faults: Vec<_> = history
             .faults
             .iter()
-            .filter(|it| it.span.end != NEVER)
+            .filter(|fault| fault.span.end != NEVER)
             .collect();
         for fault in &faults {
             let is_cut = matches!(
@@ -114,9 +114,11 @@ impl Counts {
                     let before = disk
                         .views
                         .iter()
-                        .rfind(|it| it.span.end < command.span.start);
+                        .rfind(|view| view.span.end < command.span.start);
                     let owner = before.map(|view| &view.value.owner);
-                    let mut during = faults.iter().filter(|it| it.span.overlaps(command.span));
+                    let mut during = faults
+                        .iter()
+                        .filter(|fault| fault.span.overlaps(command.span));
                     self.add("promotions", 1);
                     self.add(
                         "promotions:under-faults",

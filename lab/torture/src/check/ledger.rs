@@ -192,16 +192,16 @@ impl<'a> Ledger<'a> {
             Answer::Done => false,
             _ => !connection.export.follows_the_disk() && !owners.may_be(&connection.host, *span),
         };
-        let (sent, index) = (span.start, self.writes.len());
-        let [acknowledged, flushed, endangered, vouched] = [NEVER; 4];
+        let sent = span.start;
+        let index = self.writes.len();
         let mut write = Write {
             connection,
             request,
             sent,
-            acknowledged,
-            flushed,
-            endangered,
-            vouched,
+            acknowledged: NEVER,
+            flushed: NEVER,
+            endangered: NEVER,
+            vouched: NEVER,
             is_refused,
         };
         if *answer == Answer::Done {

@@ -76,7 +76,11 @@ fn find_lie<'a>(
     if let Some(seen) = story.iter().find(contradicts) {
         return Some((seen, "it had already ended otherwise"));
     }
-    let orders = |order: Order| disk.commands.iter().filter(move |it| it.order == order);
+    let orders = |order: Order| {
+        disk.commands
+            .iter()
+            .filter(move |command| command.order == order)
+    };
     let is_done = |command: &Command| command.outcome == Outcome::Done;
     let is_remembered = |command: &Command| {
         is_done(command)
@@ -95,7 +99,7 @@ fn find_lie<'a>(
         }
         MoveState::Completed => {
             let released = orders(Order::Complete(id.clone()))
-                .map(|it| it.span.start)
+                .map(|command| command.span.start)
                 .min();
             let is_held = orders(Order::Hold(id.clone())).next().is_some()
                 && released.unwrap_or(NEVER) > end.span.end;
@@ -112,9 +116,10 @@ fn find_lie<'a>(
                 .value
                 .error
                 .as_ref()
-                .is_some_and(|it| it.contains("deleted"));
+                .is_some_and(|error| error.contains("deleted"));
             let has_cause = orders(Order::Abort(id.clone())).next().is_some()
-                || blames_deletion && deletions.any(|it| is_done(it) && it.span.overlaps(life))
+                || blames_deletion
+                    && deletions.any(|deletion| is_done(deletion) && deletion.span.overlaps(life))
                 || is_of_a_refused_promotion(story, &end.value, disk, owners)
                 || destroyed
                     .chain(disk.promotions())

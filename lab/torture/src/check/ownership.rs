@@ -137,7 +137,7 @@ impl<'a> Owners<'a> {
                 .value
                 .standby
                 .as_ref()
-                .is_some_and(|it| it.host == connection.host);
+                .is_some_and(|standby| standby.host == connection.host);
             if is_named || role == Some(CopyRole::Standby) {
                 return true;
             } else if view.value.owner == connection.host && view.span.end < opening.start {
@@ -178,12 +178,13 @@ pub(super) fn check(
         }
     }
     for connection in &disk.connections {
-        let (host, export) = (&connection.host, connection.export);
+        let host = &connection.host;
+        let export = connection.export;
         let mut is_first_read = true;
         for request in connection
             .requests
             .iter()
-            .filter(|it| it.answer == Answer::Done)
+            .filter(|request| request.answer == Answer::Done)
         {
             let span = request.span;
             let (breach, is_allowed) = match (export, &request.action) {

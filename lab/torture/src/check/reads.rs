@@ -23,7 +23,8 @@ impl Reading<'_> {
             ..
         } = self.witness.connection;
         let Span { start, end } = self.request.span;
-        let (found, opened) = (ledger.describe(content), open.start);
+        let found = ledger.describe(content);
+        let opened = open.start;
         format!(
             "sector {sector} read {start}..{end} by {export:?} on {host} (opened {opened}) held {found}"
         )
@@ -89,8 +90,8 @@ pub(super) fn check<'a>(
                 && other != content
                 && origin.settled < earlier.span.start
                 && earlier.span.end < start
-                && !ledger.upsets.iter().any(|it| {
-                    it.overlaps(Span {
+                && !ledger.upsets.iter().any(|loss| {
+                    loss.overlaps(Span {
                         start: earlier.span.start,
                         end,
                     })

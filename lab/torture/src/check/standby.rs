@@ -40,12 +40,14 @@ pub(super) fn check<'a>(
             };
             for &(sector, content) in &image {
                 let origin = ledger.origin(sector, content, answered);
-                if let Some(write) = origin.and_then(|it| ledger.missing(sector, it, claim)) {
+                if let Some(write) = origin.and_then(|origin| ledger.missing(sector, origin, claim))
+                {
                     findings.add(breach, answered, || {
                         let Connection {
                             host, export, span, ..
                         } = connection;
-                        let (opened, found) = (span.start, ledger.describe(content));
+                        let opened = span.start;
+                        let found = ledger.describe(content);
                         let image = format!("{export:?} image on {host}, opened {opened}");
                         format!(
                             "{image}: sector {sector} held {found}, not {write}, yet {}",
@@ -67,13 +69,11 @@ pub(super) fn check<'a>(
             demand(Breach::LagUnderReported, before, false, &why);
         }
         let start = newest.map_or(0, |newest| ledger.last_flush(newest.sent));
-        let (span, witness) = (
-            Span {
-                start,
-                end: answered,
-            },
-            Witness::new(connection),
-        );
+        let span = Span {
+            start,
+            end: answered,
+        };
+        let witness = Witness::new(connection);
         let reads = connection
             .requests
             .iter()
@@ -95,7 +95,8 @@ fn image(connection: &Connection, findings: &mut Findings) -> Vec<(u32, Content)
             let first = *image[sector as usize].get_or_insert(content);
             if first != content {
                 findings.add(Breach::PointNotFrozen, request.span.end, || {
-                    let (host, opened) = (&connection.host, connection.span.start);
+                    let host = &connection.host;
+                    let opened = connection.span.start;
                     format!(
                         "on {host}, opened {opened}, sector {sector}: {first:?}, then {content:?}"
                     )
@@ -143,17 +144,19 @@ fn reported_point<'a>(
 fn check_alerts(disk: &DiskHistory, restores: &Restores, findings: &mut Findings) {
     let is_lagging = |view: &Seen<Disk>| {
         let standby = view.value.standby.as_ref();
-        standby.is_some_and(|it| it.lag_seconds > 5.0 && it.state != StandbyState::Seeding)
+        standby.is_some_and(|standby| {
+            standby.lag_seconds > 5.0 && standby.state != StandbyState::Seeding
+        })
     };
     for silence in disk.lag_alerts.iter().filter(|alert| !alert.value) {
         let from = disk
             .views
             .iter()
-            .rposition(|it| it.span.end + 2 * SECOND < silence.span.start);
+            .rposition(|view| view.span.end + 2 * SECOND < silence.span.start);
         let until = disk
             .views
             .iter()
-            .position(|it| it.span.start > silence.span.end);
+            .position(|view| view.span.start > silence.span.end);
         if let Some(around) = from
             .zip(until)
             .and_then(|(from, until)| disk.views.get(from..=until))

@@ -106,7 +106,8 @@ impl Findings {
                 }
             });
         if violation.occurrences == 0 || at < violation.at {
-            (violation.at, violation.evidence) = (at, evidence());
+            violation.at = at;
+            violation.evidence = evidence();
         }
         violation.occurrences += 1;
     }

@@ -65,15 +65,14 @@ impl<'a> Nemesis<'a> {
         kinds: &'a BTreeSet<FaultKind>,
         crash_points: &'a [String],
     ) -> Self {
-        let (victims, network, snapshots) = Default::default();
         Self {
             cluster,
             stage,
             kinds,
             crash_points,
-            victims,
-            network,
-            snapshots,
+            victims: Mutex::default(),
+            network: Mutex::default(),
+            snapshots: Mutex::default(),
         }
     }
 

@@ -179,8 +179,14 @@ impl<'a> Nemesis<'a> {
         };
         // The step that was seen to begin must have had time to finish.
         thread::sleep(PROBE_TIMEOUT / 2);
-        let to = (source.name(), Export::Copy);
-        Session::open(self.stage, subject, to, PROBE_TIMEOUT).is_ok_and(|mut session| {
+        Session::open(
+            self.stage,
+            subject,
+            source.name(),
+            Export::Copy,
+            PROBE_TIMEOUT,
+        )
+        .is_ok_and(|mut session| {
             session.submit(vec![session::read(0..1)]).is_err() && session.is_broken()
         })
     }

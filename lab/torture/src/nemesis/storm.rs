@@ -167,7 +167,9 @@ impl<'a> Nemesis<'a> {
     fn crash_at(&self, node: &Node, point: &str) -> Result<(Time, String)> {
         let start = self.stage.now();
         node.kill();
-        node.start_with(|command| _ = command.env("TIDEWATER_CRASH_AT", point))?;
+        node.start_with(|command| {
+            command.env("TIDEWATER_CRASH_AT", point);
+        })?;
         let crash = wait_until("the crash", Duration::from_secs(5), || {
             Ok(!node.is_running())
         });

@@ -66,14 +66,16 @@ fn a_disk_moves_into_a_host_whose_every_port_is_flooded() -> Result<()> {
     )?;
     under_tls(|cluster| {
         let (guest, uri) = tenant(cluster, "db", "ash")?;
-        let (birch, controller) = (cluster.node("birch"), cluster.node("controller-0"));
+        let birch = cluster.node("birch");
+        let controller = cluster.node("controller-0");
         let mut writing = guest.start(&uri, Pattern::Random)?;
         let targets = [
             birch.listen_address(),
             birch.nbd_address(),
             controller.listen_address(),
         ];
-        let (is_over, (started, starts)) = (&AtomicBool::new(false), std::sync::mpsc::channel());
+        let is_over = &AtomicBool::new(false);
+        let (started, starts) = std::sync::mpsc::channel();
         thread::scope(|scope| {
             let floods = targets.map(|target| {
                 let started = started.clone();
@@ -143,10 +145,8 @@ async fn attach(guest: &Rogue<'_>, address: SocketAddr, export: &str) -> Result<
 fn a_guest_gets_no_more_connections_by_spelling_its_export_another_way() -> Result<()> {
     under_tls(|cluster| {
         tenant(cluster, "greedy", "ash")?;
-        let (greedy, address) = (
-            Rogue::new(cluster, "guest", "greedy")?,
-            cluster.node("birch").nbd_address(),
-        );
+        let greedy = Rogue::new(cluster, "guest", "greedy")?;
+        let address = cluster.node("birch").nbd_address();
         speak(async {
             let mut open = Vec::new();
             for _ in 0..CONNECTIONS_PER_EXPORT_MAX {
@@ -219,7 +219,8 @@ fn rubbish_in_any_file_of_one_copy_leaves_the_agent_serving_the_others() -> Resu
         cluster
             .cli()
             .wait_for_standby("hurt", StandbyState::Current)?;
-        let (ash, image) = (cluster.node("ash"), cluster.image("hurt", "ash")?);
+        let ash = cluster.node("ash");
+        let image = cluster.image("hurt", "ash")?;
         ash.kill();
         let mut files = Vec::new();
         for entry in fs::read_dir(image.parent().context("no directory")?)? {

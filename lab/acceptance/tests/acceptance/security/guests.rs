@@ -20,7 +20,8 @@ fn a_disk_opens_to_its_guest_and_to_operators_through_any_host_and_to_nobody_els
     under_tls(|cluster| {
         let (guest, _) = tenant(cluster, "db", "ash")?;
         tenant(cluster, "web", "ash")?;
-        let (ash, cedar) = (cluster.node("ash"), cluster.node("cedar"));
+        let ash = cluster.node("ash");
+        let cedar = cluster.node("cedar");
         for uri in [
             ash.copy_uri("db"),
             ash.follow_uri("db"),
@@ -67,16 +68,15 @@ fn a_disk_opens_to_its_guest_and_to_operators_through_any_host_and_to_nobody_els
 fn qemu_is_vouched_for_under_either_version_of_tls() -> Result<()> {
     under_tls(|cluster| {
         tenant(cluster, "db", "ash")?;
-        let (directory, cedar) = (
-            cluster.issue("guest", "db")?,
-            cluster.node("cedar").nbd_address(),
-        );
+        let directory = cluster.issue("guest", "db")?;
+        let cedar = cluster.node("cedar").nbd_address();
         for version in ["1.2", "1.3"] {
             let credentials = format!(
                 "tls-creds-x509,id=tls,endpoint=client,dir={},priority=NORMAL:-VERS-ALL:+VERS-TLS{version}",
                 directory.display()
             );
-            let (host, port) = (cedar.ip(), cedar.port());
+            let host = cedar.ip();
+            let port = cedar.port();
             let export =
                 format!("driver=nbd,host={host},port={port},export=follow/db,tls-creds=tls");
             let mut qemu = Command::new("timeout");
@@ -117,7 +117,8 @@ fn an_expired_certificate_opens_nothing_but_its_open_connection_follows_the_disk
 fn a_unix_socket_needs_no_certificate_and_reaches_only_the_hosts_own_disks() -> Result<()> {
     under_tls(|cluster| {
         let (guest, _) = tenant(cluster, "db", "ash")?;
-        let (cedar, socket) = (cluster.node("cedar"), cluster.sandbox().path("nbd.sock"));
+        let cedar = cluster.node("cedar");
+        let socket = cluster.sandbox().path("nbd.sock");
         cedar.kill();
         cedar.start_with(|agent| {
             agent.arg("--nbd-socket").arg(&socket);

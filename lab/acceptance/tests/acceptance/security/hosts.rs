@@ -36,7 +36,8 @@ fn a_host_is_served_a_disk_only_with_a_part_in_it_or_its_guests_voucher() -> Res
                 )?;
             }
 
-            let (genuine, other) = (meet("guest", "db").await?, meet("guest", "web").await?);
+            let genuine = meet("guest", "db").await?;
+            let other = meet("guest", "web").await?;
             let public_only = ClientCertProof {
                 chain: genuine.chain.clone(),
                 ..other
@@ -84,10 +85,8 @@ fn what_a_dead_agent_forwarded_never_lands_once_its_successor_is_served() -> Res
         // Each host needs a part in the disk, and attachments would let only one of them write.
         cluster.operate("standby add db --to birch")?;
         cluster.hold("db", "cedar")?;
-        let (birch, cedar) = (
-            Rogue::new(cluster, "host", "birch")?,
-            Rogue::new(cluster, "host", "cedar")?,
-        );
+        let birch = Rogue::new(cluster, "host", "birch")?;
+        let cedar = Rogue::new(cluster, "host", "cedar")?;
         speak(async {
             let record = cedar.record("db").await?;
             let open = async |host: &Rogue<'_>, through: &str, incarnation| {
@@ -107,10 +106,8 @@ fn what_a_dead_agent_forwarded_never_lands_once_its_successor_is_served() -> Res
                 data: vec![1; 512].into(),
                 fua: false,
             };
-            let (dead, bystander) = (
-                open(&cedar, "cedar", 1).await?,
-                open(&birch, "birch", 1).await?,
-            );
+            let dead = open(&cedar, "cedar", 1).await?;
+            let bystander = open(&birch, "birch", 1).await?;
             ensure!(
                 open(&birch, "cedar", 2).await.is_err(),
                 "one host spoke for another"
@@ -162,7 +159,8 @@ fn only_the_owner_writes_to_a_replica_and_nobody_to_the_owner() -> Result<()> {
             let rogue = Rogue::new(cluster, "host", name)?;
             speak(async {
                 let record = rogue.record("db").await?;
-                let (from, epoch) = (record.owner.copy, record.epoch);
+                let from = record.owner.copy;
+                let epoch = record.epoch;
                 for (location, _) in record.copies() {
                     for wish in [
                         PeerRequest::Mirror {
@@ -202,7 +200,7 @@ fn an_owner_that_overstates_its_epoch_is_fenced_all_the_same() -> Result<()> {
             record
                 .standby
                 .as_ref()
-                .and_then(|it| it.in_sync_from)
+                .and_then(|standby| standby.in_sync_from)
                 .context("it is not")?;
             Ok(record)
         })?;
@@ -268,10 +266,8 @@ async fn take_and_lie(rogue: &Rogue<'_>, listener: &TcpListener) -> Result<()> {
     read_hello(&mut stream).await?;
     send_response(&mut stream, &PeerResponse::Mirror).await?;
     let (frames, replies) = tokio::io::split(stream);
-    let (mut frames, mut replies) = (
-        FrameReader::new(frames, FRAME_BYTES_MAX),
-        FrameWriter::new(replies),
-    );
+    let mut frames = FrameReader::new(frames, FRAME_BYTES_MAX);
+    let mut replies = FrameWriter::new(replies);
     let durable = Position::default();
     let welcome = ReceiverHello {
         checkpoint: None,

@@ -72,10 +72,8 @@ fn only_an_operator_changes_anything_and_each_change_is_logged_with_its_name() -
 #[test]
 fn the_api_answers_nobody_without_a_certificate() -> Result<()> {
     under_tls(|cluster| {
-        let (address, viewer) = (
-            cluster.node("controller-0").listen_address(),
-            cluster.issue("viewer", "vera")?,
-        );
+        let address = cluster.node("controller-0").listen_address();
+        let viewer = cluster.issue("viewer", "vera")?;
         for path in ["/", "/v1/disks", "/metrics", "/healthz", "/openapi.json"] {
             curl(&viewer, &format!("{OWN} https://{address}{path}"))?;
             for scheme in ["https", "http"] {
@@ -89,10 +87,8 @@ fn the_api_answers_nobody_without_a_certificate() -> Result<()> {
 #[test]
 fn another_sites_page_cannot_act_with_the_certificate_in_an_operators_browser() -> Result<()> {
     under_tls(|cluster| {
-        let (address, olga) = (
-            cluster.node("controller-0").listen_address(),
-            cluster.issue("operator", "olga")?,
-        );
+        let address = cluster.node("controller-0").listen_address();
+        let olga = cluster.issue("operator", "olga")?;
         let post = |flags: &str| {
             let url = format!("https://{address}/v1/hosts/ash/cordon");
             curl(&olga, &format!("{OWN} -X POST {flags} {url}"))

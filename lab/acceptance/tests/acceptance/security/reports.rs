@@ -92,10 +92,13 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
 fn a_host_reports_and_swaps_only_for_itself() -> Result<()> {
     under_tls(|cluster| {
         tenant(cluster, "db", "ash")?;
-        let (cedar, ash) = (Rogue::new(cluster, "host", "cedar")?, "ash".parse()?);
+        let cedar = Rogue::new(cluster, "host", "cedar")?;
+        let ash = "ash".parse()?;
         speak(async {
-            let (record, own) = (cedar.record("db").await?, "cedar".parse()?);
-            let (copy, from) = (record.owner.copy, record.epoch);
+            let record = cedar.record("db").await?;
+            let own = "cedar".parse()?;
+            let copy = record.owner.copy;
+            let from = record.epoch;
             let claim = swap(
                 &record,
                 Change::Claim {
@@ -135,12 +138,11 @@ fn a_host_that_makes_up_a_restore_is_given_neither_a_disk_nor_its_name() -> Resu
         let (guest, uri) = tenant(cluster, "db", "ash")?;
         let writing = guest.start(&uri, Pattern::Random)?;
         cluster.node("cedar").kill();
-        let (cedar, operator) = (
-            Rogue::new(cluster, "host", "cedar")?,
-            Rogue::new(cluster, "operator", "rig")?,
-        );
+        let cedar = Rogue::new(cluster, "host", "cedar")?;
+        let operator = Rogue::new(cluster, "operator", "rig")?;
         speak(async {
-            let (record, own) = (cedar.record("db").await?, "cedar".parse()?);
+            let record = cedar.record("db").await?;
+            let own = "cedar".parse()?;
             let copies = [(record.id, 1), (DiskId::max(), 2)];
             let copies = copies.map(|(disk, copy)| pretended_copy(&record, disk, CopyId(copy)));
             let mut report = report(cluster, copies.into());
@@ -159,7 +161,7 @@ fn a_host_that_makes_up_a_restore_is_given_neither_a_disk_nor_its_name() -> Resu
                     .report(&own, &report)
                     .await
                     .ok()
-                    .map(|it| (it.stamp, 0));
+                    .map(|receipt| (receipt.stamp, 0));
                 let status = operator.api.status().await?;
                 if status.generation > generation && status.awaited_hosts.is_empty() {
                     break;

@@ -214,7 +214,8 @@ fn deleting_a_disk_aborts_its_move_and_says_so() {
             story.show_move_to("birch", state, error);
         })
     };
-    let (delete, why) = ("disk delete db", Some("the disk was deleted"));
+    let delete = "disk delete db";
+    let why = Some("the disk was deleted");
     assert_eq!(end_after(delete, Outcome::Done, "aborted", why), []);
     assert_eq!(end_after(delete, Outcome::Done, "failed", why), [MoveFaked]);
     assert_eq!(

@@ -27,7 +27,8 @@ impl Story {
 
     /// As another disk's operator would.
     pub(super) fn evacuate(&mut self, host: &str) {
-        let (span, order) = (self.tick(), Order::Other(format!("evacuate {host}")));
+        let span = self.tick();
+        let order = Order::Other(format!("evacuate {host}"));
         let other = self.history.disks.entry("other".into()).or_default();
         other.commands.push(Command {
             span,
@@ -49,7 +50,8 @@ impl Story {
     }
 
     pub(super) fn open(&mut self, host: &str, export: Export) -> usize {
-        let (host, span) = (host.into(), self.tick());
+        let host = host.into();
+        let span = self.tick();
         self.disk().connections.push(Connection {
             host,
             export,
@@ -99,7 +101,8 @@ impl Story {
     }
 
     pub(super) fn fault(&mut self, kind: FaultKind) {
-        let (span, node) = (self.tick(), Some("ash".into()));
+        let span = self.tick();
+        let node = Some("ash".into());
         self.history.faults.push(Fault {
             span,
             kind,
