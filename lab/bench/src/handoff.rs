@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use tidewater_rig::{Cli, Cluster, Move, MoveState};
+use tidewater_rig::{Cli, Cluster, Move, MoveState, percentile};
 
 use crate::{
     content::Content,
@@ -11,7 +11,7 @@ use crate::{
     fio::{Guest, Job},
     report::{Figures, Report},
     setup::{Imported, Setup, with_cluster},
-    units::{highest, now, percentile, sleep},
+    units::{highest, now, sleep},
 };
 
 #[derive(Debug, clap::Args)]
@@ -53,15 +53,15 @@ pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Re
         let each = |figure: fn(&Pause) -> f64| pauses.iter().flatten().map(figure);
         let mut figures = Figures::default();
         figures.merit("handoffs", pauses.iter().flatten().count() as f64);
-        for (name, fraction) in [("median", 0.5), ("p99", 0.99), ("longest", 1.0)] {
+        for (name, percent) in [("median", 50), ("p99", 99), ("longest", 100)] {
             figures.cost(
                 format!("seen_{name}_ms"),
-                percentile(each(|p| p.seen_ms), fraction),
+                percentile(each(|p| p.seen_ms), percent).unwrap_or(f64::NAN),
             );
             let reported = each(|pause| pause.reported_ms).filter(|ms| ms.is_finite());
             figures.cost(
                 format!("reported_{name}_ms"),
-                percentile(reported, fraction),
+                percentile(reported, percent).unwrap_or(f64::NAN),
             );
         }
         report.add(&product.label, figures);
@@ -94,7 +94,7 @@ fn shuttle(cluster: &Cluster, options: &Options, content: &Content) -> Result<Ve
     let pause = |(span, job): (Range<f64>, Move)| {
         // Gaps are known only to the millisecond, and latencies leave flushes out.
         let gap = record.timeline.longest_stall_seconds(&span);
-        let seen_ms = highest([gap, record.timeline.latency_seconds(&span, 1.0)]) * 1e3;
+        let seen_ms = highest([gap, record.timeline.latency_seconds(&span, 100)]) * 1e3;
         Pause {
             seen_ms,
             reported_ms: job.pause_ms.unwrap_or(f64::NAN),

@@ -4,7 +4,9 @@ use std::fmt;
 
 use serde_json::{Map, Value, json};
 
-use crate::units::{highest, lowest, percentile};
+use tidewater_rig::percentile;
+
+use crate::units::{highest, lowest};
 
 /// What one run measured, in the order to show it. NaN stands for "doesn't apply", and is left out.
 #[derive(Clone, Debug, Default)]
@@ -79,10 +81,13 @@ impl Column {
         let values = figures.iter().map(|figure| figure.value);
         let runs = figures.len();
         let (median, worst) = if figures.first()?.higher_is_better {
-            (percentile(values.clone(), 0.5), lowest(values))
+            (
+                percentile(values.clone(), 50).unwrap_or(f64::NAN),
+                lowest(values),
+            )
         } else {
             (
-                -percentile(values.clone().map(|value| -value), 0.5),
+                -percentile(values.clone().map(|value| -value), 50).unwrap_or(f64::NAN),
                 highest(values),
             )
         };

@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_rig::{Cluster, Process, StandbyState};
+use tidewater_rig::{Cluster, Process, StandbyState, percentile};
 
 use crate::{
     content::{Content, Layout},
@@ -11,7 +11,7 @@ use crate::{
     limits,
     report::{Figures, Report},
     setup::{Imported, Setup, with_cluster},
-    units::{highest, now, percentile, sleep, whole},
+    units::{highest, now, sleep, whole},
 };
 
 #[derive(Debug, clap::Args)]
@@ -122,17 +122,26 @@ fn with_standby(
     let rate_alone = alone.timeline.bytes_per_second(life_alone);
     let per_guest_byte = |at: usize| (after[at] - before[at]) as f64 / timeline.bytes(life) as f64;
     let mut figures = Figures::default();
-    figures.cost("true_lag_median_s", percentile(lags.iter().copied(), 0.5));
-    figures.cost("true_lag_p99_s", percentile(lags.iter().copied(), 0.99));
+    figures.cost(
+        "true_lag_median_s",
+        percentile(lags.iter().copied(), 50).unwrap_or(f64::NAN),
+    );
+    figures.cost(
+        "true_lag_p99_s",
+        percentile(lags.iter().copied(), 99).unwrap_or(f64::NAN),
+    );
     figures.cost("true_lag_longest_s", highest(lags));
-    figures.cost("reported_lag_p99_s", percentile(reported, 0.99));
+    figures.cost(
+        "reported_lag_p99_s",
+        percentile(reported, 99).unwrap_or(f64::NAN),
+    );
     figures.merit("guest_alone_mb_s", rate_alone / 1e6);
     figures.merit("guest_share", timeline.bytes_per_second(life) / rate_alone);
     figures.cost(
         "guest_p99_alone_ms",
-        alone.timeline.latency_seconds(life_alone, 0.99) * 1e3,
+        alone.timeline.latency_seconds(life_alone, 99) * 1e3,
     );
-    figures.cost("guest_p99_ms", timeline.latency_seconds(life, 0.99) * 1e3);
+    figures.cost("guest_p99_ms", timeline.latency_seconds(life, 99) * 1e3);
     figures.cost("stall_ms", timeline.longest_stall_seconds(life) * 1e3);
     figures.cost("wire_over_guest", per_guest_byte(0));
     figures.cost("write_amplification", per_guest_byte(1));

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use anyhow::{Context, Result};
 
-use crate::units::{highest, lowest, percentile};
+use tidewater_rig::percentile;
+
+use crate::units::{highest, lowest};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Completion {
@@ -73,18 +75,19 @@ impl Timeline {
         let longest_gap = highest(gaps.map(|(before, after)| after - before)) - self.think_seconds;
         // A guest that pauses by design, between bursts, may hide a stall in the pause.
         let longest_wait = if self.think_seconds > 0.0 {
-            self.latency_seconds(span, 1.0)
+            self.latency_seconds(span, 100)
         } else {
             0.0
         };
         longest_gap.max(longest_wait)
     }
 
-    pub(crate) fn latency_seconds(&self, span: &Range<f64>, fraction: f64) -> f64 {
+    pub(crate) fn latency_seconds(&self, span: &Range<f64>, percent: usize) -> f64 {
         percentile(
             self.during(span).iter().map(|done| done.latency_seconds),
-            fraction,
+            percent,
         )
+        .unwrap_or(f64::NAN)
     }
 }
 

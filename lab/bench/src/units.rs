@@ -39,17 +39,6 @@ pub(crate) const fn index(number: u64) -> usize {
     number as usize
 }
 
-/// The smallest value that `fraction` of them don't exceed; NaN if there are none.
-pub(crate) fn percentile(values: impl IntoIterator<Item = f64>, fraction: f64) -> f64 {
-    let mut values: Vec<_> = values.into_iter().collect();
-    values.sort_by(f64::total_cmp);
-    let rank = index(whole((values.len() as f64 * fraction).ceil()));
-    values
-        .get(rank.saturating_sub(1))
-        .copied()
-        .unwrap_or(f64::NAN)
-}
-
 /// NaN if there are none.
 pub(crate) fn highest(values: impl IntoIterator<Item = f64>) -> f64 {
     values.into_iter().fold(f64::NAN, f64::max)

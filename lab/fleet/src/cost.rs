@@ -1,10 +1,10 @@
 //! What the fleet's processes use over a stretch of time.
 
 use anyhow::Result;
-use tidewater_rig::{Cluster, Node, Role, TIMEOUT, Usage, http};
+use tidewater_rig::{Cluster, Node, Role, TIMEOUT, Usage, http, percentile};
 use tokio::time::Instant;
 
-use crate::figures::{Figures, percentile};
+use crate::figures::Figures;
 
 const MIB: f64 = (1 << 20) as f64;
 
@@ -90,7 +90,7 @@ impl<'a> Baseline<'a> {
 }
 
 fn worst(costs: &[Cost], of: fn(&Cost) -> f64) -> f64 {
-    percentile(costs.iter().map(of), 100)
+    percentile(costs.iter().map(of), 100).unwrap_or_default()
 }
 
 /// The series that a controller or a member of etcd shows.

@@ -11,7 +11,9 @@ use tidewater_ownership::{DiskName, HostName};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::figures::{Figures, percentile};
+use tidewater_rig::percentile;
+
+use crate::figures::Figures;
 use crate::guest::{Crowd, Experience};
 use crate::population::{Population, TIMEOUT, Tenant, for_each, until};
 use crate::watcher::{Outset, Seen, Watcher};
@@ -123,11 +125,11 @@ impl Trial {
         figures.note("registry writes", writes as f64);
         figures.note(
             "a guest's longest write: median guest, ms",
-            percentile(stalls.clone(), 50),
+            percentile(stalls.clone(), 50).unwrap_or_default(),
         );
         figures.note(
             "a guest's longest write: worst guest, ms",
-            percentile(stalls, 100),
+            percentile(stalls, 100).unwrap_or_default(),
         );
         population
             .verify(|name, _| written_to.contains(name))
@@ -219,6 +221,7 @@ impl Trial {
                 seen.show_seconds.iter().map(|seconds| seconds * 1e3),
                 percent,
             )
+            .unwrap_or_default()
         };
         let is_fair = !self.has_faults;
         let judge = |name, value, target, applies| match applies {
@@ -247,8 +250,14 @@ impl Trial {
             evacuation.bytes_sent as f64 / data_bytes,
         );
         let pauses = || evacuation.moves.iter().map(|job| job.pause_ms);
-        figures.note("handoff pause: median, ms", percentile(pauses(), 50));
-        figures.note("handoff pause: worst, ms", percentile(pauses(), 100));
+        figures.note(
+            "handoff pause: median, ms",
+            percentile(pauses(), 50).unwrap_or_default(),
+        );
+        figures.note(
+            "handoff pause: worst, ms",
+            percentile(pauses(), 100).unwrap_or_default(),
+        );
         judge(
             "standbys with a lag alert",
             seen.lagging.len() as f64,

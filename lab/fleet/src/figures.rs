@@ -55,14 +55,3 @@ fn digits(value: f64) -> String {
     };
     format!("{value:>10.decimals$}")
 }
-
-/// The value that `percent` of `values` do not exceed, or 0 if there are none.
-pub(crate) fn percentile(values: impl IntoIterator<Item = f64>, percent: usize) -> f64 {
-    let mut values: Vec<_> = values.into_iter().collect();
-    values.sort_by(f64::total_cmp);
-    let rank = (values.len() * percent).div_ceil(100);
-    values
-        .get(rank.saturating_sub(1))
-        .copied()
-        .unwrap_or_default()
-}

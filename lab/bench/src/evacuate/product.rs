@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{Advice, fadvise};
 use tidewater_rig::{
     Builder, Cluster, Move, MoveState, Node, Place, Process, Sandbox, StandbyState, Usage, image,
+    percentile,
 };
 
 use super::mover::Mover;
@@ -13,7 +14,7 @@ use crate::{
     fio::Attachment,
     report::Figures,
     setup::{Imported, Product},
-    units::{highest, mib, now, percentile, sleep},
+    units::{highest, mib, now, sleep},
     workload::{DiskPlan, Workload},
 };
 
@@ -236,7 +237,10 @@ impl Mover for Evacuation<'_> {
             );
         }
         let pauses = || moves.iter().filter_map(|job| job.pause_ms);
-        figures.cost("handoff_median_ms", percentile(pauses(), 0.5));
+        figures.cost(
+            "handoff_median_ms",
+            percentile(pauses(), 50).unwrap_or(f64::NAN),
+        );
         figures.cost("handoff_longest_ms", highest(pauses()));
         figures.cost(
             "standby_lag_s",

@@ -246,11 +246,11 @@ impl Felt {
             bytes_per_second_before,
             percent_by_second: seconds.map(percent).collect(),
             stall_seconds_before: timeline.longest_stall_seconds(&before),
-            p99_seconds_before: timeline.latency_seconds(&before, 0.99),
+            p99_seconds_before: timeline.latency_seconds(&before, 99),
             share: timeline.bytes_per_second(&during) / bytes_per_second_before,
             worst_share: timeline.worst_bytes_per_second(&during, 2.0) / bytes_per_second_before,
             stall_seconds: timeline.longest_stall_seconds(&during),
-            p99_seconds: timeline.latency_seconds(&during, 0.99),
+            p99_seconds: timeline.latency_seconds(&during, 99),
         }
     }
 }
