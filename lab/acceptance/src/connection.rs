@@ -63,7 +63,7 @@ pub(crate) async fn connect(uri: &str) -> Result<Client> {
 }
 
 /// # Panics
-/// If the request hangs, which no story may mistake for a refusal.
+/// If the request hangs, which no scenario may mistake for a refusal.
 pub(crate) async fn execute(client: &Client, request: Request) -> Result<Reply, ClientError> {
     timeout(TIMEOUT, client.execute(request))
         .await

@@ -56,7 +56,7 @@ impl Guest {
         runtime()?.block_on(async {
             let client = connect(uri).await?;
             guest
-                .play(&client, guest.layout.filling(), 8, &Progress::default())
+                .run_scenario(&client, guest.layout.filling(), 8, &Progress::default())
                 .await?;
             anyhow::Ok(execute(&client, Request::Flush).await?)
         })?;
@@ -109,7 +109,7 @@ impl Guest {
                     let client = connect(&uri).await?;
                     anyhow::Ok(
                         guest
-                            .play(&client, &mut steps, pattern.depth(), &shared)
+                            .run_scenario(&client, &mut steps, pattern.depth(), &shared)
                             .await?,
                     )
                 };
@@ -127,7 +127,7 @@ impl Guest {
     }
 
     /// Sends no more after an error, but sees all that is in flight to its end.
-    async fn play(
+    async fn run_scenario(
         &self,
         client: &Client,
         steps: impl Iterator<Item = Step>,
@@ -137,11 +137,13 @@ impl Guest {
         let failure = Mutex::new(Ok(()));
         let steps =
             steps.take_while(|_| failure.lock().is_ok() && !progress.stopping.load(Relaxed));
-        let play = async |step| match self.perform(client, step).await {
+        let run_scenario = async |step| match self.perform(client, step).await {
             Ok(()) => drop(progress.acknowledged.fetch_add(1, Relaxed)),
             Err(error) => *failure.lock() = Err(error),
         };
-        stream::iter(steps).for_each_concurrent(depth, play).await;
+        stream::iter(steps)
+            .for_each_concurrent(depth, run_scenario)
+            .await;
         failure.into_inner()
     }
 

@@ -1,4 +1,4 @@
-//! Guests that know what their disks must hold, for the stories in `tests/`.
+//! Guests that know what their disks must hold, for the scenarios in `tests/`.
 //!
 //! Every guest prints its seed. `TIDEWATER_SEED` gives it the same requests again.
 

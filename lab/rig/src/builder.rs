@@ -322,14 +322,14 @@ fn boot(cluster: &Cluster) -> Result<()> {
     for role in [Role::Etcd, Role::Controller, Role::Agent] {
         cluster.with_role(role).try_for_each(Node::start)?;
         for node in cluster.with_role(role) {
-            let knock = || {
+            let connect = || {
                 cluster
                     .client()
                     .connect(node.listen_address(), Duration::from_secs(1))
             };
             wait_for(&format!("{} to listen", node.name()), TIMEOUT, || {
                 if node.is_running() {
-                    knock().map(drop)
+                    connect().map(drop)
                 } else {
                     Ok(())
                 }
@@ -342,7 +342,7 @@ fn boot(cluster: &Cluster) -> Result<()> {
 }
 
 fn etcd_args(node: &Node, nodes: &[Node], authority: Option<&Authority>) -> Result<Vec<OsString>> {
-    let seat = |node: &Node| MemberConfig {
+    let member_config = |node: &Node| MemberConfig {
         name: node.name().into(),
         data: node.data_dir(),
         client: node.listen_address(),
@@ -351,7 +351,7 @@ fn etcd_args(node: &Node, nodes: &[Node], authority: Option<&Authority>) -> Resu
     let all: Vec<_> = nodes
         .iter()
         .filter(|node| node.role() == Role::Etcd)
-        .map(seat)
+        .map(member_config)
         .collect();
     // A controller with `--tls` speaks it to etcd too.
     let issue = |authority: &Authority| {
@@ -360,7 +360,7 @@ fn etcd_args(node: &Node, nodes: &[Node], authority: Option<&Authority>) -> Resu
     let tls = authority.map(issue).transpose()?.map(|issued| {
         ["ca-cert.pem", "client-cert.pem", "client-key.pem"].map(|name| issued.join(name))
     });
-    Ok(seat(node)
+    Ok(member_config(node)
         .args(&all, tls.as_ref())
         .into_iter()
         .map(Into::into)

@@ -67,7 +67,7 @@ impl MemberConfig {
 /// disk causes no elections: they survive being killed, but stand for no test of power loss.
 #[derive(Debug)]
 pub struct Etcd {
-    seats: Vec<MemberConfig>,
+    configs: Vec<MemberConfig>,
     states: Vec<State>,
     tls: Option<[PathBuf; 3]>,
     sandbox: Sandbox,
@@ -102,15 +102,15 @@ impl Etcd {
     /// `etcd://IP:PORT,...`, with the members in order.
     pub fn url(&self) -> String {
         let addresses: Vec<_> = self
-            .seats
+            .configs
             .iter()
-            .map(|seat| seat.client.to_string())
+            .map(|member_config| member_config.client.to_string())
             .collect();
         format!("etcd://{}", addresses.join(","))
     }
 
     pub fn address(&self, member: usize) -> SocketAddr {
-        self.seats[member].client
+        self.configs[member].client
     }
 
     /// Waits until a running member leads, and names it.
@@ -166,7 +166,7 @@ impl Etcd {
         let sandbox = Sandbox::new(&env::temp_dir())?;
         let network = Network::loopback()?;
         let address = IpAddr::from(network.add(0)?.address());
-        let seat = |member| {
+        let member_config = |member| {
             let name = format!("etcd-{member}");
             let port = FIRST_PORT + 3 * member;
             let client = (address, port).into();
@@ -178,7 +178,7 @@ impl Etcd {
                 peer,
             }
         };
-        let seats: Vec<_> = (0..members).map(seat).collect();
+        let configs: Vec<_> = (0..members).map(member_config).collect();
         let mut tls = None;
         if let Some(EtcdTls {
             authority,
@@ -191,9 +191,9 @@ impl Etcd {
                 fs::write(path, pem)?;
             }
         }
-        let states = seats.iter().map(|_| State::default()).collect();
+        let states = configs.iter().map(|_| State::default()).collect();
         let mut etcd = Self {
-            seats,
+            configs,
             states,
             tls,
             sandbox,
@@ -207,7 +207,7 @@ impl Etcd {
     fn spawn(&mut self, member: usize) -> Result<()> {
         let mut command = Command::new("etcd");
         command
-            .args(self.seats[member].args(&self.seats, self.tls.as_ref()))
+            .args(self.configs[member].args(&self.configs, self.tls.as_ref()))
             .args(self.tls.is_some().then_some("--client-cert-auth"))
             .arg(format!(
                 "--listen-metrics-urls=http://{}",
@@ -219,7 +219,9 @@ impl Etcd {
                 "--logger=zap",
                 "--log-level=warn",
             ]);
-        let process = self.sandbox.spawn(&self.seats[member].name, &mut command)?;
+        let process = self
+            .sandbox
+            .spawn(&self.configs[member].name, &mut command)?;
         self.states[member].process = Some(process);
         Ok(())
     }
@@ -239,7 +241,7 @@ impl Etcd {
     }
 
     fn metrics_address(&self, member: usize) -> SocketAddr {
-        let peer = self.seats[member].peer;
+        let peer = self.configs[member].peer;
         (peer.ip(), peer.port() + 1).into()
     }
 

@@ -15,7 +15,7 @@ use crate::{place::Place, process::Run};
 /// Addresses in one network: a /20.
 const ADDRESSES: u32 = 1 << 12;
 /// Below the ephemeral range, like every port of the rig's, so no outgoing connection takes it.
-const CLAIM_PORT: u16 = 17400;
+const RESERVATION_PORT: u16 = 17400;
 
 /// Whether namespaces and mounts can be made. A test that gets `false` should return at once.
 ///
@@ -48,7 +48,7 @@ pub struct Network {
 enum Fabric {
     /// Holding a port on a block's first address keeps other runs out of the block.
     Loopback {
-        _claim: TcpListener,
+        _reservation: TcpListener,
     },
     Bridge {
         switch: Place,
@@ -73,16 +73,16 @@ impl Network {
     pub fn loopback() -> Result<Self> {
         // Not the thread's generator, which a test may have seeded.
         let mut random = fastrand::Rng::with_seed(std::process::id().into());
-        let claim = |_| {
+        let reserve = |_| {
             let base = Ipv4Addr::from((127 << 24) + random.u32(16..4095) * ADDRESSES);
-            Some((base, TcpListener::bind((base, CLAIM_PORT)).ok()?))
+            Some((base, TcpListener::bind((base, RESERVATION_PORT)).ok()?))
         };
-        let (base, _claim) = (0..4096)
-            .find_map(claim)
+        let (base, _reservation) = (0..4096)
+            .find_map(reserve)
             .context("no loopback block is free")?;
         Ok(Self {
             base,
-            fabric: Fabric::Loopback { _claim },
+            fabric: Fabric::Loopback { _reservation },
             wiring: Mutex::default(),
         })
     }
@@ -147,12 +147,12 @@ impl Network {
     pub fn heal(&self) -> Result<()> {
         let mut wiring = self.wiring.lock();
         let blocked = std::mem::take(&mut wiring.blocked);
-        let mut deaf = wiring.ports.iter().map(|port| &port.place).filter(|place| {
+        let mut receivers = wiring.ports.iter().map(|port| &port.place).filter(|place| {
             blocked
                 .iter()
                 .any(|(_, receiver)| *receiver == place.address())
         });
-        deaf.try_for_each(|place| wiring.filter(place))
+        receivers.try_for_each(|place| wiring.filter(place))
     }
 
     /// Pulls the cable, so that peers get no reset when the place's programs die.

@@ -21,12 +21,12 @@ impl Run for Command {
         let output = self
             .output()
             .with_context(|| format!("cannot start {self:?}"))?;
-        let complaint = String::from_utf8_lossy(&output.stderr);
+        let stderr = String::from_utf8_lossy(&output.stderr);
         ensure!(
             output.status.success(),
             "{self:?}: {}: {}",
             output.status,
-            complaint.trim()
+            stderr.trim()
         );
         Ok(String::from_utf8_lossy(&output.stdout).into_owned())
     }

@@ -5,10 +5,10 @@ use std::{ops::Range, thread::Scope, time::Duration};
 use fastrand::Rng;
 
 use crate::{
+    harness::{Harness, Subject, sleep_ms},
     history::{Action, Content, Export, SECOND, SECTORS, Time},
     sector::ISLAND_SECTORS,
     session::{self, Session},
-    stage::{Stage, Subject, sleep_ms},
     watcher,
 };
 
@@ -19,7 +19,7 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 /// A new kind of guest is added here, and its check in `check::check`.
 pub(crate) fn start_all<'scope>(
     scope: &'scope Scope<'scope, '_>,
-    stage: &'scope Stage<'scope>,
+    harness: &'scope Harness<'scope>,
     subject: &'scope Subject,
     random: &mut Rng,
 ) {
@@ -30,35 +30,35 @@ pub(crate) fn start_all<'scope>(
     }
     for role in roles {
         let guest = Guest {
-            stage,
+            harness,
             subject,
             random: random.fork(),
         };
         scope.spawn(move || role(guest));
     }
-    for host in stage.hosts.keys() {
+    for host in harness.hosts.keys() {
         let guest = Guest {
-            stage,
+            harness,
             subject,
             random: random.fork(),
         };
         scope.spawn(|| guest.go_rogue(host));
     }
     let watcher_random = random.fork();
-    scope.spawn(|| watcher::watch(stage, subject, watcher_random));
+    scope.spawn(|| watcher::watch(harness, subject, watcher_random));
 }
 
 /// Starts a guest on the export that was printed by the command at this position in the record.
 pub(crate) fn start_on_attachment<'scope>(
     scope: &'scope Scope<'scope, '_>,
-    stage: &'scope Stage<'scope>,
+    harness: &'scope Harness<'scope>,
     subject: &'scope Subject,
     command: usize,
     random: Rng,
 ) {
     scope.spawn(move || {
         Guest {
-            stage,
+            harness,
             subject,
             random,
         }
@@ -69,13 +69,13 @@ pub(crate) fn start_on_attachment<'scope>(
 /// Starts a guest that keeps trying every export that `disk attach` has ever printed for the disk.
 pub(crate) fn start_on_old_attachments<'scope>(
     scope: &'scope Scope<'scope, '_>,
-    stage: &'scope Stage<'scope>,
+    harness: &'scope Harness<'scope>,
     subject: &'scope Subject,
     random: Rng,
 ) {
     scope.spawn(move || {
         Guest {
-            stage,
+            harness,
             subject,
             random,
         }
@@ -84,7 +84,7 @@ pub(crate) fn start_on_old_attachments<'scope>(
 }
 
 struct Guest<'a> {
-    stage: &'a Stage<'a>,
+    harness: &'a Harness<'a>,
     subject: &'a Subject,
     random: Rng,
 }
@@ -93,7 +93,7 @@ impl<'a> Guest<'a> {
     /// Uses `follow/` through any host, and stays for as long as the connection does, or nearly.
     fn follow(mut self) {
         while self.subject.is_in_use() {
-            let host = self.stage.any_host(&mut self.random);
+            let host = self.harness.any_host(&mut self.random);
             self.attach(host, Export::Follow, 2000);
         }
     }
@@ -102,7 +102,7 @@ impl<'a> Guest<'a> {
     fn chase_the_owner(mut self) {
         while self.subject.is_in_use() {
             let owner = self
-                .stage
+                .harness
                 .last_view(&self.subject.name)
                 .map(|view| view.owner);
             self.attach(&owner.unwrap_or_default(), Export::Copy, 500);
@@ -113,7 +113,7 @@ impl<'a> Guest<'a> {
     fn go_rogue(mut self, host: &str) {
         while self.subject.is_in_use() {
             sleep_ms(self.random.u64(50..400));
-            let opened = Session::open(self.stage, self.subject, host, Export::Copy, TIMEOUT);
+            let opened = Session::open(self.harness, self.subject, host, Export::Copy, TIMEOUT);
             let Ok(mut session) = opened else { continue };
             let lifetime = if self.random.bool() { 3 } else { 150 };
             for _ in 0..lifetime {
@@ -131,9 +131,9 @@ impl<'a> Guest<'a> {
     fn keep_a_deep_queue(mut self) {
         while self.subject.is_in_use() {
             sleep_ms(self.random.u64(10..100));
-            let host = self.stage.any_host(&mut self.random);
+            let host = self.harness.any_host(&mut self.random);
             let Ok(mut session) =
-                Session::open(self.stage, self.subject, host, Export::Follow, TIMEOUT)
+                Session::open(self.harness, self.subject, host, Export::Follow, TIMEOUT)
             else {
                 continue;
             };
@@ -169,25 +169,25 @@ impl<'a> Guest<'a> {
         } else {
             0
         };
-        let writes_from = self.stage.now() + delay;
+        let writes_from = self.harness.now() + delay;
         while is_running(&self) {
             if let Some((host, mut session)) = self.open_attachment(command) {
-                let mut is_welcome = delay == 0 || session.read_all().is_ok();
+                let mut is_accepted = delay == 0 || session.read_all().is_ok();
                 for _ in 0..self.random.u32(..400) {
                     if session.is_broken() || !is_running(&self) || self.is_being_detached(&host) {
                         break;
                     }
                     let actions = match self.random.u8(..200) {
-                        _ if self.stage.now() < writes_from => {
+                        _ if self.harness.now() < writes_from => {
                             vec![session::read(self.sectors()), Action::Flush]
                         }
                         // A trim that fails with an I/O error would excuse zeroes for ever after.
-                        _ if !is_welcome => self.write_and_read(),
+                        _ if !is_accepted => self.write_and_read(),
                         0 => self.deep_batch(),
                         _ => self.batch(),
                     };
-                    is_welcome = self.submit(&mut session, actions);
-                    if !is_welcome || self.random.u8(..3) == 0 {
+                    is_accepted = self.submit(&mut session, actions);
+                    if !is_accepted || self.random.u8(..3) == 0 {
                         sleep_ms(self.random.u64(..100));
                     }
                 }
@@ -219,7 +219,7 @@ impl<'a> Guest<'a> {
 
     /// The positions in the record of the commands that printed an export.
     fn successful_attaches(&self) -> Vec<usize> {
-        self.stage.record(&self.subject.name, |history| {
+        self.harness.record(&self.subject.name, |history| {
             let commands = history.attachment_commands.iter().enumerate();
             commands
                 .filter_map(|(index, command)| command.export.as_ref().map(|_| index))
@@ -229,14 +229,14 @@ impl<'a> Guest<'a> {
 
     /// Returns the attachment's host and a connection, unless that fails or must not be tried now.
     fn open_attachment(&self, command: usize) -> Option<(String, Session<'a>)> {
-        let host = self.stage.record(&self.subject.name, |history| {
+        let host = self.harness.record(&self.subject.name, |history| {
             history.attachment_commands[command]
                 .attach()
                 .map(|(host, _)| host.to_owned())
         });
         let host = host.filter(|host| !self.is_being_detached(host))?;
         let export = Export::Attached(command);
-        let session = Session::open(self.stage, self.subject, &host, export, TIMEOUT).ok()?;
+        let session = Session::open(self.harness, self.subject, &host, export, TIMEOUT).ok()?;
         Some((host, session))
     }
 
@@ -265,7 +265,8 @@ impl<'a> Guest<'a> {
         if self.is_being_detached(host) {
             return;
         }
-        let Ok(mut session) = Session::open(self.stage, self.subject, host, export, TIMEOUT) else {
+        let Ok(mut session) = Session::open(self.harness, self.subject, host, export, TIMEOUT)
+        else {
             return;
         };
         // What a fault lost must be seen before it is overwritten.
@@ -274,9 +275,9 @@ impl<'a> Guest<'a> {
         }
         for _ in 0..self.random.u32(..batches_max) {
             let actions = self.batch();
-            let is_welcome = self.submit(&mut session, actions) || export == Export::Follow;
+            let is_accepted = self.submit(&mut session, actions) || export == Export::Follow;
             let must_leave = !self.subject.is_in_use() || self.is_being_detached(host);
-            if session.is_broken() || !is_welcome || must_leave {
+            if session.is_broken() || !is_accepted || must_leave {
                 return;
             }
             // Bursts, so that a handoff meets requests in flight, but the record stays small.
@@ -334,6 +335,6 @@ impl<'a> Guest<'a> {
 
     /// The same numbers for all of the disk's guests, throughout one `period`.
     fn shared_random(&self, period: Time) -> Rng {
-        Rng::with_seed(self.subject.layout.salt ^ (self.stage.now() / period))
+        Rng::with_seed(self.subject.layout.salt ^ (self.harness.now() / period))
     }
 }

@@ -7,6 +7,7 @@
 pub mod attachment;
 pub mod check;
 mod guest;
+mod harness;
 pub mod history;
 mod nbd;
 mod nemesis;
@@ -17,5 +18,4 @@ mod rivals;
 pub mod run;
 mod sector;
 mod session;
-mod stage;
 mod watcher;

@@ -120,19 +120,19 @@ pub(crate) fn tls_config(directory: &Path) -> Result<Arc<ClientConfig>> {
 }
 
 impl Client {
-    /// Once connected, each answer is awaited for up to `patience`.
+    /// Once connected, each answer is awaited for up to `timeout`.
     pub(crate) fn connect(
         address: SocketAddr,
         export: &str,
         tls: Option<&Arc<ClientConfig>>,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<Self> {
         let second = Duration::from_secs(1);
         let socket = TcpStream::connect_timeout(&address, second)?;
         let control = socket.try_clone()?;
         control.set_nodelay(true)?;
-        control.set_read_timeout(Some(patience.min(5 * second)))?;
-        let mut socket = TimedSocket::new(socket, patience)?;
+        control.set_read_timeout(Some(timeout.min(5 * second)))?;
+        let mut socket = TimedSocket::new(socket, timeout)?;
         // A host that lost power resets its old connections only when it hears from them.
         sockopt::set_socket_keepalive(&control, true)?;
         sockopt::set_tcp_keepidle(&control, second)?;
@@ -155,7 +155,7 @@ impl Client {
         let name_length = u32::try_from(export.len())?.to_be_bytes();
         let go = [&name_length, export.as_bytes(), &[0, 0]].concat();
         let flags = negotiate(&mut stream, OPTION_GO, &go)?;
-        control.set_read_timeout(Some(patience))?;
+        control.set_read_timeout(Some(timeout))?;
         Ok(Self { stream, flags })
     }
 

@@ -19,11 +19,11 @@ use tidewater_rig::{
 
 use crate::{
     guest,
+    harness::{Aim, Harness, Phase, Subject, may_fail, sleep_ms},
     history::{Action, Command, Export, Order, Outcome, RECOVERY, Recovery, Seen, Time},
     nbd, rivals,
     sector::{Layout, SMALLEST_DISK_BYTES},
     session::{self, Session},
-    stage::{Aim, Phase, Stage, Subject, may_fail, sleep_ms},
 };
 
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -34,14 +34,14 @@ const SIZES: [u64; 4] = [SMALLEST_DISK_BYTES, 64 << 20, 1 << 30, 2 << 40];
 /// Creates a disk and works on it until it is deleted, then the next, until the run is over.
 /// With `has_rivals`, a second operator keeps attaching each of those disks to rival hosts.
 pub(crate) fn operate(
-    stage: &Stage,
+    harness: &Harness,
     prefix: &str,
     has_rivals: bool,
     mut random: Rng,
 ) -> Result<()> {
     let mut recovered_since = None;
     for number in 0.. {
-        let (phase, turn) = stage.await_turn();
+        let (phase, permit) = harness.await_permit();
         if phase == Phase::Over {
             break;
         }
@@ -50,10 +50,10 @@ pub(crate) fn operate(
             size_bytes,
             salt: random.u64(..),
         };
-        let subject = Arc::new(subject(stage, format!("{prefix}-{number}"), layout)?);
-        let host = stage.any_host(&mut random);
-        uncordon(stage, host);
-        if stage
+        let subject = Arc::new(subject(harness, format!("{prefix}-{number}"), layout)?);
+        let host = harness.any_host(&mut random);
+        uncordon(harness, host);
+        if harness
             .ask(|cli| cli.disk_create(&subject.name, size_bytes, host))
             .value
             .is_err()
@@ -61,26 +61,26 @@ pub(crate) fn operate(
             sleep_ms(300);
             continue;
         }
-        stage.record(&subject.name, |history| history.size_bytes = size_bytes);
-        stage.subjects.lock().push(Arc::clone(&subject));
-        drop(turn);
+        harness.record(&subject.name, |history| history.size_bytes = size_bytes);
+        harness.subjects.lock().push(Arc::clone(&subject));
+        drop(permit);
         let mut operator = Operator {
-            stage,
+            harness,
             subject: &subject,
             random: random.fork(),
         };
         thread::scope(|scope| {
-            guest::start_all(scope, stage, &subject, &mut random);
+            guest::start_all(scope, harness, &subject, &mut random);
             if has_rivals {
                 let rival_random = random.fork();
-                scope.spawn(|| rivals::contest(stage, &subject, rival_random));
+                scope.spawn(|| rivals::contest(harness, &subject, rival_random));
             }
             operator.work(&mut recovered_since);
             subject.retired.store(true, Ordering::Relaxed);
         });
-        let _turn = stage.await_turn();
+        let _permit = harness.await_permit();
         operator.wind_up();
-        stage
+        harness
             .subjects
             .lock()
             .retain(|other| other.name != subject.name);
@@ -89,12 +89,12 @@ pub(crate) fn operate(
 }
 
 /// An evacuated host takes no disks until it is told to. If this fails, the next refusal retries.
-fn uncordon(stage: &Stage, host: &str) {
-    stage.ask(|cli| cli.run(&["host", "uncordon", host]));
+fn uncordon(harness: &Harness, host: &str) {
+    harness.ask(|cli| cli.run(&["host", "uncordon", host]));
 }
 
-fn subject(stage: &Stage, name: String, layout: Layout) -> Result<Subject> {
-    let tls = (stage.issuer)(&name)?
+fn subject(harness: &Harness, name: String, layout: Layout) -> Result<Subject> {
+    let tls = (harness.issuer)(&name)?
         .as_deref()
         .map(nbd::tls_config)
         .transpose()?;
@@ -112,7 +112,7 @@ fn subject(stage: &Stage, name: String, layout: Layout) -> Result<Subject> {
 }
 
 struct Operator<'a> {
-    stage: &'a Stage<'a>,
+    harness: &'a Harness<'a>,
     subject: &'a Subject,
     random: Rng,
 }
@@ -121,7 +121,7 @@ impl Operator<'_> {
     /// Returns when the disk should be deleted.
     fn work(&mut self, recovered_since: &mut Option<Time>) {
         loop {
-            let (phase, _turn) = self.stage.await_turn();
+            let (phase, _permit) = self.harness.await_permit();
             match phase {
                 Phase::Over => return,
                 Phase::Recovering { since, destroyed } if *recovered_since != Some(since) => {
@@ -148,8 +148,8 @@ impl Operator<'_> {
         if let Some(id) = self.open_moves().first() {
             return self.tend(id);
         }
-        let view = self.stage.view(name)?;
-        let host = self.stage.any_host(&mut self.random);
+        let view = self.harness.view(name)?;
+        let host = self.harness.any_host(&mut self.random);
         match (self.random.u16(..200), &view.standby) {
             (0..40, None) => {
                 let mut arguments = vec!["standby", "add", name];
@@ -164,14 +164,14 @@ impl Operator<'_> {
                     standby.mode == StandbyMode::Sync && standby.state == StandbyState::Current;
                 let is_safe = standby.mode == StandbyMode::Sync || self.random.u8(..4) == 0;
                 if is_safe
-                    && self.stage.offer(Aim::Promotion {
+                    && self.harness.offer(Aim::Promotion {
                         disk: name.clone(),
                         owner,
                         is_in_sync,
                     })
                 {
                     sleep_ms(self.random.u64(..600));
-                    self.stage.view(name)?;
+                    self.harness.view(name)?;
                 }
                 self.order(Order::Promote, |cli| cli.standby_promote(name))?;
                 self.audit()
@@ -182,7 +182,7 @@ impl Operator<'_> {
                 let order = Order::Other(format!("evacuate {}", view.owner));
                 may_fail(self.order(order, |cli| cli.evacuate(&["--host", &view.owner])));
                 sleep_ms(self.random.u64(..2000));
-                uncordon(self.stage, &view.owner);
+                uncordon(self.harness, &view.owner);
                 self.list_moves()
             }
             _ => self.start_move(Some(host).filter(|host| *host != view.owner)),
@@ -197,7 +197,7 @@ impl Operator<'_> {
             flags.extend(["--limit", "4MB"]);
         }
         let Seen { span, value } = self
-            .stage
+            .harness
             .ask(|cli| cli.move_start(&self.subject.name, &flags));
         let order = match &value {
             Ok(job) if is_held => Order::Hold(job.id.clone()),
@@ -209,10 +209,10 @@ impl Operator<'_> {
             outcome: outcome(&value),
         });
         match value {
-            Ok(job) => self.stage.saw_move(span, &job),
+            Ok(job) => self.harness.saw_move(span, &job),
             // It may have started all the same, or another may be in the way.
             Err(_) => {
-                to.inspect(|host| uncordon(self.stage, host));
+                to.inspect(|host| uncordon(self.harness, host));
                 self.list_moves()?;
             }
         }
@@ -234,8 +234,8 @@ impl Operator<'_> {
             (MoveState::Ready, _) => {
                 let to = job.to.context("a ready move has a destination")?;
                 // A stall is aimed with the paths of the copies, so those must be current.
-                self.stage.view(&job.disk)?;
-                let is_struck = self.stage.offer(Aim::Handoff {
+                self.harness.view(&job.disk)?;
+                let is_struck = self.harness.offer(Aim::Handoff {
                     disk: job.disk,
                     from: job.from,
                     to,
@@ -273,7 +273,7 @@ impl Operator<'_> {
         })?;
         let job = self.show_move(id)?;
         if job.state != MoveState::Completed {
-            self.stage
+            self.harness
                 .surprise(format!("`move complete --wait` exited 0, yet: {job:?}"));
         }
         self.audit()
@@ -298,13 +298,13 @@ impl Operator<'_> {
         let name = format!("{}-as-{:x}", view.name, self.random.u32(..));
         let order = Order::Other(format!("recover --as {name} {}", flags.join(" ")));
         let made = self.order(order, |cli| cli.disk_recover(&view.name, &name, &flags))?;
-        let new = subject(self.stage, name, self.subject.layout)?;
+        let new = subject(self.harness, name, self.subject.layout)?;
         if let Ok(mut session) =
-            Session::open(self.stage, &new, &made.owner, Export::Recovered, TIMEOUT)
+            Session::open(self.harness, &new, &made.owner, Export::Recovered, TIMEOUT)
         {
             may_fail(session.read_all());
             let record = session.take_record();
-            self.stage
+            self.harness
                 .record(&view.name, |history| history.connections.push(record));
         }
         self.delete(&new.name)
@@ -312,15 +312,15 @@ impl Operator<'_> {
 
     /// Reads the whole disk from its owner.
     fn audit(&self) -> Result<()> {
-        let owner = self.stage.view(&self.subject.name)?.owner;
-        Session::open(self.stage, self.subject, &owner, Export::Follow, TIMEOUT)?.read_all()
+        let owner = self.harness.view(&self.subject.name)?.owner;
+        Session::open(self.harness, self.subject, &owner, Export::Follow, TIMEOUT)?.read_all()
     }
 
     /// Whether the disk is still worth working on.
     fn prove_recovery(&self, since: Time, destroyed: &[String]) -> bool {
-        let left = RECOVERY.saturating_sub(Duration::from_micros(self.stage.now() - since));
+        let left = RECOVERY.saturating_sub(Duration::from_micros(self.harness.now() - since));
         let result = wait_for("recovery", left, || {
-            let view = self.stage.view(&self.subject.name)?;
+            let view = self.harness.view(&self.subject.name)?;
             if destroyed.contains(&view.owner) {
                 self.subject.is_doomed.store(true, Ordering::Relaxed);
                 return Ok(false);
@@ -328,9 +328,9 @@ impl Operator<'_> {
             self.ensure_healthy(&view).map(|()| true)
         });
         let still_wrong = result.as_ref().err().map(|error| format!("{error:#}"));
-        let span = self.stage.since(since);
+        let span = self.harness.since(since);
         let disk = Some(self.subject.name.clone());
-        self.stage.history.lock().recoveries.push(Recovery {
+        self.harness.history.lock().recoveries.push(Recovery {
             span,
             disk,
             still_wrong,
@@ -361,15 +361,15 @@ impl Operator<'_> {
         {
             bail!("the standby is stuck: {view:?}");
         }
-        for host in self.stage.hosts.keys() {
+        for host in self.harness.hosts.keys() {
             let mut guest =
-                rivals::open_for_writing(self.stage, self.subject, view, host, TIMEOUT)?;
+                rivals::open_for_writing(self.harness, self.subject, view, host, TIMEOUT)?;
             guest.submit(vec![
                 session::write(self.subject, 0..1, false),
                 Action::Flush,
             ])?;
             // Only one host can write to a disk that is attached, but all can read it.
-            Session::open(self.stage, self.subject, host, Export::Follow, TIMEOUT)?
+            Session::open(self.harness, self.subject, host, Export::Follow, TIMEOUT)?
                 .submit(vec![session::read(0..1)])?;
         }
         self.audit()
@@ -404,13 +404,13 @@ impl Operator<'_> {
     /// The moves that were unfinished when last seen. A restore may have erased earlier ones.
     fn open_moves(&self) -> Vec<String> {
         let restored = self
-            .stage
+            .harness
             .history
             .lock()
             .restores()
             .last()
             .map_or(0, |span| span.end);
-        self.stage.record(&self.subject.name, |history| {
+        self.harness.record(&self.subject.name, |history| {
             let mut met = HashSet::new();
             let jobs = history
                 .moves
@@ -424,13 +424,15 @@ impl Operator<'_> {
     }
 
     fn show_move(&self, id: &str) -> Result<Move> {
-        let Seen { span, value } = self.stage.ask(|cli| cli.move_show(id));
-        Ok(value.inspect(|job| self.stage.saw_move(span, job))?)
+        let Seen { span, value } = self.harness.ask(|cli| cli.move_show(id));
+        Ok(value.inspect(|job| self.harness.saw_move(span, job))?)
     }
 
     fn list_moves(&self) -> Result<()> {
-        let Seen { span, value } = self.stage.ask(Cli::moves);
-        value?.iter().for_each(|job| self.stage.saw_move(span, job));
+        let Seen { span, value } = self.harness.ask(Cli::moves);
+        value?
+            .iter()
+            .for_each(|job| self.harness.saw_move(span, job));
         Ok(())
     }
 
@@ -439,7 +441,7 @@ impl Operator<'_> {
     }
 
     fn order<T>(&self, order: Order, give: impl FnOnce(&Cli) -> Result<T, CliError>) -> Result<T> {
-        let Seen { span, value } = self.stage.ask(give);
+        let Seen { span, value } = self.harness.ask(give);
         self.file(Command {
             span,
             order,
@@ -449,7 +451,7 @@ impl Operator<'_> {
     }
 
     fn file(&self, command: Command) {
-        self.stage
+        self.harness
             .record(&self.subject.name, |history| history.commands.push(command));
     }
 }

@@ -8,10 +8,10 @@ use tidewater_rig::{Authority, Cli};
 
 use crate::{
     check::Counts,
+    harness::Harness,
     history::{Fault, FaultKind, NEVER, Span},
     nemesis::Aftermath,
     run::{Report, await_recovery, with_operators},
-    stage::Stage,
 };
 
 #[derive(Clone, Debug, clap::Args)]
@@ -60,7 +60,7 @@ impl Outside {
                 .transpose()
         };
         let cli = Cli::outside(binary, &self.controller, authority.as_ref())?;
-        let stage = Stage::new(&cli, self.hosts.iter().cloned().collect(), &issuer);
+        let harness = Harness::new(&cli, self.hosts.iter().cloned().collect(), &issuer);
 
         // Nobody says when faults happen, so each that is allowed is taken to last throughout.
         let assume = |kind, node| {
@@ -82,22 +82,22 @@ impl Outside {
             .map(|host| (FaultKind::Emptied, Some(host.clone())));
         let assumed = [(FaultKind::Partition, None)].into_iter().chain(destroyed);
         let assumed = assumed.chain(self.power_cuts.then_some((FaultKind::PowerCut, None)));
-        stage
+        harness
             .history
             .lock()
             .faults
             .extend(assumed.map(|(kind, node)| assume(kind, node)));
 
-        with_operators(&stage, &prefix, disks, Rng::with_seed(seed), || {
+        with_operators(&harness, &prefix, disks, Rng::with_seed(seed), || {
             thread::sleep(duration);
             let aftermath = Aftermath {
-                ended: stage.now(),
+                ended: harness.now(),
                 destroyed: self.destroyed.clone(),
             };
-            await_recovery(&stage, disks, aftermath, || Ok(()));
+            await_recovery(&harness, disks, aftermath, || Ok(()));
             Ok(())
         })?;
-        let report = Report::of(&stage, &self.out.join(format!("{prefix}history.json")))?;
+        let report = Report::of(&harness, &self.out.join(format!("{prefix}history.json")))?;
         let shortfalls = report
             .counts
             .shortfalls(&Counts::least().without("faults").without("power-cuts"));

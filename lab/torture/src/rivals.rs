@@ -12,25 +12,25 @@ use tidewater_rig::{Cli, CliError, Disk};
 use crate::{
     attachment::{AttachMode, AttachmentCommand, AttachmentOrder},
     guest,
+    harness::{Harness, Phase, Subject, sleep_ms},
     history::{Export, Outcome, Seen},
     operator::outcome,
     session::Session,
-    stage::{Phase, Stage, Subject, sleep_ms},
 };
 
 /// Gives random commands about the disk's attachments until the disk is retired.
-pub(crate) fn contest(stage: &Stage, subject: &Subject, mut random: Rng) {
-    let operator = RivalOperator { stage, subject };
+pub(crate) fn contest(harness: &Harness, subject: &Subject, mut random: Rng) {
+    let operator = RivalOperator { harness, subject };
     thread::scope(|scope| {
-        guest::start_on_old_attachments(scope, stage, subject, random.fork());
+        guest::start_on_old_attachments(scope, harness, subject, random.fork());
         while subject.is_in_use() {
             sleep_ms(random.u64(20..700));
-            let (phase, _turn) = stage.await_turn();
+            let (phase, _permit) = harness.await_permit();
             if phase != Phase::Working {
                 continue;
             }
             if let Some(command) = operator.step(&mut random) {
-                guest::start_on_attachment(scope, stage, subject, command, random.fork());
+                guest::start_on_attachment(scope, harness, subject, command, random.fork());
             }
         }
     });
@@ -39,18 +39,24 @@ pub(crate) fn contest(stage: &Stage, subject: &Subject, mut random: Rng) {
 /// Connects in the way that lets a guest write: through `follow/` on `host` if `view` lists no
 /// attachment, and otherwise through the newest attachment, whose export is asked for again.
 pub(crate) fn open_for_writing<'a>(
-    stage: &'a Stage<'a>,
+    harness: &'a Harness<'a>,
     subject: &'a Subject,
     view: &Disk,
     host: &str,
     timeout: Duration,
 ) -> Result<Session<'a>> {
     let Some(attached) = listed_hosts(view, "attached").pop() else {
-        return Session::open(stage, subject, host, Export::Follow, timeout);
+        return Session::open(harness, subject, host, Export::Follow, timeout);
     };
-    let command = RivalOperator { stage, subject }.attach(attached, AttachMode::Exclusive);
+    let command = RivalOperator { harness, subject }.attach(attached, AttachMode::Exclusive);
     let command = command.with_context(|| format!("cannot attach to {attached} again"))?;
-    Session::open(stage, subject, attached, Export::Attached(command), timeout)
+    Session::open(
+        harness,
+        subject,
+        attached,
+        Export::Attached(command),
+        timeout,
+    )
 }
 
 /// The hosts in the field `attached` or `fenced` of what `disk show` printed.
@@ -71,16 +77,16 @@ struct Printed {
 
 /// Gives the commands and records them. Any may fail under faults, and the checker judges that.
 struct RivalOperator<'a> {
-    stage: &'a Stage<'a>,
+    harness: &'a Harness<'a>,
     subject: &'a Subject,
 }
 
 impl RivalOperator<'_> {
     /// Returns the position in the record of a `disk attach` that succeeded.
     fn step(&self, random: &mut Rng) -> Option<usize> {
-        let view = self.stage.last_view(&self.subject.name)?;
+        let view = self.harness.last_view(&self.subject.name)?;
         let attached = listed_hosts(&view, "attached");
-        let any_host = self.stage.any_host(random);
+        let any_host = self.harness.any_host(random);
         let attached_host = random.choice(attached.iter().copied()).unwrap_or(any_host);
         let (host, mode) = match random.u8(..100) {
             0..25 => (any_host, AttachMode::Force),
@@ -122,7 +128,7 @@ impl RivalOperator<'_> {
             let Printed { nbd_uri } = cli.json(&arguments)?;
             let export = nbd_uri.splitn(4, '/').nth(3).map(str::to_owned);
             if export.is_none() {
-                self.stage
+                self.harness
                     .surprise(format!("`disk attach` printed no export in {nbd_uri}"));
             }
             Ok(export)
@@ -146,8 +152,8 @@ impl RivalOperator<'_> {
 
     /// Whether a command of this kind ended with an unknown outcome a short while ago.
     fn may_still_take_effect(&self, is_of_kind: impl Fn(&AttachmentOrder) -> bool) -> bool {
-        let now = self.stage.now();
-        self.stage.record(&self.subject.name, |history| {
+        let now = self.harness.now();
+        self.harness.record(&self.subject.name, |history| {
             history.attachment_commands.iter().any(|command| {
                 is_of_kind(&command.order) && command.effect().is_some_and(|span| span.end > now)
             })
@@ -162,7 +168,7 @@ impl RivalOperator<'_> {
         run: impl FnOnce(&Cli) -> Result<Option<String>, CliError>,
     ) -> Option<usize> {
         let _one_at_a_time = self.subject.attaching.lock();
-        let Seen { span, value } = self.stage.ask(run);
+        let Seen { span, value } = self.harness.ask(run);
         let outcome = outcome(&value);
         let is_done = outcome == Outcome::Done;
         let command = AttachmentCommand {
@@ -171,7 +177,7 @@ impl RivalOperator<'_> {
             outcome,
             export: value.unwrap_or_default(),
         };
-        self.stage.record(&self.subject.name, |history| {
+        self.harness.record(&self.subject.name, |history| {
             history.attachment_commands.push(command);
             is_done.then_some(history.attachment_commands.len() - 1)
         })

@@ -17,10 +17,10 @@ use tidewater_rig::{Cluster, FileSystem, Role, Store, wait_for, wait_until};
 
 use crate::{
     check::{Counts, Violation, check},
+    harness::{Harness, Phase, sleep_ms},
     history::{FaultKind, History, RECOVERY, Recovery},
     nemesis::{Aftermath, Nemesis},
     operator::operate,
-    stage::{Phase, Stage, sleep_ms},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -67,11 +67,11 @@ impl Report {
     }
 
     /// Checks a history, and saves it at `path` if it breaks a promise.
-    pub(crate) fn of(stage: &Stage, path: &Path) -> Result<Self> {
-        let history = stage.history.lock();
+    pub(crate) fn of(harness: &Harness, path: &Path) -> Result<Self> {
+        let history = harness.history.lock();
         let violations = check(&history);
         if !violations.is_empty() {
-            let began_unix_seconds = stage.began_at.duration_since(UNIX_EPOCH)?.as_secs_f64();
+            let began_unix_seconds = harness.began_at.duration_since(UNIX_EPOCH)?.as_secs_f64();
             let mut file = BufWriter::new(File::create(path)?);
             serde_json::to_writer(
                 &mut file,
@@ -170,14 +170,14 @@ fn torture(
         .map(|agent| (agent.name().into(), agent.nbd_address()))
         .collect();
     let issuer = |disk: &str| plan.tls.then(|| cluster.issue("guest", disk)).transpose();
-    let stage = Stage::new(cluster.cli(), hosts, &issuer);
-    let nemesis = Nemesis::new(&cluster, &stage, &plan.faults, &plan.crash_points);
+    let harness = Harness::new(cluster.cli(), hosts, &issuer);
+    let nemesis = Nemesis::new(&cluster, &harness, &plan.faults, &plan.crash_points);
 
-    let performed = with_operators(&stage, "disk", plan.disks, random.fork(), || {
+    let performed = with_operators(&harness, "disk", plan.disks, random.fork(), || {
         loop {
-            let start = stage.now();
+            let start = harness.now();
             sleep_ms(random.u64(1000..3000));
-            stage.history.lock().calms.push(stage.since(start));
+            harness.history.lock().calms.push(harness.since(start));
             let aftermath = nemesis.round(&mut random)?;
             let revive = || {
                 cluster
@@ -185,8 +185,8 @@ fn torture(
                     .iter()
                     .try_for_each(|node| nemesis.revive(node))
             };
-            let has_recovered = await_recovery(&stage, plan.disks, aftermath, revive);
-            let counts = Counts::of(&stage.history.lock());
+            let has_recovered = await_recovery(&harness, plan.disks, aftermath, revive);
+            let counts = Counts::of(&harness.history.lock());
             if is_enough(counts) || !has_recovered {
                 return revive();
             }
@@ -194,10 +194,10 @@ fn torture(
     });
     // The run fails, but what was recorded until then, here and in other clusters, is still judged.
     if let Err(error) = performed {
-        stage.surprise(format!("the rig could not go on: {error:#}"));
+        harness.surprise(format!("the rig could not go on: {error:#}"));
     }
     let report = Report::of(
-        &stage,
+        &harness,
         &cluster.sandbox().log_path("history").with_extension("json"),
     )?;
     if !report.passed() {
@@ -240,14 +240,14 @@ fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster>
     builder.start()
 }
 
-/// Keeps `disks` disks under load for as long as `conduct` runs. The first of every three is
+/// Keeps `disks` disks under load for as long as `make_faults` runs. The first of every three is
 /// attached to rival hosts.
 pub(crate) fn with_operators(
-    stage: &Stage,
+    harness: &Harness,
     prefix: &str,
     disks: usize,
     mut random: Rng,
-    conduct: impl FnOnce() -> Result<()>,
+    make_faults: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
     thread::scope(|scope| {
         let operators: Vec<_> = (0..disks)
@@ -255,21 +255,21 @@ pub(crate) fn with_operators(
                 let prefix = format!("{prefix}{slot}");
                 let has_rivals = slot % 3 == 0;
                 let random = random.fork();
-                scope.spawn(move || operate(stage, &prefix, has_rivals, random))
+                scope.spawn(move || operate(harness, &prefix, has_rivals, random))
             })
             .collect();
-        let conducted = conduct();
-        *stage.phase.lock() = Phase::Over;
+        let faults_made = make_faults();
+        *harness.phase.lock() = Phase::Over;
         operators
             .into_iter()
             .try_for_each(|one| one.join().expect("an operator panicked"))?;
-        conducted
+        faults_made
     })
 }
 
 /// Call as the last fault ends. True if all hosts came up, and all disks work, in time.
 pub(crate) fn await_recovery(
-    stage: &Stage,
+    harness: &Harness,
     disks: usize,
     aftermath: Aftermath,
     revive: impl Fn() -> Result<()>,
@@ -278,14 +278,14 @@ pub(crate) fn await_recovery(
         ended: since,
         destroyed,
     } = aftermath;
-    *stage.phase.lock() = Phase::Recovering { since, destroyed };
+    *harness.phase.lock() = Phase::Recovering { since, destroyed };
     let hosts = wait_for("the hosts", RECOVERY, || {
         revive()?;
-        stage.ensure_hosts_are_up()
+        harness.ensure_hosts_are_up()
     });
-    let span = stage.since(since);
+    let span = harness.since(since);
     let of_this_round = || -> Vec<Recovery> {
-        let history = stage.history.lock();
+        let history = harness.history.lock();
         let recoveries = history
             .recoveries
             .iter()
@@ -301,11 +301,11 @@ pub(crate) fn await_recovery(
             == disks)
     });
     let still_wrong = hosts.and(operators).err().map(|error| format!("{error:#}"));
-    stage.history.lock().recoveries.push(Recovery {
+    harness.history.lock().recoveries.push(Recovery {
         span,
         disk: None,
         still_wrong,
     });
-    *stage.phase.lock() = Phase::Working;
+    *harness.phase.lock() = Phase::Working;
     of_this_round().iter().all(|one| one.still_wrong.is_none())
 }

@@ -5,15 +5,15 @@ use std::{io, ops::Range, sync::atomic::Ordering, time::Duration};
 use anyhow::{Context, Result, ensure};
 
 use crate::{
+    harness::{Harness, Subject},
     history::{Action, Answer, Connection, Content, Export, NEVER, Request},
     nbd::{Client, Header, Verb},
     sector::{SECTOR_BYTES, islands},
-    stage::{Stage, Subject},
 };
 
 /// Joins its disk's history when it is dropped.
 pub(crate) struct Session<'a> {
-    stage: &'a Stage<'a>,
+    harness: &'a Harness<'a>,
     subject: &'a Subject,
     client: Client,
     connection: Connection,
@@ -47,27 +47,27 @@ fn unanswered(error: &io::Error) -> Answer {
 impl<'a> Session<'a> {
     /// Whether a host's own copy is `Copy` or `Frozen` is for the server to say.
     pub(crate) fn open(
-        stage: &'a Stage<'a>,
+        harness: &'a Harness<'a>,
         subject: &'a Subject,
         host: &str,
         export: Export,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<Self> {
         let name = match export {
             Export::Follow | Export::Recovered => format!("follow/{}", subject.name),
             Export::Copy | Export::Frozen => subject.name.clone(),
-            Export::Attached(command) => stage
+            Export::Attached(command) => harness
                 .record(&subject.name, |history| {
                     history.attachment_commands[command].export.clone()
                 })
                 .context("the command printed no export")?,
         };
-        let address = *stage
+        let address = *harness
             .hosts
             .get(host)
             .with_context(|| format!("no address for {host}"))?;
-        let span = stage.since(stage.now());
-        let client = Client::connect(address, &name, subject.tls.as_ref(), patience)
+        let span = harness.since(harness.now());
+        let client = Client::connect(address, &name, subject.tls.as_ref(), timeout)
             .with_context(|| format!("cannot open {name} on {host}"))?;
         let export = match export {
             Export::Copy | Export::Frozen if client.is_read_only() => Export::Frozen,
@@ -81,7 +81,7 @@ impl<'a> Session<'a> {
             requests: Vec::new(),
         };
         Ok(Self {
-            stage,
+            harness,
             subject,
             client,
             connection,
@@ -96,7 +96,7 @@ impl<'a> Session<'a> {
     /// Takes what was recorded so far, for the caller to file.
     pub(crate) fn take_record(&mut self) -> Connection {
         let requests = std::mem::take(&mut self.connection.requests);
-        let span = self.stage.since(self.connection.span.start);
+        let span = self.harness.since(self.connection.span.start);
         Connection {
             requests,
             span,
@@ -114,7 +114,7 @@ impl<'a> Session<'a> {
         let first = self.connection.requests.len();
         if let Err(error) = self.exchange(actions, first) {
             if error.kind() == io::ErrorKind::InvalidData {
-                self.stage
+                self.harness
                     .surprise(format!("{}: {error}", self.connection.host));
             }
             self.give_up(first, unanswered(&error));
@@ -143,7 +143,7 @@ impl<'a> Session<'a> {
         self.is_broken = true;
         let requests = self.connection.requests[first..].iter_mut();
         for request in requests.filter(|request| request.span.end == NEVER) {
-            request.span.end = self.stage.now();
+            request.span.end = self.harness.now();
             request.answer = answer;
         }
     }
@@ -151,7 +151,7 @@ impl<'a> Session<'a> {
     fn send(&mut self, actions: Vec<Action>, first: usize) -> io::Result<()> {
         for (cookie, action) in (first as u64..).zip(actions) {
             let (header, data) = self.encode(&action, cookie);
-            let span = self.stage.since(self.stage.now()).extended(NEVER);
+            let span = self.harness.since(self.harness.now()).extended(NEVER);
             self.connection.requests.push(Request {
                 span,
                 action,
@@ -182,7 +182,7 @@ impl<'a> Session<'a> {
                 self.client.receive_data(&mut data)?;
                 *found = self.subject.layout.decode(sectors.clone(), &data);
             }
-            request.span.end = self.stage.now();
+            request.span.end = self.harness.now();
             request.answer = if error == 0 {
                 Answer::Done
             } else {
@@ -234,7 +234,7 @@ impl Drop for Session<'_> {
     fn drop(&mut self) {
         let record = self.take_record();
         if !record.requests.is_empty() {
-            self.stage.record(&self.subject.name, |history| {
+            self.harness.record(&self.subject.name, |history| {
                 history.connections.push(record)
             });
         }

@@ -5,24 +5,29 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use crate::{
+    harness::{Harness, Subject, may_fail, sleep_ms},
     history::{Export, Seen},
     session::Session,
-    stage::{Stage, Subject, may_fail, sleep_ms},
 };
 
-pub(crate) fn watch(stage: &Stage, subject: &Subject, mut random: Rng) {
+pub(crate) fn watch(harness: &Harness, subject: &Subject, mut random: Rng) {
     // Read again much later, to see that its point stayed frozen.
     let mut lingering: Option<Session> = None;
     while subject.is_in_use() {
         sleep_ms(random.u64(100..700));
-        let Some(standby) = stage.view(&subject.name).ok().and_then(|view| view.standby) else {
+        let Some(standby) = harness
+            .view(&subject.name)
+            .ok()
+            .and_then(|view| view.standby)
+        else {
             continue;
         };
         if standby.lag_seconds > 5.0 {
-            note_alerts(stage, &subject.name);
+            note_alerts(harness, &subject.name);
         }
         let timeout = Duration::from_secs(2);
-        let Ok(mut session) = Session::open(stage, subject, &standby.host, Export::Frozen, timeout)
+        let Ok(mut session) =
+            Session::open(harness, subject, &standby.host, Export::Frozen, timeout)
         else {
             continue;
         };
@@ -36,15 +41,15 @@ pub(crate) fn watch(stage: &Stage, subject: &Subject, mut random: Rng) {
     }
 }
 
-fn note_alerts(stage: &Stage, disk: &str) {
+fn note_alerts(harness: &Harness, disk: &str) {
     if let Seen {
         span,
         value: Ok(alerts),
-    } = stage.ask(|cli| cli.alerts())
+    } = harness.ask(|cli| cli.alerts())
     {
         let mut about_lag = alerts.iter().filter(|alert| alert.kind == "standby_lag");
         let value = about_lag.any(|alert| alert.disk.as_deref() == Some(disk));
-        stage.record(disk, |history| {
+        harness.record(disk, |history| {
             history.lag_alerts.push(Seen { span, value })
         });
     }

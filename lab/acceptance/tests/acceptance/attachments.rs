@@ -9,8 +9,8 @@ use tidewater_device::{Error, Request};
 use tidewater_nbd::ClientError;
 use tidewater_rig::{Cluster, Run, StandbyState, TIMEOUT, wait_for};
 
+use crate::harness::{ClusterExt, GIB, run_scenario, three_hosts, with_cluster, words};
 use crate::registries::back_up;
-use crate::stage::{GIB, Stage, play, story, three_hosts, words};
 
 const OLD: [u8; 512] = [1; 512];
 const NEW: [u8; 512] = [2; 512];
@@ -63,7 +63,7 @@ fn ensure_holds(cluster: &Cluster, expected: &[u8]) -> Result<()> {
 
 #[test]
 fn plain_exports_only_read_while_the_disk_is_attached() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         cluster.cli().disk_create("db", GIB, "ash")?;
         let ash = cluster.node("ash");
         let uris = [
@@ -110,7 +110,7 @@ fn plain_exports_only_read_while_the_disk_is_attached() -> Result<()> {
 
 #[test]
 fn only_the_first_write_of_a_migrated_guest_fences_the_old_one() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let (old_uri, old) = first_guest(cluster, "birch")?;
         let abandoned = Connection::open(&attach(cluster, "--host cedar --migrating")?)?;
         abandoned.read(0, 512)?;
@@ -144,7 +144,7 @@ fn only_the_first_write_of_a_migrated_guest_fences_the_old_one() -> Result<()> {
 
 #[test]
 fn a_fence_against_a_silent_host_follows_the_disk_through_a_move_and_a_restart() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let (_, old) = first_guest(cluster, "cedar")?;
         cluster.node("cedar").pause()?;
         let queued = thread::spawn(move || (old.write(0, &LATE), old));
@@ -166,7 +166,7 @@ fn a_fence_against_a_silent_host_follows_the_disk_through_a_move_and_a_restart()
 
 #[test]
 fn the_guest_of_a_frozen_owner_gets_errors_after_a_failover() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let (_, old) = first_guest(cluster, "ash")?;
         cluster.operate("standby add db --to birch --sync")?;
         cluster
@@ -194,7 +194,7 @@ fn the_guest_of_a_frozen_owner_gets_errors_after_a_failover() -> Result<()> {
 
 #[test]
 fn a_promotion_alone_fences_no_guest() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let (uri, guest) = first_guest(cluster, "cedar")?;
         cluster.operate("standby add db --to birch --sync")?;
         cluster
@@ -209,7 +209,7 @@ fn a_promotion_alone_fences_no_guest() -> Result<()> {
 
 #[test]
 fn a_fence_by_a_first_write_survives_the_death_of_the_owner() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let (_, old) = first_guest(cluster, "cedar")?;
         cluster.operate("standby add db --to birch --sync")?;
         cluster
@@ -228,7 +228,7 @@ fn a_fence_by_a_first_write_survives_the_death_of_the_owner() -> Result<()> {
 
 #[test]
 fn a_restored_registry_does_not_take_a_fence_back() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let (old_uri, old) = first_guest(cluster, "cedar")?;
         let restore = back_up(cluster)?;
         cluster.node("cedar").pause()?;
@@ -263,7 +263,7 @@ fn a_restored_registry_does_not_take_a_fence_back() -> Result<()> {
 
 #[test]
 fn a_guest_that_was_attached_before_attachments_had_numbers_keeps_its_export() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         // A disk that was never attached is made to look as an older version stored it.
         let id = cluster.operate("disk create db --size 1G --host ash")?["id"].take();
         let id = id.as_str().context("no id")?;
@@ -294,7 +294,7 @@ fn a_guest_that_was_attached_before_attachments_had_numbers_keeps_its_export() -
 
 #[test]
 fn a_disk_in_use_is_deleted_only_by_force() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         cluster.cli().disk_create("db", GIB, "ash")?;
         let guest = Connection::open(&cluster.node("cedar").follow_uri("db"))?;
         ensure!(
@@ -321,7 +321,7 @@ fn a_disk_in_use_is_deleted_only_by_force() -> Result<()> {
 
 #[test]
 fn a_guest_on_a_silent_host_keeps_its_disk_from_being_deleted_until_that_host_dies() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         cluster.cli().disk_create("db", GIB, "ash")?;
         let guest = Connection::open(&cluster.node("cedar").follow_uri("db"))?;
         guest.write(0, &OLD)?;
@@ -338,7 +338,7 @@ fn a_guest_on_a_silent_host_keeps_its_disk_from_being_deleted_until_that_host_di
 
 #[test]
 fn the_printed_uris_work_under_tls() -> Result<()> {
-    play(three_hosts()?.tls(true), |cluster| {
+    run_scenario(three_hosts()?.tls(true), |cluster| {
         let disk = cluster.cli().disk_create("db", GIB, "ash")?;
         let certificates = cluster.issue("guest", "db")?;
         for uri in [
@@ -360,7 +360,7 @@ fn the_printed_uris_work_under_tls() -> Result<()> {
 
 #[test]
 fn an_attachment_whose_socket_cannot_be_made_is_not_reported_as_refused() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         first_guest(cluster, "birch")?;
         let obstacle = cluster.node("cedar").data_dir().join("vhost");
         fs::write(&obstacle, "")?;
@@ -384,7 +384,7 @@ fn an_attachment_whose_socket_cannot_be_made_is_not_reported_as_refused() -> Res
 
 #[test]
 fn a_migration_is_not_confirmed_while_the_owner_still_lets_plain_exports_write() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         cluster.cli().disk_create("db", GIB, "ash")?;
         cluster.node("ash").pause()?;
         let exit_code = |line| {

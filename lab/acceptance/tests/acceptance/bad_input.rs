@@ -11,7 +11,7 @@ use serde_json::Value;
 use tidewater_acceptance::Layout;
 use tidewater_rig::{Cluster, FileSystem, TIMEOUT, built_binary, have_root, wait_until};
 
-use crate::stage::{GIB, MIB, Stage, play, story, three_hosts, words};
+use crate::harness::{ClusterExt, GIB, MIB, run_scenario, three_hosts, with_cluster, words};
 
 /// All that the registry decides.
 fn decisions(cluster: &Cluster) -> Result<String> {
@@ -152,7 +152,7 @@ fn a_destination_without_room_is_refused_and_never_chosen() -> Result<()> {
     if !have_root() {
         return Ok(());
     }
-    play(
+    run_scenario(
         three_hosts()?.file_systems(FileSystem::Ext4, 512 * MIB),
         |cluster| {
             let layout = Layout::scattered(GIB, 64 * MIB);
@@ -201,7 +201,7 @@ fn agent_line(cluster: &Cluster, name: &str, listen: &str, nbd: &str) -> String 
 
 #[test]
 fn a_directory_serves_one_daemon() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         let before = decisions(cluster)?;
         let spare = |port: u16| format!("{}:{port}", cluster.node("ash").place().address());
@@ -231,7 +231,7 @@ fn a_directory_serves_one_daemon() -> Result<()> {
 
 #[test]
 fn a_port_in_use_is_named_and_no_host_joins() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let before = decisions(cluster)?;
         let address = cluster.node("ash").place().address();
         let squatter = TcpListener::bind((address, 0))?;

@@ -9,15 +9,15 @@ use anyhow::{Result, ensure};
 use serde_json::Value;
 use tidewater_rig::{Cluster, Run, TIMEOUT, image, wait_until};
 
-use crate::stage::{GIB, MIB, Stage, play, story, three_hosts, words};
+use crate::harness::{ClusterExt, GIB, MIB, run_scenario, three_hosts, with_cluster, words};
 
 fn tool(line: &str) -> Result<String> {
     Command::new("timeout").arg("300").args(words(line)).run()
 }
 
-/// Tells `story` of an empty disk's own copy, of `follow/` on its owner, and of `follow/` elsewhere.
+/// Runs `scenario` of an empty disk's own copy, of `follow/` on its owner, and of `follow/` elsewhere.
 fn on_every_export(size_bytes: u64, tale: impl Fn(&str, &Path) -> Result<()>) -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let ash = cluster.node("ash");
         let birch = cluster.node("birch");
         let exports = [
@@ -78,7 +78,7 @@ fn nbdinfo_sees_every_capability_and_the_holes() -> Result<()> {
 
 #[test]
 fn a_host_lists_its_disks() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         cluster.cli().disk_create("db", GIB, "ash")?;
         let list = tool(&format!(
             "nbdinfo --list nbd://{}",
@@ -208,7 +208,7 @@ fn fio_verifies_through_twenty_moves_without_an_error(cluster: &Cluster) -> Resu
 
 #[test]
 fn under_tls_a_guest_opens_its_own_disk_wherever_it_is_and_no_other() -> Result<()> {
-    play(three_hosts()?.tls(true), |cluster| {
+    run_scenario(three_hosts()?.tls(true), |cluster| {
         for disk in ["mine", "theirs"] {
             cluster.cli().disk_create(disk, GIB, "ash")?;
         }

@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use tidewater_rig::{Cluster, MoveState, Run, Standby, StandbyState, TIMEOUT, wait_until};
 
-use crate::stage::{Stage, active_move, play, three_hosts};
+use crate::harness::{ClusterExt, active_move, run_scenario, three_hosts};
 
 fn standby(cluster: &Cluster) -> Result<Standby> {
     cluster
@@ -27,7 +27,7 @@ fn restart_with_clock(cluster: &Cluster, node: &str, seconds: i64) -> Result<()>
 #[test]
 fn lag_is_an_upper_bound_under_a_new_controller_while_an_owner_with_a_fast_clock_is_cut_off()
 -> Result<()> {
-    play(three_hosts()?.adjustable_clocks(), |cluster| {
+    run_scenario(three_hosts()?.adjustable_clocks(), |cluster| {
         restart_with_clock(cluster, "ash", 600)?;
         cluster.wait_until_up()?;
         cluster.small_disk("db", "ash")?;
@@ -69,7 +69,7 @@ fn lag_is_an_upper_bound_under_a_new_controller_while_an_owner_with_a_fast_clock
 
 #[test]
 fn a_new_standby_does_not_show_the_age_of_its_disk_as_lag() -> Result<()> {
-    play(three_hosts()?.adjustable_clocks(), |cluster| {
+    run_scenario(three_hosts()?.adjustable_clocks(), |cluster| {
         cluster.small_disk("db", "ash")?;
         restart_with_clock(cluster, "controller-0", 3600)?;
         cluster.wait_until_up()?;
@@ -86,7 +86,7 @@ fn a_new_standby_does_not_show_the_age_of_its_disk_as_lag() -> Result<()> {
 
 #[test]
 fn an_evacuation_knows_a_disks_latest_move_after_the_controllers_clock_is_set_back() -> Result<()> {
-    play(three_hosts()?.adjustable_clocks(), |cluster| {
+    run_scenario(three_hosts()?.adjustable_clocks(), |cluster| {
         cluster.small_disk("db", "ash")?;
         cluster.operate("host cordon cedar")?;
         let evacuation = cluster
@@ -110,7 +110,7 @@ fn an_evacuation_knows_a_disks_latest_move_after_the_controllers_clock_is_set_ba
 
 #[test]
 fn an_alertmanager_keeps_the_alerts_of_a_controller_with_a_slow_clock() -> Result<()> {
-    play(three_hosts()?.adjustable_clocks(), |cluster| {
+    run_scenario(three_hosts()?.adjustable_clocks(), |cluster| {
         let address = format!("{}:17406", cluster.client().address());
         let directory = cluster.sandbox().path("");
         let config = "route: {receiver: nobody}\nreceivers: [{name: nobody}]";

@@ -8,7 +8,9 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tidewater_rig::{MoveState, Role, Run, built_binary};
 
-use crate::stage::{Stage, active_move, finish, play, story, three_hosts, words};
+use crate::harness::{
+    ClusterExt, active_move, finish, run_scenario, three_hosts, with_cluster, words,
+};
 
 /// With nothing from the environment.
 fn tidewater(line: &str) -> Result<Command> {
@@ -46,7 +48,7 @@ fn no_answer_is_exit_3() -> Result<()> {
 
 #[test]
 fn people_get_tables_and_the_environment_names_the_cluster() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let controllers = format!(
             "127.0.0.1:1,{}",
             cluster.node("controller-0").listen_address()
@@ -77,7 +79,7 @@ fn people_get_tables_and_the_environment_names_the_cluster() -> Result<()> {
 
 #[test]
 fn a_wait_outlasts_a_restart_of_the_controller() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         cluster.small_disk("db", "ash")?;
         let mut command = cluster
             .cli()
@@ -105,7 +107,7 @@ fn a_wait_outlasts_a_restart_of_the_controller() -> Result<()> {
 
 #[test]
 fn a_wait_that_hears_nothing_for_too_long_is_exit_3() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         cluster.small_disk("db", "ash")?;
         let waiting = cluster.begin("move start db --hold --wait --patience 1s")?;
         let id = active_move(cluster)?.id;
@@ -119,7 +121,7 @@ fn a_wait_that_hears_nothing_for_too_long_is_exit_3() -> Result<()> {
 
 #[test]
 fn events_tell_of_a_move_from_a_cursor_on() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         cluster.small_disk("db", "ash")?;
         let now = cluster.operate("events --once")?;
         let job = cluster.move_to("db", "birch")?;
@@ -152,7 +154,7 @@ fn events_tell_of_a_move_from_a_cursor_on() -> Result<()> {
 #[test]
 fn daemons_log_json_on_request_and_stop_cleanly_on_sigterm() -> Result<()> {
     let json = ["--log-format", "json"];
-    play(
+    run_scenario(
         three_hosts()?
             .args(Role::Agent, &json)
             .args(Role::Controller, &json),
@@ -176,7 +178,7 @@ fn daemons_log_json_on_request_and_stop_cleanly_on_sigterm() -> Result<()> {
 
 #[test]
 fn a_controller_serves_its_description_metrics_health_and_dashboard() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let pages = [
             ("/openapi.json", "/v1/moves"),
             ("/metrics", "tidewater_"),

@@ -14,7 +14,7 @@ use tidewater_rig::{Cluster, TIMEOUT, wait_for};
 use tidewater_transport::Security;
 use tokio::runtime::Builder;
 
-use crate::stage::{GIB, story};
+use crate::harness::{GIB, with_cluster};
 
 const NEW: [u8; 512] = [2; 512];
 /// How long a guest is given to get its writes in. A shorter time could only hide the flaw.
@@ -73,16 +73,16 @@ fn outlive_a_guest(cluster: &Cluster, host: &str, thread_name: &str, count: usiz
 
 #[test]
 fn a_dead_guests_unread_write_does_not_land_over_its_successors() -> Result<()> {
-    story(|cluster| outlive_a_guest(cluster, "ash", "nbd", 1))
+    with_cluster(|cluster| outlive_a_guest(cluster, "ash", "nbd", 1))
 }
 
 #[test]
 fn a_dead_guests_forwarded_write_does_not_land_over_its_successors() -> Result<()> {
-    story(|cluster| outlive_a_guest(cluster, "birch", "forwarded", 1))
+    with_cluster(|cluster| outlive_a_guest(cluster, "birch", "forwarded", 1))
 }
 
 /// These writes add up to 16 MiB, so the guest's close is stuck behind those that it never sent.
 #[test]
 fn a_guest_that_dies_with_more_writes_than_the_sockets_hold_is_outwaited_too() -> Result<()> {
-    story(|cluster| outlive_a_guest(cluster, "ash", "nbd", 64))
+    with_cluster(|cluster| outlive_a_guest(cluster, "ash", "nbd", 64))
 }

@@ -8,7 +8,7 @@ use tidewater_acceptance::{Connection, Pattern};
 use tidewater_device::Request;
 use tidewater_rig::{Cluster, MoveState, TIMEOUT, image, wait_until};
 
-use crate::stage::{GIB, MIB, Stage, play, story, three_hosts};
+use crate::harness::{ClusterExt, GIB, MIB, run_scenario, three_hosts, with_cluster};
 
 on_both_registries!(
     an_image_is_imported_in_place_and_outlives_its_disk,
@@ -47,7 +47,7 @@ fn an_image_is_imported_in_place_and_outlives_its_disk(cluster: &Cluster) -> Res
 #[test]
 fn the_trip_back_to_an_imported_image_sends_only_changes_and_leaves_that_file_alone() -> Result<()>
 {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let path = cluster.node("ash").import_dir().join("old.raw");
         let imported: Vec<_> = std::iter::repeat_with(|| fastrand::u8(..))
             .take((32 << 20) + 512)
@@ -74,7 +74,7 @@ fn the_trip_back_to_an_imported_image_sends_only_changes_and_leaves_that_file_al
 #[test]
 fn the_trip_back_to_an_imported_image_sends_only_changes_though_its_destination_crashes()
 -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let ash = cluster.node("ash");
         let path = ash.import_dir().join("old.raw");
         let mut imported = vec![0; 64 << 20];
@@ -106,7 +106,7 @@ fn the_trip_back_to_an_imported_image_sends_only_changes_though_its_destination_
 
 #[test]
 fn under_tls_only_files_in_the_allowed_directories_are_imported() -> Result<()> {
-    play(three_hosts()?.tls(true), |cluster| {
+    run_scenario(three_hosts()?.tls(true), |cluster| {
         let allowed = cluster.node("ash").import_dir();
         let secret = cluster.sandbox().path("secret");
         File::create(&secret)?.set_len(MIB)?;
@@ -160,7 +160,7 @@ fn a_deleted_disk_frees_its_space_and_its_name_but_none_of_its_bytes(
 
 #[test]
 fn deleting_a_disk_in_the_middle_of_its_move_leaves_nothing_in_the_way() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         cluster.small_disk("doomed", "ash")?;
         let guest = cluster.small_disk("next", "ash")?;
         let job = cluster.hold("doomed", "birch")?;
@@ -191,7 +191,7 @@ fn a_killed_agent_loses_no_acknowledged_write(cluster: &Cluster) -> Result<()> {
 
 #[test]
 fn verify_finds_a_copy_that_has_rotted() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         cluster.small_disk("db", "ash")?;
         cluster.hold("db", "birch")?;
         cluster.cli().disk_verify("db")?;

@@ -7,7 +7,7 @@ use serde_json::Value;
 use tidewater_acceptance::{Guest, Layout, Pattern};
 use tidewater_rig::{Cluster, Evacuation, MoveState, TIMEOUT, wait_for, wait_until};
 
-use crate::stage::{GIB, MIB, Stage, finish, story};
+use crate::harness::{ClusterExt, GIB, MIB, finish, with_cluster};
 
 fn host(cluster: &Cluster, name: &str) -> Result<Value> {
     let host = cluster
@@ -121,7 +121,7 @@ fn an_evacuation_outlives_its_controller(cluster: &Cluster) -> Result<()> {
 
 #[test]
 fn an_empty_host_is_evacuated_at_once() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         assert!(
             cluster
                 .cli()
@@ -135,7 +135,7 @@ fn an_empty_host_is_evacuated_at_once() -> Result<()> {
 
 #[test]
 fn a_dry_run_does_not_count_what_a_stale_copy_holds_and_fails_if_a_disk_is_blocked() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let filled_bytes = cluster.small_disk("db", "ash")?.layout.filled_bytes();
         cluster.move_to("db", "birch")?;
         cluster.operate("host cordon cedar")?;
@@ -158,7 +158,7 @@ fn a_dry_run_does_not_count_what_a_stale_copy_holds_and_fails_if_a_disk_is_block
 
 #[test]
 fn a_dry_run_shows_the_plan_and_changes_nothing() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         cluster.small_disk("db", "ash")?;
         let plan = cluster.cli().evacuate(&["--rack", "north", "--dry-run"])?;
         assert_eq!(plan.moves[0].to.as_deref(), Some("cedar"));
@@ -174,7 +174,7 @@ fn a_dry_run_shows_the_plan_and_changes_nothing() -> Result<()> {
 
 #[test]
 fn a_cancelled_evacuation_leaves_its_disks_and_its_wait_fails() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         let id = cluster.cli().evacuate(&["--host", "ash", "--hold"])?.id;
         let waiting = cluster.begin(&format!("evacuation show {id} --wait"))?;
@@ -198,7 +198,7 @@ fn a_cancelled_evacuation_leaves_its_disks_and_its_wait_fails() -> Result<()> {
 
 #[test]
 fn an_orchestrators_command_decides_for_each_vm_and_its_disks_stay_together() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let mut guests = Vec::new();
         for (disk, vm) in [("root", "web"), ("data", "web"), ("stuck", "legacy")] {
             cluster.operate(&format!(

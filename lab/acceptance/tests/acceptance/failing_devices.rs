@@ -5,7 +5,7 @@ use tidewater_acceptance::Connection;
 use tidewater_device::Request;
 use tidewater_rig::{DeviceFault, FileSystem, Operation, TIMEOUT, have_root, wait_until};
 
-use crate::stage::{MIB, play, three_hosts};
+use crate::harness::{MIB, run_scenario, three_hosts};
 
 #[test]
 fn a_guest_is_dropped_after_a_failed_sync_that_the_state_file_could_not_record() -> Result<()> {
@@ -15,7 +15,7 @@ fn a_guest_is_dropped_after_a_failed_sync_that_the_state_file_could_not_record()
     let hosts = three_hosts()?
         .namespaces()
         .file_systems(FileSystem::Ext4, 512 * MIB);
-    play(hosts.faulty_devices(), |cluster| {
+    run_scenario(hosts.faulty_devices(), |cluster| {
         let ash = cluster.node("ash");
         cluster.cli().disk_create("db", 16 * MIB, "ash")?;
         let guest = Connection::open(&cluster.node("birch").follow_uri("db"))?;

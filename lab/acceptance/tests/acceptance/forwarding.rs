@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use tidewater_acceptance::Connection;
 use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_until};
 
-use crate::stage::{GIB, Stage, story};
+use crate::harness::{ClusterExt, GIB, with_cluster};
 
 const REQUEST_BYTES: u32 = 1 << 20;
 /// Half of what a request takes at the cap of 2 MB a second. No machine is that slow without it.
@@ -31,7 +31,7 @@ fn distant_guest(cluster: &Cluster) -> Result<Connection> {
 
 #[test]
 fn forwarded_writes_are_paced_and_leave_no_debt_for_another_disks_guest() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         cluster.operate("rack set south --uplink 2MB")?;
         cluster.cli().disk_create("own", GIB, "cedar")?;
         cluster.operate("standby add own --to ash --sync")?;
@@ -67,7 +67,7 @@ fn forwarded_writes_are_paced_and_leave_no_debt_for_another_disks_guest() -> Res
 
 #[test]
 fn a_host_that_only_forwards_is_held_to_its_racks_cap() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         cluster.operate("rack set south --uplink 2MB")?;
         let distant = distant_guest(cluster)?;
         wait_until_paced(|| distant.write(0, &vec![7; REQUEST_BYTES as usize]))
@@ -76,7 +76,7 @@ fn a_host_that_only_forwards_is_held_to_its_racks_cap() -> Result<()> {
 
 #[test]
 fn the_data_of_forwarded_reads_counts_against_the_owners_rack() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         cluster.operate("rack set north --uplink 2MB")?;
         let distant = distant_guest(cluster)?;
         wait_until_paced(|| distant.read(0, REQUEST_BYTES).map(drop))

@@ -11,19 +11,19 @@ use tidewater_rig::{
     Cluster, FileSystem, MoveState, StandbyState, TIMEOUT, have_root, image, wait_for, wait_until,
 };
 
-use crate::stage::{GIB, MIB, Stage, play, three_hosts};
+use crate::harness::{ClusterExt, GIB, MIB, run_scenario, three_hosts};
 
-/// Where [`Stage::small_disk`]'s guest never writes.
+/// Where [`ClusterExt::small_disk`]'s guest never writes.
 const UNUSED: u64 = GIB / 2 + MIB;
 const FRESH_BYTES: u32 = 2 << 20;
 
-fn on_small_drives(story: impl FnOnce(&Cluster, Guest) -> Result<()>) -> Result<()> {
+fn on_small_drives(scenario: impl FnOnce(&Cluster, Guest) -> Result<()>) -> Result<()> {
     if !have_root() {
         return Ok(());
     }
-    play(
+    run_scenario(
         three_hosts()?.file_systems(FileSystem::Ext4, 256 * MIB),
-        |cluster| story(cluster, cluster.small_disk("db", "ash")?),
+        |cluster| scenario(cluster, cluster.small_disk("db", "ash")?),
     )
 }
 

@@ -10,20 +10,20 @@ use tidewater_rig::{
     Cluster, FileSystem, StandbyState, TIMEOUT, have_root, image, wait_for, wait_until,
 };
 
-use crate::stage::{GIB, MIB, Stage, play, three_hosts};
+use crate::harness::{ClusterExt, GIB, MIB, run_scenario, three_hosts};
 
 /// XFS cannot be much smaller.
 const DRIVE_BYTES: u64 = 320 * MIB;
-/// The guest of [`Stage::small_disk`] never writes to the 16 MiB from here on.
+/// The guest of [`ClusterExt::small_disk`] never writes to the 16 MiB from here on.
 const UNUSED: u64 = GIB / 2 + MIB;
-/// Where the stories keep 4 MiB of their own data.
+/// Where the scenarios keep 4 MiB of their own data.
 const USED: u64 = UNUSED + 8 * MIB;
 
-fn on_drives(kind: FileSystem, story: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
+fn on_drives(kind: FileSystem, scenario: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
     if !have_root() {
         return Ok(());
     }
-    play(three_hosts()?.file_systems(kind, DRIVE_BYTES), story)
+    run_scenario(three_hosts()?.file_systems(kind, DRIVE_BYTES), scenario)
 }
 
 /// Makes the disk `db` on `ash`, with data at [`USED`].
@@ -148,7 +148,7 @@ fn a_host_raises_an_alert_before_it_is_full_and_another_when_it_is() -> Result<(
 
 #[test]
 fn a_copy_that_cannot_be_opened_is_not_called_missing() -> Result<()> {
-    play(three_hosts()?, |cluster| {
+    run_scenario(three_hosts()?, |cluster| {
         let ash = cluster.node("ash");
         let guest = cluster.small_disk("db", "ash")?;
         let state = cluster.image("db", "ash")?.with_file_name("state");

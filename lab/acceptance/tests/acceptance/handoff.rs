@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Pattern};
 use tidewater_rig::{Cluster, MoveState, TIMEOUT, wait_until};
 
-use crate::stage::{Stage, story};
+use crate::harness::{ClusterExt, with_cluster};
 
 const SOURCE: &str = "ash";
 const DESTINATION: &str = "birch";
@@ -58,10 +58,10 @@ fn dies_at(cluster: &Cluster, victim: &str, point: &str, owner: Option<&str>) ->
 }
 
 macro_rules! crashes {
-    ($($story:ident: $victim:ident at $point:literal, $owner:expr;)+) => {$(
-        on_both_registries!($story);
+    ($($scenario:ident: $victim:ident at $point:literal, $owner:expr;)+) => {$(
+        on_both_registries!($scenario);
 
-        fn $story(cluster: &Cluster) -> Result<()> {
+        fn $scenario(cluster: &Cluster) -> Result<()> {
             dies_at(cluster, $victim, $point, $owner)
         }
     )+};
@@ -86,7 +86,7 @@ const STALL: Duration = Duration::from_secs(3);
 
 /// One thread of `victim` stalls at `point`, under a guest that flushes and must see no error.
 fn stalls_at(victim: &str, point: &str) -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.small_disk("db", SOURCE)?;
         let uri = cluster.node(SOURCE).follow_uri("db");
         let mut writing = guest.start(&uri, Pattern::FlushHeavy)?;
@@ -106,7 +106,7 @@ fn stalls_at(victim: &str, point: &str) -> Result<()> {
 
 #[test]
 fn a_go_that_is_late_does_not_take_the_disk_from_a_source_that_serves_again() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.small_disk("db", SOURCE)?;
         let source = cluster.node(SOURCE);
         let mut writing = guest.start(&source.follow_uri("db"), Pattern::FlushHeavy)?;
@@ -146,7 +146,7 @@ fn the_destination_stalls_after_its_swap() -> Result<()> {
 
 #[test]
 fn a_destination_whose_sync_is_always_slow_is_reported_and_then_waited_for() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.small_disk("db", SOURCE)?;
         let id = cluster.hold("db", DESTINATION)?.id;
         let slow_down = || {

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Pattern};
 use tidewater_rig::{Cluster, CopyRole, MoveState};
 
-use crate::stage::{Stage, active_move, finish, story};
+use crate::harness::{ClusterExt, active_move, finish, with_cluster};
 
 on_both_registries!(
     a_held_move_hands_over_only_when_it_is_completed,
@@ -97,7 +97,7 @@ fn an_abort_that_races_the_handoff_tells_the_truth(cluster: &Cluster) -> Result<
 
 #[test]
 fn a_move_fails_when_its_destination_stays_away_and_the_guest_carries_on() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         let mut writing = guest.start(&cluster.node("ash").copy_uri("db"), Pattern::FlushHeavy)?;
         let waiting = cluster.begin("move start db --to birch --hold --give-up 3s --wait")?;
@@ -124,7 +124,7 @@ fn a_move_fails_when_its_destination_stays_away_and_the_guest_carries_on() -> Re
 
 #[test]
 fn a_held_move_outlives_a_crash_of_each_party() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         let uri = cluster.node("cedar").follow_uri("db");
         let mut writing = guest.start_reconnecting(&uri, Pattern::Overlapping)?;

@@ -8,7 +8,7 @@ use tidewater_rig::{
     Cluster, FileSystem, Node, PowerLoss, StandbyState, TIMEOUT, have_root, wait_for, wait_until,
 };
 
-use crate::stage::{GIB, MIB, Stage, play, story, three_hosts};
+use crate::harness::{ClusterExt, GIB, MIB, run_scenario, three_hosts, with_cluster};
 
 /// The file system is mounted anew and the link is renewed, so nothing outlives it but files.
 fn reboot(node: &Node, is_clean: bool) -> Result<()> {
@@ -19,11 +19,11 @@ fn reboot(node: &Node, is_clean: bool) -> Result<()> {
     node.start()
 }
 
-fn with_power_switches(story: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
+fn with_power_switches(scenario: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
     if !have_root() {
         return Ok(());
     }
-    play(three_hosts()?.file_systems(FileSystem::Ext4, GIB), story)
+    run_scenario(three_hosts()?.file_systems(FileSystem::Ext4, GIB), scenario)
 }
 
 #[test]
@@ -99,7 +99,7 @@ fn neither_a_reboot_nor_growth_reseeds_a_standby() -> Result<()> {
 
 #[test]
 fn a_stale_copy_that_was_lost_is_not_offered_and_alarms_nobody() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         cluster.move_to("db", "birch")?;
         cluster.node("ash").wipe()?;
@@ -140,7 +140,7 @@ fn a_command_finds_out_that_its_controller_lost_power_under_it() -> Result<()> {
 
 #[test]
 fn a_host_is_removed_only_once_it_is_down_and_owns_nothing() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         cluster.operate("standby add db --to cedar --sync")?;
         cluster

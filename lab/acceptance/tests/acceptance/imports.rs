@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::Connection;
 use tidewater_rig::{Cluster, Process, Run, TIMEOUT, wait_for, wait_until};
 
-use crate::stage::{MIB, Stage, story, words};
+use crate::harness::{ClusterExt, MIB, with_cluster, words};
 
 fn empty_image(cluster: &Cluster) -> Result<PathBuf> {
     let path = cluster.node("ash").import_dir().join("db.raw");
@@ -43,7 +43,7 @@ fn write_with_qemu(image: &Path) -> Result<String> {
 
 #[test]
 fn an_image_in_another_format_is_refused_unless_the_operator_declares_it_raw() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let directory = cluster.node("ash").import_dir();
         for (format, options) in [
             ("qcow2", ""),
@@ -83,7 +83,7 @@ fn an_image_in_another_format_is_refused_unless_the_operator_declares_it_raw() -
 
 #[test]
 fn a_file_is_refused_for_as_long_as_another_process_has_it_open_for_writing() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let path = empty_image(cluster)?;
         let ensure_refused = || {
             let refusal = cluster.refusal(&import("db", &path, "ash"))?;
@@ -105,7 +105,7 @@ fn a_file_is_refused_for_as_long_as_another_process_has_it_open_for_writing() ->
 
 #[test]
 fn qemu_can_read_an_imported_image_but_not_write_it_until_the_disk_is_deleted() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let path = empty_image(cluster)?;
         let uri = cluster.cli().disk_import("db", &path, "ash")?.attach_uri;
         let ensure_only_readable = || {
@@ -140,7 +140,7 @@ fn qemu_can_read_an_imported_image_but_not_write_it_until_the_disk_is_deleted() 
 #[test]
 fn an_image_that_qemu_opened_while_the_agent_was_down_is_not_served_until_it_is_closed()
 -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let path = empty_image(cluster)?;
         let uri = cluster.cli().disk_import("db", &path, "ash")?.attach_uri;
         cluster.node("ash").kill();
@@ -162,7 +162,7 @@ fn an_image_that_qemu_opened_while_the_agent_was_down_is_not_served_until_it_is_
 
 #[test]
 fn one_file_never_becomes_two_disks_through_another_name_or_another_agent() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let path = empty_image(cluster)?;
         let other_name = path.with_file_name("link.raw");
         fs::hard_link(&path, &other_name)?;

@@ -5,7 +5,7 @@ use tidewater_acceptance::Connection;
 use tidewater_device::Request;
 use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_for, wait_until};
 
-use crate::stage::{GIB, Stage, story};
+use crate::harness::{ClusterExt, GIB, with_cluster};
 
 /// Fills the disk's first sector with `mark`, durably, once the copy on `host` serves.
 pub(crate) fn write_mark(cluster: &Cluster, disk: &str, host: &str, mark: u8) -> Result<()> {
@@ -66,7 +66,7 @@ fn copy_survives_return(cluster: &Cluster, host: &str, mark: u8) -> Result<()> {
 
 #[test]
 fn removing_a_host_writes_its_disks_off_and_keeps_their_copies_for_its_return() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         cluster.cli().disk_create("db", GIB, "ash")?;
         write_mark(cluster, "db", "ash", 7)?;
         let image = cluster.image("db", "ash")?;
@@ -93,7 +93,7 @@ fn removing_a_host_writes_its_disks_off_and_keeps_their_copies_for_its_return() 
 #[test]
 fn a_disk_that_is_deleted_while_its_host_is_away_can_be_recovered_under_a_reused_name() -> Result<()>
 {
-    story(|cluster| {
+    with_cluster(|cluster| {
         cluster.cli().disk_create("db", GIB, "ash")?;
         write_mark(cluster, "db", "ash", 7)?;
         lose_host(cluster, "ash")?;
@@ -108,7 +108,7 @@ fn a_disk_that_is_deleted_while_its_host_is_away_can_be_recovered_under_a_reused
 /// The host has died so recently that it still counts as up.
 #[test]
 fn a_disk_that_is_deleted_just_after_its_host_has_died_is_kept_too() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         cluster.cli().disk_create("db", GIB, "ash")?;
         write_mark(cluster, "db", "ash", 7)?;
         cluster.node("ash").kill();
@@ -119,7 +119,7 @@ fn a_disk_that_is_deleted_just_after_its_host_has_died_is_kept_too() -> Result<(
 
 #[test]
 fn the_standby_on_a_removed_host_is_kept_if_the_owner_is_lost_too() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         cluster.cli().disk_create("db", GIB, "ash")?;
         write_mark(cluster, "db", "ash", 7)?;
         cluster.operate("standby add db --to birch")?;
@@ -141,7 +141,7 @@ fn the_standby_on_a_removed_host_is_kept_if_the_owner_is_lost_too() -> Result<()
 
 #[test]
 fn a_damaged_standby_keeps_its_image_while_no_owner_can_send_it_again() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         cluster.cli().disk_create("db", GIB, "ash")?;
         write_mark(cluster, "db", "ash", 7)?;
         cluster.operate("standby add db --to birch")?;

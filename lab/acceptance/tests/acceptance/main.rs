@@ -1,19 +1,19 @@
 //! Stories told with the real binary: a process for each host, real sockets, and raw files.
 
-/// Tells each story twice: with the embedded registry, and with two controllers on etcd.
+/// Runs each scenario twice: with the embedded registry, and with two controllers on etcd.
 macro_rules! on_both_registries {
-    ($($story:ident),+ $(,)?) => {$(
-        mod $story {
+    ($($scenario:ident),+ $(,)?) => {$(
+        mod $scenario {
             #[test]
             fn embedded() -> anyhow::Result<()> {
-                crate::stage::play(crate::stage::three_hosts()?, super::$story)
+                crate::harness::run_scenario(crate::harness::three_hosts()?, super::$scenario)
             }
 
             #[test]
             fn etcd() -> anyhow::Result<()> {
                 let store = tidewater_rig::Store::Etcd { members: 1 };
-                let cluster = crate::stage::three_hosts()?.store(store).controllers(2);
-                crate::stage::play(cluster, super::$story)
+                let cluster = crate::harness::three_hosts()?.store(store).controllers(2);
+                crate::harness::run_scenario(cluster, super::$scenario)
             }
         }
     )+};
@@ -32,6 +32,7 @@ mod forwarding;
 mod full_disks;
 mod full_hosts;
 mod handoff;
+mod harness;
 mod holding;
 mod hosts;
 mod imports;
@@ -40,14 +41,13 @@ mod monitoring;
 mod moves;
 mod old_disks;
 mod package;
-mod patience;
 mod progress;
 mod registries;
 mod resizing;
 mod restored_owners;
 mod rollbacks;
 mod security;
-mod stage;
 mod standbys;
+mod timeouts;
 mod verifying;
 mod versions;

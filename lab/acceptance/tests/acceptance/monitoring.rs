@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tidewater_rig::{Cluster, Node, Process, Role, Run, TIMEOUT, wait_for};
 
-use crate::stage::{GIB, Stage, play, three_hosts};
+use crate::harness::{ClusterExt, GIB, run_scenario, three_hosts};
 
 const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 
@@ -103,7 +103,7 @@ fn in_older_format(page: &str) -> String {
 #[test]
 fn prometheus_scrapes_every_daemon_and_answers_every_query_of_the_grafana_dashboard() -> Result<()>
 {
-    play(three_hosts()?.tls(true), |cluster| {
+    run_scenario(three_hosts()?.tls(true), |cluster| {
         for agent in cluster.with_role(Role::Agent) {
             agent.kill();
             let flag = format!("--metrics={}", metrics_address(agent));
@@ -171,7 +171,7 @@ fn prometheus_scrapes_every_daemon_and_answers_every_query_of_the_grafana_dashbo
 #[test]
 fn the_dashboard_command_lets_a_browser_look_through_any_controller_and_change_nothing()
 -> Result<()> {
-    play(three_hosts()?.tls(true), |cluster| {
+    run_scenario(three_hosts()?.tls(true), |cluster| {
         let controllers = format!(
             "127.0.0.1:1,{}",
             cluster.node("controller-0").listen_address()

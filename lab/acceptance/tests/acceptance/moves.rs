@@ -9,12 +9,12 @@ use tidewater_acceptance::{Connection, Layout, Pattern};
 use tidewater_device::Request;
 use tidewater_rig::{Cluster, CopyRole, MoveState, TIMEOUT, image, wait_until};
 
-use crate::stage::{GIB, MIB, Stage, TIB, story};
+use crate::harness::{ClusterExt, GIB, MIB, TIB, with_cluster};
 
 /// The guest writes to the source's own copy until that refuses, so neither image changes after the
 /// switchover. The limit gives it time to race the copier.
 fn identical_at_switchover(layout: Layout, pattern: Pattern) -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.disk_with("db", "ash", layout)?;
         let source = cluster.image("db", "ash")?;
         let writing = guest.start(&cluster.node("ash").copy_uri("db"), pattern)?;
@@ -133,7 +133,7 @@ fn a_guest_faster_than_the_limit_is_still_moved(cluster: &Cluster) -> Result<()>
 
 #[test]
 fn a_limit_can_be_lifted_while_the_move_runs() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         let id = cluster
             .cli()
@@ -148,7 +148,7 @@ fn a_limit_can_be_lifted_while_the_move_runs() -> Result<()> {
 
 #[test]
 fn a_move_that_waits_for_its_limit_is_in_contact_and_is_not_given_up() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let disk = cluster.cli().disk_create("db", 64 * MIB, "ash")?;
         let id = cluster
             .cli()
@@ -179,7 +179,7 @@ fn a_move_that_waits_for_its_limit_is_in_contact_and_is_not_given_up() -> Result
 
 #[test]
 fn holes_and_zeroes_are_neither_sent_nor_stored() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.disk_with("db", "ash", Layout::scattered(2 * TIB, 8 * MIB))?;
         let connection = Connection::open(&cluster.node("ash").follow_uri("db"))?;
         connection.write(GIB, &vec![0; 32 << 20])?;
@@ -201,7 +201,7 @@ fn holes_and_zeroes_are_neither_sent_nor_stored() -> Result<()> {
 
 #[test]
 fn what_was_trimmed_abroad_is_a_hole_after_the_trip_back() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         let connection = Connection::open(&cluster.node("ash").follow_uri("db"))?;
         connection.write(MIB, &vec![1; 16 << 20])?;
@@ -222,7 +222,7 @@ fn what_was_trimmed_abroad_is_a_hole_after_the_trip_back() -> Result<()> {
 
 #[test]
 fn placement_passes_over_hosts_that_are_down_or_cordoned() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         cluster.operate("host cordon birch")?;
         assert_eq!(cluster.operate("move start db --wait")?["to"], "cedar");
@@ -239,7 +239,7 @@ fn placement_passes_over_hosts_that_are_down_or_cordoned() -> Result<()> {
 
 #[test]
 fn a_limited_move_of_a_thin_disk_ends_under_a_guest_that_writes_32_mib_at_a_time() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let disk = cluster.cli().disk_create("db", 64 * GIB, "ash")?;
         let guest = Connection::open(&disk.attach_uri)?;
         let mut data = vec![0; 32 << 20];

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Pattern};
 use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_for, wait_until};
 
-use crate::stage::{Stage, finish, story};
+use crate::harness::{ClusterExt, finish, with_cluster};
 
 fn write(cluster: &Cluster, guest: &Guest) -> Result<()> {
     let uri = cluster.node("ash").copy_uri("db");
@@ -40,7 +40,7 @@ fn alert(cluster: &Cluster, kind: &str) -> Result<String> {
 
 #[test]
 fn an_emptied_or_rolled_back_owner_catches_up_from_its_sync_standby() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = synchronized(cluster)?;
         let ash = cluster.node("ash");
         ash.kill();
@@ -63,7 +63,7 @@ fn an_emptied_or_rolled_back_owner_catches_up_from_its_sync_standby() -> Result<
 
 #[test]
 fn rebuilding_waits_for_the_standby_and_survives_crashes() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = synchronized(cluster)?;
         let ash = cluster.node("ash");
         ash.wipe()?;
@@ -93,7 +93,7 @@ fn rebuilding_waits_for_the_standby_and_survives_crashes() -> Result<()> {
 
 #[test]
 fn a_promotion_that_races_with_rebuilding_succeeds_and_loses_nothing() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = synchronized(cluster)?;
         let birch = cluster.node("birch");
         cluster.node("ash").wipe()?;
@@ -111,7 +111,7 @@ fn a_promotion_that_races_with_rebuilding_succeeds_and_loses_nothing() -> Result
 
 #[test]
 fn with_no_better_copy_a_quarantined_one_serves_nothing_but_can_be_recovered() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         let ash = cluster.node("ash");
         ash.kill();

@@ -10,7 +10,7 @@ use tidewater_rig::{
     wait_until,
 };
 
-use crate::stage::MIB;
+use crate::harness::MIB;
 
 const AGENT: &str = "tidewater-agent";
 const CONTROLLER: &str = "tidewater-controller";

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Layout};
 use tidewater_rig::{Cluster, Move, MoveState, Node, Role, StandbyState, TIMEOUT, wait_for};
 
-use crate::stage::{GIB, MIB, Stage, story};
+use crate::harness::{ClusterExt, GIB, MIB, with_cluster};
 
 /// The most that a mirror copies beyond its last checkpoint, which a crash can leave uncounted.
 const UNSAVED_BYTES_MAX: u64 = 96 * MIB;
@@ -39,7 +39,7 @@ fn held_move(cluster: &Cluster) -> Result<Move> {
 
 #[test]
 fn the_count_is_unknown_until_the_source_returns_and_then_goes_on() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         cluster.disk_with("db", "ash", Layout::scattered(GIB, 192 * MIB))?;
         let before = cluster.hold("db", "birch")?;
         ensure!(
@@ -67,7 +67,7 @@ fn the_count_is_unknown_until_the_source_returns_and_then_goes_on() -> Result<()
 
 #[test]
 fn a_move_that_a_new_leader_aborts_keeps_its_count_for_good() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let before = held_move(cluster)?;
         for controller in cluster.with_role(Role::Controller) {
             controller.kill();
@@ -88,7 +88,7 @@ fn a_move_that_a_new_leader_aborts_keeps_its_count_for_good() -> Result<()> {
 
 #[test]
 fn a_move_to_the_standby_counts_on_after_a_restart_and_leaves_out_the_seeding() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         cluster.cli().standby_add("db", &["--to", "birch"])?;
         cluster

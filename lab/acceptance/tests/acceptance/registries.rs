@@ -8,11 +8,11 @@ use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Pattern};
 use tidewater_rig::{Cluster, Node, Role, StandbyState, Store, TIMEOUT, wait_for, wait_until};
 
-use crate::stage::{Stage, play, story, three_hosts};
+use crate::harness::{ClusterExt, run_scenario, three_hosts, with_cluster};
 
 #[test]
 fn a_paused_leader_is_replaced_and_says_nothing_stale_when_it_wakes() -> Result<()> {
-    play(
+    run_scenario(
         three_hosts()?
             .store(Store::Etcd { members: 1 })
             .controllers(2),
@@ -48,7 +48,7 @@ fn a_paused_leader_is_replaced_and_says_nothing_stale_when_it_wakes() -> Result<
 
 #[test]
 fn what_a_move_has_sent_never_falls_while_the_leader_or_etcd_stands_still() -> Result<()> {
-    play(
+    run_scenario(
         three_hosts()?
             .store(Store::Etcd { members: 1 })
             .controllers(2),
@@ -171,12 +171,12 @@ pub(crate) fn snapshot_store(cluster: &Cluster) -> Result<impl FnOnce() -> Resul
 
 #[test]
 fn a_registry_restored_from_its_backup_catches_up_with_the_hosts() -> Result<()> {
-    story(|cluster| forget_a_move(cluster, || back_up(cluster)))
+    with_cluster(|cluster| forget_a_move(cluster, || back_up(cluster)))
 }
 
 #[test]
 fn so_does_an_old_store_directory_that_is_put_back_without_a_word() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let controller = cluster.node("controller-0");
         forget_a_move(cluster, || {
             controller.kill();
@@ -191,7 +191,7 @@ fn so_does_an_old_store_directory_that_is_put_back_without_a_word() -> Result<()
 /// The files stay the same files, so only the hosts can tell.
 #[test]
 fn and_a_store_that_is_rolled_back_in_place() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let controller = cluster.node("controller-0");
         forget_a_move(cluster, || {
             controller.kill();
@@ -263,12 +263,12 @@ fn the_winner_serves(cluster: &Cluster, is_promotion: bool) -> Result<()> {
 
 #[test]
 fn a_move_whose_verdict_was_lost_with_the_registry_completes_on_its_sources_word() -> Result<()> {
-    story(|cluster| the_winner_serves(cluster, false))
+    with_cluster(|cluster| the_winner_serves(cluster, false))
 }
 
 #[test]
 fn so_does_a_promotion_though_its_source_is_deleted() -> Result<()> {
-    story(|cluster| the_winner_serves(cluster, true))
+    with_cluster(|cluster| the_winner_serves(cluster, true))
 }
 
 fn an_operator_recovers(
@@ -294,17 +294,17 @@ fn an_operator_recovers(
 
 #[test]
 fn a_verdict_that_no_host_remembers_raises_an_alert_and_loses_no_write() -> Result<()> {
-    story(|cluster| an_operator_recovers(cluster, false, "copy_stale", "ash"))
+    with_cluster(|cluster| an_operator_recovers(cluster, false, "copy_stale", "ash"))
 }
 
 #[test]
 fn nor_does_that_of_a_promotion() -> Result<()> {
-    story(|cluster| an_operator_recovers(cluster, true, "copy_missing", "birch"))
+    with_cluster(|cluster| an_operator_recovers(cluster, true, "copy_missing", "birch"))
 }
 
 #[test]
 fn a_deleted_disk_that_a_rollback_brings_back_is_not_restored_but_deleted() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let ash = cluster.node("ash");
         cluster.small_disk("db", "ash")?;
         let image = cluster.image("db", "ash")?;

@@ -5,7 +5,7 @@ use tidewater_acceptance::{Connection, Guest, Layout, Pattern};
 use tidewater_rig::image::ensure_identical;
 use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_for};
 
-use crate::stage::{GIB, MIB, Stage, TIB, story};
+use crate::harness::{ClusterExt, GIB, MIB, TIB, with_cluster};
 
 /// Neither ends on a block.
 const SMALL: u64 = GIB + 512;
@@ -51,7 +51,7 @@ fn ensure_marked(uri: &str) -> Result<()> {
 
 #[test]
 fn a_disk_grows_under_its_guest_and_its_standby_keeps_every_point() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = protected_disk(cluster, &[])?;
         let standby = cluster.node("cedar").copy_uri("db");
         let frozen = Connection::open(&standby)?;
@@ -89,7 +89,7 @@ fn a_disk_grows_under_its_guest_and_its_standby_keeps_every_point() -> Result<()
 
 #[test]
 fn a_sync_standby_of_a_grown_disk_is_promoted_with_every_write() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = protected_disk(cluster, &["--sync"])?;
         let mut writing =
             guest.start(&cluster.node("birch").follow_uri("db"), Pattern::FlushHeavy)?;
@@ -110,7 +110,7 @@ fn a_sync_standby_of_a_grown_disk_is_promoted_with_every_write() -> Result<()> {
 
 #[test]
 fn a_standby_that_missed_the_resize_and_an_owner_that_crashed_after_it_agree() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = protected_disk(cluster, &[])?;
         cluster.node("cedar").kill();
         let writing = guest.start(&cluster.node("ash").follow_uri("db"), Pattern::Random)?;
@@ -131,7 +131,7 @@ fn a_standby_that_missed_the_resize_and_an_owner_that_crashed_after_it_agree() -
 
 #[test]
 fn a_disk_returns_to_a_host_whose_stale_copy_is_smaller() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.disk_with("db", "ash", Layout::scattered(SMALL, DATA_BYTES))?;
         let job = cluster.hold("db", "birch")?;
         cluster.refusal(&format!("disk resize db --size {LARGE}"))?;
@@ -147,7 +147,7 @@ fn a_disk_returns_to_a_host_whose_stale_copy_is_smaller() -> Result<()> {
 
 #[test]
 fn a_size_is_either_served_or_refused_whatever_the_file_system_allows() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         let size_bytes = match tempfile::tempfile()?.set_len(64 * TIB) {
             Ok(()) => cluster

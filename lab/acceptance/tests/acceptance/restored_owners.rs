@@ -7,9 +7,9 @@ use anyhow::{Result, ensure};
 use tidewater_acceptance::Connection;
 use tidewater_rig::{Cluster, Run, StandbyState, TIMEOUT, wait_for, wait_until};
 
+use crate::harness::{ClusterExt, GIB, run_scenario, three_hosts, with_cluster};
 use crate::kept_copies::{await_alert, await_no_alerts, read_mark, write_mark};
 use crate::registries::{back_up, snapshot_store};
-use crate::stage::{GIB, Stage, play, story, three_hosts};
 
 const BEFORE_FAILOVER: u8 = 1;
 const AFTER_FAILOVER: u8 = 2;
@@ -93,7 +93,7 @@ fn true_owner_takes_over(cluster: &Cluster, host: &str) -> Result<()> {
 
 #[test]
 fn an_owner_waits_for_a_standby_that_is_newer_than_the_backup() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         create(cluster)?;
         let restore = back_up(cluster)?;
         fail_over(cluster)?;
@@ -106,7 +106,7 @@ fn an_owner_waits_for_a_standby_that_is_newer_than_the_backup() -> Result<()> {
 
 #[test]
 fn an_owner_waits_for_its_standby_when_there_is_no_backup() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         create(cluster)?;
         fail_over(cluster)?;
         cluster.node("birch").kill();
@@ -119,7 +119,7 @@ fn an_owner_waits_for_its_standby_when_there_is_no_backup() -> Result<()> {
 /// The store keeps its identity, and gets past every revision that `ash` has seen.
 #[test]
 fn an_owner_waits_for_its_standby_when_nobody_says_that_the_store_was_rolled_back() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let controller = cluster.node("controller-0");
         create(cluster)?;
         controller.kill();
@@ -145,7 +145,7 @@ fn an_owner_waits_for_its_standby_when_nobody_says_that_the_store_was_rolled_bac
 
 #[test]
 fn a_store_that_is_copied_back_in_place_counts_as_restored() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let controller = cluster.node("controller-0");
         let store = controller.data_dir();
         let old = cluster.sandbox().path("old");
@@ -164,7 +164,7 @@ fn a_store_that_is_copied_back_in_place_counts_as_restored() -> Result<()> {
 #[test]
 fn a_killed_owner_waits_for_its_standby_when_a_rollback_of_the_store_leaves_no_trace() -> Result<()>
 {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let revert = fail_over_unseen(cluster, || snapshot_store(cluster))?;
         cluster.node("birch").kill();
         cluster.node("controller-0").kill();
@@ -228,7 +228,7 @@ fn true_owner_is_kept(cluster: &Cluster) -> Result<()> {
 
 #[test]
 fn removing_a_standby_does_not_delete_it_if_it_had_taken_the_disk_over() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let revert = fail_over_unseen(cluster, || snapshot_store(cluster))?;
         force_former_owner(cluster, revert)?;
         cluster.operate("standby remove db")?;
@@ -239,7 +239,7 @@ fn removing_a_standby_does_not_delete_it_if_it_had_taken_the_disk_over() -> Resu
 #[test]
 fn a_source_waits_for_a_destination_whose_handoff_was_forgotten_and_that_copy_is_kept() -> Result<()>
 {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let ash = cluster.node("ash");
         let controller = cluster.node("controller-0");
         create(cluster)?;
@@ -265,7 +265,7 @@ fn a_source_waits_for_a_destination_whose_handoff_was_forgotten_and_that_copy_is
 fn displace_owner_that_has_own_writes(
     bring_back_true_owner: impl FnOnce(&Cluster) -> Result<()>,
 ) -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let ash = cluster.node("ash");
         let revert = fail_over_unseen(cluster, || snapshot_store(cluster))?;
         force_former_owner(cluster, revert)?;
@@ -289,7 +289,7 @@ fn displace_owner_that_has_own_writes(
 
 #[test]
 fn an_owner_waits_on_when_its_standby_has_passed_the_disk_on_and_kept_nothing() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         create(cluster)?;
         let restore = back_up(cluster)?;
         fail_over(cluster)?;
@@ -317,7 +317,7 @@ fn an_owner_waits_on_when_its_standby_has_passed_the_disk_on_and_kept_nothing() 
 
 #[test]
 fn the_copy_of_a_second_winner_is_kept_whatever_its_epoch() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         create(cluster)?;
         let restore = back_up(cluster)?;
         fail_over(cluster)?;
@@ -352,7 +352,7 @@ fn the_copy_of_a_second_winner_is_kept_whatever_its_epoch() -> Result<()> {
 
 #[test]
 fn deleting_the_disk_spares_a_newer_copy_that_the_restored_registry_never_knew() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         create(cluster)?;
         let restore = back_up(cluster)?;
         fail_over(cluster)?;
@@ -376,7 +376,7 @@ fn deleting_the_disk_spares_a_newer_copy_that_the_restored_registry_never_knew()
 /// image. That image lacks what was flushed on the new owner before, so it is no point of the disk.
 #[test]
 fn an_owner_that_outlived_a_forgotten_promotion_is_not_recovered_from() -> Result<()> {
-    play(three_hosts()?.namespaces(), |cluster| {
+    run_scenario(three_hosts()?.namespaces(), |cluster| {
         let others = ["birch", "cedar", "controller-0"];
         create(cluster)?;
         cluster.operate("standby add db --to birch --sync")?;
@@ -396,7 +396,7 @@ fn an_owner_that_outlived_a_forgotten_promotion_is_not_recovered_from() -> Resul
 
 #[test]
 fn an_owner_that_restarted_after_a_forgotten_promotion_is_not_recovered_from() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         create(cluster)?;
         fail_over(cluster)?;
         lose_registry(cluster)?;

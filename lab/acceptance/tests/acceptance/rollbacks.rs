@@ -11,7 +11,7 @@ use tidewater_rig::{
     wait_until,
 };
 
-use crate::stage::{MIB, Stage, play, story, three_hosts};
+use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts, with_cluster};
 
 const BLOCK_BYTES: u32 = 4096;
 const OLD: u8 = 1;
@@ -102,7 +102,7 @@ fn ensure_owner_waits_for_birch(cluster: &Cluster) -> Result<()> {
 
 #[test]
 fn a_rolled_back_owner_waits_for_its_late_sync_standby_and_is_rebuilt_from_it() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         create_disk(cluster)?;
         let old = copy_owners_directory(cluster)?;
         add_standby(cluster, "--sync")?;
@@ -136,7 +136,7 @@ fn a_directory_that_is_copied_back_over_the_same_inodes_is_not_taken_for_untouch
         "cd $OLD && for file in copies/*/*; do cmp -s $file $DATA/$file || cp -p $file $DATA/$file; done",
     ];
     ways.into_iter().try_for_each(|copy_back| {
-        story(|cluster| {
+        with_cluster(|cluster| {
             let ash = cluster.node("ash");
             let old = cluster.sandbox().path("old");
             let shell = |script: &str| {
@@ -167,7 +167,7 @@ fn a_directory_that_is_copied_back_over_the_same_inodes_is_not_taken_for_untouch
 
 #[test]
 fn a_standby_that_is_ahead_of_a_force_started_disk_is_kept_even_after_a_move() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         create_disk(cluster)?;
         ensure!(
             cluster
@@ -200,7 +200,7 @@ fn a_standby_that_is_ahead_of_a_force_started_disk_is_kept_even_after_a_move() -
 
 #[test]
 fn a_copy_that_is_put_back_without_its_intent_log_does_not_pass_for_newer() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let ash = cluster.node("ash");
         create_disk(cluster)?;
         add_standby(cluster, "")?;
@@ -222,7 +222,7 @@ fn a_copy_that_is_put_back_without_its_intent_log_does_not_pass_for_newer() -> R
 
 #[test]
 fn a_standby_refuses_an_owner_that_went_back_several_epochs_with_the_registry() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let ash = cluster.node("ash");
         let controller = cluster.node("controller-0");
         create_disk(cluster)?;
@@ -253,7 +253,7 @@ fn a_standby_refuses_an_owner_that_went_back_several_epochs_with_the_registry() 
 #[test]
 fn an_owner_whose_process_alone_died_serves_without_its_async_standby_or_any_witness() -> Result<()>
 {
-    story(|cluster| {
+    with_cluster(|cluster| {
         create_disk(cluster)?;
         add_standby(cluster, "")?;
         write_unwitnessed_and_stop(cluster)?;
@@ -265,7 +265,7 @@ fn an_owner_whose_process_alone_died_serves_without_its_async_standby_or_any_wit
 
 #[test]
 fn a_killed_owner_waits_for_its_sync_standby_only_if_the_controller_has_restarted() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let ash = cluster.node("ash");
         let birch = cluster.node("birch");
         create_disk(cluster)?;
@@ -288,7 +288,7 @@ fn a_killed_owner_waits_for_its_sync_standby_only_if_the_controller_has_restarte
 
 #[test]
 fn a_sync_standby_that_was_put_back_from_a_copy_is_not_promoted() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let birch = cluster.node("birch");
         create_disk(cluster)?;
         add_standby(cluster, "--sync")?;
@@ -321,20 +321,20 @@ fn a_sync_standby_that_was_put_back_from_a_copy_is_not_promoted() -> Result<()> 
     })
 }
 
-/// Tells a story on hosts whose devices can lose power, or be reverted to a snapshot.
-fn story_on_devices(story: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
+/// Runs a scenario on hosts whose devices can lose power, or be reverted to a snapshot.
+fn with_faulty_devices(scenario: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
     if !have_root() {
         return Ok(());
     }
     let hosts = three_hosts()?
         .namespaces()
         .file_systems(FileSystem::Ext4, 512 * MIB);
-    play(hosts.faulty_devices(), story)
+    run_scenario(hosts.faulty_devices(), scenario)
 }
 
 #[test]
 fn after_a_power_cut_an_owner_waits_for_a_dead_peer_only_if_no_controller_saw_it() -> Result<()> {
-    story_on_devices(|cluster| {
+    with_faulty_devices(|cluster| {
         let ash = cluster.node("ash");
         let controller = cluster.node("controller-0");
         create_disk(cluster)?;
@@ -360,7 +360,7 @@ fn after_a_power_cut_an_owner_waits_for_a_dead_peer_only_if_no_controller_saw_it
 #[test]
 fn after_a_power_cut_that_a_controller_saw_an_owner_carries_on_without_its_sync_standby()
 -> Result<()> {
-    story_on_devices(|cluster| {
+    with_faulty_devices(|cluster| {
         create_disk(cluster)?;
         add_standby(cluster, "--sync")?;
         write_and_flush(cluster, "ash", NEW)?;
@@ -381,7 +381,7 @@ fn after_a_power_cut_that_a_controller_saw_an_owner_carries_on_without_its_sync_
 
 #[test]
 fn a_sync_standby_protects_a_flush_from_the_moment_that_it_is_acknowledged() -> Result<()> {
-    story_on_devices(|cluster| {
+    with_faulty_devices(|cluster| {
         let ash = cluster.node("ash");
         create_disk(cluster)?;
         add_standby(cluster, "--sync")?;
@@ -435,7 +435,7 @@ fn lose_a_flushed_write(cluster: &Cluster) -> Result<()> {
 
 #[test]
 fn a_device_reverted_to_between_a_write_and_its_flush_is_quarantined() -> Result<()> {
-    story_on_devices(|cluster| {
+    with_faulty_devices(|cluster| {
         create_disk(cluster)?;
         lose_a_flushed_write(cluster)?;
         alert(cluster, "copy_quarantined").map(drop)
@@ -444,7 +444,7 @@ fn a_device_reverted_to_between_a_write_and_its_flush_is_quarantined() -> Result
 
 #[test]
 fn a_device_reverted_to_between_a_write_and_its_flush_is_rebuilt_from_its_standby() -> Result<()> {
-    story_on_devices(|cluster| {
+    with_faulty_devices(|cluster| {
         create_disk(cluster)?;
         add_standby(cluster, "--sync")?;
         let first_copy = cluster.image("db", "ash")?;

@@ -7,7 +7,7 @@ use tidewater_acceptance::{Connection, Guest, Pattern};
 use tidewater_device::Request;
 use tidewater_rig::{Cluster, StandbyState, TIMEOUT, have_root, wait_for, wait_until};
 
-use crate::stage::{GIB, Stage, play, story, three_hosts};
+use crate::harness::{ClusterExt, GIB, run_scenario, three_hosts, with_cluster};
 
 /// The standby comes to hold all that an idle guest wrote.
 fn catches_up(cluster: &Cluster, host: &str, guest: &Guest) -> Result<()> {
@@ -26,7 +26,7 @@ fn protected_disk(cluster: &Cluster, flags: &[&str]) -> Result<Guest> {
 
 #[test]
 fn a_standby_in_another_rack_lives_through_a_move() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = protected_disk(cluster, &[])?;
         let mut writing =
             guest.start(&cluster.node("ash").follow_uri("db"), Pattern::Overlapping)?;
@@ -47,7 +47,7 @@ fn a_standby_in_another_rack_lives_through_a_move() -> Result<()> {
 
 #[test]
 fn after_a_swap_of_roles_the_former_owner_is_never_shown_as_seeding() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = protected_disk(cluster, &["--to", "cedar"])?;
         let mut writing = guest.start(&cluster.node("birch").follow_uri("db"), Pattern::Random)?;
         for _ in 0..5 {
@@ -73,7 +73,7 @@ fn after_a_swap_of_roles_the_former_owner_is_never_shown_as_seeding() -> Result<
 
 #[test]
 fn an_evacuation_rehomes_the_standbys_too() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = protected_disk(cluster, &["--to", "birch"])?;
         cluster.cli().evacuate(&["--host", "birch", "--wait"])?;
         let standby = cluster
@@ -88,7 +88,7 @@ fn an_evacuation_rehomes_the_standbys_too() -> Result<()> {
 
 #[test]
 fn a_paused_owner_wakes_to_find_its_standby_promoted_and_serves_nothing() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = protected_disk(cluster, &["--to", "birch", "--sync"])?;
         let early = Connection::open(&cluster.node("ash").copy_uri("db"))?;
         guest
@@ -112,7 +112,7 @@ fn promote_past_a_deaf_owner(delay: Duration) -> Result<()> {
     if !have_root() {
         return Ok(());
     }
-    play(three_hosts()?.namespaces(), |cluster| {
+    run_scenario(three_hosts()?.namespaces(), |cluster| {
         cluster.cli().disk_create("db", GIB, "ash")?;
         cluster
             .cli()
@@ -151,7 +151,7 @@ fn a_sync_standby_is_promoted_after_its_deaf_owner_has_given_up_on_it() -> Resul
 
 #[test]
 fn lag_raises_an_alert_while_the_standby_is_away_and_then_clears() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = protected_disk(cluster, &["--to", "birch"])?;
         let is_firing = || {
             Ok(cluster
@@ -181,7 +181,7 @@ fn lag_raises_an_alert_while_the_standby_is_away_and_then_clears() -> Result<()>
 
 #[test]
 fn an_asynchronous_standby_is_never_promoted_blind_but_can_be_recovered() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = protected_disk(cluster, &["--to", "birch"])?;
         catches_up(cluster, "birch", &guest)?;
         cluster.node("ash").kill();

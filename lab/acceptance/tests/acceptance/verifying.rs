@@ -8,8 +8,8 @@ use serde_json::Value;
 use tidewater_acceptance::{Connection, Pattern};
 use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_until};
 
+use crate::harness::{ClusterExt, finish, with_cluster};
 use crate::kept_copies::read_mark;
-use crate::stage::{Stage, finish, story};
 
 /// Outlasts every test, so whatever waits for the stalled thread fails the test.
 const FOR_GOOD: Duration = Duration::from_secs(3600);
@@ -24,7 +24,7 @@ fn add_sync_standby(cluster: &Cluster) -> Result<()> {
 
 #[test]
 fn a_damaged_block_on_a_sync_standby_is_found_and_repaired_under_a_guest() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         add_sync_standby(cluster)?;
         let mut writing = guest.start(&cluster.node("ash").copy_uri("db"), Pattern::Overlapping)?;
@@ -43,7 +43,7 @@ fn a_damaged_block_on_a_sync_standby_is_found_and_repaired_under_a_guest() -> Re
 
 #[test]
 fn a_verification_whose_read_hangs_holds_up_neither_the_guest_nor_a_promotion() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         add_sync_standby(cluster)?;
         let owner = cluster.node("ash");
@@ -79,7 +79,7 @@ fn a_verification_whose_read_hangs_holds_up_neither_the_guest_nor_a_promotion() 
 
 #[test]
 fn a_guest_stops_waiting_for_a_sync_standby_that_answers_but_cannot_catch_up() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         cluster.small_disk("db", "ash")?;
         add_sync_standby(cluster)?;
         let epoch = cluster.cli().disk("db")?.epoch;

@@ -7,14 +7,14 @@ use std::thread;
 use anyhow::{Result, ensure};
 use tidewater_rig::{MoveState, TIMEOUT, wait_until};
 
-use crate::stage::{Stage, story};
+use crate::harness::{ClusterExt, with_cluster};
 
 /// What an agent of protocol 999 says first.
 const FUTURE_GREETING: &[u8; 8] = b"TIDE\xe7\x03\0\0";
 
 #[test]
 fn a_controller_tells_an_agent_of_another_protocol_what_to_do() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let body = r#"{"protocol_version": 999, "the_rest": "is unlike anything known"}"#;
         let mut stream = TcpStream::connect(cluster.node("controller-0").listen_address())?;
         let head = format!(
@@ -40,7 +40,7 @@ fn a_controller_tells_an_agent_of_another_protocol_what_to_do() -> Result<()> {
 
 #[test]
 fn a_move_to_an_agent_of_another_protocol_says_so_and_waits_for_its_upgrade() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let birch = cluster.node("birch");
         let cli = cluster.cli();
         let guest = cluster.small_disk("db", "ash")?;

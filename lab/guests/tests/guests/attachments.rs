@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tidewater_rig::{Cluster, Run, TIMEOUT, wait_for, wait_until};
 
-use crate::stage::{DISK, is_safe_to_power_off, play, three_hosts};
+use crate::harness::{DISK, is_safe_to_power_off, run_scenario, three_hosts};
 
 fn attach(cluster: &Cluster, field: &str) -> Result<String> {
     let attachment: Value = cluster
@@ -21,7 +21,7 @@ fn attach(cluster: &Cluster, field: &str) -> Result<String> {
 
 #[test]
 fn a_socket_outlives_its_agent_and_holds_its_host_while_it_is_in_use() -> Result<()> {
-    play(three_hosts()?, |cluster| {
+    run_scenario(three_hosts()?, |cluster| {
         let detach = || {
             cluster
                 .cli()
@@ -52,7 +52,7 @@ fn a_socket_outlives_its_agent_and_holds_its_host_while_it_is_in_use() -> Result
 
 #[test]
 fn the_name_for_reconnecting_outlives_moves_and_restarts_but_not_the_disk() -> Result<()> {
-    play(three_hosts()?, |cluster| {
+    run_scenario(three_hosts()?, |cluster| {
         let cli = cluster.cli();
         let uri = attach(cluster, "nbd_uri")?;
         let open = |uri: &str| cluster.client().command("nbdinfo").arg(uri).run();

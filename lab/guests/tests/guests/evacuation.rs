@@ -10,8 +10,8 @@ use serde_json::{Value, json};
 use tidewater_guests::{Machine, repository};
 use tidewater_rig::{Cluster, Process, Role, Run, TIMEOUT, built_binary, have_root, wait_until};
 
+use crate::harness::{DISK, expect_no_harm, is_safe_to_power_off, run_scenario, three_hosts};
 use crate::power::{FLUSH, WRITE, hosts_with_plugs, lose_a_write};
-use crate::stage::{DISK, expect_no_harm, is_safe_to_power_off, play, three_hosts};
 
 /// Just before the example lets a VM run on its new host, both QEMUs are paused, and their memory
 /// must be equal. A page that the agent wrote and did not log would rarely show otherwise.
@@ -100,7 +100,7 @@ fn start<'a>(cluster: &'a Cluster, host: &str, disks: &str) -> Result<Machine<'a
 
 #[test]
 fn a_vm_leaves_with_its_disks_and_stays_running_if_its_memory_cannot() -> Result<()> {
-    play(three_hosts()?, |cluster| {
+    run_scenario(three_hosts()?, |cluster| {
         let cli = cluster.cli();
         cli.run(&[
             "disk", "create", "logs", "--size", "64M", "--host", "ash", "--vm", "web",
@@ -145,13 +145,13 @@ fn a_vm_leaves_with_its_disks_and_stays_running_if_its_memory_cannot() -> Result
         guest.wait_for_more()?;
         expect_no_harm(cluster, &guest)?;
 
-        let told: Value = cli.json(&[
+        let run: Value = cli.json(&[
             "events",
             "--once",
             "--after",
             cursor.as_str().unwrap_or_default(),
         ])?;
-        let events = told["events"].as_array().into_iter().flatten();
+        let events = run["events"].as_array().into_iter().flatten();
         let of_disk = events.filter(|event| {
             event["kind"] == "move" && event["vm"] == "web" && event["disk"] == DISK
         });
@@ -162,7 +162,7 @@ fn a_vm_leaves_with_its_disks_and_stays_running_if_its_memory_cannot() -> Result
         states.dedup();
         ensure!(
             states == ["ready", "aborted", "ready", "completed"],
-            "{told}"
+            "{run}"
         );
         Ok(())
     })
@@ -181,7 +181,7 @@ fn migrate(cluster: &Cluster, from: &str, to: &str) -> Result<bool> {
 
 #[test]
 fn a_vm_can_leave_ahead_of_its_disk_even_if_its_agent_is_dead_or_dies_meanwhile() -> Result<()> {
-    play(three_hosts()?, |cluster| {
+    run_scenario(three_hosts()?, |cluster| {
         let mut guest = start(cluster, "birch", DISK)?;
         cluster.node("birch").kill();
         ensure!(migrate(cluster, "birch", "cedar")?);
@@ -214,7 +214,7 @@ fn a_vm_can_leave_ahead_of_its_disk_even_if_its_agent_is_dead_or_dies_meanwhile(
 
 #[test]
 fn the_documented_libvirt_hook_leaves_one_attachment_and_reports_every_failure() -> Result<()> {
-    play(three_hosts()?, |cluster| {
+    run_scenario(three_hosts()?, |cluster| {
         let page = fs::read_to_string(repository().join("docs/guests.md"))?;
         let hook = page
             .split("```")
@@ -257,7 +257,7 @@ fn the_news_of_a_lost_write_follows_an_idle_guest_that_migrates() -> Result<()> 
     if !have_root() {
         return Ok(());
     }
-    play(hosts_with_plugs()?, |cluster| {
+    run_scenario(hosts_with_plugs()?, |cluster| {
         let mut guest = start(cluster, "birch", DISK)?;
         lose_a_write(cluster, &guest, || Ok(()))?;
         ensure!(migrate(cluster, "birch", "cedar")?);

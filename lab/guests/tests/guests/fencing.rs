@@ -6,15 +6,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tidewater_rig::{Run, TIMEOUT, wait_for};
 
+use crate::harness::{DISK, Protocol, attach, boot, expect_no_harm, run_scenario, three_hosts};
 use crate::power::{FLUSH, WRITE};
-use crate::stage::{DISK, Protocol, attach, boot, expect_no_harm, play, three_hosts};
 
 on_both_protocols!(a_fenced_guest_is_not_revived_by_reconnecting_to_a_new_attachment);
 
 fn a_fenced_guest_is_not_revived_by_reconnecting_to_a_new_attachment(
     protocol: Protocol,
 ) -> Result<()> {
-    play(three_hosts()?, |cluster| {
+    run_scenario(three_hosts()?, |cluster| {
         let force = |host| {
             cluster
                 .cli()
@@ -44,7 +44,7 @@ fn a_fenced_guest_is_not_revived_by_reconnecting_to_a_new_attachment(
 
 #[test]
 fn a_dead_vhost_guests_write_does_not_land_over_a_successor_that_uses_nbd() -> Result<()> {
-    play(three_hosts()?, |cluster| {
+    run_scenario(three_hosts()?, |cluster| {
         let guest = boot(
             cluster,
             "birch",

@@ -1,17 +1,17 @@
 //! What a real Linux guest lives through.
 
-/// Tells each story twice: on vhost-user-blk, and on QEMU's NBD client.
+/// Runs each scenario twice: on vhost-user-blk, and on QEMU's NBD client.
 macro_rules! on_both_protocols {
-    ($($story:ident),+ $(,)?) => {$(
-        mod $story {
+    ($($scenario:ident),+ $(,)?) => {$(
+        mod $scenario {
             #[test]
             fn vhost() -> anyhow::Result<()> {
-                super::$story(crate::stage::Protocol::Vhost)
+                super::$scenario(crate::harness::Protocol::Vhost)
             }
 
             #[test]
             fn nbd() -> anyhow::Result<()> {
-                super::$story(crate::stage::Protocol::Nbd)
+                super::$scenario(crate::harness::Protocol::Nbd)
             }
         }
     )+};
@@ -20,6 +20,6 @@ macro_rules! on_both_protocols {
 mod attachments;
 mod evacuation;
 mod fencing;
+mod harness;
 mod moves;
 mod power;
-mod stage;

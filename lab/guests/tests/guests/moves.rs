@@ -6,12 +6,12 @@ use anyhow::Result;
 use tidewater_guests::{Machine, check_file_system};
 use tidewater_rig::{Cluster, MoveState, Run, StandbyState, TIMEOUT, wait_for, wait_until};
 
-use crate::stage::{DISK, Protocol, attach, boot, expect_no_harm, play, three_hosts};
+use crate::harness::{DISK, Protocol, attach, boot, expect_no_harm, run_scenario, three_hosts};
 
 on_both_protocols!(files_survive_moves_and_the_death_of_agents);
 
 fn files_survive_moves_and_the_death_of_agents(protocol: Protocol) -> Result<()> {
-    play(three_hosts()?.tls(true), |cluster| {
+    run_scenario(three_hosts()?.tls(true), |cluster| {
         let certificates = cluster.issue("guest", DISK)?;
         let disks = attach(cluster, "ash", protocol)?;
         let disks = disks.replace("GUEST_CERTIFICATES", &certificates.to_string_lossy());
@@ -34,7 +34,7 @@ fn files_survive_moves_and_the_death_of_agents(protocol: Protocol) -> Result<()>
 
 #[test]
 fn a_standbys_point_mounts_with_every_file_that_was_synced_before_it() -> Result<()> {
-    play(three_hosts()?, |cluster| {
+    run_scenario(three_hosts()?, |cluster| {
         let cli = cluster.cli();
         let guest = boot(cluster, "ash", &attach(cluster, "ash", Protocol::Vhost)?)?;
         cli.standby_add(DISK, &["--to", "cedar"])?;

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use tidewater_guests::Machine;
 use tidewater_rig::{Builder, Cluster, FileSystem, PowerLoss, TIMEOUT, have_root, wait_until};
 
-use crate::stage::{DISK, Protocol, attach, boot, expect_no_harm, play, three_hosts};
+use crate::harness::{DISK, Protocol, attach, boot, expect_no_harm, run_scenario, three_hosts};
 
 /// Acknowledged, and not flushed. The files never reach this block.
 pub(crate) const WRITE: &str =
@@ -43,7 +43,7 @@ fn a_guest_whose_writes_may_be_lost_gets_errors_until_it_reboots(protocol: Proto
     if !have_root() {
         return Ok(());
     }
-    play(hosts_with_plugs()?, |cluster| {
+    run_scenario(hosts_with_plugs()?, |cluster| {
         // QEMU fails a request only once this delay has passed.
         let disks = attach(cluster, "birch", protocol)?;
         let mut guest = boot(cluster, "birch", &disks.replace("delay=60", "delay=2"))?;

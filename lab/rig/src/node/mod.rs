@@ -101,7 +101,7 @@ impl Node {
         };
         fs::create_dir(node.data_dir())?;
         fs::create_dir(node.import_dir())?;
-        node.settle()?;
+        node.sync_files()?;
         Ok(node)
     }
 
@@ -330,7 +330,7 @@ impl Node {
         self.restore_power()?;
         fs::remove_dir_all(self.data_dir())?;
         fs::create_dir(self.data_dir())?;
-        self.settle()
+        self.sync_files()
     }
 
     /// Copies its data and imported images, holes kept. It must be paused or down.
@@ -350,11 +350,11 @@ impl Node {
         self.wipe()?;
         fs::remove_dir_all(self.import_dir())?;
         copy_files(snapshot.0.path(), &self.directory)?;
-        self.settle()
+        self.sync_files()
     }
 
     /// What the rig did to the files must not be undone by the next power cut.
-    fn settle(&self) -> Result<()> {
+    fn sync_files(&self) -> Result<()> {
         if self.mount.is_some() {
             let root = fs::File::open(&self.directory)?;
             // The first call also reports writes that failed under a fault that has since ended.

@@ -2,7 +2,7 @@
 
 use super::{
     attachments::Attachments,
-    ledger::{Claim, EPERM, Ledger, Witness, Write},
+    ledger::{EPERM, Expectation, Ledger, Observer, Write},
     restores::Restores,
     verdict::{Breach, Findings},
 };
@@ -23,11 +23,11 @@ pub(super) fn check(
     }
     check_commands(disk, attachments, restores, findings);
     for connection in &disk.connections {
-        let witness = Witness::new(connection);
+        let observer = Observer::new(connection);
         for request in &connection.requests {
             check_answer(connection, request, attachments, findings);
             if request.is_good_read() {
-                check_contents(witness, request, attachments, ledger, findings);
+                check_contents(observer, request, attachments, ledger, findings);
             }
         }
     }
@@ -105,20 +105,20 @@ fn check_answer(
 
 /// Looks for writes that landed when they no longer could, whatever their guests were told.
 fn check_contents(
-    witness: Witness,
+    observer: Observer,
     read: &Request,
     attachments: &Attachments,
     ledger: &Ledger,
     findings: &mut Findings,
 ) {
     let Span { start, end } = read.span;
-    let claim = Claim {
+    let expectation = Expectation {
         before: start,
         only_flushed: false,
         answered: end,
-        witness: Some(witness),
+        observer: Some(observer),
     };
-    let is_live = witness.connection.export.is_live();
+    let is_live = observer.connection.export.is_live();
     let attached = attachments.attached_around(read.span);
     for (sector, content) in read.found() {
         let Some(write) = ledger.write_of(content) else {
@@ -128,7 +128,7 @@ fn check_contents(
         // An earlier point of the disk may lack any later write.
         let hidden_write = |since, is_later: &dyn Fn(&Write) -> bool| {
             is_live
-                .then(|| ledger.missing_among(sector, since, claim, is_later))
+                .then(|| ledger.missing_among(sector, since, expectation, is_later))
                 .flatten()
         };
         if let Some(attachment) = attachments.of(write.connection) {

@@ -10,7 +10,7 @@ use crate::history::{DiskHistory, History, NEVER, Order, Outcome, SECOND, Seen, 
 pub(super) struct Handoffs<'a> {
     pub(super) restores: &'a Restores,
     /// For each move, all the sightings of it in one registry.
-    pub(super) stories: Vec<Vec<&'a Seen<Move>>>,
+    pub(super) move_sightings: Vec<Vec<&'a Seen<Move>>>,
     promotions: Vec<Span>,
     /// Each host that was ordered emptied, and when that may have taken effect.
     evacuations: Vec<(&'a str, Span)>,
@@ -18,21 +18,21 @@ pub(super) struct Handoffs<'a> {
 
 impl<'a> Handoffs<'a> {
     pub(super) fn new(disk: &'a DiskHistory, history: &'a History, restores: &'a Restores) -> Self {
-        let mut stories: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let mut move_sightings: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for seen in disk
             .moves
             .iter()
             .filter(|seen| !restores.overlap(seen.span))
         {
             let registry = restores.count_before(seen.span.start);
-            stories
+            move_sightings
                 .entry((registry, &seen.value.id))
                 .or_default()
                 .push(seen);
         }
         Self {
             restores,
-            stories: stories.into_values().collect(),
+            move_sightings: move_sightings.into_values().collect(),
             promotions: disk.promotions().collect(),
             evacuations: evacuations(history).collect(),
         }
@@ -57,23 +57,25 @@ impl<'a> Handoffs<'a> {
     pub(super) fn may_have_moved(&self, within: Span, fits: impl Fn(&Move) -> bool) -> bool {
         let is_called_off =
             |seen: &&Seen<Move>| matches!(seen.value.state, MoveState::Aborted | MoveState::Failed);
-        self.stories.iter().any(|story| {
-            let registry = self.restores.count_before(story[0].span.start);
+        self.move_sightings.iter().any(|sightings| {
+            let registry = self.restores.count_before(sightings[0].span.start);
             // A move that outlives a restore has another story in the new registry.
             registry >= self.restores.count_before(within.start)
-                && story.iter().any(|seen| fits(&seen.value))
-                && !story.iter().any(is_called_off)
-                && decision(story).overlaps(within)
+                && sightings.iter().any(|seen| fits(&seen.value))
+                && !sightings.iter().any(is_called_off)
+                && decision(sightings).overlaps(within)
         })
     }
 }
 
 /// When a move's end was decided: after it was last seen short of switching, and before it was
 /// first seen to have ended.
-pub(super) fn decision(story: &[&Seen<Move>]) -> Span {
+pub(super) fn decision(sightings: &[&Seen<Move>]) -> Span {
     let is_undecided = |state: MoveState| !state.is_final() && state != MoveState::Switching;
-    let undecided = story.iter().rfind(|seen| is_undecided(seen.value.state));
-    let ended = story.iter().find(|seen| seen.value.state.is_final());
+    let undecided = sightings
+        .iter()
+        .rfind(|seen| is_undecided(seen.value.state));
+    let ended = sightings.iter().find(|seen| seen.value.state.is_final());
     Span {
         start: undecided.map_or(0, |seen| seen.span.start),
         end: ended.map_or(NEVER, |seen| seen.span.end),

@@ -25,26 +25,26 @@ pub(super) struct Write<'a> {
     /// When it was known to be covered by FUA or a flush.
     flushed: Time,
     /// The start of the first power cut, or failure of syncs, that found it unflushed.
-    endangered: Time,
+    at_risk_since: Time,
     /// When a flush succeeded on a connection that had to drop if the write was lost.
-    vouched: Time,
+    confirmed: Time,
     pub(super) is_refused: bool,
 }
 
 impl Write<'_> {
     /// From when it can't land any more. An endangered write may be replayed.
-    fn settled(&self) -> Time {
-        match self.endangered {
+    fn lands_by(&self) -> Time {
+        match self.at_risk_since {
             NEVER => self.acknowledged,
             _ => self
-                .vouched
+                .confirmed
                 .min(self.connection.span.end)
                 .max(self.acknowledged),
         }
     }
 
-    pub(super) fn is_endangered_by(&self, time: Time) -> bool {
-        self.endangered <= time
+    pub(super) fn is_at_risk_by(&self, time: Time) -> bool {
+        self.at_risk_since <= time
     }
 }
 
@@ -63,8 +63,8 @@ impl fmt::Display for Write<'_> {
         )?;
         let times = [
             ("flushed", self.flushed),
-            ("power cut", self.endangered),
-            ("vouched", self.vouched),
+            ("power cut", self.at_risk_since),
+            ("confirmed", self.confirmed),
         ];
         for (what, time) in times.into_iter().filter(|(_, time)| *time != NEVER) {
             write!(out, ", {what} {time}")?;
@@ -75,23 +75,23 @@ impl fmt::Display for Write<'_> {
 
 /// Which writes a reader is owed.
 #[derive(Clone, Copy)]
-pub(super) struct Claim<'a> {
+pub(super) struct Expectation<'a> {
     pub(super) before: Time,
     /// Only those flushed by then, rather than all that were acknowledged.
     pub(super) only_flushed: bool,
     /// When the reader had its answer.
     pub(super) answered: Time,
-    pub(super) witness: Option<Witness<'a>>,
+    pub(super) observer: Option<Observer<'a>>,
 }
 
 /// A connection, which must be dropped rather than hide a loss.
 #[derive(Clone, Copy)]
-pub(super) struct Witness<'a> {
+pub(super) struct Observer<'a> {
     pub(super) connection: &'a Connection,
     since: Time,
 }
 
-impl<'a> Witness<'a> {
+impl<'a> Observer<'a> {
     pub(super) fn new(connection: &'a Connection) -> Self {
         Self {
             connection,
@@ -109,7 +109,7 @@ impl<'a> Witness<'a> {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Origin {
     pub(super) acknowledged: Time,
-    pub(super) settled: Time,
+    pub(super) lands_by: Time,
 }
 
 pub(super) struct Ledger<'a> {
@@ -120,9 +120,9 @@ pub(super) struct Ledger<'a> {
     acknowledged: Vec<Vec<(Time, usize)>>,
     /// For each sector: when a trim was sent, and the origin of zeroes from then on.
     zeroes: Vec<Vec<(Time, Origin)>>,
-    flushes: Vec<(Span, Witness<'a>)>,
+    flushes: Vec<(Span, Observer<'a>)>,
     /// When a write that was visible, but not acknowledged or not flushed, may have vanished.
-    pub(super) upsets: Vec<Span>,
+    pub(super) possible_losses: Vec<Span>,
 }
 
 impl<'a> Ledger<'a> {
@@ -137,23 +137,23 @@ impl<'a> Ledger<'a> {
                 })
         };
         let cuts: Vec<_> = spans(FaultKind::may_lose_unflushed_writes).collect();
-        let upsets = spans(FaultKind::destroys_storage).chain(disk.promotions());
+        let possible_losses = spans(FaultKind::destroys_storage).chain(disk.promotions());
         let mut ledger = Self {
             writes: Vec::new(),
             by_stamp: HashMap::new(),
             acknowledged: vec![Vec::new(); SECTORS as usize],
             zeroes: vec![Vec::new(); SECTORS as usize],
             flushes: Vec::new(),
-            upsets: upsets.chain(cuts.iter().copied()).collect(),
+            possible_losses: possible_losses.chain(cuts.iter().copied()).collect(),
         };
         let mut writes = Vec::new();
         for connection in &disk.connections {
-            let witness = Witness::new(connection);
+            let observer = Observer::new(connection);
             for request in &connection.requests {
                 match (&request.action, request.answer) {
                     (Action::Write { .. }, _) => writes.push((connection, request)),
                     (Action::Flush, Answer::Done) if connection.export.is_live() => {
-                        ledger.flushes.push((request.span, witness));
+                        ledger.flushes.push((request.span, observer));
                     }
                     _ => {}
                 }
@@ -200,8 +200,8 @@ impl<'a> Ledger<'a> {
             sent,
             acknowledged: NEVER,
             flushed: NEVER,
-            endangered: NEVER,
-            vouched: NEVER,
+            at_risk_since: NEVER,
+            confirmed: NEVER,
             is_refused,
         };
         if *answer == Answer::Done {
@@ -217,8 +217,9 @@ impl<'a> Ledger<'a> {
             };
             let cuts = cuts.iter().filter(|cut| !fua && cut.overlaps(at_risk));
             if let Some(start) = cuts.map(|cut| cut.start).min() {
-                write.endangered = start;
-                write.vouched = self.first_flush(span.end, |witness| witness.answers_for(&write));
+                write.at_risk_since = start;
+                write.confirmed =
+                    self.first_flush(span.end, |observer| observer.answers_for(&write));
             }
         }
         if let Content::Stamp(stamp) = content {
@@ -234,12 +235,12 @@ impl<'a> Ledger<'a> {
                     .map(|last| last.1)
                     .unwrap_or_default();
                 let acknowledged = before.acknowledged.max(write.acknowledged);
-                let settled = before.settled.max(write.settled());
+                let lands_by = before.lands_by.max(write.lands_by());
                 self.zeroes[sector].push((
                     sent,
                     Origin {
                         acknowledged,
-                        settled,
+                        lands_by,
                     },
                 ));
             }
@@ -248,13 +249,13 @@ impl<'a> Ledger<'a> {
     }
 
     /// The earliest answer to a flush that was sent after `time`.
-    fn first_flush(&self, time: Time, counts: impl Fn(Witness) -> bool) -> Time {
+    fn first_flush(&self, time: Time, counts: impl Fn(Observer) -> bool) -> Time {
         let mut first = NEVER;
         let later = &self.flushes[self.flushes.partition_point(|(span, _)| span.start <= time)..];
-        for (span, witness) in later {
+        for (span, observer) in later {
             if span.start > first {
                 break;
-            } else if counts(*witness) {
+            } else if counts(*observer) {
                 first = first.min(span.end);
             }
         }
@@ -292,13 +293,18 @@ impl<'a> Ledger<'a> {
         let write = self.write_of(content).filter(|write| write.sent <= read)?;
         Some(Origin {
             acknowledged: write.acknowledged,
-            settled: write.settled(),
+            lands_by: write.lands_by(),
         })
     }
 
     /// A write that the reader is owed, and that must have replaced content of this origin.
-    pub(super) fn missing(&self, sector: u32, origin: Origin, claim: Claim) -> Option<&Write<'a>> {
-        self.missing_among(sector, origin.acknowledged, claim, |_| true)
+    pub(super) fn missing(
+        &self,
+        sector: u32,
+        origin: Origin,
+        expectation: Expectation,
+    ) -> Option<&Write<'a>> {
+        self.missing_among(sector, origin.acknowledged, expectation, |_| true)
     }
 
     /// A write that the reader is owed, among those that were sent after `since` and that `fits`.
@@ -306,26 +312,28 @@ impl<'a> Ledger<'a> {
         &self,
         sector: u32,
         since: Time,
-        claim: Claim,
+        expectation: Expectation,
         fits: impl Fn(&Write) -> bool,
     ) -> Option<&Write<'a>> {
         let writes = &self.acknowledged[sector as usize];
         let later = &writes[writes.partition_point(|(sent, _)| *sent <= since)..];
-        let in_time = later.iter().take_while(|(sent, _)| *sent < claim.before);
+        let in_time = later
+            .iter()
+            .take_while(|(sent, _)| *sent < expectation.before);
         in_time
             .map(|(_, index)| &self.writes[*index])
             .find(|write| {
-                let due = if claim.only_flushed {
+                let due = if expectation.only_flushed {
                     write.flushed
                 } else {
                     write.acknowledged
                 };
-                let is_safe = !write.is_endangered_by(claim.answered)
-                    || write.vouched < claim.before
-                    || claim
-                        .witness
-                        .is_some_and(|witness| witness.answers_for(write));
-                due < claim.before && is_safe && fits(write)
+                let is_safe = !write.is_at_risk_by(expectation.answered)
+                    || write.confirmed < expectation.before
+                    || expectation
+                        .observer
+                        .is_some_and(|observer| observer.answers_for(write));
+                due < expectation.before && is_safe && fits(write)
             })
     }
 }

@@ -19,9 +19,17 @@ pub(super) fn check(
     handoffs: &Handoffs,
     findings: &mut Findings,
 ) {
-    for story in &handoffs.stories {
-        if let Some((seen, lie)) = find_lie(story, disk, faults, owners, handoffs.restores) {
-            let evidence = || format!("{lie}: {:?}; {}", seen.value, owners.describe(seen.span));
+    for sightings in &handoffs.move_sightings {
+        if let Some((seen, contradiction)) =
+            find_contradiction(sightings, disk, faults, owners, handoffs.restores)
+        {
+            let evidence = || {
+                format!(
+                    "{contradiction}: {:?}; {}",
+                    seen.value,
+                    owners.describe(seen.span)
+                )
+            };
             findings.add(Breach::MoveFaked, seen.span.end, evidence);
         }
     }
@@ -59,21 +67,21 @@ pub(super) fn check(
     }
 }
 
-/// `story` is all the sightings of one move.
-fn find_lie<'a>(
-    story: &[&'a Seen<Move>],
+/// `sightings` is all the sightings of one move.
+fn find_contradiction<'a>(
+    sightings: &[&'a Seen<Move>],
     disk: &DiskHistory,
     faults: &[Fault],
     owners: &Owners,
     restores: &Restores,
 ) -> Option<(&'a Seen<Move>, &'static str)> {
-    let end = *story.iter().find(|seen| seen.value.state.is_final())?;
+    let end = *sightings.iter().find(|seen| seen.value.state.is_final())?;
     let Move { id, state, to, .. } = &end.value;
     let contradicts = |seen: &&&Seen<Move>| {
         seen.value.state != *state
             && (seen.value.state.is_final() || seen.span.start > end.span.end)
     };
-    if let Some(seen) = story.iter().find(contradicts) {
+    if let Some(seen) = sightings.iter().find(contradicts) {
         return Some((seen, "it had already ended otherwise"));
     }
     let orders = |order: Order| {
@@ -89,8 +97,8 @@ fn find_lie<'a>(
                 end: end.span.end,
             })
     };
-    let life = decision(story);
-    let lie = match state {
+    let life = decision(sightings);
+    let contradiction = match state {
         MoveState::Completed if orders(Order::Abort(id.clone())).any(is_remembered) => {
             "it was aborted"
         }
@@ -120,19 +128,19 @@ fn find_lie<'a>(
             let has_cause = orders(Order::Abort(id.clone())).next().is_some()
                 || blames_deletion
                     && deletions.any(|deletion| is_done(deletion) && deletion.span.overlaps(life))
-                || is_of_a_refused_promotion(story, &end.value, disk, owners)
+                || is_of_a_refused_promotion(sightings, &end.value, disk, owners)
                 || destroyed
                     .chain(disk.promotions())
                     .any(|cause| cause.overlaps(life));
             (!has_cause).then_some("it should have tried again")?
         }
     };
-    Some((end, lie))
+    Some((end, contradiction))
 }
 
 /// A promotion is listed as a move to the standby's host. A refusal aborts it, and quotes its error.
 fn is_of_a_refused_promotion(
-    story: &[&Seen<Move>],
+    sightings: &[&Seen<Move>],
     end: &Move,
     disk: &DiskHistory,
     owners: &Owners,
@@ -140,7 +148,7 @@ fn is_of_a_refused_promotion(
     let (MoveState::Aborted, Some(error)) = (end.state, &end.error) else {
         return false;
     };
-    let is_its_start = |command: &Command| story.iter().any(|seen| seen.span == command.span);
+    let is_its_start = |command: &Command| sightings.iter().any(|seen| seen.span == command.span);
     let is_its_promotion = |command: &Command| {
         let standby = owners
             .before(command.span)
@@ -148,7 +156,10 @@ fn is_of_a_refused_promotion(
         command.order == Order::Promote
             && matches!(&command.outcome, Outcome::Refused(why) if why.contains(error))
             && standby.map(|standby| &standby.host) == end.to.as_ref()
-            && command.span.extended(60 * SECOND).overlaps(story[0].span)
+            && command
+                .span
+                .extended(60 * SECOND)
+                .overlaps(sightings[0].span)
     };
     !error.is_empty()
         && !disk.commands.iter().any(is_its_start)

@@ -168,10 +168,10 @@ pub(super) fn check(
             .copies
             .iter()
             .filter(|copy| copy.role == CopyRole::Owner);
-        let mut claimants = owning
+        let mut named_owners = owning
             .map(|copy| &*copy.host)
             .chain([owners.of_epoch[&view.epoch]]);
-        if has_fallen || claimants.any(|host| host != view.owner) {
+        if has_fallen || named_owners.any(|host| host != view.owner) {
             findings.add(Breach::Epoch, span.end, || {
                 format!("{view:?}: {}", owners.describe(*span))
             });

@@ -1,7 +1,7 @@
 //! Promises 1, 3 and 4: every read shows the writes that it is owed, and nothing else.
 
 use super::{
-    ledger::{Claim, Ledger, Witness},
+    ledger::{Expectation, Ledger, Observer},
     verdict::{Breach, Findings},
 };
 use crate::history::{Connection, Content, DiskHistory, Request, SECTORS, Span};
@@ -10,7 +10,7 @@ use crate::history::{Connection, Content, DiskHistory, Request, SECTORS, Span};
 #[derive(Clone, Copy)]
 pub(super) struct Reading<'a> {
     pub(super) span: Span,
-    pub(super) witness: Witness<'a>,
+    pub(super) observer: Observer<'a>,
     pub(super) request: &'a Request,
 }
 
@@ -21,7 +21,7 @@ impl Reading<'_> {
             export,
             span: open,
             ..
-        } = self.witness.connection;
+        } = self.observer.connection;
         let Span { start, end } = self.request.span;
         let found = ledger.describe(content);
         let opened = open.start;
@@ -39,14 +39,14 @@ pub(super) fn check<'a>(
     findings: &mut Findings,
 ) {
     for connection in disk.connections.iter().filter(|one| one.export.is_live()) {
-        let witness = Witness::new(connection);
+        let observer = Observer::new(connection);
         let reads = connection
             .requests
             .iter()
             .filter(|request| request.is_good_read());
         readings.extend(reads.map(|request| Reading {
             span: request.span,
-            witness,
+            observer,
             request,
         }));
     }
@@ -55,13 +55,13 @@ pub(super) fn check<'a>(
     let mut previous: Vec<Option<(&Reading, Content)>> = vec![None; SECTORS as usize];
     for reading in &readings {
         let Span { start, end } = reading.span;
-        let is_live = reading.witness.connection.export.is_live();
-        let witness = Some(reading.witness);
-        let claim = Claim {
+        let is_live = reading.observer.connection.export.is_live();
+        let observer = Some(reading.observer);
+        let expectation = Expectation {
             before: start,
             only_flushed: false,
             answered: end,
-            witness,
+            observer,
         };
         for (sector, content) in reading.request.found() {
             let found = || reading.describe(sector, content, ledger);
@@ -75,8 +75,8 @@ pub(super) fn check<'a>(
             {
                 findings.add(Breach::RefusedWriteLanded, end, found);
             }
-            if is_live && let Some(write) = ledger.missing(sector, origin, claim) {
-                let is_hidden = write.is_endangered_by(end);
+            if is_live && let Some(write) = ledger.missing(sector, origin, expectation) {
+                let is_hidden = write.is_at_risk_by(end);
                 let breach = if is_hidden {
                     Breach::HiddenLoss
                 } else {
@@ -88,9 +88,9 @@ pub(super) fn check<'a>(
             // This content could no longer land by the time that another was seen in its place.
             if let Some((earlier, other)) = previous[sector as usize]
                 && other != content
-                && origin.settled < earlier.span.start
+                && origin.lands_by < earlier.span.start
                 && earlier.span.end < start
-                && !ledger.upsets.iter().any(|loss| {
+                && !ledger.possible_losses.iter().any(|loss| {
                     loss.overlaps(Span {
                         start: earlier.span.start,
                         end,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_rig::{Disk, StandbyState};
 
 use super::{
-    ledger::{Claim, Ledger, Witness},
+    ledger::{Expectation, Ledger, Observer},
     reads::Reading,
     restores::Restores,
     verdict::{Breach, Findings},
@@ -32,15 +32,16 @@ pub(super) fn check<'a>(
             .filter_map(|(_, content)| ledger.write_of(*content));
         let newest = writes.max_by_key(|write| write.sent);
         let mut demand = |breach, before, only_flushed, why: &dyn Fn() -> String| {
-            let claim = Claim {
+            let expectation = Expectation {
                 before,
                 only_flushed,
                 answered,
-                witness: None,
+                observer: None,
             };
             for &(sector, content) in &image {
                 let origin = ledger.origin(sector, content, answered);
-                if let Some(write) = origin.and_then(|origin| ledger.missing(sector, origin, claim))
+                if let Some(write) =
+                    origin.and_then(|origin| ledger.missing(sector, origin, expectation))
                 {
                     findings.add(breach, answered, || {
                         let Connection {
@@ -73,14 +74,14 @@ pub(super) fn check<'a>(
             start,
             end: answered,
         };
-        let witness = Witness::new(connection);
+        let observer = Observer::new(connection);
         let reads = connection
             .requests
             .iter()
             .filter(|request| request.is_good_read());
         readings.extend(reads.map(|request| Reading {
             span,
-            witness,
+            observer,
             request,
         }));
     }

@@ -22,14 +22,14 @@ use parking_lot::Mutex;
 use tidewater_rig::{Cluster, Node, Role, Snapshot};
 
 use crate::{
+    harness::{Harness, sleep_ms},
     history::{Fault, FaultKind, Time},
-    stage::{Stage, sleep_ms},
 };
 
 /// The maker of one cluster's faults.
 pub(crate) struct Nemesis<'a> {
     cluster: &'a Cluster,
-    stage: &'a Stage<'a>,
+    harness: &'a Harness<'a>,
     /// The kinds of fault that this run asked for.
     kinds: &'a BTreeSet<FaultKind>,
     crash_points: &'a [String],
@@ -61,13 +61,13 @@ enum Round {
 impl<'a> Nemesis<'a> {
     pub(crate) fn new(
         cluster: &'a Cluster,
-        stage: &'a Stage,
+        harness: &'a Harness,
         kinds: &'a BTreeSet<FaultKind>,
         crash_points: &'a [String],
     ) -> Self {
         Self {
             cluster,
-            stage,
+            harness,
             kinds,
             crash_points,
             victims: Mutex::default(),
@@ -99,7 +99,7 @@ impl<'a> Nemesis<'a> {
     /// Starts any process that ended by itself, which none may do.
     pub(crate) fn revive(&self, node: &Node) -> Result<()> {
         if let Some(status) = node.exit_status() {
-            self.stage
+            self.harness
                 .surprise(format!("{} ended by itself: {status}", node.name()));
             node.start()?;
         }
@@ -140,7 +140,7 @@ impl<'a> Nemesis<'a> {
             let node = nodes[random.usize(..nodes.len())];
             // Some jumps are longer than `--give-up`, which is ten minutes.
             let seconds = random.i64(60..1200) * if random.bool() { 1 } else { -1 };
-            let start = self.stage.now();
+            let start = self.harness.now();
             node.set_clock_offset(seconds)?;
             self.record(
                 FaultKind::ClockJump,
@@ -163,7 +163,7 @@ impl<'a> Nemesis<'a> {
     }
 
     fn any_agent(&self, random: &mut Rng) -> &'a Node {
-        self.cluster.node(self.stage.any_host(random))
+        self.cluster.node(self.harness.any_host(random))
     }
 
     /// Records a fault that began at `start` and has just ended.
@@ -175,10 +175,10 @@ impl<'a> Nemesis<'a> {
         off_since: Option<Time>,
         detail: String,
     ) {
-        let span = self.stage.since(start);
+        let span = self.harness.since(start);
         let off_since = off_since.unwrap_or(span.end);
         let node = Some(node.name().into());
-        self.stage.history.lock().faults.push(Fault {
+        self.harness.history.lock().faults.push(Fault {
             span,
             kind,
             off_since,
@@ -194,7 +194,7 @@ impl<'a> Nemesis<'a> {
             .into_iter()
             .collect();
         Aftermath {
-            ended: self.stage.now(),
+            ended: self.harness.now(),
             destroyed,
         }
     }

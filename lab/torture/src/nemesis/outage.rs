@@ -34,7 +34,7 @@ impl<'a> Nemesis<'a> {
         random: &mut Rng,
     ) -> Result<Outage<'a>> {
         self.revive(node)?;
-        let start = self.stage.now();
+        let start = self.harness.now();
         let mut detail = String::new();
         match kind {
             FaultKind::Kill => node.kill(),
@@ -55,7 +55,7 @@ impl<'a> Nemesis<'a> {
             node,
             kind,
             start,
-            off_since: is_off.then(|| self.stage.now()),
+            off_since: is_off.then(|| self.harness.now()),
             detail,
         })
     }

@@ -13,10 +13,10 @@ use tidewater_rig::{CopyRole, Node, wait_for};
 
 use super::{Aftermath, Nemesis, weighted};
 use crate::{
+    harness::{Aim, sleep_ms},
     history::{Command, Fault, FaultKind, Order, RECOVERY, Recovery, SECOND, Span, Time},
     operator::outcome,
     replicas,
-    stage::{Aim, sleep_ms},
 };
 
 impl<'a> Nemesis<'a> {
@@ -24,7 +24,7 @@ impl<'a> Nemesis<'a> {
     pub(super) fn replace_registry(&self, kind: FaultKind, random: &mut Rng) -> Result<Aftermath> {
         // The registry is the only witness of a disk whose owner was destroyed in an earlier round.
         if self
-            .stage
+            .harness
             .subjects()
             .iter()
             .any(|disk| disk.is_doomed.load(Ordering::Relaxed))
@@ -32,7 +32,7 @@ impl<'a> Nemesis<'a> {
             return Ok(self.aftermath(None));
         }
         let calm_began = self
-            .stage
+            .harness
             .history
             .lock()
             .calms
@@ -59,8 +59,12 @@ impl<'a> Nemesis<'a> {
         sleep_ms(random.u64(100..1500));
 
         // The documents tell operators to wait until the registry has thawed.
-        self.stage.stop_operators();
-        let others = self.stage.hosts.keys().filter(|host| *host != first.name());
+        self.harness.stop_operators();
+        let others = self
+            .harness
+            .hosts
+            .keys()
+            .filter(|host| *host != first.name());
         let late = new_owner.or_else(|| random.choice(others.cloned().collect::<Vec<_>>()));
         let late = self
             .cluster
@@ -71,9 +75,9 @@ impl<'a> Nemesis<'a> {
             .nodes()
             .iter()
             .try_for_each(|node| self.revive(node))?;
-        let start = self.stage.now();
+        let start = self.harness.now();
         self.cluster.replace_registry(backup.as_deref())?;
-        let replaced = self.stage.now();
+        let replaced = self.harness.now();
         // The registry was the witness of these.
         self.snapshots.lock().clear();
         self.end_outage(first_outage)?;
@@ -88,7 +92,7 @@ impl<'a> Nemesis<'a> {
                 end: replaced,
             });
         }
-        let span = self.stage.since(start);
+        let span = self.harness.since(start);
         let fault = Fault {
             span,
             kind,
@@ -96,7 +100,7 @@ impl<'a> Nemesis<'a> {
             node: None,
             detail: String::new(),
         };
-        self.stage.history.lock().faults.push(fault);
+        self.harness.history.lock().faults.push(fault);
         self.delete_resurrected_disks();
         Ok(aftermath)
     }
@@ -104,9 +108,9 @@ impl<'a> Nemesis<'a> {
     /// Waits a few seconds for an operator who is about to promote a standby that is in sync.
     /// Returns that disk and its owner.
     fn await_promotion(&self) -> Option<(String, &'a Node)> {
-        let until = self.stage.now() + 6 * SECOND;
-        while self.stage.now() < until {
-            let aim = self.stage.await_aim(Duration::from_secs(1));
+        let until = self.harness.now() + 6 * SECOND;
+        while self.harness.now() < until {
+            let aim = self.harness.await_aim(Duration::from_secs(1));
             if let Some(Aim::Promotion {
                 disk,
                 owner,
@@ -121,9 +125,9 @@ impl<'a> Nemesis<'a> {
 
     /// Waits a few seconds for `disk` to be seen on another host than `old_owner`.
     fn await_new_owner(&self, disk: &str, old_owner: &Node) -> Option<String> {
-        let until = self.stage.now() + 5 * SECOND;
-        while self.stage.now() < until {
-            match self.stage.last_view(disk) {
+        let until = self.harness.now() + 5 * SECOND;
+        while self.harness.now() < until {
+            match self.harness.last_view(disk) {
                 Some(view) if view.owner != old_owner.name() => return Some(view.owner),
                 _ => sleep_ms(50),
             }
@@ -134,8 +138,8 @@ impl<'a> Nemesis<'a> {
     /// Waits until the hosts have corrected the registry. Its answers are judged from then on.
     fn await_thaw(&self, faults_ended: Time) {
         let has_thawed = || {
-            self.stage.ensure_hosts_are_up()?;
-            let alerts = self.stage.ask(|cli| cli.alerts()).value?;
+            self.harness.ensure_hosts_are_up()?;
+            let alerts = self.harness.ask(|cli| cli.alerts()).value?;
             let frozen = alerts.iter().find(|alert| alert.kind == "registry_frozen");
             ensure!(frozen.is_none(), "{frozen:?}");
             Ok(())
@@ -148,9 +152,9 @@ impl<'a> Nemesis<'a> {
             has_thawed()
         });
         if let Err(error) = thawed {
-            let span = self.stage.since(faults_ended);
+            let span = self.harness.since(faults_ended);
             let still_wrong = Some(format!("{error:#}"));
-            self.stage.history.lock().recoveries.push(Recovery {
+            self.harness.history.lock().recoveries.push(Recovery {
                 span,
                 disk: None,
                 still_wrong,
@@ -166,11 +170,11 @@ impl<'a> Nemesis<'a> {
     /// `round`, when the owner may not have heard of that. Any other wait fails the recovery.
     /// The command excuses nothing: if it ever causes a loss, the checker reports that loss.
     fn force_start_waiting_owners(&self, round: Span) {
-        if self.stage.ensure_hosts_are_up().is_err() {
+        if self.harness.ensure_hosts_are_up().is_err() {
             return;
         }
-        for subject in self.stage.subjects() {
-            let Ok(view) = self.stage.view(&subject.name) else {
+        for subject in self.harness.subjects() {
+            let Ok(view) = self.harness.view(&subject.name) else {
                 continue;
             };
             let awaited = view
@@ -183,14 +187,14 @@ impl<'a> Nemesis<'a> {
             };
             let was_given_up = |host: &Value| {
                 let host = host.as_str().unwrap_or_default();
-                self.stage.record(&view.name, |history| {
+                self.harness.record(&view.name, |history| {
                     replicas::was_given_up(history, host, round)
                 })
             };
             let may_overrule = |host| has_nothing_newer(host) && was_given_up(host);
             if awaited.is_some_and(|hosts| !hosts.is_empty() && hosts.iter().all(may_overrule)) {
                 let answer = self
-                    .stage
+                    .harness
                     .ask(|cli| cli.run(&["disk", "force-start", &view.name]));
                 let order = Order::Other("force-start".into());
                 let command = Command {
@@ -198,7 +202,7 @@ impl<'a> Nemesis<'a> {
                     order,
                     outcome: outcome(&answer.value),
                 };
-                self.stage
+                self.harness
                     .record(&view.name, |history| history.commands.push(command));
             }
         }
@@ -208,11 +212,15 @@ impl<'a> Nemesis<'a> {
     /// in the way of evacuations. One that can't be deleted now is tried again after the next time.
     /// The deletion is forced, because the backup may list the disk as attached.
     fn delete_resurrected_disks(&self) {
-        let listed = self.stage.ask(|cli| cli.disks()).value.unwrap_or_default();
-        let subjects = self.stage.subjects();
+        let listed = self
+            .harness
+            .ask(|cli| cli.disks())
+            .value
+            .unwrap_or_default();
+        let subjects = self.harness.subjects();
         for disk in listed {
             if subjects.iter().all(|subject| subject.name != disk.name) {
-                self.stage
+                self.harness
                     .ask(|cli| cli.run(&["disk", "delete", &disk.name, "--force"]));
             }
         }

@@ -13,9 +13,9 @@ use tidewater_rig::{MoveState, Node, StandbyState};
 
 use super::{Aftermath, Nemesis};
 use crate::{
+    harness::{Subject, sleep_ms},
     history::{Action, FaultKind, SECTORS},
     rivals, session,
-    stage::{Subject, sleep_ms},
 };
 
 /// How long the witnesses are given to hear of a flush. Hosts report, and standbys make a point,
@@ -33,8 +33,8 @@ struct DiskAtRisk {
 impl<'a> Nemesis<'a> {
     pub(super) fn roll_back_device(&self, random: &mut Rng) -> Result<Aftermath> {
         // An operator who removed a standby or aborted a move would remove a witness.
-        self.stage.stop_operators();
-        self.stage.await_stopped_operators();
+        self.harness.stop_operators();
+        self.harness.await_stopped_operators();
         // Most moves that are under way end within this time, and would otherwise spoil the round.
         sleep_ms(500);
         let Ok((node, disks)) = self.choose_owner(random) else {
@@ -77,9 +77,9 @@ impl<'a> Nemesis<'a> {
             Vec::new()
         };
         self.revive(node)?;
-        let start = self.stage.now();
+        let start = self.harness.now();
         node.roll_back_device(&snapshot)?;
-        let off_since = self.stage.now();
+        let off_since = self.harness.now();
         self.snapshots.lock().remove(node.name());
         let peers: BTreeSet<_> = disks.iter().flat_map(|disk| &disk.peers).collect();
         let delay = |peer: &String| self.delay_peer(self.cluster.node(peer), random);
@@ -111,10 +111,10 @@ impl<'a> Nemesis<'a> {
 
     /// Picks a host, preferably the owner of a disk that has a peer, and lists the disks it owns.
     fn choose_owner(&self, random: &mut Rng) -> Result<(&'a Node, Vec<DiskAtRisk>)> {
-        let moves = self.stage.ask(|cli| cli.moves()).value?;
+        let moves = self.harness.ask(|cli| cli.moves()).value?;
         let mut disks = Vec::new();
-        for subject in self.stage.subjects() {
-            let view = self.stage.view(&subject.name)?;
+        for subject in self.harness.subjects() {
+            let view = self.harness.view(&subject.name)?;
             let standby = view
                 .standby
                 .filter(|standby| standby.state == StandbyState::Current);
@@ -148,8 +148,8 @@ impl<'a> Nemesis<'a> {
     /// False if a move has brought `node` a disk since `disks` were listed. If that was before the
     /// snapshot, nothing has made sure that the disk's later writes have a witness.
     fn owns_no_others(&self, node: &Node, disks: &[DiskAtRisk]) -> bool {
-        self.stage.subjects().iter().all(|subject| {
-            self.stage.view(&subject.name).is_ok_and(|view| {
+        self.harness.subjects().iter().all(|subject| {
+            self.harness.view(&subject.name).is_ok_and(|view| {
                 let is_listed =
                     |disk: &DiskAtRisk| disk.subject.name == view.name && disk.epoch == view.epoch;
                 view.owner != node.name() || disks.iter().any(is_listed)
@@ -159,9 +159,9 @@ impl<'a> Nemesis<'a> {
 
     /// Sends one request, as a guest that is recorded like any other.
     fn submit(&self, node: &Node, subject: &Subject, action: Action) -> Result<()> {
-        let view = self.stage.view(&subject.name)?;
+        let view = self.harness.view(&subject.name)?;
         let timeout = Duration::from_secs(5);
-        rivals::open_for_writing(self.stage, subject, &view, node.name(), timeout)?
+        rivals::open_for_writing(self.harness, subject, &view, node.name(), timeout)?
             .submit(vec![action])
     }
 }

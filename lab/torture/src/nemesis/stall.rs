@@ -19,9 +19,9 @@ use tidewater_rig::{DeviceFault, Node, Operation, Role, StoppedThread, Thread};
 
 use super::{Aftermath, Nemesis};
 use crate::{
+    harness::{Aim, sleep_ms},
     history::{Export, FaultKind, SECOND},
     session::{self, Session},
-    stage::{Aim, sleep_ms},
 };
 
 /// Added to each flush while stalls are aimed at handoffs. In memory a step's sync takes less
@@ -37,14 +37,14 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 impl<'a> Nemesis<'a> {
     /// For some seconds, stops a thread of one of the two hosts in every handoff on offer.
     pub(super) fn stall_handoffs(&self, random: &mut Rng) -> Result<Aftermath> {
-        let until = self.stage.now() + random.u64(6 * SECOND..12 * SECOND);
+        let until = self.harness.now() + random.u64(6 * SECOND..12 * SECOND);
         let agents = || self.cluster.with_role(Role::Agent);
         let slow_flushes = DeviceFault::Slow(Operation::Flush, FLUSH_DELAY);
         agents().try_for_each(|agent| agent.break_device(slow_flushes.clone()))?;
         thread::scope(|scope| {
             let mut stalls = Vec::new();
-            while self.stage.now() < until {
-                let aim = self.stage.await_aim(Duration::from_millis(200));
+            while self.harness.now() < until {
+                let aim = self.harness.await_aim(Duration::from_millis(200));
                 if let Some(Aim::Handoff { disk, from, to }) = aim {
                     let mut random = random.fork();
                     let [from, to] = [from, to].map(|host| self.cluster.node(&host));
@@ -98,7 +98,7 @@ impl<'a> Nemesis<'a> {
         if !self.victims.lock().insert(node.name()) {
             return Ok(());
         }
-        let start = self.stage.now();
+        let start = self.harness.now();
         let hold = Duration::from_millis(choose_hold_ms(random));
         node.stall_at(point, hold)?;
         thread::sleep(HANDOFF_TIMEOUT);
@@ -131,7 +131,7 @@ impl<'a> Nemesis<'a> {
             true => newest_threads(node, "receive"),
             false => Vec::from_iter(any_thread(node, random)),
         };
-        let view = self.stage.last_view(disk);
+        let view = self.harness.last_view(disk);
         let Some(copy) = view.as_ref().and_then(|view| view.copy_on(node.name())) else {
             return Ok(());
         };
@@ -157,7 +157,7 @@ impl<'a> Nemesis<'a> {
         // The steps that decide are those during the guests' pause, and any number of checkpoints
         // may come before them. So the threads are stopped at each step, and let go again unless
         // the guests turn out to be paused.
-        let start = self.stage.now();
+        let start = self.harness.now();
         while steps.await_next()? {
             let stopped = stop_all(&threads);
             if !stopped.is_empty() && self.is_paused(source, disk) {
@@ -173,14 +173,14 @@ impl<'a> Nemesis<'a> {
 
     /// Whether a read of the source's own copy is kept waiting, rather than served or refused.
     fn is_paused(&self, source: &Node, disk: &str) -> bool {
-        let subjects = self.stage.subjects();
+        let subjects = self.harness.subjects();
         let Some(subject) = subjects.iter().find(|subject| subject.name == disk) else {
             return false;
         };
         // The step that was seen to begin must have had time to finish.
         thread::sleep(PROBE_TIMEOUT / 2);
         Session::open(
-            self.stage,
+            self.harness,
             subject,
             source.name(),
             Export::Copy,
@@ -192,7 +192,7 @@ impl<'a> Nemesis<'a> {
     }
 
     fn stall(&self, node: &Node, threads: &[Thread], hold_ms: u64, note: &str) {
-        let start = self.stage.now();
+        let start = self.harness.now();
         let stopped = stop_all(threads);
         if !stopped.is_empty() {
             sleep_ms(hold_ms);

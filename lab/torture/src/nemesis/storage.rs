@@ -8,8 +8,8 @@ use tidewater_rig::{DeviceFault, FileSystem, Node, Operation};
 
 use super::{Nemesis, outage::any_power_loss};
 use crate::{
+    harness::sleep_ms,
     history::{FaultKind, SECOND},
-    stage::sleep_ms,
 };
 
 impl<'a> Nemesis<'a> {
@@ -45,13 +45,13 @@ impl<'a> Nemesis<'a> {
             DeviceFault::FailingIn(_, files) => format!("in {} files", files.len()),
             other => format!("{other:?}"),
         };
-        let start = self.stage.now();
+        let start = self.harness.now();
         node.break_device(fault)?;
         if kind == FaultKind::FailingDevice {
             sleep_ms(hold_ms);
             // The file system has probably shut itself down, and only a reboot mends that.
             node.cut_power(any_power_loss(random))?;
-            let off_since = self.stage.now();
+            let off_since = self.harness.now();
             node.start()?;
             self.record(kind, node, start, Some(off_since), format!("{what}{note}"));
             return Ok(());
@@ -92,7 +92,7 @@ impl<'a> Nemesis<'a> {
         note: &str,
         random: &mut Rng,
     ) -> Result<()> {
-        let start = self.stage.now();
+        let start = self.harness.now();
         self.repeat_for(hold_ms, || node.fill_file_system())?;
         if random.u8(..3) == 0 {
             self.end_outage(self.begin_outage(node, FaultKind::Kill, random)?)?;
@@ -105,11 +105,11 @@ impl<'a> Nemesis<'a> {
 
     /// Does `action` at once, and again ten times a second until the time is up.
     fn repeat_for(&self, hold_ms: u64, action: impl Fn() -> Result<()>) -> Result<()> {
-        let until = self.stage.now() + hold_ms * SECOND / 1000;
+        let until = self.harness.now() + hold_ms * SECOND / 1000;
         loop {
             action()?;
             sleep_ms(100);
-            if self.stage.now() >= until {
+            if self.harness.now() >= until {
                 return Ok(());
             }
         }

@@ -8,8 +8,8 @@ use tidewater_rig::{Node, Role, Snapshot, wait_until};
 
 use super::{Aftermath, Nemesis, weighted};
 use crate::{
+    harness::{Aim, sleep_ms},
     history::{FaultKind, SECOND, Time},
-    stage::{Aim, sleep_ms},
 };
 
 /// The faults of a storm, with their weights on an agent and on a controller or an etcd member.
@@ -44,7 +44,7 @@ impl<'a> Nemesis<'a> {
 
     pub(super) fn storm(&self, random: &mut Rng) -> Result<Aftermath> {
         let length_ms = random.u64(3000..10_000);
-        let until = self.stage.now() + length_ms * SECOND / 1000;
+        let until = self.harness.now() + length_ms * SECOND / 1000;
         let destruction = self.choose_destruction(random);
         // Only the controllers' memory can stop a standby that was rolled back from being
         // promoted while its owner is down. Nothing of the kind is needed to notice an empty host.
@@ -67,11 +67,11 @@ impl<'a> Nemesis<'a> {
 
     fn stream(&self, until: Time, spares_registry: bool, mut random: Rng) -> Result<()> {
         let random = &mut random;
-        while self.stage.now() < until {
+        while self.harness.now() < until {
             sleep_ms(random.u64(..500));
             let aim = random
                 .bool()
-                .then(|| self.stage.await_aim(Duration::from_secs(1)))
+                .then(|| self.harness.await_aim(Duration::from_secs(1)))
                 .flatten();
             // Some outlast the timeouts and the lag alert.
             let is_long = random.u8(..8) == 0;
@@ -165,7 +165,7 @@ impl<'a> Nemesis<'a> {
     /// Restarts an agent so that it crashes at `point`, and leaves it down. Returns when that
     /// began, and whether it got there.
     fn crash_at(&self, node: &Node, point: &str) -> Result<(Time, String)> {
-        let start = self.stage.now();
+        let start = self.harness.now();
         node.kill();
         node.start_with(|command| {
             command.env("TIDEWATER_CRASH_AT", point);
@@ -200,7 +200,7 @@ impl<'a> Nemesis<'a> {
                 _ => far.push(other.name()),
             }
         }
-        let start = self.stage.now();
+        let start = self.harness.now();
         let (arrow, blocked) = match random.u8(..4) {
             0 => ("to", self.cluster.block(&near, &far)),
             1 => ("from", self.cluster.block(&far, &near)),
@@ -235,7 +235,7 @@ impl<'a> Nemesis<'a> {
     /// Returns the host whose storage it destroyed.
     fn destroy_storage(&self, destruction: Destruction<'a>, random: &mut Rng) -> Result<&'a Node> {
         let aim = self
-            .stage
+            .harness
             .await_aim(Duration::from_millis(random.u64(..1000)));
         let node = match (&destruction, &aim) {
             (Destruction::RollBack(node, _), _) => node,
@@ -250,7 +250,7 @@ impl<'a> Nemesis<'a> {
         }
         sleep_ms(random.u64(..50));
         self.revive(node)?;
-        let start = self.stage.now();
+        let start = self.harness.now();
         let kind = match &destruction {
             Destruction::RollBack(_, snapshot) => {
                 node.roll_back(snapshot).map(|()| FaultKind::RolledBack)

@@ -11,7 +11,7 @@ use tidewater_rig::{Cluster, Node, Run, TIMEOUT, wait_until};
 use super::guests::nbdinfo;
 use super::rogue::{Rogue, speak};
 use super::{boot_and_play, refused, reissue, showing, tenant, under_tls};
-use crate::stage::{Stage, three_hosts, words};
+use crate::harness::{ClusterExt, three_hosts, words};
 
 fn openssl(directory: &Path, line: &str) -> Result<String> {
     Command::new("openssl")

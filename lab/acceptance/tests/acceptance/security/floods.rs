@@ -19,7 +19,7 @@ use tokio::net::{TcpSocket, TcpStream};
 
 use super::rogue::{Rogue, speak};
 use super::{refused, tenant, under_tls};
-use crate::stage::{GIB, MIB, Stage};
+use crate::harness::{ClusterExt, GIB, MIB};
 
 const OPEN_SOCKETS: usize = 2000;
 
@@ -82,7 +82,7 @@ fn a_disk_moves_into_a_host_whose_every_port_is_flooded() -> Result<()> {
                 scope
                     .spawn(move || speak(flood(target, is_over, || started.send(()).unwrap_or(()))))
             });
-            let story = || {
+            let scenario = || {
                 targets
                     .iter()
                     .try_for_each(|_| starts.recv_timeout(TIMEOUT))?;
@@ -90,7 +90,7 @@ fn a_disk_moves_into_a_host_whose_every_port_is_flooded() -> Result<()> {
                 writing.wait_for_more().and_then(|()| writing.stop())?;
                 guest.verify(&cluster.guest_uri(&birch.follow_uri("db"), "db")?)
             };
-            let outcome = story();
+            let outcome = scenario();
             is_over.store(true, Relaxed);
             outcome.and(
                 floods

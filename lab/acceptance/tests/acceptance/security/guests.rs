@@ -9,7 +9,7 @@ use tidewater_acceptance::{Connection, Pattern};
 use tidewater_rig::{Run, TIMEOUT, wait_for};
 
 use super::{refused, reissue, showing, tenant, under_tls};
-use crate::stage::Stage;
+use crate::harness::ClusterExt;
 
 pub(super) fn nbdinfo(flag: &str, uri: &str) -> Result<String> {
     Command::new("nbdinfo").args([flag, uri]).run()

@@ -13,7 +13,7 @@ use tokio::net::TcpListener;
 
 use super::rogue::{Rogue, speak, swap};
 use super::{refused, reissue, tenant, under_tls};
-use crate::stage::Stage;
+use crate::harness::ClusterExt;
 
 #[test]
 fn a_host_is_served_a_disk_only_with_a_part_in_it_or_its_guests_voucher() -> Result<()> {

@@ -17,16 +17,16 @@ use anyhow::{Result, bail, ensure};
 use tidewater_acceptance::{Guest, Layout};
 use tidewater_rig::{Cluster, Run, built_binary};
 
-use crate::stage::{GIB, MIB, play, three_hosts, words};
+use crate::harness::{GIB, MIB, run_scenario, three_hosts, words};
 
-fn under_tls(story: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
-    play(three_hosts()?.tls(true), story)
+fn under_tls(scenario: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
+    run_scenario(three_hosts()?.tls(true), scenario)
 }
 
-/// For a story that must change something before anything runs.
-fn boot_and_play(cluster: &Cluster, story: impl FnOnce() -> Result<()>) -> Result<()> {
+/// For a scenario that must change something before anything runs.
+fn boot_and_play(cluster: &Cluster, scenario: impl FnOnce() -> Result<()>) -> Result<()> {
     cluster.nodes().iter().try_for_each(|node| node.start())?;
-    let played = cluster.wait_until_up().and_then(|()| story());
+    let played = cluster.wait_until_up().and_then(|()| scenario());
     cluster
         .sandbox()
         .explain(played.and_then(|()| cluster.ensure_no_crash()))

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use tidewater_rig::{Role, Run, Store};
 
 use super::{boot_and_play, refused, reissue, tenant, under_tls};
-use crate::stage::{three_hosts, words};
+use crate::harness::{three_hosts, words};
 
 /// Has curl or etcdctl show the certificate in its directory.
 const OWN: &str = "--cert client-cert.pem --key client-key.pem";

@@ -13,7 +13,7 @@ use tidewater_ownership::{
 
 use super::rogue::{Rogue, speak, swap};
 use super::{refused, tenant, under_tls};
-use crate::stage::Stage;
+use crate::harness::ClusterExt;
 
 /// As cedar's agent would send, with every number at its largest.
 fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {

@@ -16,7 +16,7 @@ use tokio::net::TcpListener;
 
 use super::rogue::{Rogue, speak};
 use super::{refused, reissue, showing, tenant, under_tls};
-use crate::stage::{Stage, play, three_hosts, words};
+use crate::harness::{ClusterExt, run_scenario, three_hosts, words};
 
 fn authority_of(cluster: &Cluster) -> Result<PathBuf> {
     Ok(cluster.issue("operator", "rig")?.with_file_name("ca"))
@@ -212,7 +212,7 @@ fn no_operator_can_revoke_the_certificate_that_it_uses_through_any_controller() 
         .tls(true)
         .store(Store::Etcd { members: 1 })
         .controllers(2);
-    play(builder, |cluster| {
+    run_scenario(builder, |cluster| {
         let old = cluster.issue("operator", "olga")?;
         for controller in ["controller-0", "controller-1"] {
             let address = cluster.node(controller).listen_address();
@@ -264,7 +264,7 @@ fn a_revoked_controller_neither_serves_nor_leads_until_it_has_a_new_certificate(
         .tls(true)
         .store(Store::Etcd { members: 1 })
         .controllers(2);
-    play(builder, |cluster| {
+    run_scenario(builder, |cluster| {
         let first = cluster.node("controller-0");
         let second = cluster.node("controller-1");
         second.kill();

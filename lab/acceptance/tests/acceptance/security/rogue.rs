@@ -18,7 +18,7 @@ pub(super) struct Rogue<'a> {
     pub api: Client,
 }
 
-/// Runs the part of a story that speaks protocols.
+/// Runs the part of a scenario that speaks protocols.
 pub(super) fn speak<T>(part: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(1)

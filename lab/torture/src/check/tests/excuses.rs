@@ -1,6 +1,6 @@
 //! Each kind of fault excuses what it must, and nothing more.
 
-use super::story::{Story, breaches};
+use super::scenario::{Scenario, breaches};
 use crate::{
     check::Breach::*,
     history::{Content::*, Export::*, FaultKind, FaultKind::*, Order, Outcome, SECOND, Span},
@@ -11,13 +11,13 @@ use crate::{
 fn no_fault_may_lose_a_flushed_write_and_only_four_may_lose_an_unflushed_one() {
     for kind in FaultKind::all() {
         let lose = |is_flushed| {
-            breaches(|story| {
-                story.write(0, 0, Stamp(1));
+            breaches(|scenario| {
+                scenario.write(0, 0, Stamp(1));
                 if is_flushed {
-                    story.flush(0);
+                    scenario.flush(0);
                 }
-                story.fault(kind);
-                story.read_afresh("ash", Follow, &[Zero]);
+                scenario.fault(kind);
+                scenario.read_afresh("ash", Follow, &[Zero]);
             })
         };
         let is_like_a_cut =
@@ -29,13 +29,13 @@ fn no_fault_may_lose_a_flushed_write_and_only_four_may_lose_an_unflushed_one() {
 
 #[test]
 fn a_flush_that_succeeds_while_syncs_fail_must_be_true() {
-    let found = breaches(|story| {
-        let start = story.now;
-        story.write(0, 0, Stamp(1));
-        story.flush(0);
-        story.fault(FailingSyncs);
-        story.history.faults[0].span.start = start;
-        story.read_afresh("ash", Follow, &[Zero]);
+    let found = breaches(|scenario| {
+        let start = scenario.now;
+        scenario.write(0, 0, Stamp(1));
+        scenario.flush(0);
+        scenario.fault(FailingSyncs);
+        scenario.history.faults[0].span.start = start;
+        scenario.read_afresh("ash", Follow, &[Zero]);
     });
     assert_eq!(found, [HiddenLoss]);
 }
@@ -43,14 +43,14 @@ fn a_flush_that_succeeds_while_syncs_fail_must_be_true() {
 #[test]
 fn an_epoch_may_be_stale_during_a_restore_but_not_after_it() {
     let show_an_old_epoch = |is_during| {
-        breaches(|story| {
-            story.show(2, "ash", 0.0);
-            story.fault(RegistryRestored);
-            story.show(1, "ash", 0.0);
+        breaches(|scenario| {
+            scenario.show(2, "ash", 0.0);
+            scenario.fault(RegistryRestored);
+            scenario.show(1, "ash", 0.0);
             if is_during {
-                story.history.faults[0].span.end = story.tick().end;
+                scenario.history.faults[0].span.end = scenario.tick().end;
             }
-            story.show(2, "ash", 0.0);
+            scenario.show(2, "ash", 0.0);
         })
     };
     assert_eq!(show_an_old_epoch(true), []);
@@ -59,33 +59,33 @@ fn an_epoch_may_be_stale_during_a_restore_but_not_after_it() {
 
 #[test]
 fn a_restore_may_abort_only_a_move_that_was_under_way() {
-    let end = |state, between: fn(&mut Story)| {
-        breaches(|story| {
-            story.show_move("copying");
-            story.fault(RegistryLost);
-            between(story);
-            story.show_move(state);
+    let end = |state, between: fn(&mut Scenario)| {
+        breaches(|scenario| {
+            scenario.show_move("copying");
+            scenario.fault(RegistryLost);
+            between(scenario);
+            scenario.show_move(state);
         })
     };
     assert_eq!(end("aborted", |_| {}), []);
     assert_eq!(end("failed", |_| {}), [MoveFaked]);
     assert_eq!(
-        end("aborted", |story| story.show_move("copying")),
+        end("aborted", |scenario| scenario.show_move("copying")),
         [MoveFaked]
     );
     assert_eq!(
-        end("aborted", |story| story.now += 60 * SECOND),
+        end("aborted", |scenario| scenario.now += 60 * SECOND),
         [MoveFaked]
     );
 }
 
 #[test]
 fn a_move_that_a_restore_erased_explains_no_later_change_of_owner() {
-    let found = breaches(|story| {
-        story.show_move("copying");
-        story.fault(RegistryLost);
-        story.show(1, "ash", 0.0);
-        story.show(2, "birch", 0.0);
+    let found = breaches(|scenario| {
+        scenario.show_move("copying");
+        scenario.fault(RegistryLost);
+        scenario.show(1, "ash", 0.0);
+        scenario.show(2, "birch", 0.0);
     });
     assert_eq!(found, [OwnerChanged]);
 }
@@ -93,14 +93,14 @@ fn a_move_that_a_restore_erased_explains_no_later_change_of_owner() {
 #[test]
 fn a_clock_jump_is_no_reason_to_refuse_a_promotion() {
     let refuse = |of_the_owner, other| {
-        breaches(|story| {
-            story.fault(of_the_owner);
-            story.fault(other);
-            story.show(1, "ash", 0.0);
-            story.order(Order::Promote, Outcome::Refused("no".into()));
-            story.history.faults[0].span = Span {
+        breaches(|scenario| {
+            scenario.fault(of_the_owner);
+            scenario.fault(other);
+            scenario.show(1, "ash", 0.0);
+            scenario.order(Order::Promote, Outcome::Refused("no".into()));
+            scenario.history.faults[0].span = Span {
                 start: 0,
-                end: story.tick().end,
+                end: scenario.tick().end,
             };
         })
     };
@@ -111,37 +111,37 @@ fn a_clock_jump_is_no_reason_to_refuse_a_promotion() {
 
 #[test]
 fn a_wait_is_overruled_only_for_a_replica_that_was_given_up_in_this_round() {
-    let is_given_up = |host, events: fn(&mut Story)| {
-        let mut story = Story::default();
-        story.show_move_to("dogwood", "aborted", None);
-        story.disk().moves[0].value.id = "earlier".into();
-        let start = story.tick().end;
-        story.show(1, "ash", 0.0);
-        events(&mut story);
-        let end = story.tick().end;
-        replicas::was_given_up(story.disk(), host, Span { start, end })
+    let is_given_up = |host, events: fn(&mut Scenario)| {
+        let mut scenario = Scenario::default();
+        scenario.show_move_to("dogwood", "aborted", None);
+        scenario.disk().moves[0].value.id = "earlier".into();
+        let start = scenario.tick().end;
+        scenario.show(1, "ash", 0.0);
+        events(&mut scenario);
+        let end = scenario.tick().end;
+        replicas::was_given_up(scenario.disk(), host, Span { start, end })
     };
-    fn remove_standby(story: &mut Story, outcome: Outcome) {
-        story.order(Order::Other("standby remove db".into()), outcome);
+    fn remove_standby(scenario: &mut Scenario, outcome: Outcome) {
+        scenario.order(Order::Other("standby remove db".into()), outcome);
     }
     assert!(!is_given_up("cedar", |_| {}));
     assert!(!is_given_up("dogwood", |_| {}));
-    assert!(is_given_up("cedar", |story| remove_standby(
-        story,
+    assert!(is_given_up("cedar", |scenario| remove_standby(
+        scenario,
         Outcome::Done
     )));
-    assert!(!is_given_up("birch", |story| remove_standby(
-        story,
+    assert!(!is_given_up("birch", |scenario| remove_standby(
+        scenario,
         Outcome::Done
     )));
-    assert!(!is_given_up("cedar", |story| remove_standby(
-        story,
+    assert!(!is_given_up("cedar", |scenario| remove_standby(
+        scenario,
         Outcome::Refused("no".into())
     )));
-    assert!(!is_given_up("birch", |story| story.show_move("copying")));
-    assert!(is_given_up("birch", |story| story.show_move("aborted")));
-    assert!(is_given_up("birch", |story| {
-        story.show_move("copying");
-        story.order(Order::Abort("m".into()), Outcome::Done);
+    assert!(!is_given_up("birch", |scenario| scenario.show_move("copying")));
+    assert!(is_given_up("birch", |scenario| scenario.show_move("aborted")));
+    assert!(is_given_up("birch", |scenario| {
+        scenario.show_move("copying");
+        scenario.order(Order::Abort("m".into()), Outcome::Done);
     }));
 }

@@ -1,6 +1,6 @@
 //! Histories of rival attachments: each breach, and its nearest honest neighbour.
 
-use super::story::{Story, breaches};
+use super::scenario::{Scenario, breaches};
 use crate::{
     attachment::{
         AttachMode::{self, Exclusive, Force, Migrating},
@@ -14,7 +14,7 @@ use crate::{
     history::{Answer, Content::*, Export, FaultKind, NEVER, Outcome, Span},
 };
 
-impl Story {
+impl Scenario {
     fn give(&mut self, order: AttachmentOrder, outcome: Outcome, export: Option<String>) -> usize {
         let span = self.tick();
         let commands = &mut self.disk().attachment_commands;
@@ -54,45 +54,46 @@ fn refused() -> Outcome {
 
 #[test]
 fn a_second_host_needs_a_flag_unless_the_first_may_have_been_detached() {
-    let attach_birch = |mode, between: fn(&mut Story)| {
-        breaches(|story| {
-            story.attach("ash", Exclusive, 1);
-            between(story);
-            story.attach("birch", mode, 2);
+    let attach_birch = |mode, between: fn(&mut Scenario)| {
+        breaches(|scenario| {
+            scenario.attach("ash", Exclusive, 1);
+            between(scenario);
+            scenario.attach("birch", mode, 2);
         })
     };
     assert_eq!(attach_birch(Exclusive, |_| {}), [SecondAttachment]);
     assert_eq!(attach_birch(Migrating, |_| {}), []);
     assert_eq!(attach_birch(Force, |_| {}), []);
     assert_eq!(
-        attach_birch(Exclusive, |story| story.detach("ash", Outcome::Done)),
+        attach_birch(Exclusive, |scenario| scenario.detach("ash", Outcome::Done)),
         []
     );
     assert_eq!(
-        attach_birch(Exclusive, |story| story.detach("ash", unknown())),
+        attach_birch(Exclusive, |scenario| scenario.detach("ash", unknown())),
         []
     );
     assert_eq!(
-        attach_birch(Exclusive, |story| story.detach("ash", refused())),
+        attach_birch(Exclusive, |scenario| scenario.detach("ash", refused())),
         [SecondAttachment]
     );
-    let detach_another = |story: &mut Story| story.detach("cedar", Outcome::Done);
+    let detach_another = |scenario: &mut Scenario| scenario.detach("cedar", Outcome::Done);
     assert_eq!(attach_birch(Exclusive, detach_another), [SecondAttachment]);
-    let maybe_attach = |story: &mut Story| story.fail_to_attach("birch", Migrating, unknown());
+    let maybe_attach =
+        |scenario: &mut Scenario| scenario.fail_to_attach("birch", Migrating, unknown());
     assert_eq!(attach_birch(Exclusive, maybe_attach), []);
 }
 
 #[test]
 fn a_plain_export_may_not_write_while_the_disk_is_attached() {
-    let write = |answer, then: fn(&mut Story), found| {
-        breaches(|story| {
-            story.attach("ash", Exclusive, 1);
-            story.write(0, 0, Stamp(1)).answer = answer;
-            then(story);
-            story.read_afresh("ash", Export::Follow, &[found]);
+    let write = |answer, then: fn(&mut Scenario), found| {
+        breaches(|scenario| {
+            scenario.attach("ash", Exclusive, 1);
+            scenario.write(0, 0, Stamp(1)).answer = answer;
+            then(scenario);
+            scenario.read_afresh("ash", Export::Follow, &[found]);
         })
     };
-    let detach = |story: &mut Story| story.detach("ash", Outcome::Done);
+    let detach = |scenario: &mut Scenario| scenario.detach("ash", Outcome::Done);
     assert_eq!(write(Answer::Error(EPERM), |_| {}, Zero), []);
     assert_eq!(
         write(Answer::Done, detach, Stamp(1)),
@@ -108,11 +109,11 @@ fn a_plain_export_may_not_write_while_the_disk_is_attached() {
 #[test]
 fn a_plain_write_from_before_the_attachment_may_not_land_over_its_data() {
     let find = |found| {
-        breaches(|story| {
-            story.write(0, 0, Stamp(1)).answer = Answer::Abandoned;
-            let guest = story.attach("ash", Exclusive, 1);
-            story.write(guest, 0, Stamp(2));
-            story.read(guest, &[found]);
+        breaches(|scenario| {
+            scenario.write(0, 0, Stamp(1)).answer = Answer::Abandoned;
+            let guest = scenario.attach("ash", Exclusive, 1);
+            scenario.write(guest, 0, Stamp(2));
+            scenario.read(guest, &[found]);
         })
     };
     assert_eq!(find(Stamp(2)), []);
@@ -123,16 +124,16 @@ fn a_plain_write_from_before_the_attachment_may_not_land_over_its_data() {
 fn a_forced_fence_holds_through_every_fault_once_the_command_has_exited_0() {
     for fault in FaultKind::all() {
         let write = |is_forced, answer, found| {
-            breaches(|story| {
-                let old = story.attach("ash", Exclusive, 1);
+            breaches(|scenario| {
+                let old = scenario.attach("ash", Exclusive, 1);
                 if is_forced {
-                    story.attach("birch", Force, 2);
+                    scenario.attach("birch", Force, 2);
                 } else {
-                    story.fail_to_attach("birch", Force, unknown());
+                    scenario.fail_to_attach("birch", Force, unknown());
                 }
-                story.fault(fault);
-                story.write(old, 0, Stamp(1)).answer = answer;
-                story.read_afresh("ash", Export::Follow, &[found]);
+                scenario.fault(fault);
+                scenario.write(old, 0, Stamp(1)).answer = answer;
+                scenario.read_afresh("ash", Export::Follow, &[found]);
             })
         };
         assert_eq!(write(true, Answer::Error(EPERM), Zero), []);
@@ -151,17 +152,18 @@ fn a_forced_fence_holds_through_every_fault_once_the_command_has_exited_0() {
 
 #[test]
 fn a_migration_fences_the_old_guest_at_the_newcomers_first_write() {
-    let old_guest_writes = |newcomer_does: fn(&mut Story, usize), answer| {
-        breaches(|story| {
-            let old = story.attach("ash", Exclusive, 1);
-            let newcomer = story.attach("birch", Migrating, 2);
-            newcomer_does(story, newcomer);
-            story.write(old, 0, Stamp(1)).answer = answer;
+    let old_guest_writes = |newcomer_does: fn(&mut Scenario, usize), answer| {
+        breaches(|scenario| {
+            let old = scenario.attach("ash", Exclusive, 1);
+            let newcomer = scenario.attach("birch", Migrating, 2);
+            newcomer_does(scenario, newcomer);
+            scenario.write(old, 0, Stamp(1)).answer = answer;
         })
     };
-    let flush = |story: &mut Story, on| story.flush(on);
-    let write = |story: &mut Story, on| story.write(on, 1, Stamp(2)).answer = Answer::Done;
-    let try_write = |story: &mut Story, on| story.write(on, 1, Stamp(2)).answer = Answer::Dropped;
+    let flush = |scenario: &mut Scenario, on| scenario.flush(on);
+    let write = |scenario: &mut Scenario, on| scenario.write(on, 1, Stamp(2)).answer = Answer::Done;
+    let try_write =
+        |scenario: &mut Scenario, on| scenario.write(on, 1, Stamp(2)).answer = Answer::Dropped;
     assert_eq!(old_guest_writes(flush, Answer::Done), []);
     assert_eq!(
         old_guest_writes(flush, Answer::Error(EPERM)),
@@ -177,13 +179,13 @@ fn a_migration_fences_the_old_guest_at_the_newcomers_first_write() {
 fn an_earlier_write_may_land_but_not_over_the_successors_data() {
     for mode in [Force, Migrating] {
         let find = |found: [_; 2]| {
-            breaches(|story| {
-                let old = story.attach("ash", Exclusive, 1);
-                story.write(old, 0, Stamp(1)).answer = Answer::Abandoned;
-                story.write(old, 1, Stamp(2)).answer = Answer::Abandoned;
-                let successor = story.attach("birch", mode, 2);
-                story.write(successor, 0, Stamp(3));
-                story.read(successor, &found);
+            breaches(|scenario| {
+                let old = scenario.attach("ash", Exclusive, 1);
+                scenario.write(old, 0, Stamp(1)).answer = Answer::Abandoned;
+                scenario.write(old, 1, Stamp(2)).answer = Answer::Abandoned;
+                let successor = scenario.attach("birch", mode, 2);
+                scenario.write(successor, 0, Stamp(3));
+                scenario.read(successor, &found);
             })
         };
         assert_eq!(find([Stamp(3), Stamp(2)]), []);
@@ -194,14 +196,14 @@ fn an_earlier_write_may_land_but_not_over_the_successors_data() {
 #[test]
 fn attachments_of_unknown_age_may_not_write_in_turns() {
     let write_in_order = |order: &[usize]| {
-        breaches(|story| {
-            story.fail_to_attach("ash", Exclusive, unknown());
+        breaches(|scenario| {
+            scenario.fail_to_attach("ash", Exclusive, unknown());
             let guests = [
-                story.attach("birch", Migrating, 2),
-                story.attach("ash", Exclusive, 1),
+                scenario.attach("birch", Migrating, 2),
+                scenario.attach("ash", Exclusive, 1),
             ];
             for (stamp, guest) in (1..).zip(order) {
-                story.write(guests[*guest], 0, Stamp(stamp));
+                scenario.write(guests[*guest], 0, Stamp(stamp));
             }
         })
     };
@@ -212,11 +214,11 @@ fn attachments_of_unknown_age_may_not_write_in_turns() {
 #[test]
 fn attaching_a_fenced_host_again_does_not_revive_its_old_attachment() {
     let write_through = |number| {
-        breaches(|story| {
-            story.attach("ash", Exclusive, 1);
-            story.attach("birch", Force, 2);
-            let guest = story.attach("ash", Force, number);
-            story.write(guest, 0, Stamp(1));
+        breaches(|scenario| {
+            scenario.attach("ash", Exclusive, 1);
+            scenario.attach("birch", Force, 2);
+            let guest = scenario.attach("ash", Force, number);
+            scenario.write(guest, 0, Stamp(1));
         })
     };
     assert_eq!(write_through(3), []);
@@ -225,74 +227,76 @@ fn attaching_a_fenced_host_again_does_not_revive_its_old_attachment() {
 
 #[test]
 fn a_live_attachment_is_neither_replaced_nor_disturbed() {
-    let after_attaching = |then: fn(&mut Story, usize)| {
-        breaches(|story| {
-            story.history.calms.push(Span {
+    let after_attaching = |then: fn(&mut Scenario, usize)| {
+        breaches(|scenario| {
+            scenario.history.calms.push(Span {
                 start: 0,
                 end: NEVER,
             });
-            let guest = story.attach("ash", Exclusive, 1);
-            story.write(guest, 0, Stamp(1));
-            then(story, guest);
+            let guest = scenario.attach("ash", Exclusive, 1);
+            scenario.write(guest, 0, Stamp(1));
+            then(scenario, guest);
         })
     };
-    let attach_again = |story: &mut Story, guest| {
-        story.attach("ash", Exclusive, 1);
-        story.write(guest, 0, Stamp(2));
+    let attach_again = |scenario: &mut Scenario, guest| {
+        scenario.attach("ash", Exclusive, 1);
+        scenario.write(guest, 0, Stamp(2));
     };
     assert_eq!(after_attaching(attach_again), []);
-    let replace = |story: &mut Story, _| {
-        story.attach("ash", Exclusive, 2);
+    let replace = |scenario: &mut Scenario, _| {
+        scenario.attach("ash", Exclusive, 2);
     };
     assert_eq!(after_attaching(replace), [WronglyFenced]);
-    let drop_guest = |story: &mut Story, on| story.write(on, 0, Stamp(2)).answer = Answer::Dropped;
+    let drop_guest =
+        |scenario: &mut Scenario, on| scenario.write(on, 0, Stamp(2)).answer = Answer::Dropped;
     assert_eq!(after_attaching(drop_guest), [GuestDisturbed]);
     assert_eq!(
-        after_attaching(|story, guest| story.read(guest, &[Zero])),
+        after_attaching(|scenario, guest| scenario.read(guest, &[Zero])),
         [LostWrite]
     );
 }
 
 #[test]
 fn a_plain_write_may_be_refused_in_a_calm_only_while_an_attachment_may_exist() {
-    let fail_after = |error, commands: fn(&mut Story)| {
-        breaches(|story| {
-            story.history.calms.push(Span {
+    let fail_after = |error, commands: fn(&mut Scenario)| {
+        breaches(|scenario| {
+            scenario.history.calms.push(Span {
                 start: 0,
                 end: NEVER,
             });
-            story.write(0, 0, Stamp(1));
-            commands(story);
-            story.write(0, 0, Stamp(2)).answer = Answer::Error(error);
+            scenario.write(0, 0, Stamp(1));
+            commands(scenario);
+            scenario.write(0, 0, Stamp(2)).answer = Answer::Error(error);
         })
     };
-    let attach = |story: &mut Story| {
-        story.attach("ash", Exclusive, 1);
+    let attach = |scenario: &mut Scenario| {
+        scenario.attach("ash", Exclusive, 1);
     };
     assert_eq!(fail_after(EPERM, |_| {}), [GuestDisturbed]);
     assert_eq!(fail_after(EPERM, attach), []);
     assert_eq!(fail_after(EIO, attach), [GuestDisturbed]);
 
-    let maybe_attach = |story: &mut Story| story.fail_to_attach("ash", Exclusive, unknown());
+    let maybe_attach =
+        |scenario: &mut Scenario| scenario.fail_to_attach("ash", Exclusive, unknown());
     assert_eq!(fail_after(EPERM, maybe_attach), []);
     // This attachment may have taken effect while the write was on its way.
     assert_eq!(fail_after(EIO, maybe_attach), []);
 
-    let attach_and_detach = |story: &mut Story| {
-        story.attach("ash", Exclusive, 1);
-        story.attach("birch", Force, 2);
-        story.detach("birch", Outcome::Done);
+    let attach_and_detach = |scenario: &mut Scenario| {
+        scenario.attach("ash", Exclusive, 1);
+        scenario.attach("birch", Force, 2);
+        scenario.detach("birch", Outcome::Done);
     };
     assert_eq!(fail_after(EPERM, attach_and_detach), [GuestDisturbed]);
-    let detach_one_of_two = |story: &mut Story| {
-        story.attach("ash", Exclusive, 1);
-        story.attach("birch", Migrating, 2);
-        story.detach("birch", Outcome::Done);
+    let detach_one_of_two = |scenario: &mut Scenario| {
+        scenario.attach("ash", Exclusive, 1);
+        scenario.attach("birch", Migrating, 2);
+        scenario.detach("birch", Outcome::Done);
     };
     assert_eq!(fail_after(EPERM, detach_one_of_two), []);
-    let maybe_detach = |story: &mut Story| {
-        story.attach("ash", Exclusive, 1);
-        story.detach("ash", unknown());
+    let maybe_detach = |scenario: &mut Scenario| {
+        scenario.attach("ash", Exclusive, 1);
+        scenario.detach("ash", unknown());
     };
     assert_eq!(fail_after(EPERM, maybe_detach), []);
 }
@@ -300,11 +304,11 @@ fn a_plain_write_may_be_refused_in_a_calm_only_while_an_attachment_may_exist() {
 #[test]
 fn a_command_with_an_unknown_outcome_may_take_effect_late_but_not_for_ever() {
     let refuse_after = |wait| {
-        breaches(|story| {
-            story.fail_to_attach("birch", Force, unknown());
-            story.now += wait;
-            let guest = story.attach("ash", Force, 1);
-            story.write(guest, 0, Stamp(1)).answer = Answer::Error(EPERM);
+        breaches(|scenario| {
+            scenario.fail_to_attach("birch", Force, unknown());
+            scenario.now += wait;
+            let guest = scenario.attach("ash", Force, 1);
+            scenario.write(guest, 0, Stamp(1)).answer = Answer::Error(EPERM);
         })
     };
     assert_eq!(refuse_after(0), []);
@@ -314,14 +318,14 @@ fn a_command_with_an_unknown_outcome_may_take_effect_late_but_not_for_ever() {
 #[test]
 fn a_refusal_proves_nothing_if_the_registry_was_replaced_during_the_command() {
     let write_after_refused_detach = |is_during_restore| {
-        breaches(|story| {
-            story.attach("ash", Exclusive, 1);
-            story.fault(FaultKind::RegistryLost);
-            story.detach("ash", refused());
+        breaches(|scenario| {
+            scenario.attach("ash", Exclusive, 1);
+            scenario.fault(FaultKind::RegistryLost);
+            scenario.detach("ash", refused());
             if is_during_restore {
-                story.history.faults[0].span.end = story.now;
+                scenario.history.faults[0].span.end = scenario.now;
             }
-            story.write(0, 0, Stamp(1));
+            scenario.write(0, 0, Stamp(1));
         })
     };
     assert_eq!(write_after_refused_detach(true), []);
@@ -331,9 +335,9 @@ fn a_refusal_proves_nothing_if_the_registry_was_replaced_during_the_command() {
 #[test]
 fn an_attached_disk_is_not_deleted_without_force() {
     let delete = |is_detached, outcome| {
-        breaches(|story| {
-            story.attach("ash", Exclusive, 1);
-            story.detach(
+        breaches(|scenario| {
+            scenario.attach("ash", Exclusive, 1);
+            scenario.detach(
                 "ash",
                 if is_detached {
                     Outcome::Done
@@ -341,7 +345,7 @@ fn an_attached_disk_is_not_deleted_without_force() {
                     refused()
                 },
             );
-            story.give(AttachmentOrder::Delete, outcome, None);
+            scenario.give(AttachmentOrder::Delete, outcome, None);
         })
     };
     assert_eq!(delete(false, refused()), []);
@@ -351,16 +355,16 @@ fn an_attached_disk_is_not_deleted_without_force() {
 
 #[test]
 fn only_proved_fences_are_counted() -> anyhow::Result<()> {
-    let mut story = Story::default();
-    story.attach("ash", Exclusive, 1);
-    story.attach("birch", Force, 2);
-    let newcomer = story.attach("cedar", Migrating, 3);
-    story.write(newcomer, 0, Stamp(1));
-    story.attach("ash", Migrating, 4);
-    story.fail_to_attach("birch", Force, unknown());
+    let mut scenario = Scenario::default();
+    scenario.attach("ash", Exclusive, 1);
+    scenario.attach("birch", Force, 2);
+    let newcomer = scenario.attach("cedar", Migrating, 3);
+    scenario.write(newcomer, 0, Stamp(1));
+    scenario.attach("ash", Migrating, 4);
+    scenario.fail_to_attach("birch", Force, unknown());
     let targets = "fences=3,fences:forced=1,fences:by-first-write=1".parse()?;
     assert_eq!(
-        Counts::of(&story.history).shortfalls(&targets),
+        Counts::of(&scenario.history).shortfalls(&targets),
         ["2 fences, of 3"]
     );
     Ok(())

@@ -2,9 +2,9 @@
 
 mod excuses;
 mod fences;
-mod story;
+mod scenario;
 
-use self::story::{Story, breaches};
+use self::scenario::{Scenario, breaches};
 use super::{Breach::*, *};
 use crate::history::{
     Action, Content, Content::*, Export::*, FaultKind, Order, Outcome, Recovery, SECOND, Seen, Span,
@@ -13,8 +13,8 @@ use crate::history::{
 #[test]
 fn only_a_power_cut_may_lose_a_write_and_only_an_unflushed_one() {
     let lose = |is_flushed, fua, fault| {
-        breaches(|story| {
-            story.ask(
+        breaches(|scenario| {
+            scenario.ask(
                 0,
                 Action::Write {
                     sectors: 0..1,
@@ -24,13 +24,13 @@ fn only_a_power_cut_may_lose_a_write_and_only_an_unflushed_one() {
                 Answer::Done,
             );
             if is_flushed {
-                let other = story.open("ash", Copy);
-                story.flush(other);
+                let other = scenario.open("ash", Copy);
+                scenario.flush(other);
             }
-            story.fault(fault);
-            let after = story.open("ash", Follow);
-            story.flush(after);
-            story.read(after, &[Zero]);
+            scenario.fault(fault);
+            let after = scenario.open("ash", Follow);
+            scenario.flush(after);
+            scenario.read(after, &[Zero]);
         })
     };
     assert_eq!(lose(false, false, FaultKind::PowerCut), []);
@@ -47,18 +47,21 @@ fn only_a_power_cut_may_lose_a_write_and_only_an_unflushed_one() {
 
 #[test]
 fn a_surviving_connection_may_not_hide_a_loss() {
-    let after_a_cut = |then: fn(&mut Story)| {
-        breaches(|story| {
-            story.write(0, 0, Stamp(1));
-            story.fault(FaultKind::PowerCut);
-            then(story);
+    let after_a_cut = |then: fn(&mut Scenario)| {
+        breaches(|scenario| {
+            scenario.write(0, 0, Stamp(1));
+            scenario.fault(FaultKind::PowerCut);
+            then(scenario);
         })
     };
-    assert_eq!(after_a_cut(|story| story.read(0, &[Stamp(1)])), []);
-    assert_eq!(after_a_cut(|story| story.read(0, &[Zero])), [HiddenLoss]);
-    let flush_then_look = |story: &mut Story| {
-        story.flush(0);
-        story.read_afresh("ash", Copy, &[Zero]);
+    assert_eq!(after_a_cut(|scenario| scenario.read(0, &[Stamp(1)])), []);
+    assert_eq!(
+        after_a_cut(|scenario| scenario.read(0, &[Zero])),
+        [HiddenLoss]
+    );
+    let flush_then_look = |scenario: &mut Scenario| {
+        scenario.flush(0);
+        scenario.read_afresh("ash", Copy, &[Zero]);
     };
     assert_eq!(after_a_cut(flush_then_look), [HiddenLoss]);
 }
@@ -66,10 +69,10 @@ fn a_surviving_connection_may_not_hide_a_loss() {
 #[test]
 fn a_write_may_land_late_only_if_it_failed_and_never_if_it_was_refused() {
     let land_late = |answer| {
-        breaches(|story| {
-            story.write(0, 0, Stamp(1)).answer = answer;
-            story.write(0, 0, Stamp(2));
-            story.read(0, &[Stamp(1)]);
+        breaches(|scenario| {
+            scenario.write(0, 0, Stamp(1)).answer = answer;
+            scenario.write(0, 0, Stamp(2));
+            scenario.read(0, &[Stamp(1)]);
         })
     };
     assert_eq!(land_late(Answer::Dropped), []);
@@ -81,10 +84,10 @@ fn a_write_may_land_late_only_if_it_failed_and_never_if_it_was_refused() {
 #[test]
 fn trimmed_sectors_read_as_zeroes_and_none_as_what_nobody_wrote() {
     let after_a_trim = |found| {
-        breaches(|story| {
-            story.write(0, 0, Stamp(1));
-            story.write(0, 0, Zero);
-            story.read(0, &[found]);
+        breaches(|scenario| {
+            scenario.write(0, 0, Stamp(1));
+            scenario.write(0, 0, Zero);
+            scenario.read(0, &[found]);
         })
     };
     assert_eq!(after_a_trim(Zero), []);
@@ -96,11 +99,11 @@ fn trimmed_sectors_read_as_zeroes_and_none_as_what_nobody_wrote() {
 #[test]
 fn racing_writes_may_land_in_either_order_but_in_the_same_on_every_copy() {
     let read_twice = |first, second| {
-        breaches(|story| {
-            story.write(0, 0, Stamp(1)).span.end += 10;
-            story.write(0, 0, Stamp(2));
-            story.read(0, &[first]);
-            story.read(0, &[second]);
+        breaches(|scenario| {
+            scenario.write(0, 0, Stamp(1)).span.end += 10;
+            scenario.write(0, 0, Stamp(2));
+            scenario.read(0, &[first]);
+            scenario.read(0, &[second]);
         })
     };
     assert_eq!(read_twice(Stamp(1), Stamp(1)), []);
@@ -111,11 +114,11 @@ fn racing_writes_may_land_in_either_order_but_in_the_same_on_every_copy() {
 #[test]
 fn only_the_owner_serves_its_copy() {
     let use_copy = |host, export| {
-        breaches(|story| {
-            let rogue = story.open(host, export);
-            story.write(rogue, 1, Stamp(1));
-            story.read(rogue, &[Zero]);
-            story.show(1, "ash", 0.0);
+        breaches(|scenario| {
+            let rogue = scenario.open(host, export);
+            scenario.write(rogue, 1, Stamp(1));
+            scenario.read(rogue, &[Zero]);
+            scenario.show(1, "ash", 0.0);
         })
     };
     assert_eq!(use_copy("ash", Copy), []);
@@ -127,10 +130,10 @@ fn only_the_owner_serves_its_copy() {
 #[test]
 fn a_former_owner_serves_a_point_only_if_its_standby_took_over() {
     let read_the_former_owner = |epoch, successor| {
-        breaches(|story| {
-            story.order(Order::Promote, Outcome::Done);
-            story.read_afresh("ash", Frozen, &[Zero]);
-            story.show(epoch, successor, 0.0);
+        breaches(|scenario| {
+            scenario.order(Order::Promote, Outcome::Done);
+            scenario.read_afresh("ash", Frozen, &[Zero]);
+            scenario.show(epoch, successor, 0.0);
         })
     };
     assert_eq!(read_the_former_owner(2, "cedar"), []);
@@ -140,22 +143,23 @@ fn a_former_owner_serves_a_point_only_if_its_standby_took_over() {
 
 #[test]
 fn an_unseen_epoch_makes_a_standby_of_the_owner_only_after_a_promotion_or_a_move_to_the_standby() {
-    let read_ash = |before: fn(&mut Story), after: fn(&mut Story)| {
-        breaches(|story| {
-            before(story);
-            story.read_afresh("ash", Frozen, &[Zero]);
-            story.show(4, "ash", 0.0);
-            after(story);
+    let read_ash = |before: fn(&mut Scenario), after: fn(&mut Scenario)| {
+        breaches(|scenario| {
+            before(scenario);
+            scenario.read_afresh("ash", Frozen, &[Zero]);
+            scenario.show(4, "ash", 0.0);
+            after(scenario);
         })
     };
-    let nothing = |_: &mut Story| {};
-    let promote = |story: &mut Story| story.order(Order::Promote, Outcome::Done);
-    let refuse = |story: &mut Story| story.order(Order::Promote, Outcome::Refused("no".into()));
-    let to_the_standby = |story: &mut Story| {
-        story.show_move_to("cedar", "ready", None);
-        story.show_move_to("cedar", "switching", None);
+    let nothing = |_: &mut Scenario| {};
+    let promote = |scenario: &mut Scenario| scenario.order(Order::Promote, Outcome::Done);
+    let refuse =
+        |scenario: &mut Scenario| scenario.order(Order::Promote, Outcome::Refused("no".into()));
+    let to_the_standby = |scenario: &mut Scenario| {
+        scenario.show_move_to("cedar", "ready", None);
+        scenario.show_move_to("cedar", "switching", None);
     };
-    let elsewhere = |story: &mut Story| story.show_move("switching");
+    let elsewhere = |scenario: &mut Scenario| scenario.show_move("switching");
     assert_eq!(read_ash(promote, nothing), []);
     assert_eq!(read_ash(to_the_standby, nothing), []);
     assert_eq!(read_ash(nothing, nothing), [StaleCopyRead]);
@@ -167,19 +171,19 @@ fn an_unseen_epoch_makes_a_standby_of_the_owner_only_after_a_promotion_or_a_move
 
 #[test]
 fn a_move_that_was_undecided_afterwards_does_not_explain_a_new_owner() {
-    let found = breaches(|story| {
-        story.show(2, "birch", 0.0);
-        story.show_move("copying");
+    let found = breaches(|scenario| {
+        scenario.show(2, "birch", 0.0);
+        scenario.show_move("copying");
     });
     assert_eq!(found, [OwnerChanged]);
 }
 
 #[test]
 fn epochs_only_rise_and_have_one_owner() {
-    assert_eq!(breaches(|story| story.show(2, "ash", 0.0)), []);
-    assert_eq!(breaches(|story| story.show(0, "ash", 0.0)), [Epoch]);
+    assert_eq!(breaches(|scenario| scenario.show(2, "ash", 0.0)), []);
+    assert_eq!(breaches(|scenario| scenario.show(0, "ash", 0.0)), [Epoch]);
     assert_eq!(
-        breaches(|story| story.show(1, "birch", 0.0)),
+        breaches(|scenario| scenario.show(1, "birch", 0.0)),
         [Epoch, OwnerChanged]
     );
 }
@@ -187,12 +191,12 @@ fn epochs_only_rise_and_have_one_owner() {
 #[test]
 fn a_move_ends_as_it_is_said_to() {
     let end = |order: fn(String) -> Order, state, owner| {
-        breaches(|story| {
-            story.order(Order::Hold("m".into()), Outcome::Done);
-            story.show_move("ready");
-            story.order(order("m".into()), Outcome::Done);
-            story.show_move(state);
-            story.show(2, owner, 0.0);
+        breaches(|scenario| {
+            scenario.order(Order::Hold("m".into()), Outcome::Done);
+            scenario.show_move("ready");
+            scenario.order(order("m".into()), Outcome::Done);
+            scenario.show_move(state);
+            scenario.show(2, owner, 0.0);
         })
     };
     assert_eq!(end(Order::Complete, "completed", "birch"), []);
@@ -208,10 +212,10 @@ fn a_move_ends_as_it_is_said_to() {
 #[test]
 fn deleting_a_disk_aborts_its_move_and_says_so() {
     let end_after = |order: &str, outcome, state, error| {
-        breaches(|story| {
-            story.show_move("copying");
-            story.order(Order::Other(order.into()), outcome);
-            story.show_move_to("birch", state, error);
+        breaches(|scenario| {
+            scenario.show_move("copying");
+            scenario.order(Order::Other(order.into()), outcome);
+            scenario.show_move_to("birch", state, error);
         })
     };
     let delete = "disk delete db";
@@ -235,12 +239,12 @@ fn deleting_a_disk_aborts_its_move_and_says_so() {
 #[test]
 fn a_refused_promotion_ends_its_own_move_and_no_other() {
     let end_move = |host: &str, state, error: Option<&str>| {
-        breaches(|story| {
-            story.order(
+        breaches(|scenario| {
+            scenario.order(
                 Order::Promote,
                 Outcome::Refused("cannot promote: cedar went down".into()),
             );
-            story.show_move_to(host, state, error);
+            scenario.show_move_to(host, state, error);
         })
     };
     let quoted = Some("cedar went down");
@@ -255,14 +259,14 @@ fn a_refused_promotion_ends_its_own_move_and_no_other() {
 #[test]
 fn a_standby_shows_one_point_that_respects_flush_order() {
     let images = |is_flushed, images: &[[Content; 2]]| {
-        breaches(|story| {
-            story.write(0, 0, Stamp(1));
+        breaches(|scenario| {
+            scenario.write(0, 0, Stamp(1));
             if is_flushed {
-                story.flush(0);
+                scenario.flush(0);
             }
-            story.write(0, 1, Stamp(2));
-            let reader = story.open("cedar", Frozen);
-            images.iter().for_each(|image| story.read(reader, image));
+            scenario.write(0, 1, Stamp(2));
+            let reader = scenario.open("cedar", Frozen);
+            images.iter().for_each(|image| scenario.read(reader, image));
         })
     };
     assert_eq!(images(true, &[[Stamp(1), Zero]]), []);
@@ -276,14 +280,14 @@ fn a_standby_shows_one_point_that_respects_flush_order() {
 
 #[test]
 fn a_standby_may_not_keep_a_write_that_its_owner_lost() {
-    let found = breaches(|story| {
-        story.write(0, 0, Stamp(1));
-        story.fault(FaultKind::PowerCut);
-        let guest = story.open("ash", Follow);
-        story.read(guest, &[Zero]);
-        story.flush(guest);
-        story.write(guest, 1, Stamp(2));
-        story.read_afresh("cedar", Frozen, &[Stamp(1), Stamp(2)]);
+    let found = breaches(|scenario| {
+        scenario.write(0, 0, Stamp(1));
+        scenario.fault(FaultKind::PowerCut);
+        let guest = scenario.open("ash", Follow);
+        scenario.read(guest, &[Zero]);
+        scenario.flush(guest);
+        scenario.write(guest, 1, Stamp(2));
+        scenario.read_afresh("cedar", Frozen, &[Stamp(1), Stamp(2)]);
     });
     assert_eq!(found, [Diverged]);
 }
@@ -291,11 +295,11 @@ fn a_standby_may_not_keep_a_write_that_its_owner_lost() {
 #[test]
 fn lag_is_never_under_reported() {
     let report = |lag_seconds| {
-        breaches(|story| {
-            story.write(0, 0, Stamp(1));
-            story.now += 2 * SECOND;
-            story.show(1, "ash", lag_seconds);
-            story.read_afresh("cedar", Frozen, &[Zero]);
+        breaches(|scenario| {
+            scenario.write(0, 0, Stamp(1));
+            scenario.now += 2 * SECOND;
+            scenario.show(1, "ash", lag_seconds);
+            scenario.read_afresh("cedar", Frozen, &[Zero]);
         })
     };
     assert_eq!(report(2.1), []);
@@ -305,12 +309,12 @@ fn lag_is_never_under_reported() {
 #[test]
 fn lag_past_five_seconds_raises_an_alert_within_two() {
     let look_after = |wait, value| {
-        breaches(|story| {
-            story.show(1, "ash", 5.1);
-            story.now += wait;
-            let span = story.tick();
-            story.disk().lag_alerts.push(Seen { span, value });
-            story.show(1, "ash", 8.1);
+        breaches(|scenario| {
+            scenario.show(1, "ash", 5.1);
+            scenario.now += wait;
+            let span = scenario.tick();
+            scenario.disk().lag_alerts.push(Seen { span, value });
+            scenario.show(1, "ash", 8.1);
         })
     };
     assert_eq!(look_after(SECOND, false), []);
@@ -320,11 +324,11 @@ fn lag_past_five_seconds_raises_an_alert_within_two() {
 
 #[test]
 fn a_current_sync_standby_of_a_dead_owner_is_promoted() {
-    let found = breaches(|story| {
-        story.fault(FaultKind::Kill);
-        story.history.faults[0].span.end += SECOND;
-        story.show(1, "ash", 0.0);
-        story.order(Order::Promote, Outcome::Refused("no".into()));
+    let found = breaches(|scenario| {
+        scenario.fault(FaultKind::Kill);
+        scenario.history.faults[0].span.end += SECOND;
+        scenario.show(1, "ash", 0.0);
+        scenario.order(Order::Promote, Outcome::Refused("no".into()));
     });
     assert_eq!(found, [PromotionRefused]);
 }
@@ -332,13 +336,13 @@ fn a_current_sync_standby_of_a_dead_owner_is_promoted() {
 #[test]
 fn without_faults_a_guest_sees_no_error() {
     let fail = |calm_end| {
-        breaches(|story| {
-            story.history.calms.push(Span {
+        breaches(|scenario| {
+            scenario.history.calms.push(Span {
                 start: 0,
                 end: calm_end,
             });
-            story.flush(0);
-            story.write(0, 0, Stamp(1)).answer = Answer::Dropped;
+            scenario.flush(0);
+            scenario.write(0, 0, Stamp(1)).answer = Answer::Dropped;
         })
     };
     assert_eq!(fail(1), []);
@@ -353,7 +357,7 @@ fn recovery_takes_thirty_seconds_at_most() {
             disk: None,
             still_wrong,
         };
-        breaches(|story| story.history.recoveries.push(recovery))
+        breaches(|scenario| scenario.history.recoveries.push(recovery))
     };
     assert_eq!(recover(29 * SECOND, None), []);
     assert_eq!(recover(31 * SECOND, None), [NoRecovery]);
@@ -375,17 +379,17 @@ fn a_run_in_which_nothing_happened_falls_short() {
 #[test]
 fn a_stale_copys_host_serves_a_point_only_if_evacuations_sent_the_standby_there_and_on() {
     let read_birch = |before: &[&str], after: &[&str], is_still_there| {
-        breaches(|story| {
-            story.with_stale_copy("birch");
-            before.iter().for_each(|host| story.evacuate(host));
-            story.read_afresh("birch", Frozen, &[Zero]);
-            after.iter().for_each(|host| story.evacuate(host));
-            story.show(1, "ash", 0.0);
+        breaches(|scenario| {
+            scenario.with_stale_copy("birch");
+            before.iter().for_each(|host| scenario.evacuate(host));
+            scenario.read_afresh("birch", Frozen, &[Zero]);
+            after.iter().for_each(|host| scenario.evacuate(host));
+            scenario.show(1, "ash", 0.0);
             if is_still_there {
-                story.with_stale_copy("birch");
+                scenario.with_stale_copy("birch");
             }
             // An old move that is first listed now changes nothing.
-            story.show_move("completed");
+            scenario.show_move("completed");
         })
     };
     assert_eq!(read_birch(&["cedar"], &["birch"], false), []);

@@ -6,11 +6,11 @@ use anyhow::{Result, ensure};
 use tidewater_acceptance::{Guest, Layout, Pattern};
 use tidewater_rig::{MoveState, Role, TIMEOUT, wait_until};
 
-use crate::stage::{GIB, MIB, Stage, play, story, three_hosts};
+use crate::harness::{ClusterExt, GIB, MIB, run_scenario, three_hosts, with_cluster};
 
 #[test]
 fn a_stalled_destination_does_not_hold_the_guest() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         let mut writing =
             guest.start(&cluster.node("ash").follow_uri("db"), Pattern::FlushHeavy)?;
@@ -30,7 +30,7 @@ fn a_stalled_destination_does_not_hold_the_guest() -> Result<()> {
 
 #[test]
 fn a_move_gives_up_on_a_destination_that_stays_away() -> Result<()> {
-    story(|cluster| {
+    with_cluster(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         let mut writing = guest.start(&cluster.node("ash").copy_uri("db"), Pattern::Random)?;
         let job = cluster
@@ -55,7 +55,7 @@ fn a_move_gives_up_on_a_destination_that_stays_away() -> Result<()> {
 #[test]
 fn stale_and_abandoned_copies_expire_but_an_imported_image_stays() -> Result<()> {
     let retention = ["--keep-stale=1s", "--keep-abandoned=1s"];
-    play(
+    run_scenario(
         three_hosts()?.args(Role::Controller, &retention),
         |cluster| {
             let imported = cluster.node("ash").import_dir().join("old.raw");

@@ -25,7 +25,7 @@ use crate::{
 /// Makes a guest's certificates for a disk, or none in an insecure cluster.
 pub(crate) type Issuer<'a> = &'a (dyn Fn(&str) -> Result<Option<PathBuf>> + Sync);
 
-pub(crate) struct Stage<'a> {
+pub(crate) struct Harness<'a> {
     pub(crate) cli: Cli,
     /// Each host's `--nbd`.
     pub(crate) hosts: BTreeMap<String, SocketAddr>,
@@ -39,8 +39,8 @@ pub(crate) struct Stage<'a> {
     /// What time 0 was on the clock that stamps the logs.
     pub(crate) began_at: SystemTime,
     began: Instant,
-    ambush: Mutex<Ambush>,
-    ambush_changed: Condvar,
+    aim_slot: Mutex<AimSlot>,
+    aim_slot_changed: Condvar,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,7 +73,7 @@ pub(crate) enum Aim {
 }
 
 #[derive(Default)]
-struct Ambush {
+struct AimSlot {
     is_set: bool,
     aim: Option<Aim>,
 }
@@ -109,7 +109,7 @@ pub(crate) fn sleep_ms(milliseconds: u64) {
     thread::sleep(Duration::from_millis(milliseconds));
 }
 
-impl<'a> Stage<'a> {
+impl<'a> Harness<'a> {
     pub(crate) fn new(cli: &Cli, hosts: BTreeMap<String, SocketAddr>, issuer: Issuer<'a>) -> Self {
         Self {
             cli: cli.with_timeout(Duration::from_secs(15)),
@@ -121,8 +121,8 @@ impl<'a> Stage<'a> {
             operating: RwLock::default(),
             began_at: SystemTime::now(),
             began: Instant::now(),
-            ambush: Mutex::default(),
-            ambush_changed: Condvar::new(),
+            aim_slot: Mutex::default(),
+            aim_slot_changed: Condvar::new(),
         }
     }
 
@@ -152,12 +152,12 @@ impl<'a> Stage<'a> {
     }
 
     /// Waits until operators may give commands. One holds the result while it gives them.
-    pub(crate) fn await_turn(&self) -> (Phase, RwLockReadGuard<'_, ()>) {
+    pub(crate) fn await_permit(&self) -> (Phase, RwLockReadGuard<'_, ()>) {
         loop {
-            let turn = self.operating.read();
+            let permit = self.operating.read();
             match self.phase() {
-                Phase::OperatorsStopped => drop(turn),
-                phase => return (phase, turn),
+                Phase::OperatorsStopped => drop(permit),
+                phase => return (phase, permit),
             }
             sleep_ms(20);
         }
@@ -245,23 +245,26 @@ impl<'a> Stage<'a> {
 
     /// Offers a target. True if a fault was lying in wait, and is now about to strike.
     pub(crate) fn offer(&self, aim: Aim) -> bool {
-        let mut ambush = self.ambush.lock();
-        let is_taken = ambush.is_set && ambush.aim.is_none();
+        let mut aim_slot = self.aim_slot.lock();
+        let is_taken = aim_slot.is_set && aim_slot.aim.is_none();
         if is_taken {
-            ambush.aim = Some(aim);
-            self.ambush_changed.notify_one();
+            aim_slot.aim = Some(aim);
+            self.aim_slot_changed.notify_one();
         }
         is_taken
     }
 
     /// Lies in wait for a target, unless another fault already does.
     pub(crate) fn await_aim(&self, timeout: Duration) -> Option<Aim> {
-        let mut ambush = self.ambush.lock();
-        if std::mem::replace(&mut ambush.is_set, true) {
+        let mut aim_slot = self.aim_slot.lock();
+        if std::mem::replace(&mut aim_slot.is_set, true) {
             return None;
         }
-        self.ambush_changed
-            .wait_while_for(&mut ambush, |ambush| ambush.aim.is_none(), timeout);
-        std::mem::take(&mut *ambush).aim
+        self.aim_slot_changed.wait_while_for(
+            &mut aim_slot,
+            |aim_slot| aim_slot.aim.is_none(),
+            timeout,
+        );
+        std::mem::take(&mut *aim_slot).aim
     }
 }

@@ -1,4 +1,4 @@
-//! What most stories begin and end with.
+//! What most scenarios begin and end with.
 
 use std::path::PathBuf;
 use std::process::{Child, Stdio};
@@ -21,17 +21,20 @@ pub(crate) fn three_hosts() -> Result<Builder> {
         .host("cedar", "south"))
 }
 
-/// The logs are shown if the story fails, and it does if any process has crashed.
-pub(crate) fn play(builder: Builder, story: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
+/// The logs are shown if the scenario fails, and it does if any process has crashed.
+pub(crate) fn run_scenario(
+    builder: Builder,
+    scenario: impl FnOnce(&Cluster) -> Result<()>,
+) -> Result<()> {
     let cluster = builder.start()?;
     cluster.client().enter()?;
     cluster
         .sandbox()
-        .explain(story(&cluster).and_then(|()| cluster.ensure_no_crash()))
+        .explain(scenario(&cluster).and_then(|()| cluster.ensure_no_crash()))
 }
 
-pub(crate) fn story(story: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
-    play(three_hosts()?, story)
+pub(crate) fn with_cluster(scenario: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
+    run_scenario(three_hosts()?, scenario)
 }
 
 /// The words of a command line.
@@ -39,8 +42,8 @@ pub(crate) fn words(line: &str) -> Vec<&str> {
     line.split_whitespace().collect()
 }
 
-/// The steps that stories are told in.
-pub(crate) trait Stage {
+/// The steps that scenarios are told in.
+pub(crate) trait ClusterExt {
     /// `tidewater LINE --json`, which must succeed.
     fn operate(&self, line: &str) -> Result<Value>;
     /// As `operate`, in the background. [`finish`] waits for it.
@@ -61,7 +64,7 @@ pub(crate) trait Stage {
     fn ensure_owner(&self, disk: &str, host: &str, guest: &Guest) -> Result<()>;
 }
 
-impl Stage for Cluster {
+impl ClusterExt for Cluster {
     fn operate(&self, line: &str) -> Result<Value> {
         Ok(self.cli().json(&words(line))?)
     }
@@ -150,7 +153,7 @@ impl Stage for Cluster {
     }
 }
 
-/// The exit code of a command from [`Stage::begin`], and the one value that it printed.
+/// The exit code of a command from [`ClusterExt::begin`], and the one value that it printed.
 pub(crate) fn finish(command: Child) -> Result<(Option<i32>, Value)> {
     let output = command.wait_with_output()?;
     Ok((

@@ -16,19 +16,22 @@ pub(crate) fn three_hosts() -> Result<Builder> {
     Ok(Cluster::builder(built_binary()?).hosts(["ash", "birch", "cedar"]))
 }
 
-pub(crate) fn play(cluster: Builder, story: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
+pub(crate) fn run_scenario(
+    cluster: Builder,
+    scenario: impl FnOnce(&Cluster) -> Result<()>,
+) -> Result<()> {
     let cluster = cluster.start()?;
-    let told = || {
+    let run = || {
         let image = cluster.node("ash").import_dir().join("db.raw");
         make_file_system(&image)?;
         let import = ["disk", "import", DISK, "--path", &image.to_string_lossy()];
         cluster
             .cli()
             .run(&[&import[..], &["--host", "ash", "--vm", "web"]].concat())?;
-        story(&cluster)?;
+        scenario(&cluster)?;
         cluster.ensure_no_crash()
     };
-    cluster.sandbox().explain(told())
+    cluster.sandbox().explain(run())
 }
 
 /// The lines for QEMU's disk, as `disk attach` prints them.

@@ -10,12 +10,12 @@ use crate::history::{
 
 /// A history of one disk in which each event ends before the next begins.
 #[derive(Default)]
-pub(super) struct Story {
+pub(super) struct Scenario {
     pub history: History,
     pub now: Time,
 }
 
-impl Story {
+impl Scenario {
     /// Adds a stale copy to the last view.
     pub(super) fn with_stale_copy(&mut self, host: &str) {
         let copy = json!({"host": host, "role": "stale", "epoch": 0, "uri": "", "path": ""});
@@ -148,13 +148,13 @@ impl Story {
     }
 }
 
-/// Tells a story about a disk on ash, with a guest attached on connection 0.
-pub(super) fn breaches(tell: impl FnOnce(&mut Story)) -> Vec<Breach> {
-    let mut story = Story::default();
-    story.show(1, "ash", 0.0);
-    story.open("birch", Follow);
-    tell(&mut story);
-    check(&story.history)
+/// Runs a scenario about a disk on ash, with a guest attached on connection 0.
+pub(super) fn breaches(build: impl FnOnce(&mut Scenario)) -> Vec<Breach> {
+    let mut scenario = Scenario::default();
+    scenario.show(1, "ash", 0.0);
+    scenario.open("birch", Follow);
+    build(&mut scenario);
+    check(&scenario.history)
         .iter()
         .map(|violation| violation.breach)
         .collect()
