@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use super::restores::Restores;
 use crate::{
-    attachment::{AttachMode, AttachmentCommand, AttachmentOrder, LATE_EFFECT},
+    attachment::{AttachMode, AttachmentCommand, AttachmentOrder},
     history::{Action, Answer, Connection, DiskHistory, Export, NEVER, Outcome, Span, Time},
 };
 
@@ -160,17 +160,8 @@ impl<'a> Attachments<'a> {
         self.commands
             .iter()
             .filter(|command| command.attach().is_some())
-            .filter_map(|command| self.effect(command))
+            .filter_map(AttachmentCommand::effect)
             .any(|effect| effect.overlaps(span))
-    }
-
-    /// When a command may have taken effect. One that was refused by a replaced registry may have
-    /// been carried out by the lost one, and the hosts then pass that change on.
-    fn effect(&self, command: &AttachmentCommand) -> Option<Span> {
-        let met_a_restore = || self.restores.overlap(command.span);
-        command
-            .effect()
-            .or_else(|| met_a_restore().then(|| command.span.extended(LATE_EFFECT)))
     }
 
     fn identify(&mut self) {
@@ -208,7 +199,7 @@ impl<'a> Attachments<'a> {
         let earlier = self.commands[..index].iter().filter(is_to_host);
         let previous = earlier.clone().rfind(|command| command.export.is_some());
         let since = previous.map_or(0, |previous| previous.span.end);
-        let mut effects = earlier.filter_map(|command| self.effect(command));
+        let mut effects = earlier.filter_map(AttachmentCommand::effect);
         effects
             .find(|effect| effect.end > since)
             .unwrap_or(self.commands[index].span)
@@ -303,7 +294,7 @@ impl<'a> Attachments<'a> {
     fn find_attached_times(&mut self) {
         let may_be_last_detach = |command: &AttachmentCommand| {
             matches!(command.order, AttachmentOrder::Detach(_))
-                && self.effect(command).is_some_and(|effect| {
+                && command.effect().is_some_and(|effect| {
                     self.all
                         .iter()
                         .all(|attachment| !attachment.is_live(effect))
@@ -329,7 +320,7 @@ impl<'a> Attachments<'a> {
     /// or fences it has succeeded. A registry that is being replaced may forget such a command.
     fn find_possibly_attached_times(&mut self) {
         for (index, command) in self.commands.iter().enumerate() {
-            let Some(((host, _), effect)) = command.attach().zip(self.effect(command)) else {
+            let Some(((host, _), effect)) = command.attach().zip(command.effect()) else {
                 continue;
             };
             let detach = AttachmentOrder::Detach(host.into());
@@ -358,7 +349,8 @@ impl<'a> Attachments<'a> {
         fits: impl Fn(&AttachmentCommand) -> bool,
     ) -> Time {
         let is_later = |other: &&AttachmentCommand| {
-            self.effect(other)
+            other
+                .effect()
                 .is_some_and(|effect| effect.end >= command.span.start)
         };
         let first = self

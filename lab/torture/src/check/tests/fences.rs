@@ -316,7 +316,7 @@ fn a_command_with_an_unknown_outcome_may_take_effect_late_but_not_for_ever() {
 }
 
 #[test]
-fn a_refusal_proves_nothing_if_the_registry_was_replaced_during_the_command() {
+fn a_refusal_changes_nothing_even_if_the_registry_was_replaced_during_the_command() {
     let write_after_refused_detach = |is_during_restore| {
         breaches(|scenario| {
             scenario.attach("ash", Exclusive, 1);
@@ -328,7 +328,7 @@ fn a_refusal_proves_nothing_if_the_registry_was_replaced_during_the_command() {
             scenario.write(0, 0, Stamp(1));
         })
     };
-    assert_eq!(write_after_refused_detach(true), []);
+    assert_eq!(write_after_refused_detach(true), [PlainWriteWhileAttached]);
     assert_eq!(write_after_refused_detach(false), [PlainWriteWhileAttached]);
 }
 
