@@ -79,7 +79,18 @@ pub(crate) fn has_lost_point(
     record: &DiskRecord,
     standby: &CopyLocation,
 ) -> bool {
-    !is_seeded(cluster, record, standby) && had_point(cluster, standby) == Some(true)
+    !is_seeded(cluster, record, standby)
+        && (had_point(cluster, standby) == Some(true) || has_reported_since_point(cluster, standby))
+}
+
+/// Whether the standby's host made its latest report after the owner had reported a recovery point.
+/// An earlier report may lack the point only because the first seeding had not ended yet.
+fn has_reported_since_point(cluster: &Cluster, standby: &CopyLocation) -> bool {
+    let lag = cluster.fleet.lags.get(&standby.copy);
+    let reported_at = lag.and_then(|lag| lag.point_reported_at);
+    reported_at
+        .zip(cluster.host_status(&standby.host))
+        .is_some_and(|(reported_at, host)| host.measured_since(reported_at))
 }
 
 /// Whether the roles have just been swapped, and the former owner has yet to say if it has a

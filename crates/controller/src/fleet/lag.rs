@@ -45,6 +45,9 @@ pub(crate) struct Lag {
     pub had_point: Option<bool>,
     /// When its owner last found it caught up, and so with a point.
     pub caught_up_at: Option<Seconds>,
+    /// When this leader first received the owner's report that the standby is caught up. The standby
+    /// certainly had a recovery point by then, even if it never reported one itself.
+    pub point_reported_at: Option<Seconds>,
     /// When it took over from a standby that was promoted.
     pub inherited_at: Option<Seconds>,
 }

@@ -370,6 +370,7 @@ impl Fleet {
             };
             if report.caught_up {
                 lag.caught_up_at = Some(measured);
+                lag.point_reported_at.get_or_insert(status.received);
             }
             if let Some(lag_seconds) = report.lag_seconds {
                 lag.observe(measured, lag_seconds, position);

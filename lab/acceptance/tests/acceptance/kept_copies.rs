@@ -164,6 +164,7 @@ fn a_damaged_standby_keeps_its_image_while_no_owner_can_send_it_again() -> Resul
         cluster
             .cli()
             .wait_for_standby("db", StandbyState::Seeding)?;
+        await_alert(cluster, "standby_reseeding", "birch")?;
 
         cluster.node("ash").start()?;
         cluster
