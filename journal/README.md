@@ -54,3 +54,4 @@ One file for each key decision: the problem, the options with their numbers, and
 | [retries-after-restore](retries-after-restore.md) | a retry that a replaced registry refuses exits 3, not 1 |
 | [unreadable-blocks](unreadable-blocks.md) | a block that a replica cannot read counts as different; a replica that cannot be opened is not erased |
 | [newer-standbys](newer-standbys.md) | a standby that outlives both its owner and the registry is kept |
+| [names](names.md) | the code uses the field's ordinary words; a table of the old ones |
