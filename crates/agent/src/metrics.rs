@@ -138,15 +138,15 @@ fn guests(host: &Host, report: &Report, scrape: &mut Scrape) {
     of_owners(
         "disk_writes",
         "Writes and trims that this owner has taken",
-        |it| it.activity().writes as f64,
+        |volume| volume.activity().writes as f64,
     );
-    of_owners("disk_written_bytes", "Their data", |it| {
-        it.activity().written_bytes as f64
+    of_owners("disk_written_bytes", "Their data", |volume| {
+        volume.activity().written_bytes as f64
     });
     of_owners(
         "disk_throttled_seconds",
         "How long a mirror has held the guest back",
-        |it| it.backpressure().held().as_secs_f64(),
+        |volume| volume.backpressure().held().as_secs_f64(),
     );
 }
 
@@ -179,7 +179,7 @@ fn mirrors(report: &Report, scrape: &mut Scrape) {
     let unreplicated = report
         .standbys
         .iter()
-        .filter_map(|it| Some((name(it.disk)?, it.bytes_remaining as f64)));
+        .filter_map(|standby| Some((name(standby.disk)?, standby.bytes_remaining as f64)));
     scrape.family(
         "standby_remaining_bytes",
         "What the standby of a disk here is owed",

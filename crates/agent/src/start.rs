@@ -178,13 +178,8 @@ pub async fn run(
         .copies()
         .into_iter()
         .map(|copy| async move { copy::stop(&copy).await });
-    for error in stopping
-        .collect::<JoinSet<_>>()
-        .join_all()
-        .await
-        .into_iter()
-        .filter_map(Result::err)
-    {
+    let results = stopping.collect::<JoinSet<_>>().join_all().await;
+    for error in results.into_iter().filter_map(Result::err) {
         tracing::warn!(%error, "a copy was closed uncleanly; the next start will recover it");
     }
     result
@@ -209,7 +204,7 @@ async fn listen(
 ) -> Result<(TcpListener, SocketAddr), Error> {
     let bound = TcpListener::bind(address)
         .await
-        .and_then(|it| it.local_addr().map(|address| (it, address)));
+        .and_then(|listener| listener.local_addr().map(|address| (listener, address)));
     bound.map_err(|cause| Error::Listen {
         flag,
         address: address.to_string(),
@@ -231,7 +226,8 @@ fn listen_nbd_socket(path: &Path, reserve: &Reserve) -> Result<UnixListener, Err
 type HostFile = (HostName, RegistryMark);
 
 fn open_host_file(config: &Config) -> io::Result<(Slot<HostFile>, HostFile)> {
-    let (directory, name) = (LocalDirectory(config.data.clone()), Path::new(HOST_FILE));
+    let directory = LocalDirectory(config.data.clone());
+    let name = Path::new(HOST_FILE);
     match Slot::open(&directory, name) {
         Ok(Some(found)) => return Ok(found),
         Ok(None) => {}
@@ -244,12 +240,11 @@ fn open_host_file(config: &Config) -> io::Result<(Slot<HostFile>, HostFile)> {
     let fresh = (config.name.clone(), RegistryMark::default());
     let slot = Slot::create(&directory, name, &fresh)?;
     // The data directory may be new too.
-    config
-        .data
-        .ancestors()
-        .skip(1)
-        .filter_map(|parent| fs::File::open(parent).ok())
-        .for_each(|it| drop(it.sync_all()));
+    for parent in config.data.ancestors().skip(1) {
+        if let Err(error) = fs::File::open(parent).and_then(|directory| directory.sync_all()) {
+            tracing::debug!(path = %parent.display(), %error, "cannot sync a parent of --data");
+        }
+    }
     Ok((slot, fresh))
 }
 
@@ -262,11 +257,16 @@ fn seen_keeper(
     let file = Arc::new(Mutex::new((slot, stored)));
     move |seen| {
         if file.try_lock().is_some_and(|file| file.1 < seen) {
-            let (file, name) = (Arc::clone(&file), name.clone());
+            let file = Arc::clone(&file);
+            let name = name.clone();
             tokio::task::spawn_blocking(move || {
                 let (slot, stored) = &mut *file.lock();
-                if *stored < seen && slot.store(&(name, seen)).is_ok() {
-                    *stored = seen;
+                if *stored >= seen {
+                    return;
+                }
+                match slot.store(&(name, seen)) {
+                    Ok(()) => *stored = seen,
+                    Err(error) => tracing::debug!(%error, "cannot store the registry's mark"),
                 }
             });
         }
@@ -278,9 +278,12 @@ fn register(config: &Config, peer: SocketAddr, nbd: SocketAddr) -> Registration 
         .nodename()
         .to_string_lossy()
         .into_owned();
-    let reachable = |address: SocketAddr, name: &str| match address.ip().is_unspecified() {
-        true => format!("{name}:{}", address.port()),
-        false => address.to_string(),
+    let reachable = |address: SocketAddr, name: &str| {
+        if address.ip().is_unspecified() {
+            format!("{name}:{}", address.port())
+        } else {
+            address.to_string()
+        }
     };
     let peer_address = config
         .advertise

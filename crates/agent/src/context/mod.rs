@@ -13,6 +13,7 @@ pub(crate) use backoff::{Backoff, sleep_with_jitter};
 use links::Links;
 use parking_lot::Mutex;
 pub(crate) use record_cache::{CachedRecord, RecordCache};
+pub(crate) use registry::CasOutcome;
 use tidewater_api::Client;
 use tidewater_api::agent::RegistryMark;
 use tidewater_mirror::{DeviceThrottle, PriorityTokenBucket};

@@ -14,6 +14,12 @@ use super::{Backoff, CachedRecord, Context};
 const IN_TOUCH_FOR: Duration = Duration::from_secs(2);
 const SWAP_PAUSE_MAX: Duration = Duration::from_millis(400);
 
+#[derive(Debug)]
+pub(crate) struct CasOutcome {
+    pub won: bool,
+    pub cached_record: CachedRecord,
+}
+
 impl Context {
     pub(crate) fn address_of(&self, host: &HostName) -> Option<String> {
         self.addresses.lock().get(host).cloned()
@@ -36,7 +42,8 @@ impl Context {
         self: &Arc<Self>,
         disk: &DiskName,
     ) -> Result<CachedRecord, ClientError> {
-        let (context, disk) = (Arc::clone(self), disk.clone());
+        let context = Arc::clone(self);
+        let disk = disk.clone();
         self.decide(async move { Ok(context.brief(context.client.locate(&disk).await?)) })
             .await
     }
@@ -49,7 +56,7 @@ impl Context {
         possible_owners: Vec<HostName>,
         noted: RecordMark,
         is_urgent: bool,
-    ) -> Option<(bool, CachedRecord)> {
+    ) -> Option<CasOutcome> {
         let mut request = CasRequest {
             disk,
             change,
@@ -71,26 +78,29 @@ impl Context {
             match answer {
                 // A restored registry may have been told that this was not won, and give it to another.
                 Ok(answer) if answer.located.mark.generation < *self.reports_to.lock() => {}
-                Ok(answer) => return Some((answer.won, self.brief(answer.located))),
+                Ok(answer) => {
+                    return Some(CasOutcome {
+                        won: answer.won,
+                        cached_record: self.brief(answer.located),
+                    });
+                }
                 Err(error) if error.is_not_found() => return None,
                 Err(error) if !has_warned => {
                     tracing::warn!(%disk, change = ?request.change, %error, "no verdict yet; asking again");
                     has_warned = true;
                 }
-                Err(_) => {}
+                Err(error) => tracing::debug!(%disk, %error, "the compare-and-swap failed again"),
             }
             backoff.pause().await;
         }
     }
 
-    fn brief(
-        &self,
-        LocatedRecord {
+    fn brief(&self, located: LocatedRecord) -> CachedRecord {
+        let LocatedRecord {
             mark,
             record,
             peers,
-        }: LocatedRecord,
-    ) -> CachedRecord {
+        } = located;
         self.note(mark, peers);
         CachedRecord {
             generation: mark.generation,

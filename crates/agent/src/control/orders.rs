@@ -18,7 +18,8 @@ const RETRY_MAX: Duration = Duration::from_secs(1);
 
 pub(crate) async fn follow(host: Arc<Host>, revocations: Revocations) {
     let context = &host.context;
-    let (mut token, mut backoff) = (None, Backoff::up_to(RETRY_MAX));
+    let mut token = None;
+    let mut backoff = Backoff::up_to(RETRY_MAX);
     loop {
         match context.client.orders(context.name(), token).await {
             Ok(mut orders) => {
@@ -27,8 +28,11 @@ pub(crate) async fn follow(host: Arc<Host>, revocations: Revocations) {
                 revocations.replace(context, std::mem::take(&mut orders.revoked));
                 apply_orders(&host, orders);
             }
-            // Reports fail too, and say why.
-            Err(_) => backoff.pause().await,
+            // Reports fail too, and they log the warning.
+            Err(error) => {
+                tracing::debug!(%error, "cannot fetch orders");
+                backoff.pause().await;
+            }
         }
     }
 }
@@ -111,7 +115,7 @@ async fn verify(host: &Host, disk: DiskId) -> Result<Verified, String> {
 }
 
 fn force_start(host: &Host, id: CopyId) -> Result<Verified, String> {
-    let copy = host.copies().into_iter().find(|copy| copy.id() == id);
+    let copy = host.copy(id);
     let was_waiting = copy.is_some_and(|copy| copy.overrule_wait());
     was_waiting
         .then(Verified::default)
@@ -119,7 +123,7 @@ fn force_start(host: &Host, id: CopyId) -> Result<Verified, String> {
 }
 
 async fn fit(host: &Host, id: CopyId, size_bytes: u64) -> Result<Verified, String> {
-    let copy = host.copies().into_iter().find(|copy| copy.id() == id);
+    let copy = host.copy(id);
     let copy = copy.ok_or("its copy is not open; try again")?;
     let shelf = CopyStore(Arc::clone(&host.context));
     let checked = unblock(move || shelf.check_fit(copy.volume.identity(), size_bytes)).await;

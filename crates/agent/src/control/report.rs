@@ -12,7 +12,7 @@ use tidewater_api::agent::{
 use tidewater_api::{ClientError, ProblemKind};
 use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Position, Predecessors};
 use tidewater_volume::unblock;
-use tokio::time::{sleep_until, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::control::lag_bounds::LagBounds;
 use crate::copy::Meters;
@@ -53,7 +53,8 @@ pub(crate) async fn keep_reporting(
 ) -> ClientError {
     let context = Arc::clone(&host.context);
     let mut reporter = Reporter::new(host, registration);
-    let (mut witnessing, mut is_failing) = (None, false);
+    let mut witnessing = None;
+    let mut is_failing = false;
     loop {
         let round = witnessing.get_or_insert_with(|| {
             tokio::spawn(bump_durable_sequences(Arc::clone(&reporter.host)))
@@ -100,7 +101,10 @@ pub(crate) async fn keep_reporting(
             interval
         };
         let earliest = Instant::now() + INTERVAL_MIN;
-        let _ = timeout(interval, context.report_due.notified()).await;
+        tokio::select! {
+            () = context.report_due.notified() => {}
+            () = sleep(interval) => {}
+        }
         if Instant::now() < earliest {
             sleep_until(earliest.into()).await;
         }
@@ -112,10 +116,13 @@ fn interval(report: &Report) -> Duration {
         report
             .copies
             .iter()
-            .any(|it| it.disk == disk && it.writes_per_second > 0)
+            .any(|copy| copy.disk == disk && copy.writes_per_second > 0)
     };
     let is_quiet = |standby: &StandbyReport| standby.caught_up && !is_written(standby.disk);
-    let is_moving = report.moves.iter().any(|it| it.phase != Phase::HandedOver);
+    let is_moving = report
+        .moves
+        .iter()
+        .any(|moving| moving.phase != Phase::HandedOver);
     if is_moving || !report.standbys.iter().all(is_quiet) {
         BUSY_INTERVAL
     } else if report.standbys.is_empty() {
@@ -132,13 +139,8 @@ async fn bump_durable_sequences(host: Arc<Host>) {
     let rounds = copies
         .into_iter()
         .map(|copy| unblock(move || copy.volume.bump_durable_sequence()));
-    for error in rounds
-        .collect::<tokio::task::JoinSet<_>>()
-        .join_all()
-        .await
-        .into_iter()
-        .filter_map(Result::err)
-    {
+    let results = rounds.collect::<tokio::task::JoinSet<_>>().join_all().await;
+    for error in results.into_iter().filter_map(Result::err) {
         tracing::debug!(%error, "cannot store a copy's position");
     }
 }
@@ -163,7 +165,7 @@ impl Reporter {
         let copies: HashMap<_, _> = report
             .copies
             .iter()
-            .map(|it| (it.copy, it.clone()))
+            .map(|copy| (copy.copy, copy.clone()))
             .collect();
         if let Some(told) = self.told.take()
             && told.len() == copies.len()
@@ -183,7 +185,9 @@ impl Reporter {
 
     /// Rates are those since the last call.
     pub(crate) fn measure(&mut self) -> Report {
-        let (host, context, now) = (&self.host, &self.host.context, Instant::now());
+        let host = &self.host;
+        let context = &self.host.context;
+        let now = Instant::now();
         // A capacity of zero tells the controller that the space is unknown.
         let space = Space::of(&context.config.data).unwrap_or_default();
         let micros = |since: Instant| {

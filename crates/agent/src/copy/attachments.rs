@@ -10,7 +10,7 @@ use tidewater_ownership::Change;
 use tidewater_volume::unblock;
 
 use super::handle::LocalCopy;
-use crate::context::Backoff;
+use crate::context::{Backoff, CasOutcome};
 
 /// The longest pause between two tries. A guest's write is waiting meanwhile.
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
@@ -71,7 +71,7 @@ async fn take_over_when_asked(copy: &LocalCopy) {
             copy: copy.id(),
             attachment,
         };
-        let Some((won, cached_record)) = copy
+        let Some(CasOutcome { won, cached_record }) = copy
             .context
             .swap(disk, change, Vec::new(), Default::default(), true)
             .await

@@ -138,16 +138,18 @@ impl CopyTask {
             };
             let disk = copy.volume.identity().disk;
             let is_urgent = copy.has_opened() || !matches!(change, Change::Claim { .. });
-            let (won, cached_record) = copy
+            let outcome = copy
                 .context
                 .swap(disk, change.clone(), possible_owners, noted, is_urgent)
                 .await?;
             // The source hears the result at once. It need not wait until this copy has stored it.
             if let Some(reply) = cutover_reply {
                 crash::point("destination-after-swap");
-                reply.send(DiskRecord::clone(&cached_record.record)).ok();
+                reply
+                    .send(DiskRecord::clone(&outcome.cached_record.record))
+                    .ok();
             }
-            Some((change, won, cached_record))
+            Some((change, outcome))
         });
     }
 

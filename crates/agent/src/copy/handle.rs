@@ -189,8 +189,9 @@ impl LocalCopy {
         let message = format!("cannot {work}: {error}");
         if self.status.borrow().errors.get(work) != Some(&message) {
             tracing::error!("{message}; will try again");
-            self.status
-                .send_modify(|status| drop(status.errors.insert(work, message)));
+            self.status.send_modify(|status| {
+                status.errors.insert(work, message);
+            });
             self.context.report_due.notify_one();
         }
     }

@@ -90,9 +90,9 @@ impl Streams {
             stream.stop.cancel();
             self.stopping.push(replica);
             self.needs_cleanup = true;
-            self.copy
-                .status
-                .send_modify(|status| drop(status.outgoing.remove(&replica)));
+            self.copy.status.send_modify(|status| {
+                status.outgoing.remove(&replica);
+            });
         }
     }
 
@@ -142,7 +142,8 @@ impl Streams {
                 self.needs_cleanup |= !has_worked;
                 true
             }
-            () = async { drop(select_all(statuses).await) }, if has_streams => {
+            // `select_all` panics on an empty list, so it is built only if this branch is polled.
+            _ = async { select_all(statuses).await }, if has_streams => {
                 if self.copy.status.borrow().outgoing_move.is_some() {
                     self.copy.context.report_due.notify_one();
                 }
@@ -192,8 +193,9 @@ impl Streams {
             mirror: Arc::clone(&mirror),
             error: None,
         };
-        copy.status
-            .send_modify(|status| drop(status.outgoing.insert(to.copy, outgoing)));
+        copy.status.send_modify(|status| {
+            status.outgoing.insert(to.copy, outgoing);
+        });
 
         let span = tracing::info_span!("mirror", to = %to.host);
         let sender = Sender {
@@ -298,7 +300,8 @@ impl Sender {
             _ => return Err(Error::Fenced),
         };
         copy.note_replica(to).await?;
-        let (mirror, stop) = (Arc::clone(&self.mirror), self.stop.clone());
+        let mirror = Arc::clone(&self.mirror);
+        let stop = self.stop.clone();
         let route = SocketRoute::new(&connection, copy.context.config.uplink.is_some());
         let revoked = copy.context.security.revoked(connection.peer());
         on_own_thread("send", connection, async move |connection| {

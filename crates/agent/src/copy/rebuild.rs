@@ -25,6 +25,7 @@ use crate::export::snapshot::SnapshotDevice;
 use crate::peer::handshake::{PeerRequest, PeerResponse, dial, send_response};
 
 const PIECE_BYTES: u64 = 1 << 20;
+const EXTENTS_SPAN_BYTES: u64 = 1 << 30;
 const PIECES_IN_FLIGHT: usize = 16;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -102,19 +103,22 @@ pub(super) async fn rebuild_if_asked(copy: &LocalCopy) {
         let record = copy
             .record_cache
             .record()
-            .filter(|it| it.is_rebuilding(copy.id()) && !copy.may_own());
-        let Some((standby, epoch)) = record.and_then(|it| Some((it.in_sync()?.clone(), it.epoch)))
-        else {
-            let _ = news.changed().await;
+            .filter(|record| record.is_rebuilding(copy.id()) && !copy.may_own());
+        let source = record.and_then(|record| Some((record.in_sync()?.clone(), record.epoch)));
+        let Some((standby, epoch)) = source else {
+            news.changed()
+                .await
+                .expect("the copy keeps its record cache alive");
             continue;
         };
         // The point is stored last. Once it is, a swap may be under way, and nothing may change.
         let is_whole = copy.volume.replica().point().is_some();
-        match if is_whole {
+        let fetched = if is_whole {
             Ok(())
         } else {
             fetch(copy, &standby, epoch).await
-        } {
+        };
+        match fetched {
             Ok(()) => {
                 copy.clear_error(WORK);
                 copy.raise(Event::Rebuilt(epoch)).await;
@@ -146,12 +150,13 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> io::Re
         return Err(io::Error::other("its point is of another size or epoch"));
     }
     tracing::info!(from = %standby.host, "rebuilding the owner's copy");
-    let (client, volume) = (Client::over(connection), &copy.volume);
+    let client = Client::over(connection);
+    let volume = &copy.volume;
     // Drops what an earlier try brought.
-    on(volume, move |it| {
-        it.replica().reset_to_last_point()?;
-        it.admit_owner(history)?.map_err(io::Error::other)?;
-        it.replica().apply(WriteOp::Zero {
+    on(volume, move |volume| {
+        volume.replica().reset_to_last_point()?;
+        volume.admit_owner(history)?.map_err(io::Error::other)?;
+        volume.replica().apply(WriteOp::Zero {
             offset: 0,
             length: size_bytes,
         })
@@ -161,15 +166,18 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> io::Re
     while offset < size_bytes {
         let request = Request::Extents {
             offset,
-            length: (size_bytes - offset).min(1 << 30),
+            length: (size_bytes - offset).min(EXTENTS_SPAN_BYTES),
         };
         let Reply::Extents(extents) = ask(&client, request).await? else {
             return Err(senseless());
         };
-        let (start, mut data) = (offset, Vec::new());
+        let start = offset;
+        let mut data = Vec::new();
         for extent in extents {
             let end = offset.saturating_add(extent.length).min(size_bytes);
-            data.extend((!extent.hole).then_some(offset..end));
+            if !extent.hole {
+                data.push(offset..end);
+            }
             offset = end;
         }
         if offset == start {
@@ -179,24 +187,28 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> io::Re
             .into_iter()
             .flat_map(|bytes| pieces(bytes, PIECE_BYTES));
         let mut reads = stream::iter(pieces)
-            .map(|it| read(&client, it))
+            .map(|piece| read(&client, piece))
             .buffered(PIECES_IN_FLIGHT);
         // One write at a time, so that none is still under way when an error ends this try.
         while let Some(edits) = reads.try_next().await? {
-            on(volume, |it| {
+            on(volume, |volume| {
                 edits
                     .into_iter()
-                    .try_for_each(|edit| it.replica().apply(edit))
+                    .try_for_each(|edit| volume.replica().apply(edit))
             })
             .await?;
         }
     }
     crash::point("rebuilt-before-point");
-    on(volume, move |it| it.replica().seal_point(point, true)).await
+    on(volume, move |volume| {
+        volume.replica().seal_point(point, true)
+    })
+    .await
 }
 
 async fn read(client: &Client, bytes: ByteRange) -> io::Result<Vec<WriteOp>> {
-    let (offset, length) = (bytes.start, bytes.end - bytes.start);
+    let offset = bytes.start;
+    let length = bytes.end - bytes.start;
     let request = Request::Read {
         offset,
         length: length.try_into().map_err(io::Error::other)?,

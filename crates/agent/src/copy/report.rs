@@ -29,7 +29,8 @@ pub(crate) struct Meters {
 
 impl LocalCopy {
     pub(crate) fn report(&self, report: &mut Report, meters: &mut Meters, now: Instant) {
-        let (volume, identity) = (&self.volume, self.volume.identity());
+        let volume = &self.volume;
+        let identity = self.volume.identity();
         let memory = volume.epochs();
         let status = self.status.borrow().clone();
         let state = match memory.validity {
@@ -78,7 +79,7 @@ impl LocalCopy {
             last_heard: self
                 .record_cache
                 .owner_epoch()
-                .filter(|it| it.epoch != memory.won),
+                .filter(|heard| heard.epoch != memory.won),
             ahead_of_owner: status.ahead_of_owner,
             waiting: self.current_wait(),
             error: volume
@@ -95,9 +96,10 @@ impl LocalCopy {
         let throttled = (meters.held.rate(held_micros, now) as f64 / 1e6).min(1.0);
         if let Some(mut moving) = status
             .outgoing_move
-            .and_then(|it| self.report_move(&it, meters, now))
+            .and_then(|outgoing_move| self.report_move(&outgoing_move, meters, now))
         {
-            (moving.dirty_bytes_per_second, moving.throttled) = (write_bytes_per_second, throttled);
+            moving.dirty_bytes_per_second = write_bytes_per_second;
+            moving.throttled = throttled;
             report.moves.push(moving);
         }
         let record = self
@@ -107,7 +109,7 @@ impl LocalCopy {
         let standbys = record.iter().flat_map(|record| record.standby_locations());
         report
             .standbys
-            .extend(standbys.filter_map(|it| self.report_standby(it.copy, meters, now)));
+            .extend(standbys.filter_map(|standby| self.report_standby(standby.copy, meters, now)));
         meters.sent.retain(|peer, _| self.mirror(*peer).is_some());
     }
 
@@ -122,7 +124,7 @@ impl LocalCopy {
                 .borrow()
                 .outgoing
                 .values()
-                .any(|it| has_blocks_to_copy(*it.mirror.status().borrow()))
+                .any(|outgoing| has_blocks_to_copy(*outgoing.mirror.status().borrow()))
     }
 
     /// Only a restored record gives a stale copy a part. The leader can't tell that from a handoff
@@ -150,7 +152,8 @@ impl LocalCopy {
             last_abort,
             ..
         } = outgoing_move;
-        let (stats, status) = (mirror.stats(), *mirror.status().borrow());
+        let stats = mirror.stats();
+        let status = *mirror.status().borrow();
         let is_held = self
             .record_cache
             .record()?
@@ -205,7 +208,8 @@ impl LocalCopy {
         now: Instant,
     ) -> Option<StandbyReport> {
         let mirror = self.mirror(copy)?;
-        let (stats, status) = (mirror.stats(), *mirror.status().borrow());
+        let stats = mirror.stats();
+        let status = *mirror.status().borrow();
         Some(StandbyReport {
             disk: self.volume.identity().disk,
             copy,

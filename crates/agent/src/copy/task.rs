@@ -22,7 +22,7 @@ use super::outbound::Streams;
 use super::seed::SeedSlot;
 use super::startup::Finding;
 use super::{attachments, rebuild, standby};
-use crate::context::{CachedRecord, Context, RecordCache};
+use crate::context::{CachedRecord, CasOutcome, Context, RecordCache};
 
 /// How long a stopping copy waits for its guests' requests.
 const STOP_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -77,7 +77,7 @@ pub(super) struct CopyTask {
     /// The check for a rollback, and the record that it is for.
     pub startup: Operation<(Finding, CachedRecord)>,
     /// The latest compare-and-swap. Its result is `None` if the disk's record is gone.
-    pub cas: Operation<Option<(Change, bool, CachedRecord)>>,
+    pub cas: Operation<Option<(Change, CasOutcome)>>,
     /// Where to send the result of the compare-and-swap that a cutover is about to start.
     pub cutover_reply: Option<oneshot::Sender<DiskRecord>>,
     pub handoff: Operation<HandoffResult>,
@@ -197,7 +197,7 @@ impl CopyTask {
             biased;
             () = self.copy.stopped.cancelled() => return,
             answer = self.cas.finished() => {
-                if let Some((change, won, cached_record)) = answer {
+                if let Some((change, CasOutcome { won, cached_record })) = answer {
                     let record = DiskRecord::clone(&cached_record.record);
                     self.copy.record_cache.learn(cached_record);
                     self.raise(Event::CasResult { change, won, record }).await;
@@ -242,12 +242,10 @@ impl CopyTask {
                 connection,
                 reply,
             } => {
-                reply
-                    .send(
-                        self.take_stream(registry_epoch, epoch, history, connection)
-                            .await,
-                    )
-                    .ok();
+                let taken = self
+                    .take_stream(registry_epoch, epoch, history, connection)
+                    .await;
+                reply.send(taken).ok();
             }
             Command::LendPoint {
                 epoch,

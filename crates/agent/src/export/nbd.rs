@@ -51,15 +51,14 @@ impl tidewater_nbd::Exports for Exports {
                 .iter()
                 .any(|(_, role)| matches!(role, Role::Owner | Role::Standby))
         };
-        let records = self
-            .0
-            .records()
-            .filter(|(disk, it)| is_served(disk, it) && may_open(peer.identity(), &it.name));
+        let records = self.0.records().filter(|(disk, record)| {
+            is_served(disk, record) && may_open(peer.identity(), &record.name)
+        });
         let mut names: Vec<_> = records.map(|(_, record)| record.name.to_string()).collect();
         names.sort();
         names
             .into_iter()
-            .flat_map(|name| [format!("{FOLLOW}{name}"), name].into_iter().rev())
+            .flat_map(|name| [name.clone(), format!("{FOLLOW}{name}")])
             .collect()
     }
 
@@ -122,7 +121,8 @@ impl Exports {
         attachment: Option<AttachmentNumber>,
         peer: &Peer,
     ) -> Result<OwnerProxy, Refusal> {
-        let (context, cached_record) = (&self.0.context, self.locate(name).await?);
+        let context = &self.0.context;
+        let cached_record = self.locate(name).await?;
         let host = context.name().as_str();
         let record = Arc::clone(&cached_record.record);
         let requester = match attachment {
@@ -207,13 +207,7 @@ impl Exports {
                 "{host} has no copy of {name}; {FOLLOW}{name} finds the disk wherever it is"
             ))
         };
-        drop(
-            self.0
-                .has_orders
-                .subscribe()
-                .wait_for(|has_orders| *has_orders)
-                .await,
-        );
+        self.0.await_first_orders().await;
         let (disk, record) = self.find(name).ok_or_else(absent)?;
         // The record lists a host's live copy first, and its newest retired one last.
         let roles = disk.roles(&record);
@@ -224,12 +218,7 @@ impl Exports {
             .or(roles.iter().rfind(|(_, role)| *role == Role::Retired))
             .ok_or_else(absent)?;
         let Some(copy) = disk.await_copy(id).await else {
-            let why = disk
-                .missing
-                .lock()
-                .get(&id)
-                .map(ToString::to_string)
-                .unwrap_or_default();
+            let why = disk.why_missing(id);
             return Err(Refusal::Unavailable(format!(
                 "{host} has lost its copy of {name}: {why}"
             )));

@@ -101,11 +101,10 @@ pub(super) fn unnumbered_attachment(
 
 impl OwnerProxy {
     pub(super) fn new(host: &Arc<Host>, cached_record: CachedRecord, requester: Requester) -> Self {
-        let (size_bytes, write_session) = (
-            cached_record.record.size_bytes,
-            cached_record.record.write_session(),
-        );
-        let (through, incarnation) = (host.context.name().clone(), host.context.incarnation);
+        let size_bytes = cached_record.record.size_bytes;
+        let write_session = cached_record.record.write_session();
+        let through = host.context.name().clone();
+        let incarnation = host.context.incarnation;
         let news = RecordCache::default();
         news.learn(cached_record);
         Self {
@@ -234,7 +233,10 @@ impl OwnerProxy {
                 }
                 None if self.record().owner != record.owner => {}
                 None if tries == 0 => self.refresh().await?,
-                None => tokio::join!(self.refresh(), backoff.pause()).0?,
+                None => {
+                    let (refreshed, ()) = tokio::join!(self.refresh(), backoff.pause());
+                    refreshed?;
+                }
             }
         }
         tracing::warn!(disk = %self.record().name, "the owner may have lost unflushed writes; dropping a guest");
@@ -244,7 +246,8 @@ impl OwnerProxy {
     /// A route to the owner that `record` names. There is none until the owner has grown to
     /// the size that the guest was told.
     async fn connect(&self, record: &DiskRecord) -> Option<Route> {
-        let (context, owner) = (&self.host.context, &record.owner);
+        let context = &self.host.context;
+        let owner = &record.owner;
         if owner.host == *context.name() {
             let copy = self.host.disk(record.id)?.copy(owner.copy)?;
             let since = copy.ownership().await?;
@@ -275,7 +278,11 @@ impl OwnerProxy {
                     .call_once(|| tracing::error!(%error, "a guest is kept waiting"));
                 return None;
             }
-            _ => return None,
+            Err(error) => {
+                tracing::debug!(%error, "cannot reach the owner");
+                return None;
+            }
+            Ok(_) => return None,
         };
         let abandoned = CancellationToken::new();
         tokio::spawn(abandon_when(
@@ -326,7 +333,9 @@ impl OwnerProxy {
                 break answer?;
             }
             let silence = sent_at.max(*remote.heard_at.lock()).elapsed();
-            if let (true, Ok(_asking)) = (silence >= DOUBT, self.searching.try_lock()) {
+            if silence >= DOUBT
+                && let Ok(_asking) = self.searching.try_lock()
+            {
                 let is_gone = tokio::select! {
                     answer = &mut answer => break answer?,
                     refreshed = self.refresh() => refreshed.is_err(),

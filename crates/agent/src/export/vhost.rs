@@ -45,13 +45,14 @@ impl Drop for Socket {
 
 /// Keeps the sockets as the orders say.
 pub(crate) async fn keep_sockets(host: Arc<Host>) {
-    let (config, mut orders) = (&host.context.config, host.has_orders.subscribe());
+    let config = &host.context.config;
+    let mut orders = host.has_orders.subscribe();
     let directory = config
         .vhost_dir
         .clone()
         .unwrap_or_else(|| config.data.join("vhost"));
     let mut sockets = HashMap::<DiskId, Socket>::new();
-    drop(orders.wait_for(|has_orders| *has_orders).await);
+    host.await_first_orders().await;
     loop {
         let wanted = host.attached.lock().clone();
         sockets.retain(|id, _| wanted.contains_key(id));
@@ -69,7 +70,9 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
                 });
                 let socket_path = path.clone();
                 match unblock(move || open(disk, &socket_path)).await {
-                    Ok(socket) => _ = place.insert(socket),
+                    Ok(socket) => {
+                        place.insert(socket);
+                    }
                     Err(error) => {
                         state = Err(format!("cannot listen on {}: {error}", path.display()))
                     }
@@ -80,8 +83,12 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
         let is_retrying = states.values().any(Result::is_err);
         let before = std::mem::replace(&mut *host.sockets.lock(), states.clone());
         for (disk, state) in &before {
-            if let (Ok(path), false) = (state, sockets.values().any(|it| it.disk == *disk)) {
-                drop(fs::remove_file(path));
+            let is_listening = sockets.values().any(|socket| socket.disk == *disk);
+            if let Ok(path) = state
+                && !is_listening
+                && let Err(error) = fs::remove_file(path)
+            {
+                tracing::debug!(path = %path.display(), %error, "cannot remove a socket");
             }
         }
         if before != states {
@@ -133,7 +140,10 @@ async fn accept(listener: &UnixListener) -> UnixStream {
             .and_then(|(socket, _)| socket.into_std())
         {
             Ok(socket) => return socket,
-            Err(_) => sleep(RETRY_INTERVAL).await,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a hypervisor; will try again");
+                sleep(RETRY_INTERVAL).await;
+            }
         }
     }
 }
@@ -155,7 +165,9 @@ fn attend(socket: UnixStream, disk: Arc<Followed>) -> impl Future<Output = io::R
                 };
                 span.in_scope(|| tidewater_vhost::serve(socket, &hypervisor))
             });
-            drop(finish.send(served));
+            if let Err(Err(error)) = finish.send(served) {
+tracing::debug!(%error, "a hypervisor's connection ended after its disk was detached");
+}
         });
     async move {
         spawned?;

@@ -15,6 +15,8 @@ use tidewater_volume::{Identity, Volume, WriteOp, pieces};
 use crate::context::Context;
 use crate::host::import::ImportPolicy;
 
+const RECOVERY_PIECE_BYTES: u64 = 1 << 20;
+
 /// The copies' directories under one `--data`.
 #[derive(Clone, Debug)]
 pub(crate) struct CopyStore(pub Arc<Context>);
@@ -38,9 +40,8 @@ impl CopyStore {
         for entry in fs::read_dir(Self::root(&self.0.config.data))? {
             let directory = LocalDirectory(entry?.path());
             match Volume::identify(&directory) {
-                Ok(identity) => {
-                    identities.extend(identity.filter(|it| self.path(it.copy) == directory.0))
-                }
+                Ok(identity) => identities
+                    .extend(identity.filter(|identity| self.path(identity.copy) == directory.0)),
                 Err(error) => {
                     tracing::error!(path = %directory.0.display(), %error, "unreadable copy")
                 }
@@ -181,7 +182,7 @@ impl CopyStore {
             for extent in extents {
                 let bytes = offset..offset + extent.length;
                 offset = bytes.end;
-                for piece in pieces(bytes, 1 << 20).take_while(|_| !extent.hole) {
+                for piece in pieces(bytes, RECOVERY_PIECE_BYTES).take_while(|_| !extent.hole) {
                     let data = match &frozen {
                         Some(frozen) => frozen.read(piece.clone()).map_err(io::Error::other)?,
                         None => source.image().read(piece.clone())?,

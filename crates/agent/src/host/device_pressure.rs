@@ -51,13 +51,15 @@ struct ReducedTarget {
 }
 
 pub(crate) async fn keep_watching(host: Arc<Host>) {
-    let (mut guests, mut looked_at) = (HashMap::new(), Instant::now());
+    let mut guests = HashMap::new();
+    let mut looked_at = Instant::now();
     loop {
         let copies = host.copies();
         let is_copying = copies.iter().any(|copy| copy.is_copying());
         let period = std::mem::replace(&mut looked_at, Instant::now()).elapsed();
-        let (mut known, mut is_under_pressure, mut is_active) =
-            (std::mem::take(&mut guests), false, false);
+        let mut known = std::mem::take(&mut guests);
+        let mut is_under_pressure = false;
+        let mut is_active = false;
         for copy in copies {
             let activity = copy.volume.activity();
             let mut guest = known.remove(&copy.id()).unwrap_or(Guest {
@@ -77,10 +79,8 @@ pub(crate) async fn keep_watching(host: Arc<Host>) {
 impl Guest {
     /// Says whether it was strained in the `period` that ends with `activity`.
     fn observe(&mut self, activity: Activity, period: Duration, is_copying: bool) -> bool {
-        let (last, seconds) = (
-            std::mem::replace(&mut self.last, activity),
-            period.as_secs_f64(),
-        );
+        let last = std::mem::replace(&mut self.last, activity);
+        let seconds = period.as_secs_f64();
         let rate = activity.requests.saturating_sub(last.requests) as f64 / seconds.max(1e-3);
         let is_waiting = activity.waited.saturating_sub(last.waited) > period.mul_f64(WAITING_MIN);
         let follow =
@@ -91,7 +91,8 @@ impl Guest {
             self.concession = ReducedTarget::default();
         }
         if !(is_waiting && is_copying) {
-            (self.usual, self.deficit) = (follow(self.usual, EWMA_WINDOW_SECONDS), 0.0);
+            self.usual = follow(self.usual, EWMA_WINDOW_SECONDS);
+            self.deficit = 0.0;
             self.strained_seconds = (self.strained_seconds - seconds).max(0.0);
             return false;
         }
@@ -156,7 +157,8 @@ mod tests {
 
     #[test]
     fn a_slow_moment_that_a_guest_makes_up_for_is_no_strain() {
-        let (slow, quick) = ((1, 50, 100, true), (1, 150, 100, true));
+        let slow = (1, 50, 100, true);
+        let quick = (1, 150, 100, true);
         assert_eq!(verdicts([USUAL, slow, quick, slow, quick]), [false; 5]);
     }
 

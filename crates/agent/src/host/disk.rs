@@ -82,6 +82,14 @@ impl Disk {
             .cloned()
     }
 
+    pub(crate) fn why_missing(&self, id: CopyId) -> String {
+        self.missing
+            .lock()
+            .get(&id)
+            .map(ToString::to_string)
+            .unwrap_or_default()
+    }
+
     /// The parts that `record` gives this host. A copy that has owned the disk without the record's
     /// knowledge counts as retired even if it is discarded, so it is neither deleted nor a seed.
     pub(crate) fn roles(&self, record: &DiskRecord) -> Vec<(CopyId, Role)> {
@@ -114,9 +122,11 @@ impl Disk {
         let mut releasing = BTreeSet::new();
         let mut busy = self.busy.lock().await;
         for id in found {
-            let (shelf, _turn) = (self.shelf(), self.context.start_permits.acquire().await);
+            let shelf = self.shelf();
+            let _turn = self.context.start_permits.acquire().await;
             match unblock(move || shelf.open(id)).await {
-                Ok(volume) => volume.into_iter().for_each(|volume| self.adopt(volume)),
+                Ok(Some(volume)) => self.adopt(volume),
+                Ok(None) => {}
                 Err(error) => tracing::error!(copy = %id, %error, "cannot open a copy"),
             }
         }
@@ -208,7 +218,8 @@ impl Disk {
         role: Role,
         find: &Finder,
     ) -> io::Result<Volume> {
-        let (shelf, record) = (self.shelf(), Arc::clone(record));
+        let shelf = self.shelf();
+        let record = Arc::clone(record);
         let is_replica = matches!(role, Role::Incoming | Role::Standby);
         let opener = shelf.clone();
         match unblock(move || opener.open(id)).await {
@@ -236,11 +247,10 @@ impl Disk {
                 return unblock(move || shelf.create_from_import(&record, id, &image)).await;
             }
             let is_sound = self.close(seed.id()).await;
-            let (seed, standby_seed) = (
-                seed.id(),
-                seed.standby_seed()
-                    .filter(|_| is_sound && role == Role::Standby),
-            );
+            let standby_seed = seed
+                .standby_seed()
+                .filter(|_| is_sound && role == Role::Standby);
+            let seed = seed.id();
             return unblock(move || shelf.create_from_seed(&record, id, seed, standby_seed)).await;
         }
         if record.epoch > Epoch::UNINITIALIZED {
@@ -279,7 +289,8 @@ impl Disk {
             self.missing.lock().insert(id, error);
             return false;
         }
-        let (context, disk) = (Arc::clone(&self.context), record.id);
+        let context = Arc::clone(&self.context);
+        let disk = record.id;
         tokio::spawn(async move {
             let release = Change::Release { copy: id };
             context
@@ -306,8 +317,9 @@ impl Disk {
     fn adopt(&self, volume: Volume) {
         let copy = copy::start(&self.context, &self.record_cache, volume);
         self.missing.lock().remove(&copy.id());
-        self.copies
-            .send_modify(|copies| drop(copies.insert(copy.id(), copy)));
+        self.copies.send_modify(|copies| {
+            copies.insert(copy.id(), copy);
+        });
     }
 
     /// Says whether the copy's image was left durable.
@@ -319,7 +331,9 @@ impl Disk {
         // A request that is still inside could write to an image that another copy has taken over.
         copy.volume.gate().drained().await;
         let closed = copy::stop(&copy).await;
-        self.copies.send_modify(|copies| drop(copies.remove(&id)));
+        self.copies.send_modify(|copies| {
+            copies.remove(&id);
+        });
         closed
             .inspect_err(|error| tracing::warn!(copy = %id, %error, "closed uncleanly"))
             .is_ok()

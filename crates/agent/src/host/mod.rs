@@ -66,8 +66,9 @@ impl Host {
     pub(crate) fn keep(self: &Arc<Self>, id: DiskId, found: Vec<CopyId>) -> Arc<Disk> {
         let mut disks = self.disks.lock();
         let (disk, _) = disks.entry(id).or_insert_with(|| {
-            let (disk, host) = (Arc::new(Disk::new(&self.context)), Arc::clone(self));
-            let find = Arc::new(move |id| host.copies().into_iter().find(|copy| copy.id() == id));
+            let disk = Arc::new(Disk::new(&self.context));
+            let host = Arc::clone(self);
+            let find = Arc::new(move |id| host.copy(id));
             let task = self
                 .context
                 .runtime
@@ -104,13 +105,23 @@ impl Host {
         let known = self
             .disks()
             .into_iter()
-            .filter_map(|disk| disk.record_cache.record().map(|it| (disk, it)));
+            .filter_map(|disk| disk.record_cache.record().map(|record| (disk, record)));
         known.filter(|(_, record)| !record.deleted)
     }
 
     pub(crate) fn copies(&self) -> Vec<Arc<LocalCopy>> {
         let of = |disk: Arc<Disk>| disk.copies.borrow().values().cloned().collect::<Vec<_>>();
         self.disks().into_iter().flat_map(of).collect()
+    }
+
+    pub(crate) fn copy(&self, id: CopyId) -> Option<Arc<LocalCopy>> {
+        self.disks().iter().find_map(|disk| disk.copy(id))
+    }
+
+    pub(crate) async fn await_first_orders(&self) {
+        let mut orders = self.has_orders.subscribe();
+        let waited = orders.wait_for(|has_orders| *has_orders).await;
+        waited.expect("the host keeps the sender alive");
     }
 
     pub(crate) fn attach(self: &Arc<Self>, disk: &DiskName) -> Attachment {
@@ -146,9 +157,9 @@ impl Host {
 impl Drop for Attachment {
     fn drop(&mut self) {
         let mut guests = self.host.guests.lock();
-        guests
-            .entry(self.disk.clone())
-            .and_modify(|count| *count -= 1);
+        *guests
+            .get_mut(&self.disk)
+            .expect("this connection was counted") -= 1;
         guests.retain(|_, count| *count > 0);
         self.host.context.report_due.notify_one();
     }

@@ -5,7 +5,8 @@ use tidewater_transport::{Identity, Role};
 
 /// A guest's certificate opens its own disk, and an operator's opens any.
 pub(crate) fn may_open(client: Option<&Identity>, disk: &DiskName) -> bool {
-    client.is_none_or(|it| it.role == Role::Operator || it.is(Role::Guest, disk.as_str()))
+    client
+        .is_none_or(|client| client.role == Role::Operator || client.is(Role::Guest, disk.as_str()))
 }
 
 /// Whether `peer` is the host that `record` gives the copy `from`, as the disk's owner.

@@ -70,8 +70,7 @@ impl PeerAuthorizer {
         }
         let found = timeout(COPY_TIMEOUT, self.find(greeting)).await;
         let (disk, copy) = found
-            .unwrap_or(Err("this host has no such copy".into()))
-            .map_err(PeerResponse::Refused)?;
+            .map_err(|_elapsed| PeerResponse::Refused("this host has no such copy".into()))??;
         // A handshake may come before the first orders, which bring the revocations.
         if let Some(peer) = peer.filter(|peer| self.host.context.security.is_revoked(peer)) {
             return Err(PeerResponse::Forbidden(format!("{peer} has been revoked")));
@@ -123,24 +122,31 @@ impl PeerAuthorizer {
         let record = self.record(&disk, is_known).await?;
         let is_owner = is_owner(peer, from, &record);
         let is_replica = matches!(record.role(copy.id()), Some(Role::Incoming | Role::Standby));
-        Err(match greeting.request {
-            _ if !is_owner && record.epoch > epoch => PeerResponse::Fenced,
-            _ if !is_owner => PeerResponse::Forbidden("only the disk's owner may".into()),
-            PeerRequest::Probe { .. } => PeerResponse::Probe(copy.volume.highest_known_position()),
-            _ if !is_replica => PeerResponse::Refused("the copy is no longer wanted".into()),
-            PeerRequest::Mirror { ref history, .. } => {
-                return Ok(Grant::Stream {
-                    copy,
-                    record,
-                    epoch,
-                    history: history.clone(),
-                });
+        match greeting.request {
+            _ if !is_owner && record.epoch > epoch => Err(PeerResponse::Fenced),
+            _ if !is_owner => Err(PeerResponse::Forbidden(
+                "only the disk's owner may ask that".into(),
+            )),
+            PeerRequest::Probe { .. } => {
+                Err(PeerResponse::Probe(copy.volume.highest_known_position()))
             }
-            PeerRequest::Forward { .. } | PeerRequest::Fetch { .. } => unreachable!("judged above"),
-        })
+            _ if !is_replica => Err(PeerResponse::Refused("the copy is no longer wanted".into())),
+            PeerRequest::Mirror { ref history, .. } => Ok(Grant::Stream {
+                copy,
+                record,
+                epoch,
+                history: history.clone(),
+            }),
+            PeerRequest::Forward { .. } | PeerRequest::Fetch { .. } => {
+                unreachable!("handled above")
+            }
+        }
     }
 
-    async fn find(&self, greeting: &PeerHello) -> Result<(Arc<Disk>, Arc<LocalCopy>), String> {
+    async fn find(
+        &self,
+        greeting: &PeerHello,
+    ) -> Result<(Arc<Disk>, Arc<LocalCopy>), PeerResponse> {
         let mut orders = self.host.has_orders.subscribe();
         let disk = loop {
             match self
@@ -149,20 +155,19 @@ impl PeerAuthorizer {
                 .filter(|disk| disk.record_cache.record().is_some())
             {
                 Some(disk) => break disk,
-                None => drop(orders.changed().await),
+                None => orders
+                    .changed()
+                    .await
+                    .expect("the host keeps the sender alive"),
             }
         };
         let copy = disk.await_copy(greeting.copy).await;
-        let why = || {
-            disk.missing
-                .lock()
-                .get(&greeting.copy)
-                .map(ToString::to_string)
-                .unwrap_or_default()
-        };
-        let copy = copy.ok_or_else(why)?;
+        let copy = copy.ok_or_else(|| PeerResponse::Refused(disk.why_missing(greeting.copy)))?;
         match greeting.request {
-            PeerRequest::Forward { .. } => drop(copy.ownership().await),
+            PeerRequest::Forward { .. } => {
+                // The session checks the outcome. Only the wait for it is needed here.
+                copy.ownership().await;
+            }
             PeerRequest::Mirror { .. } | PeerRequest::Fetch { .. }
                 if !copy.volume.gate().is_refusing() =>
             {

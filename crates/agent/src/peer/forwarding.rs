@@ -40,6 +40,12 @@ struct Traffic {
 }
 
 impl Forwarding {
+    fn traffic_to(&self, peer: &HostName) -> Arc<Traffic> {
+        let mut hosts = self.0.lock();
+        let (traffic, _) = hosts.entry(peer.clone()).or_default();
+        Arc::clone(traffic)
+    }
+
     /// The bytes a second that are wanted toward each host to which a connection is open.
     pub(crate) fn demand(&self, now: Instant) -> BTreeMap<HostName, u64> {
         let mut hosts = self.0.lock();
@@ -99,15 +105,7 @@ struct Path {
 impl Pacer {
     /// `overhead` is the bytes on the link for each byte that the connection sends.
     pub(crate) fn new(context: &Arc<Context>, peer: &HostName, overhead: f64) -> Self {
-        let traffic = Arc::clone(
-            &context
-                .forwarding
-                .0
-                .lock()
-                .entry(peer.clone())
-                .or_default()
-                .0,
-        );
+        let traffic = context.forwarding.traffic_to(peer);
         let path = Path {
             links: context.links_to(peer),
             found_at: Instant::now(),

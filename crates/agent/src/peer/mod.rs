@@ -7,9 +7,10 @@ pub mod handshake;
 mod sessions;
 pub(crate) mod socket_route;
 
+use std::io;
 use std::sync::Arc;
 
-use tidewater_transport::{HandshakeLimiter, Listener};
+use tidewater_transport::{Connection, HandshakeLimiter, Listener};
 
 use self::authorize::{Grant, PeerAuthorizer};
 use self::sessions::Sessions;
@@ -24,43 +25,41 @@ pub(crate) async fn serve(listener: Listener, host: Arc<Host>) {
     let doorman = PeerAuthorizer { host };
     let lobby = HandshakeLimiter::new(GREETINGS_MAX, TIMEOUT);
     loop {
-        let (connection, sessions) = (listener.accept().await, Arc::clone(&sessions));
+        let connection = listener.accept().await;
+        let sessions = Arc::clone(&sessions);
         // Whoever has no right to anything never leaves the lobby.
         let admitted = lobby.admit(connection.origin(), doorman.clone().admit(connection));
         tokio::spawn(async move {
-            let served = async {
-                match admitted.await? {
-                    Some((
-                        connection,
-                        Grant::Stream {
-                            copy,
-                            record,
-                            epoch,
-                            history,
-                        },
-                    )) => copy::take_stream(copy, &record, epoch, history, connection).await,
-                    Some((
-                        connection,
-                        Grant::Forward {
-                            copy,
-                            session,
-                            attempt,
-                            guest,
-                        },
-                    )) => {
-                        sessions
-                            .forward(connection, copy, session, attempt, guest)
-                            .await
-                    }
-                    Some((connection, Grant::Fetch { copy, epoch })) => {
-                        copy::lend_point(copy, epoch, connection).await
-                    }
-                    None => Ok(()),
-                }
+            let served = match admitted.await {
+                Ok(Some((connection, grant))) => serve_grant(connection, grant, &sessions).await,
+                Ok(None) => Ok(()),
+                Err(error) => Err(error),
             };
-            if let Err(error) = served.await {
+            if let Err(error) = served {
                 tracing::debug!(%error, "a peer's connection ended");
             }
         });
+    }
+}
+
+async fn serve_grant(connection: Connection, grant: Grant, sessions: &Sessions) -> io::Result<()> {
+    match grant {
+        Grant::Stream {
+            copy,
+            record,
+            epoch,
+            history,
+        } => copy::take_stream(copy, &record, epoch, history, connection).await,
+        Grant::Forward {
+            copy,
+            session,
+            attempt,
+            guest,
+        } => {
+            sessions
+                .forward(connection, copy, session, attempt, guest)
+                .await
+        }
+        Grant::Fetch { copy, epoch } => copy::lend_point(copy, epoch, connection).await,
     }
 }

@@ -31,7 +31,11 @@ pub(super) struct Sessions {
     attempts: Mutex<HashMap<Key, Attempt>>,
 }
 
-type Key = (CopyId, Session);
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Key {
+    copy: CopyId,
+    session: Session,
+}
 
 /// The newest connection of a session.
 #[derive(Clone)]
@@ -44,7 +48,7 @@ struct Attempt {
 
 /// Whether two sessions come through one host, to one copy.
 fn is_alike(one: &Key, other: &Key) -> bool {
-    (one.0, &one.1.through) == (other.0, &other.1.through)
+    one.copy == other.copy && one.session.through == other.session.through
 }
 
 impl Sessions {
@@ -64,14 +68,19 @@ impl Sessions {
         guest: Option<Identity>,
     ) -> io::Result<()> {
         let requester = session.requester;
-        let key = (copy.id(), session);
+        let key = Key {
+            copy: copy.id(),
+            session,
+        };
         self.end_other_incarnations(&key).await;
-        let local_role = copy.local_role();
-        let (LocalRole::Owner { no_loss_since }, false) =
-            (local_role, copy.volume.gate().is_refusing())
-        else {
-            let refusal = PeerResponse::Refused("the copy does not own the disk".into());
-            return send_response(&mut connection, &refusal).await;
+        let no_loss_since = match copy.local_role() {
+            LocalRole::Owner { no_loss_since } if !copy.volume.gate().is_refusing() => {
+                no_loss_since
+            }
+            _ => {
+                let refusal = PeerResponse::Refused("the copy does not own the disk".into());
+                return send_response(&mut connection, &refusal).await;
+            }
         };
         let Some(Attempt { stop, turn, .. }) = self.supersede(&key, number) else {
             let refusal = PeerResponse::Refused("too late, or too many sessions".into());
@@ -80,7 +89,7 @@ impl Sessions {
         let Some(turn) = stop.run_until_cancelled(turn.lock()).await else {
             return Ok(());
         };
-        let pacer = Pacer::new(&copy.context, &key.1.through, overhead(&connection));
+        let pacer = Pacer::new(&copy.context, &key.session.through, overhead(&connection));
         let host_revoked = copy.context.security.revoked(connection.peer());
         let guest_revoked = copy.context.security.revoked(guest.as_ref());
         let revoked = async {
@@ -96,7 +105,7 @@ impl Sessions {
             .host
             .connections
             .add(&disk, requester, device)
-            .forwarded_by(&key.1.through);
+            .forwarded_by(&key.session.through);
         let served = on_own_thread("forwarded", connection, async move |mut connection| {
             device.watch_duplicate(connection.as_fd())?;
             send_response(
@@ -118,8 +127,9 @@ impl Sessions {
 
     /// What a dead agent forwarded may still be waiting here, while its guest is back already.
     async fn end_other_incarnations(&self, key: &Key) {
-        let is_other =
-            |other: &Key| is_alike(key, other) && other.1.incarnation != key.1.incarnation;
+        let is_other = |other: &Key| {
+            is_alike(key, other) && other.session.incarnation != key.session.incarnation
+        };
         let others: Vec<_> = (self.attempts.lock().iter())
             .filter(|(other, _)| is_other(other))
             .map(|(other, attempt)| (other.clone(), attempt.clone()))

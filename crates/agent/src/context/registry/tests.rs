@@ -17,8 +17,9 @@ fn respond(controller: &TcpListener, answer: &CasResponse) {
         .by_ref()
         .lines()
         .map(Result::unwrap)
-        .take_while(|it| !it.is_empty());
-    let lengths = head.filter_map(|it| it.strip_prefix("content-length: ")?.parse::<usize>().ok());
+        .take_while(|line| !line.is_empty());
+    let lengths =
+        head.filter_map(|line| line.strip_prefix("content-length: ")?.parse::<usize>().ok());
     let mut request = vec![0; lengths.sum()];
     connection.read_exact(&mut request).unwrap();
     let body = serde_json::to_string(answer).unwrap();
@@ -77,9 +78,10 @@ async fn a_verdict_of_the_lost_registry_is_void_once_the_restored_one_has_taken_
         copy: CopyId(2),
         from: Epoch(1),
     };
-    let (won, cached_record) = context
+    let outcome = context
         .swap(DiskId::nil(), change, Vec::new(), Default::default(), true)
         .await
         .unwrap();
-    assert_eq!((won, cached_record.generation), (false, 2));
+    assert!(!outcome.won);
+    assert_eq!(outcome.cached_record.generation, 2);
 }
