@@ -4,15 +4,12 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_api::agent::{HostTask, Orders, Verified};
-use tidewater_ownership::{CopyId, DiskId};
-use tidewater_volume::unblock;
+use tidewater_api::agent::Orders;
 
+use super::host_task;
 use crate::context::{Backoff, CachedRecord};
 use crate::control::revocations::Revocations;
-use crate::copy;
 use crate::host::Host;
-use crate::host::copy_store::CopyStore;
 
 const RETRY_MAX: Duration = Duration::from_secs(1);
 
@@ -88,46 +85,8 @@ fn apply_orders(host: &Arc<Host>, orders: Orders) {
     known.retain(|id, _| host_tasks.iter().any(|(listed, _)| listed == id));
     for (id, host_task) in host_tasks {
         known.entry(id).or_insert_with(|| {
-            tokio::spawn(run(Arc::clone(host), id, host_task));
+            tokio::spawn(host_task::run(Arc::clone(host), id, host_task));
             None
         });
     }
-}
-
-async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
-    let result = match host_task {
-        HostTask::Verify(disk) => verify(&host, disk).await,
-        HostTask::Fit { copy, size_bytes } => fit(&host, copy, size_bytes).await,
-        HostTask::ForceStart(copy) => force_start(&host, copy),
-    };
-    host.host_tasks
-        .lock()
-        .entry(id)
-        .and_modify(|slot| *slot = Some(result));
-    host.context.report_due.notify_one();
-}
-
-async fn verify(host: &Host, disk: DiskId) -> Result<Verified, String> {
-    let owner = host
-        .disk(disk)
-        .and_then(|disk| disk.copy(disk.record_cache.record()?.owner.copy));
-    copy::verify(owner.ok_or("the disk's owner is not on this host; try again")?).await
-}
-
-fn force_start(host: &Host, id: CopyId) -> Result<Verified, String> {
-    let copy = host.copy(id);
-    let was_waiting = copy.is_some_and(|copy| copy.overrule_wait());
-    was_waiting
-        .then(Verified::default)
-        .ok_or_else(|| "its owner is no longer waiting".to_owned())
-}
-
-async fn fit(host: &Host, id: CopyId, size_bytes: u64) -> Result<Verified, String> {
-    let copy = host.copy(id);
-    let copy = copy.ok_or("its copy is not open; try again")?;
-    let shelf = CopyStore(Arc::clone(&host.context));
-    let checked = unblock(move || shelf.check_fit(copy.volume.identity(), size_bytes)).await;
-    checked
-        .map(|()| Verified::default())
-        .map_err(|error| error.to_string())
 }

@@ -17,7 +17,8 @@ use tokio::time::{sleep, sleep_until, timeout};
 use crate::control::lag_bounds::LagBounds;
 use crate::copy::Meters;
 use crate::host::Host;
-use crate::host::disk::{DirectoryGone, Disk};
+use crate::host::copy_store::StoreError;
+use crate::host::disk::Disk;
 use crate::host::reserve::Space;
 use crate::meter::Meter;
 
@@ -247,7 +248,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
     let Some(record) = disk.record_cache.record() else {
         return Vec::new();
     };
-    let report = |(copy, error): (&CopyId, &std::io::Error)| CopyReport {
+    let report = |(copy, error): (&CopyId, &StoreError)| CopyReport {
         disk: record.id,
         name: record.name.clone(),
         copy: *copy,
@@ -272,7 +273,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
         is_claiming: false,
         kept: None,
         waiting: None,
-        cannot_open: !DirectoryGone::is_cause_of(error),
+        cannot_open: !matches!(error, StoreError::DirectoryGone),
         error: Some(error.to_string()),
         ahead_of_owner: None,
     };

@@ -77,6 +77,11 @@ impl CopyTask {
         if copy.stopped.is_cancelled() {
             return;
         }
+        assert_eq!(
+            copy.volume.epochs().won,
+            epoch,
+            "a gate opens only at the epoch that is stored"
+        );
         tracing::info!(%epoch, "serving");
         self.set_local_role(LocalRole::Owner { no_loss_since });
         self.must_reconcile = true;

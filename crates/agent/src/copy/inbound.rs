@@ -15,6 +15,7 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
+use super::error::CopyError;
 use super::handle::{LocalCopy, Received};
 use super::task::{Command, CopyTask};
 use crate::peer::handshake::{PeerResponse, send_response};
@@ -73,7 +74,7 @@ impl LocalCopy {
         match self.ask(command).await {
             Some(Ok(())) => Ok(()),
             Some(Err(mut refused)) => send_response(&mut refused.connection, &refused.answer).await,
-            None => Err(io::Error::other("the copy has been closed")),
+            None => Err(CopyError::Closed.into()),
         }
     }
 }
@@ -208,8 +209,7 @@ impl HandoffTarget for Receiver {
     async fn prepare(&self, from: Epoch) -> io::Result<()> {
         crash::point("destination-before-prepare");
         let located = self.0.context.locate(&self.0.volume.identity().name).await;
-        let cached_record = located
-            .map_err(|error| io::Error::other(format!("no controller in reach: {error}")))?;
+        let cached_record = located.map_err(CopyError::NoController)?;
         let is_current = cached_record.record.epoch == from;
         self.0.record_cache.learn(cached_record);
         if is_current {
@@ -230,7 +230,7 @@ impl HandoffTarget for Receiver {
             move_stats,
         });
         let record = self.0.ask(|reply| Command::Commit(event, reply)).await;
-        record.ok_or_else(|| io::Error::other("the copy can't take the disk now"))
+        record.ok_or_else(|| CopyError::CannotTakeDisk.into())
     }
 
     fn heard(&self, bytes: u64) {

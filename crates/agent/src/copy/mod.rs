@@ -19,6 +19,7 @@
 
 mod attachments;
 mod effects;
+mod error;
 mod handle;
 mod handoff;
 mod inbound;
@@ -32,10 +33,12 @@ mod seed;
 mod standby;
 mod startup;
 mod task;
+mod verify;
 mod waiting;
 
 pub(crate) use handle::{LocalCopy, LocalRole};
 pub(crate) use inbound::take_stream;
 pub(crate) use rebuild::lend_point;
-pub(crate) use report::{Meters, verify};
+pub(crate) use report::Meters;
 pub(crate) use task::{start, stop};
+pub(crate) use verify::{VerifyError, verify};

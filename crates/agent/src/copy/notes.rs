@@ -10,6 +10,7 @@ use std::sync::Arc;
 use tidewater_ownership::{CopyLocation, Epoch, Role, Validity};
 use tidewater_volume::{Notes, unblock};
 
+use super::error::CopyError;
 use super::handle::LocalCopy;
 use crate::context::CachedRecord;
 
@@ -20,7 +21,7 @@ impl LocalCopy {
             generation, record, ..
         }) = self.record_cache.cached_record()
         else {
-            return Err(io::Error::other("the disk's record is unknown"));
+            return Err(CopyError::RecordUnknown.into());
         };
         let replica = replica.clone();
         self.update_notes(move |notes| {

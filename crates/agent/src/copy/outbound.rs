@@ -294,7 +294,7 @@ impl Sender {
         else {
             return Ok(());
         };
-        let connection = match dialled? {
+        let connection = match dialled.map_err(std::io::Error::other)? {
             (connection, PeerResponse::Mirror) => connection,
             (_, PeerResponse::Ahead(ahead)) => return Err(ahead.into()),
             _ => return Err(Error::Fenced),

@@ -10,24 +10,45 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_device::{Reply, Request};
-use tidewater_nbd::Client;
-use tidewater_ownership::{CopyLocation, Epoch, Event};
+use tidewater_nbd::{Client, ClientError};
+use tidewater_ownership::{CopyLocation, Epoch, Event, ReplicaAhead};
 use tidewater_transport::{Connection, on_own_thread};
 use tidewater_volume::{ByteRange, SnapshotReader, Volume, WriteOp, crash, pieces, unblock};
+use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 
+use super::error::CopyError;
 use super::handle::LocalCopy;
 use super::inbound::{InboundStream, Refused};
 use super::standby::is_current;
 use super::task::{Command, CopyTask};
 use crate::context::Backoff;
 use crate::export::snapshot::SnapshotDevice;
-use crate::peer::handshake::{PeerRequest, PeerResponse, dial, send_response};
+use crate::peer::handshake::{DialError, PeerRequest, PeerResponse, dial, send_response};
 
 const PIECE_BYTES: u64 = 1 << 20;
 const EXTENTS_SPAN_BYTES: u64 = 1 << 30;
 const PIECES_IN_FLIGHT: usize = 16;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Why one attempt to rebuild the owner's copy failed.
+#[derive(Debug, thiserror::Error)]
+enum RebuildError {
+    #[error(transparent)]
+    Dial(#[from] DialError),
+    #[error("the standby's response does not fit the request")]
+    UnexpectedResponse,
+    #[error("the standby's recovery point is of another size or epoch")]
+    WrongPoint,
+    #[error("the standby did not reply in time")]
+    TimedOut(#[from] Elapsed),
+    #[error(transparent)]
+    Nbd(#[from] ClientError),
+    #[error(transparent)]
+    Ahead(#[from] ReplicaAhead),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
 
 /// On a standby: fences `epoch`, and serves the point that has every write acknowledged in it.
 pub(crate) async fn lend_point(
@@ -78,18 +99,17 @@ impl CopyTask {
     }
 
     /// Fences `epoch`, and opens a reader of the last point of that epoch.
-    async fn freeze_last_point(&mut self, epoch: Epoch) -> io::Result<Arc<SnapshotReader>> {
-        let unproven = || io::Error::other("the standby can't vouch for its point");
+    async fn freeze_last_point(&mut self, epoch: Epoch) -> Result<Arc<SnapshotReader>, CopyError> {
         self.raise(Event::Connected(epoch.next())).await;
         let is_fenced = self.machine.ownership().accepts_stream(epoch.next());
         if !is_fenced || self.copy.stopped.is_cancelled() || !is_current(&self.copy) {
-            return Err(unproven());
+            return Err(CopyError::PointNotCurrent);
         }
         self.stop_inbound().await;
         let volume = Arc::clone(&self.copy.volume);
         unblock(move || volume.replica().open_snapshot(0))
             .await?
-            .ok_or_else(unproven)
+            .ok_or(CopyError::PointNotCurrent)
     }
 }
 
@@ -129,7 +149,7 @@ pub(super) async fn rebuild_if_asked(copy: &LocalCopy) {
     }
 }
 
-async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> io::Result<()> {
+async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result<(), RebuildError> {
     let greeting = copy.greeting(
         standby,
         PeerRequest::Fetch {
@@ -144,24 +164,22 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> io::Re
         history,
     } = answer
     else {
-        return Err(senseless());
+        return Err(RebuildError::UnexpectedResponse);
     };
     if size_bytes != copy.volume.size_bytes() || point.position.epoch != epoch {
-        return Err(io::Error::other("its point is of another size or epoch"));
+        return Err(RebuildError::WrongPoint);
     }
     tracing::info!(from = %standby.host, "rebuilding the owner's copy");
     let client = Client::over(connection);
     let volume = &copy.volume;
     // Drops what an earlier try brought.
-    on(volume, move |volume| {
-        volume.replica().reset_to_last_point()?;
-        volume.admit_owner(history)?.map_err(io::Error::other)?;
-        volume.replica().apply(WriteOp::Zero {
-            offset: 0,
-            length: size_bytes,
-        })
-    })
-    .await?;
+    on(volume, |volume| volume.replica().reset_to_last_point()).await?;
+    on(volume, move |volume| volume.admit_owner(history)).await??;
+    let erase = WriteOp::Zero {
+        offset: 0,
+        length: size_bytes,
+    };
+    on(volume, move |volume| volume.replica().apply(erase)).await?;
     let mut offset = 0;
     while offset < size_bytes {
         let request = Request::Extents {
@@ -169,7 +187,7 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> io::Re
             length: (size_bytes - offset).min(EXTENTS_SPAN_BYTES),
         };
         let Reply::Extents(extents) = ask(&client, request).await? else {
-            return Err(senseless());
+            return Err(RebuildError::UnexpectedResponse);
         };
         let start = offset;
         let mut data = Vec::new();
@@ -181,7 +199,7 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> io::Re
             offset = end;
         }
         if offset == start {
-            return Err(senseless());
+            return Err(RebuildError::UnexpectedResponse);
         }
         let pieces = data
             .into_iter()
@@ -203,39 +221,33 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> io::Re
     on(volume, move |volume| {
         volume.replica().seal_point(point, true)
     })
-    .await
+    .await?;
+    Ok(())
 }
 
-async fn read(client: &Client, bytes: ByteRange) -> io::Result<Vec<WriteOp>> {
+async fn read(client: &Client, bytes: ByteRange) -> Result<Vec<WriteOp>, RebuildError> {
     let offset = bytes.start;
     let length = bytes.end - bytes.start;
     let request = Request::Read {
         offset,
-        length: length.try_into().map_err(io::Error::other)?,
+        length: length
+            .try_into()
+            .expect("a piece is at most PIECE_BYTES long"),
     };
     let Reply::Data(data) = ask(client, request).await? else {
-        return Err(senseless());
+        return Err(RebuildError::UnexpectedResponse);
     };
     Ok(WriteOp::sparse(offset, &data).collect())
 }
 
-async fn ask(client: &Client, request: Request) -> io::Result<Reply> {
-    timeout(REPLY_TIMEOUT, client.execute(request))
-        .await?
-        .map_err(io::Error::other)
+async fn ask(client: &Client, request: Request) -> Result<Reply, RebuildError> {
+    Ok(timeout(REPLY_TIMEOUT, client.execute(request)).await??)
 }
 
-async fn on(
+async fn on<T: Send + 'static>(
     volume: &Arc<Volume>,
-    work: impl FnOnce(&Volume) -> io::Result<()> + Send + 'static,
-) -> io::Result<()> {
+    work: impl FnOnce(&Volume) -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
     let volume = Arc::clone(volume);
     unblock(move || work(&volume)).await
-}
-
-fn senseless() -> io::Error {
-    io::Error::new(
-        io::ErrorKind::InvalidData,
-        "the standby's answer makes no sense",
-    )
 }

@@ -1,12 +1,9 @@
 //! What a copy has to report.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_api::agent::{
-    Comparison, CopyReport, CopyState, MoveReport, Phase, Report, StandbyReport, Verified,
-};
+use tidewater_api::agent::{CopyReport, CopyState, MoveReport, Phase, Report, StandbyReport};
 use tidewater_mirror::{MirrorStats, Status};
 use tidewater_ownership::{CopyId, Epoch, FileEvidence, Role, Validity};
 
@@ -237,37 +234,4 @@ impl LocalCopy {
         let has_recovered = status.is_connected && stats.heard_at > failed_at;
         (!has_recovered).then_some(error)
     }
-}
-
-/// Compares each replica with the owner.
-pub(crate) async fn verify(copy: Arc<LocalCopy>) -> Result<Verified, String> {
-    let record = copy
-        .record_cache
-        .record()
-        .filter(|_| copy.has_opened())
-        .ok_or("the owner is not serving yet")?;
-    let mut compared = Vec::new();
-    for location in record.replicas() {
-        let host = location.host.clone();
-        let lost = || format!("the copy on {host} is out of reach; try again when it is back");
-        let mirror = copy.mirror(location.copy).ok_or_else(lost)?;
-        let mut status = mirror.status();
-        let connected = async { drop(status.wait_for(|status| status.is_connected).await) };
-        tokio::time::timeout(Duration::from_secs(3), connected)
-            .await
-            .map_err(|_| lost())?;
-        let tidewater_mirror::Comparison {
-            bytes_compared,
-            bytes_different,
-        } = mirror.verify().await.map_err(|error| {
-            tracing::debug!(%error, "the verification did not finish");
-            lost()
-        })?;
-        compared.push(Comparison {
-            host,
-            bytes_compared,
-            bytes_different,
-        });
-    }
-    Ok(Verified { compared })
 }

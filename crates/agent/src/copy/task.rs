@@ -1,6 +1,5 @@
 //! The one task that owns a copy's state, from the copy's start to its end.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +13,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
+use super::error::CopyError;
 use super::handle::{LocalCopy, LocalRole};
 use super::handoff::{HandoffResult, ThrottleGuard};
 use super::inbound::{InboundStream, Refused};
@@ -135,17 +135,17 @@ pub(crate) fn start(context: &Arc<Context>, news: &RecordCache, volume: Volume) 
 }
 
 /// Ends all of a copy's work, and makes its image durable. Guests' requests are left waiting.
-pub(crate) async fn stop(copy: &LocalCopy) -> io::Result<()> {
+pub(crate) async fn stop(copy: &LocalCopy) -> Result<(), CopyError> {
     copy.stopped.cancel();
     copy.finished.cancelled().await;
     if tokio::time::timeout(STOP_DRAIN_TIMEOUT, copy.volume.gate().drained())
         .await
         .is_err()
     {
-        return Err(io::Error::other("a guest's request is still under way"));
+        return Err(CopyError::RequestUnderWay);
     }
     let volume = Arc::clone(&copy.volume);
-    unblock(move || volume.close()).await
+    Ok(unblock(move || volume.close()).await?)
 }
 
 impl CopyTask {

@@ -5,7 +5,6 @@
 //! same owner ends the session's last attempt before it serves the next. And the connection is
 //! dropped if the owner may have lost acknowledged writes, so no flush succeeds as if it hadn't.
 
-use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
@@ -273,7 +272,7 @@ impl OwnerProxy {
                 },
             )) if size_bytes >= self.size_bytes => (connection, no_loss_since),
             // The guest waits. An operator can still let it through, but could not undo an error.
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            Err(error) if error.is_forbidden() => {
                 self.complaint
                     .call_once(|| tracing::error!(%error, "a guest is kept waiting"));
                 return None;

@@ -8,12 +8,12 @@ use std::{fs, io};
 
 use tidewater_api::agent::{IMAGE_FILE, copy_directory};
 use tidewater_mirror::StandbySeed;
-use tidewater_ownership::{CopyId, DiskRecord, Epoch};
+use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName};
 use tidewater_volume::storage::{Directory, LocalDirectory, WithReserve};
 use tidewater_volume::{Identity, Volume, WriteOp, pieces};
 
 use crate::context::Context;
-use crate::host::import::ImportPolicy;
+use crate::host::import::{ImportError, ImportPolicy};
 
 const RECOVERY_PIECE_BYTES: u64 = 1 << 20;
 
@@ -21,8 +21,36 @@ const RECOVERY_PIECE_BYTES: u64 = 1 << 20;
 #[derive(Clone, Debug)]
 pub(crate) struct CopyStore(pub Arc<Context>);
 
-fn refuse(reason: String) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidInput, reason)
+/// Why a copy could not be made, opened, grown or deleted. The operator sees these messages.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum StoreError {
+    /// The copy is really missing, unlike one that is there and cannot be opened.
+    #[error("the copy's directory is gone")]
+    DirectoryGone,
+    #[error("cannot import {} on {host}: {cause}", path.display())]
+    Import {
+        path: PathBuf,
+        host: HostName,
+        cause: ImportError,
+    },
+    #[error("the copy to recover from is gone")]
+    SourceGone,
+    #[error("that copy has no point to recover from")]
+    NoRecoveryPoint,
+    #[error(
+        "that copy may have taken writes after its standby was promoted, so it may match no point \
+         of the disk. If nothing better is left, copy its image file, whose path \
+         `tidewater disk show` gives, import that, and check its file system"
+    )]
+    Overtaken,
+    #[error("its file system allows no file so large. Give a smaller size")]
+    TooLarge(#[source] io::Error),
+    #[error("cannot delete the copy: {0}")]
+    Delete(io::Error),
+    #[error(transparent)]
+    Snapshot(#[from] tidewater_device::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
 }
 
 fn sync_directory(path: &Path) -> io::Result<()> {
@@ -114,31 +142,28 @@ impl CopyStore {
         copy: CopyId,
         path: &Path,
         is_declared_raw: bool,
-    ) -> io::Result<Volume> {
+    ) -> Result<Volume, StoreError> {
         let config = &self.0.config;
         let policy = ImportPolicy {
             allowed: self.0.security.is_tls().then_some(&config.allow_import),
             own_copies: &Self::root(&config.data),
             copies: &self.list()?,
         };
-        let image = policy.check(path, is_declared_raw).map_err(|error| {
-            refuse(format!(
-                "cannot import {} on {}: {error}",
-                path.display(),
-                config.name
-            ))
-        })?;
+        let image = policy
+            .check(path, is_declared_raw)
+            .map_err(|cause| StoreError::Import {
+                path: path.to_owned(),
+                host: config.name.clone(),
+                cause,
+            })?;
         let identity = Identity {
             disk: record.id,
             name: record.name.clone(),
             copy,
             image: image.path,
         };
-        Volume::create(
-            self.with_reserve(self.clear(copy)?),
-            &identity,
-            image.size_bytes,
-        )
+        let directory = self.with_reserve(self.clear(copy)?);
+        Ok(Volume::create(directory, &identity, image.size_bytes)?)
     }
 
     /// A new disk with the bytes of `source`: a standby's point, or a former owner's image.
@@ -147,7 +172,7 @@ impl CopyStore {
         record: &DiskRecord,
         copy: CopyId,
         source: &Volume,
-    ) -> io::Result<Volume> {
+    ) -> Result<Volume, StoreError> {
         let frozen = if source.epochs().won == Epoch::UNINITIALIZED {
             source.replica().open_snapshot(u64::MAX)?
         } else {
@@ -155,17 +180,12 @@ impl CopyStore {
         };
         // The image of a copy without a point is read as it is, so nothing may be writing to it.
         if frozen.is_none() && !source.gate().is_refusing() {
-            return Err(refuse("that copy has no point to recover from".into()));
+            return Err(StoreError::NoRecoveryPoint);
         }
         // A kept copy may have the only instance of some flushed writes, so it is always offered.
         let notes = source.notes().get();
         if notes.was_overtaken && notes.kept.is_none() {
-            return Err(refuse(
-                "that copy may have taken writes after its standby was promoted, so it may match \
-                 no point of the disk. If nothing better is left, copy its image file, whose path \
-                 `tidewater disk show` gives, import that, and check its file system"
-                    .into(),
-            ));
+            return Err(StoreError::Overtaken);
         }
         source.apply_staged()?;
         let directory = self.clear(copy)?;
@@ -174,9 +194,7 @@ impl CopyStore {
         let mut offset = 0;
         while offset < size_bytes {
             let extents = match &frozen {
-                Some(frozen) => frozen
-                    .extents(offset..size_bytes)
-                    .map_err(io::Error::other)?,
+                Some(frozen) => frozen.extents(offset..size_bytes)?,
                 None => source.extents(offset..size_bytes)?,
             };
             for extent in extents {
@@ -184,7 +202,7 @@ impl CopyStore {
                 offset = bytes.end;
                 for piece in pieces(bytes, RECOVERY_PIECE_BYTES).take_while(|_| !extent.hole) {
                     let data = match &frozen {
-                        Some(frozen) => frozen.read(piece.clone()).map_err(io::Error::other)?,
+                        Some(frozen) => frozen.read(piece.clone())?,
                         None => source.image().read(piece.clone())?,
                     };
                     for edit in WriteOp::sparse(piece.start, &data.into()) {
@@ -193,18 +211,16 @@ impl CopyStore {
                 }
             }
         }
-        self.create(directory, record, copy)
+        Ok(self.create(directory, record, copy)?)
     }
 
     /// Changes nothing: a file system refuses to seek further than its files can grow.
-    pub(crate) fn check_fit(&self, identity: &Identity, size_bytes: u64) -> io::Result<()> {
+    pub(crate) fn check_fit(&self, identity: &Identity, size_bytes: u64) -> Result<(), StoreError> {
         let mut image = fs::File::open(self.path(identity.copy).join(&identity.image))?;
-        let too_large =
-            |_| refuse("its file system allows no file so large. Give a smaller size".into());
         image
             .seek(SeekFrom::Start(size_bytes))
-            .map(drop)
-            .map_err(too_large)
+            .map_err(StoreError::TooLarge)?;
+        Ok(())
     }
 
     /// An imported image is not in the directory, so it stays.

@@ -14,24 +14,12 @@ use tokio_util::sync::CancellationToken;
 
 use crate::context::{Context, RecordCache};
 use crate::copy::{self, LocalCopy};
-use crate::host::copy_store::CopyStore;
+use crate::host::copy_store::{CopyStore, StoreError};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Finds any copy on this host.
 pub(crate) type Finder = Arc<dyn Fn(CopyId) -> Option<Arc<LocalCopy>> + Send + Sync>;
-
-/// The error for a copy that is really missing, unlike one that is there and cannot be opened.
-#[derive(Debug, thiserror::Error)]
-#[error("the copy's directory is gone")]
-pub(crate) struct DirectoryGone;
-
-impl DirectoryGone {
-    /// Whether `error` is this one.
-    pub(crate) fn is_cause_of(error: &io::Error) -> bool {
-        error.get_ref().is_some_and(|cause| cause.is::<Self>())
-    }
-}
 
 #[derive(Debug)]
 pub(crate) struct Disk {
@@ -39,7 +27,7 @@ pub(crate) struct Disk {
     pub record_cache: RecordCache,
     pub copies: watch::Sender<BTreeMap<CopyId, Arc<LocalCopy>>>,
     /// The copies that should be here and aren't, and why.
-    pub missing: Mutex<BTreeMap<CopyId, io::Error>>,
+    pub missing: Mutex<BTreeMap<CopyId, StoreError>>,
     /// A copy needs looking at.
     pub attention: Notify,
     /// Held while the copies are being changed.
@@ -217,7 +205,7 @@ impl Disk {
         id: CopyId,
         role: Role,
         find: &Finder,
-    ) -> io::Result<Volume> {
+    ) -> Result<Volume, StoreError> {
         let shelf = self.shelf();
         let record = Arc::clone(record);
         let is_replica = matches!(role, Role::Incoming | Role::Standby);
@@ -228,9 +216,9 @@ impl Disk {
             // owner may be lost too.
             Err(error) if is_replica && error.kind() == io::ErrorKind::InvalidData => {
                 tracing::error!(disk = %record.name, %error, "starting a damaged replica over");
-                return unblock(move || shelf.start_over(&record, id)).await;
+                return Ok(unblock(move || shelf.start_over(&record, id)).await?);
             }
-            Err(error) => return Err(error),
+            Err(error) => return Err(error.into()),
             Ok(None) => {}
         }
         if is_replica {
@@ -239,22 +227,24 @@ impl Disk {
                 .into_iter()
                 .filter(|(_, role)| *role == Role::Discarded);
             let Some(seed) = seeds.filter_map(|(seed, _)| self.copy(seed)).next_back() else {
-                return unblock(move || shelf.create_empty(&record, id)).await;
+                return Ok(unblock(move || shelf.create_empty(&record, id)).await?);
             };
             if record.imported_path(seed.id()).is_some() {
                 // That image is its operator's, and is only read.
                 let image = seed.volume.identity().image.clone();
-                return unblock(move || shelf.create_from_import(&record, id, &image)).await;
+                return Ok(unblock(move || shelf.create_from_import(&record, id, &image)).await?);
             }
             let is_sound = self.close(seed.id()).await;
             let standby_seed = seed
                 .standby_seed()
                 .filter(|_| is_sound && role == Role::Standby);
             let seed = seed.id();
-            return unblock(move || shelf.create_from_seed(&record, id, seed, standby_seed)).await;
+            return Ok(
+                unblock(move || shelf.create_from_seed(&record, id, seed, standby_seed)).await?,
+            );
         }
         if record.epoch > Epoch::UNINITIALIZED {
-            return Err(io::Error::other(DirectoryGone));
+            return Err(StoreError::DirectoryGone);
         }
         let source = if let Origin::Recovery { from } = record.origin {
             find(from)
@@ -262,7 +252,7 @@ impl Disk {
             None
         };
         unblock(move || match (&record.origin, source) {
-            (Origin::Zeroes, _) => shelf.create_empty(&record, id),
+            (Origin::Zeroes, _) => Ok(shelf.create_empty(&record, id)?),
             (
                 Origin::Import {
                     path,
@@ -272,9 +262,7 @@ impl Disk {
                 _,
             ) => shelf.import(&record, id, path, *is_declared_raw),
             (Origin::Recovery { .. }, Some(source)) => shelf.recover(&record, id, &source.volume),
-            (Origin::Recovery { .. }, None) => {
-                Err(io::Error::other("the copy to recover from is gone"))
-            }
+            (Origin::Recovery { .. }, None) => Err(StoreError::SourceGone),
         })
         .await
     }
@@ -285,8 +273,7 @@ impl Disk {
         let shelf = self.shelf();
         if let Err(error) = unblock(move || shelf.delete(id)).await {
             tracing::error!(disk = %record.name, copy = %id, %error, "cannot delete a copy");
-            let error = io::Error::new(error.kind(), format!("cannot delete the copy: {error}"));
-            self.missing.lock().insert(id, error);
+            self.missing.lock().insert(id, StoreError::Delete(error));
             return false;
         }
         let context = Arc::clone(&self.context);

@@ -20,6 +20,8 @@ use crate::context::Context;
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
 /// Room for a voucher with a long chain.
 const BYTES_MAX: usize = 64 << 10;
+/// A peer's reason for a refusal is cut to this length, because it ends up in logs and reports.
+const REASON_CHARS_MAX: usize = 500;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerHello {
@@ -83,43 +85,84 @@ pub enum PeerResponse {
     Ahead(ReplicaAhead),
 }
 
+/// Why a connection to a peer was not established.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum DialError {
+    #[error("{0} has no address")]
+    NoAddress(HostName),
+    #[error("{host} ({address}): {cause}")]
+    Handshake {
+        host: HostName,
+        address: String,
+        cause: HandshakeError,
+    },
+}
+
+/// Why the handshake with a peer whose address is known failed.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum HandshakeError {
+    /// The peer sent [`PeerResponse::Refused`].
+    #[error("{0}")]
+    Refused(String),
+    /// The peer sent [`PeerResponse::Forbidden`].
+    #[error("{0}")]
+    Forbidden(String),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl DialError {
+    /// Returns whether the caller lacks the right to connect, which an operator must put right.
+    pub(crate) fn is_forbidden(&self) -> bool {
+        match self {
+            Self::NoAddress(_) => false,
+            Self::Handshake { cause, .. } => match cause {
+                HandshakeError::Refused(_) => false,
+                HandshakeError::Forbidden(_) => true,
+                HandshakeError::Io(error) => error.kind() == io::ErrorKind::PermissionDenied,
+            },
+        }
+    }
+}
+
+/// Connects to the host of `to`, and sends the hello. A refusal is returned as an error.
 pub(crate) async fn dial(
     context: &Context,
     to: &CopyLocation,
     greeting: &PeerHello,
-) -> io::Result<(Connection, PeerResponse)> {
+) -> Result<(Connection, PeerResponse), DialError> {
     let host = &to.host;
     let address = context
         .address_of(host)
-        .ok_or_else(|| io::Error::other(format!("{host} has no address")))?;
-    let dialled = async {
-        let mut connection = match greeting.request {
-            PeerRequest::Mirror { .. } => {
-                context
-                    .security
-                    .connect_for_bulk(&address, host.as_str())
-                    .await?
-            }
-            _ => context.security.connect(&address, host.as_str()).await?,
-        };
-        // What was not delivered when a connection is given up must never be.
-        SockRef::from(&connection).set_linger(Some(Duration::ZERO))?;
-        // The reason ends up in logs and reports.
-        let brief = |reason: String| reason.chars().take(500).collect::<String>();
-        match send_hello(&mut connection, greeting).await? {
-            PeerResponse::Refused(reason) => Err(io::Error::other(brief(reason))),
-            PeerResponse::Forbidden(reason) => Err(io::Error::new(
-                io::ErrorKind::PermissionDenied,
-                brief(reason),
-            )),
-            answer => Ok((connection, answer)),
-        }
+        .ok_or_else(|| DialError::NoAddress(host.clone()))?;
+    let dialled = tokio::time::timeout(TIMEOUT, connect(context, host, &address, greeting)).await;
+    let result = dialled.unwrap_or_else(|elapsed| Err(HandshakeError::Io(elapsed.into())));
+    result.map_err(|cause| DialError::Handshake {
+        host: host.clone(),
+        address,
+        cause,
+    })
+}
+
+async fn connect(
+    context: &Context,
+    host: &HostName,
+    address: &str,
+    greeting: &PeerHello,
+) -> Result<(Connection, PeerResponse), HandshakeError> {
+    let security = &context.security;
+    let mut connection = match greeting.request {
+        PeerRequest::Mirror { .. } => security.connect_for_bulk(address, host.as_str()).await?,
+        _ => security.connect(address, host.as_str()).await?,
     };
-    let result = tokio::time::timeout(TIMEOUT, dialled)
-        .await
-        .map_err(io::Error::from)
-        .flatten();
-    result.map_err(|error| io::Error::new(error.kind(), format!("{host} ({address}): {error}")))
+    // Closing resets the connection, so that bytes which are still unsent cannot arrive later.
+    SockRef::from(&connection).set_linger(Some(Duration::ZERO))?;
+    let shorten = |reason: String| reason.chars().take(REASON_CHARS_MAX).collect();
+    match send_hello(&mut connection, greeting).await? {
+        PeerResponse::Refused(reason) => Err(HandshakeError::Refused(shorten(reason))),
+        PeerResponse::Forbidden(reason) => Err(HandshakeError::Forbidden(shorten(reason))),
+        answer => Ok((connection, answer)),
+    }
 }
 
 /// The caller's side.

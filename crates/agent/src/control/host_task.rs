@@ -1,0 +1,66 @@
+//! Runs host tasks, which are single jobs that the controller gives this host for an operator.
+//!
+//! A task arrives in the orders, and runs once. Its result is repeated in every report until the
+//! orders no longer list the task.
+
+use std::sync::Arc;
+
+use tidewater_api::agent::{HostTask, Verified};
+use tidewater_ownership::{CopyId, DiskId};
+use tidewater_volume::unblock;
+
+use crate::copy::{self, VerifyError};
+use crate::host::Host;
+use crate::host::copy_store::{CopyStore, StoreError};
+
+/// Why a host task failed. The operator sees these messages.
+#[derive(Debug, thiserror::Error)]
+enum HostTaskError {
+    #[error("the disk's owner is not on this host; try again")]
+    OwnerNotHere,
+    #[error("its owner is no longer waiting")]
+    NotWaiting,
+    #[error("its copy is not open; try again")]
+    CopyNotOpen,
+    #[error(transparent)]
+    Verify(#[from] VerifyError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// Runs the task with the number `id`, and has its result reported.
+pub(super) async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
+    let result = match host_task {
+        HostTask::Verify(disk) => verify(&host, disk).await,
+        HostTask::Fit { copy, size_bytes } => check_fit(&host, copy, size_bytes).await,
+        HostTask::ForceStart(copy) => force_start(&host, copy),
+    };
+    if let Some(slot) = host.host_tasks.lock().get_mut(&id) {
+        *slot = Some(result.map_err(|error| error.to_string()));
+    }
+    host.context.report_due.notify_one();
+}
+
+async fn verify(host: &Host, disk: DiskId) -> Result<Verified, HostTaskError> {
+    let owner = host
+        .disk(disk)
+        .and_then(|disk| disk.copy(disk.record_cache.record()?.owner.copy))
+        .ok_or(HostTaskError::OwnerNotHere)?;
+    Ok(copy::verify(&owner).await?)
+}
+
+fn force_start(host: &Host, id: CopyId) -> Result<Verified, HostTaskError> {
+    let was_waiting = host.copy(id).is_some_and(|copy| copy.overrule_wait());
+    if was_waiting {
+        Ok(Verified::default())
+    } else {
+        Err(HostTaskError::NotWaiting)
+    }
+}
+
+async fn check_fit(host: &Host, id: CopyId, size_bytes: u64) -> Result<Verified, HostTaskError> {
+    let copy = host.copy(id).ok_or(HostTaskError::CopyNotOpen)?;
+    let store = CopyStore(Arc::clone(&host.context));
+    unblock(move || store.check_fit(copy.volume.identity(), size_bytes)).await?;
+    Ok(Verified::default())
+}
