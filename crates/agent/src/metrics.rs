@@ -23,11 +23,11 @@ const SCRAPE_TIMEOUT: Duration = Duration::from_secs(10);
 const REQUEST_BYTES_MAX: usize = 16 << 10;
 
 pub(crate) async fn serve(listener: Listener, host: Arc<Host>, registration: Registration) {
-    let lobby = HandshakeLimiter::new(SCRAPES_MAX, SCRAPE_TIMEOUT);
+    let limiter = HandshakeLimiter::new(SCRAPES_MAX, SCRAPE_TIMEOUT);
     loop {
         let connection = listener.accept().await;
         let origin = connection.origin();
-        tokio::spawn(lobby.admit(
+        tokio::spawn(limiter.admit(
             origin,
             answer(connection, Arc::clone(&host), registration.clone()),
         ));
@@ -83,7 +83,11 @@ fn render(host: &Host, report: &Report) -> String {
         "The size of the file system under --data",
         report.capacity_bytes as f64,
     );
-    scrape.gauge("free_bytes", "What is left of it", report.free_bytes as f64);
+    scrape.gauge(
+        "free_bytes",
+        "The free space of the file system under --data",
+        report.free_bytes as f64,
+    );
     copies(report, &mut scrape);
     guests(host, report, &mut scrape);
     mirrors(report, &mut scrape);
@@ -102,7 +106,7 @@ fn copies(report: &Report, scrape: &mut Scrape) {
         .map(|copy| (name(copy.state), copy.allocated_bytes as f64));
     scrape.family(
         "copies_allocated_bytes",
-        "The space that their images take",
+        "The space that the images on this host take",
         "state",
         allocated,
     );
@@ -140,12 +144,14 @@ fn guests(host: &Host, report: &Report, scrape: &mut Scrape) {
         "Writes and trims that this owner has taken",
         |volume| volume.activity().writes as f64,
     );
-    of_owners("disk_written_bytes", "Their data", |volume| {
-        volume.activity().written_bytes as f64
-    });
+    of_owners(
+        "disk_written_bytes",
+        "The bytes that guests have written to this owner",
+        |volume| volume.activity().written_bytes as f64,
+    );
     of_owners(
         "disk_throttled_seconds",
-        "How long a mirror has held the guest back",
+        "How long backpressure has delayed the guest's writes",
         |volume| volume.backpressure().held().as_secs_f64(),
     );
 }
@@ -172,7 +178,7 @@ fn mirrors(report: &Report, scrape: &mut Scrape) {
     );
     scrape.family(
         "move_remaining_bytes",
-        "What it has left to send",
+        "What a move from this host has left to send",
         "disk",
         of_moves(|job| job.bytes_remaining),
     );
@@ -182,7 +188,7 @@ fn mirrors(report: &Report, scrape: &mut Scrape) {
         .filter_map(|standby| Some((name(standby.disk)?, standby.bytes_remaining as f64)));
     scrape.family(
         "standby_remaining_bytes",
-        "What the standby of a disk here is owed",
+        "The bytes not yet replicated to the standby of a disk here",
         "disk",
         unreplicated,
     );

@@ -123,7 +123,7 @@ pub async fn run(
     }
     let opening: Vec<_> = found
         .into_iter()
-        .map(|(disk, copies)| host.keep(disk, copies))
+        .map(|(disk, copies)| host.ensure_disk(disk, copies))
         .collect();
     tracing::info!(name = %owner, %peer_address, %nbd_address, disks = opening.len(), "started");
 
@@ -153,7 +153,7 @@ pub async fn run(
         ));
     }
     services.spawn(keep_sockets(Arc::clone(&host)));
-    services.spawn(device_pressure::keep_watching(Arc::clone(&host)));
+    services.spawn(device_pressure::monitor(Arc::clone(&host)));
     services.spawn(reserve::keep_reserve(Arc::clone(&host)));
     services.spawn(revocations.keep_stored(&host.context.config.data));
     services.spawn(orders::follow(Arc::clone(&host), revocations));
@@ -165,7 +165,7 @@ pub async fn run(
         report::keep_reporting(
             Arc::clone(&host),
             registration,
-            seen_keeper(slot, owner, seen),
+            mark_writer(slot, owner, seen),
         )
         .await
     };
@@ -249,7 +249,7 @@ fn open_host_file(config: &Config) -> io::Result<(Slot<HostFile>, HostFile)> {
 }
 
 /// Stores each newer mark in the background. Losing the last only hides a very recent backup.
-fn seen_keeper(
+fn mark_writer(
     slot: Slot<HostFile>,
     name: HostName,
     stored: RegistryMark,

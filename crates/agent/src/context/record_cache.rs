@@ -30,7 +30,7 @@ pub(crate) struct RecordCache {
 
 impl CachedRecord {
     /// The epoch counts for a record that was worked out from a verdict, whose version may be low.
-    fn age(&self) -> impl Ord + use<> {
+    fn recency(&self) -> impl Ord + use<> {
         (
             self.generation,
             self.record.epoch,
@@ -49,13 +49,13 @@ impl RecordCache {
             .or(Some(heard));
         drop(owner_epoch);
         self.newest.send_if_modified(|known| {
-            let is_news = known
+            let is_new = known
                 .as_ref()
-                .is_none_or(|known| cached_record.age() >= known.age());
-            if is_news {
+                .is_none_or(|known| cached_record.recency() >= known.recency());
+            if is_new {
                 *known = Some(cached_record);
             }
-            is_news
+            is_new
         });
     }
 

@@ -12,7 +12,7 @@ use super::{Backoff, CachedRecord, Context};
 
 /// After a controller has taken a report.
 const IN_TOUCH_FOR: Duration = Duration::from_secs(2);
-const SWAP_PAUSE_MAX: Duration = Duration::from_millis(400);
+const CAS_RETRY_PAUSE_MAX: Duration = Duration::from_millis(400);
 
 #[derive(Debug)]
 pub(crate) struct CasOutcome {
@@ -25,7 +25,11 @@ impl Context {
         self.addresses.lock().get(host).cloned()
     }
 
-    pub(crate) fn note(&self, mark: RegistryMark, peers: BTreeMap<HostName, String>) {
+    pub(crate) fn record_mark_and_peers(
+        &self,
+        mark: RegistryMark,
+        peers: BTreeMap<HostName, String>,
+    ) {
         let mut seen = self.seen.lock();
         *seen = mark.max(*seen);
         self.addresses.lock().extend(peers);
@@ -44,12 +48,12 @@ impl Context {
     ) -> Result<CachedRecord, ClientError> {
         let context = Arc::clone(self);
         let disk = disk.clone();
-        self.decide(async move { Ok(context.brief(context.client.locate(&disk).await?)) })
+        self.decide(async move { Ok(context.cache_located(context.client.locate(&disk).await?)) })
             .await
     }
 
     /// Asks until there is a verdict. `None` if the disk's record is gone.
-    pub(crate) async fn swap(
+    pub(crate) async fn compare_and_swap(
         &self,
         disk: DiskId,
         change: Change,
@@ -64,29 +68,29 @@ impl Context {
             possible_owners,
             noted,
         };
-        let mut backoff = Backoff::up_to(SWAP_PAUSE_MAX);
+        let mut backoff = Backoff::up_to(CAS_RETRY_PAUSE_MAX);
         let mut has_warned = false;
         loop {
-            let turn = if is_urgent {
+            let permit = if is_urgent {
                 None
             } else {
                 Some(self.cas_permit.lock().await)
             };
             request.seen = *self.seen.lock();
-            let answer = self.client.compare_and_swap(self.name(), &request).await;
-            drop(turn);
-            match answer {
+            let response = self.client.compare_and_swap(self.name(), &request).await;
+            drop(permit);
+            match response {
                 // A restored registry may have been told that this was not won, and give it to another.
-                Ok(answer) if answer.located.mark.generation < *self.reports_to.lock() => {}
-                Ok(answer) => {
+                Ok(response) if response.located.mark.generation < *self.reports_to.lock() => {}
+                Ok(response) => {
                     return Some(CasOutcome {
-                        won: answer.won,
-                        cached_record: self.brief(answer.located),
+                        won: response.won,
+                        cached_record: self.cache_located(response.located),
                     });
                 }
                 Err(error) if error.is_not_found() => return None,
                 Err(error) if !has_warned => {
-                    tracing::warn!(%disk, change = ?request.change, %error, "no verdict yet; asking again");
+                    tracing::warn!(%disk, change = ?request.change, %error, "the compare-and-swap has no result yet; asking again");
                     has_warned = true;
                 }
                 Err(error) => tracing::debug!(%disk, %error, "the compare-and-swap failed again"),
@@ -95,13 +99,13 @@ impl Context {
         }
     }
 
-    fn brief(&self, located: LocatedRecord) -> CachedRecord {
+    fn cache_located(&self, located: LocatedRecord) -> CachedRecord {
         let LocatedRecord {
             mark,
             record,
             peers,
         } = located;
-        self.note(mark, peers);
+        self.record_mark_and_peers(mark, peers);
         CachedRecord {
             generation: mark.generation,
             record: Arc::new(record),

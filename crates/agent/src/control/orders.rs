@@ -40,13 +40,13 @@ fn apply_orders(host: &Arc<Host>, orders: Orders) {
         records,
         deleted,
         peers,
-        high_water_marks: witnessed,
+        high_water_marks,
         rack_grant,
         host_tasks,
         ..
     } = orders;
     let context = &host.context;
-    context.note(mark, peers);
+    context.record_mark_and_peers(mark, peers);
     context.links.set_rack_grant(rack_grant);
 
     let wanted: HashSet<_> = records.iter().map(|record| record.id).collect();
@@ -55,9 +55,9 @@ fn apply_orders(host: &Arc<Host>, orders: Orders) {
     for record in records {
         let seen = record
             .copies()
-            .filter_map(|(location, _)| witnessed.get_key_value(&location.copy));
-        let witnessed = Some(seen.map(|(copy, position)| (*copy, *position)).collect());
-        let disk = host.keep(record.id, Vec::new());
+            .filter_map(|(location, _)| high_water_marks.get_key_value(&location.copy));
+        let high_water_marks = Some(seen.map(|(copy, position)| (*copy, *position)).collect());
+        let disk = host.ensure_disk(record.id, Vec::new());
         if record.attached.contains(context.name()) {
             attached.insert(record.id, disk.record_cache.clone());
         }
@@ -66,7 +66,7 @@ fn apply_orders(host: &Arc<Host>, orders: Orders) {
             is_owner_monitored: orders.monitored.contains(&record.owner.copy),
             is_registry_vouched_for: orders.seen_this_term.contains(&record.owner.copy),
             record: Arc::new(record),
-            high_water_marks: witnessed,
+            high_water_marks,
         });
     }
     *host.attached.lock() = attached;

@@ -28,7 +28,7 @@ const QUIET_INTERVAL: Duration = Duration::from_millis(500);
 /// While there is a move's or a standby's progress to tell of.
 const BUSY_INTERVAL: Duration = Duration::from_millis(250);
 /// The leader may have ignored a copy, if it heard of that before it had the copy's record.
-const REPORTS_PER_WHOLE: u64 = 32;
+const REPORTS_PER_FULL_REPORT: u64 = 32;
 const INTERVAL_MIN: Duration = Duration::from_millis(10);
 /// A report doesn't wait longer than this for a slow disk.
 const SEQUENCE_BUMP_TIMEOUT: Duration = Duration::from_millis(50);
@@ -39,7 +39,7 @@ pub(crate) struct Reporter {
     number: u64,
     receipt: Option<(MonotonicTimestamp, Instant)>,
     /// The copies in the last report, unless the leader may lack that.
-    told: Option<HashMap<CopyId, CopyReport>>,
+    last_sent: Option<HashMap<CopyId, CopyReport>>,
     meters: HashMap<CopyId, Meters>,
     forwarded: Meter,
     lag_bounds: LagBounds,
@@ -54,18 +54,18 @@ pub(crate) async fn keep_reporting(
 ) -> ClientError {
     let context = Arc::clone(&host.context);
     let mut reporter = Reporter::new(host, registration);
-    let mut witnessing = None;
+    let mut bumping = None;
     let mut is_failing = false;
     loop {
-        let round = witnessing.get_or_insert_with(|| {
+        let round = bumping.get_or_insert_with(|| {
             tokio::spawn(bump_durable_sequences(Arc::clone(&reporter.host)))
         });
         if timeout(SEQUENCE_BUMP_TIMEOUT, round).await.is_ok() {
-            witnessing = None;
+            bumping = None;
         }
         let mut report = reporter.measure();
         let interval = interval(&report);
-        let copies = reporter.abridge(&mut report);
+        let copies = reporter.omit_unchanged(&mut report);
         store_seen(report.seen);
         let sent_at = Instant::now();
         match context.client.report(context.name(), &report).await {
@@ -79,7 +79,7 @@ pub(crate) async fn keep_reporting(
                 if receipt.wants_every_copy {
                     continue;
                 }
-                reporter.told = Some(copies);
+                reporter.last_sent = Some(copies);
                 *context.reported_at.lock() = Some(Instant::now());
             }
             Err(
@@ -153,7 +153,7 @@ impl Reporter {
             registration,
             number: 0,
             receipt: None,
-            told: None,
+            last_sent: None,
             meters: HashMap::new(),
             forwarded: Meter::default(),
             lag_bounds: LagBounds::default(),
@@ -162,23 +162,23 @@ impl Reporter {
 
     /// Leaves out the copies that the leader knows as they are, and returns them all. A report is
     /// whole if a copy has come or gone.
-    fn abridge(&mut self, report: &mut Report) -> HashMap<CopyId, CopyReport> {
+    fn omit_unchanged(&mut self, report: &mut Report) -> HashMap<CopyId, CopyReport> {
         let copies: HashMap<_, _> = report
             .copies
             .iter()
             .map(|copy| (copy.copy, copy.clone()))
             .collect();
-        if let Some(told) = self.told.take()
-            && told.len() == copies.len()
-            && told.keys().all(|id| copies.contains_key(id))
+        if let Some(last_sent) = self.last_sent.take()
+            && last_sent.len() == copies.len()
+            && last_sent.keys().all(|id| copies.contains_key(id))
             && !report
                 .number
                 .wrapping_add(self.host.context.incarnation)
-                .is_multiple_of(REPORTS_PER_WHOLE)
+                .is_multiple_of(REPORTS_PER_FULL_REPORT)
         {
             report
                 .copies
-                .retain(|copy| told.get(&copy.copy) != Some(copy));
+                .retain(|copy| last_sent.get(&copy.copy) != Some(copy));
             report.changed_since = Some(report.number - 1);
         }
         copies

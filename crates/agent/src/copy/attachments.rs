@@ -26,12 +26,12 @@ pub(super) async fn keep_enforced(copy: &LocalCopy) {
 
 /// Shows the gate every record at once, even while the copy is busy with a change of ownership.
 async fn learn_from_records(copy: &LocalCopy) {
-    let mut news = copy.record_cache.subscribe();
+    let mut records = copy.record_cache.subscribe();
     loop {
         if let Some(record) = copy.record_cache.record() {
             copy.volume.gate().learn_attachments(&record.attachments());
         }
-        if news.changed().await.is_err() {
+        if records.changed().await.is_err() {
             return;
         }
     }
@@ -73,7 +73,7 @@ async fn take_over_when_asked(copy: &LocalCopy) {
         };
         let Some(CasOutcome { won, cached_record }) = copy
             .context
-            .swap(disk, change, Vec::new(), Default::default(), true)
+            .compare_and_swap(disk, change, Vec::new(), Default::default(), true)
             .await
         else {
             return;

@@ -19,7 +19,7 @@ impl CopyTask {
     /// Carries out one action. `no_loss_since` is from the record that led to it, if one did.
     pub(super) async fn perform(&mut self, action: Action, no_loss_since: Option<Epoch>) {
         match action {
-            Action::Persist(memory) => self.persist(memory).await,
+            Action::Persist(epochs) => self.persist(epochs).await,
             Action::CompareAndSwap(change) => self.start_cas(change),
             Action::Open(epoch) => {
                 let since = no_loss_since.expect("only the registry's answer opens a gate");
@@ -39,24 +39,24 @@ impl CopyTask {
 
     /// Stores `memory`. If that raises the fence, it first ends any stream of a lower epoch and
     /// makes all that the stream brought durable.
-    async fn persist(&mut self, memory: DurableEpochs) {
-        let is_fencing = memory.fence > self.copy.volume.epochs().fence;
-        let must_settle = is_fencing
+    async fn persist(&mut self, epochs: DurableEpochs) {
+        let is_fencing = epochs.fence > self.copy.volume.epochs().fence;
+        let must_end_stream = is_fencing
             && self
                 .inbound
                 .as_ref()
-                .is_none_or(|intake| intake.epoch < memory.fence);
-        if must_settle {
+                .is_none_or(|inbound| inbound.epoch < epochs.fence);
+        if must_end_stream {
             self.stop_inbound().await;
         }
-        if memory.validity == Validity::Stale {
+        if epochs.validity == Validity::Stale {
             crash::point("source-before-retire");
         }
         self.retry_until_done("store its state", move |volume| {
-            if must_settle {
+            if must_end_stream {
                 volume.replica().reset_to_last_point()?;
             }
-            volume.persist_epochs(memory)
+            volume.persist_epochs(epochs)
         })
         .await;
     }
@@ -99,8 +99,8 @@ impl CopyTask {
         }
         self.copy.volume.refuse();
         self.outgoing.stop_all_but(&[]);
-        if let Some(intake) = &self.inbound {
-            intake.stop.cancel();
+        if let Some(inbound) = &self.inbound {
+            inbound.stop.cancel();
         }
         if self.machine.ownership().epochs().validity == Validity::Quarantined {
             tracing::error!("this copy is older than it has been seen to be, and will not serve");
@@ -145,7 +145,7 @@ impl CopyTask {
             let is_urgent = copy.has_opened() || !matches!(change, Change::Claim { .. });
             let outcome = copy
                 .context
-                .swap(disk, change.clone(), possible_owners, noted, is_urgent)
+                .compare_and_swap(disk, change.clone(), possible_owners, noted, is_urgent)
                 .await?;
             // The source hears the result at once. It need not wait until this copy has stored it.
             if let Some(reply) = cutover_reply {
@@ -170,7 +170,7 @@ impl CopyTask {
         let is_starting = !copy.has_opened() && self.inbound.is_none();
         let mut backoff = Backoff::up_to(RETRY_PAUSE_MAX);
         loop {
-            let turn = if is_starting {
+            let permit = if is_starting {
                 Some(copy.context.start_permits.acquire().await)
             } else {
                 None
@@ -178,7 +178,7 @@ impl CopyTask {
             let volume = Arc::clone(&copy.volume);
             let attempt = work.clone();
             let result = unblock(move || attempt(&volume)).await;
-            drop(turn);
+            drop(permit);
             match result {
                 Ok(()) => return copy.clear_error(what),
                 Err(error) => copy.set_error(what, error),

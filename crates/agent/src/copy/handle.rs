@@ -201,11 +201,11 @@ impl LocalCopy {
             .send_if_modified(|status| status.errors.remove(work).is_some());
     }
 
-    pub(super) fn greeting(&self, to: &CopyLocation, wish: PeerRequest) -> PeerHello {
+    pub(super) fn hello(&self, to: &CopyLocation, request: PeerRequest) -> PeerHello {
         PeerHello {
             disk: self.volume.identity().disk,
             copy: to.copy,
-            request: wish,
+            request,
         }
     }
 

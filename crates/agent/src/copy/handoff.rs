@@ -42,7 +42,7 @@ impl CopyTask {
 
     /// Starts to report on the record's move, if that is new, and forgets a move that has ended.
     pub(super) async fn reconcile_outgoing_move(&mut self, record: &DiskRecord) {
-        let baseline = self.align_baseline(record).await;
+        let baseline = self.reconcile_baseline(record).await;
         let job = record.moving.as_ref().filter(|job| job.admitted);
         let outgoing_move = job.and_then(|job| {
             let mirror = self.copy.mirror(job.to.copy)?;
@@ -69,7 +69,7 @@ impl CopyTask {
     }
 
     /// Returns the baseline of the record's move, and notes it if a restart could not work it out.
-    async fn align_baseline(&mut self, record: &DiskRecord) -> Option<MoveBaseline> {
+    async fn reconcile_baseline(&mut self, record: &DiskRecord) -> Option<MoveBaseline> {
         let job = record.moving.as_ref()?;
         let known = self
             .copy

@@ -61,7 +61,7 @@ impl InboundStream {
 #[derive(Debug)]
 pub(super) struct Refused {
     pub connection: Box<Connection>,
-    pub answer: Box<PeerResponse>,
+    pub response: Box<PeerResponse>,
 }
 
 impl LocalCopy {
@@ -73,7 +73,9 @@ impl LocalCopy {
     ) -> io::Result<()> {
         match self.ask(command).await {
             Some(Ok(())) => Ok(()),
-            Some(Err(mut refused)) => send_response(&mut refused.connection, &refused.answer).await,
+            Some(Err(mut refused)) => {
+                send_response(&mut refused.connection, &refused.response).await
+            }
             None => Err(CopyError::Closed.into()),
         }
     }
@@ -113,14 +115,17 @@ impl CopyTask {
         let proven = epoch.min(registry_epoch);
         self.raise(Event::Connected(proven)).await;
         if !self.machine.ownership().accepts_stream(epoch) || self.copy.stopped.is_cancelled() {
-            let answer = Box::new(self.explain_refusal(registry_epoch, epoch));
-            return Err(Refused { connection, answer });
-        }
-        self.stop_inbound().await;
-        if let Some(answer) = self.check_history(history).await {
+            let response = Box::new(self.explain_refusal(registry_epoch, epoch));
             return Err(Refused {
                 connection,
-                answer: Box::new(answer),
+                response,
+            });
+        }
+        self.stop_inbound().await;
+        if let Some(response) = self.check_history(history).await {
+            return Err(Refused {
+                connection,
+                response: Box::new(response),
             });
         }
 
@@ -154,20 +159,20 @@ impl CopyTask {
 
     /// Ends the stream that is writing here, and waits until it has.
     pub(super) async fn stop_inbound(&mut self) {
-        if let Some(intake) = self.inbound.take() {
-            intake.stop().await;
+        if let Some(inbound) = self.inbound.take() {
+            inbound.stop().await;
         }
     }
 
     /// Returns what to tell an owner at `epoch` whose stream the state machine does not accept.
     fn explain_refusal(&self, registry_epoch: Epoch, epoch: Epoch) -> PeerResponse {
         let ownership = self.machine.ownership();
-        let memory = ownership.epochs();
-        let is_fenced = epoch < memory.fence.max(memory.won) && ownership.is_live();
+        let epochs = ownership.epochs();
+        let is_fenced = epoch < epochs.fence.max(epochs.won) && ownership.is_live();
         let held = self.copy.volume.highest_known_position();
         if !is_fenced {
             PeerResponse::Refused("the copy can't take a stream now".into())
-        } else if memory.won == Epoch::UNINITIALIZED && held.epoch > epoch.max(registry_epoch) {
+        } else if epochs.won == Epoch::UNINITIALIZED && held.epoch > epoch.max(registry_epoch) {
             // The registry has gone back in time as well as the owner. Told only of the fence, the
             // owner would claim epochs until it was past it, and its history would show no gap.
             PeerResponse::Ahead(ReplicaAhead {

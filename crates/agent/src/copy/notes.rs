@@ -36,7 +36,7 @@ impl LocalCopy {
 
     /// Forgets the replicas that `cached_record` rules out, and remembers if it keeps this copy. A replica
     /// notes its predecessors. After a failure the old notes stay, and the next briefing tries again.
-    pub(super) async fn align_notes(&self, cached_record: &CachedRecord) {
+    pub(super) async fn reconcile_notes(&self, cached_record: &CachedRecord) {
         let record = Arc::clone(&cached_record.record);
         let kept = record.keep_reason(self.id());
         // Only orders prove that a restored registry has read these notes. Only they have witnesses.
@@ -83,8 +83,8 @@ impl LocalCopy {
     /// Whether this copy, which is about to become stale, may have admitted writes after its
     /// standby took the disk. It acknowledged none of them, but they are in its image.
     pub(super) fn may_have_been_overtaken(&self) -> bool {
-        let memory = self.volume.epochs();
-        if memory.won == Epoch::UNINITIALIZED || memory.validity != Validity::Live {
+        let epochs = self.volume.epochs();
+        if epochs.won == Epoch::UNINITIALIZED || epochs.validity != Validity::Live {
             return false;
         }
         let Some(cached_record) = self.record_cache.cached_record() else {

@@ -281,15 +281,15 @@ impl Sender {
     async fn send(&self) -> Result<(), Error> {
         let Self { copy, to, .. } = self;
         let epoch = copy.volume.epochs().won;
-        let wish = PeerRequest::Mirror {
+        let request = PeerRequest::Mirror {
             from: copy.id(),
             epoch,
             history: copy.volume.restart_history(),
         };
-        let greeting = copy.greeting(to, wish);
+        let hello = copy.hello(to, request);
         let Some(dialled) = self
             .stop
-            .run_until_cancelled(dial(&copy.context, to, &greeting))
+            .run_until_cancelled(dial(&copy.context, to, &hello))
             .await
         else {
             return Ok(());

@@ -73,16 +73,19 @@ impl CopyTask {
         epoch: Epoch,
         connection: Box<Connection>,
     ) -> Result<(), Refused> {
-        let frozen = match self.freeze_last_point(epoch).await {
-            Ok(frozen) => frozen,
+        let snapshot = match self.snapshot_last_point(epoch).await {
+            Ok(snapshot) => snapshot,
             Err(error) => {
-                let answer = Box::new(PeerResponse::Refused(error.to_string()));
-                return Err(Refused { connection, answer });
+                let response = Box::new(PeerResponse::Refused(error.to_string()));
+                return Err(Refused {
+                    connection,
+                    response,
+                });
             }
         };
         let offer = PeerResponse::Fetch {
-            point: frozen.point(),
-            size_bytes: frozen.size_bytes(),
+            point: snapshot.point(),
+            size_bytes: snapshot.size_bytes(),
             history: self.copy.volume.restart_history(),
         };
         let stop = self.copy.stopped.child_token();
@@ -90,7 +93,7 @@ impl CopyTask {
         let revoked = self.copy.context.security.revoked(connection.peer());
         let serving = on_own_thread("lend", *connection, async move |mut connection| {
             send_response(&mut connection, &offer).await?;
-            let device = SnapshotDevice(frozen);
+            let device = SnapshotDevice(snapshot);
             let served = tidewater_nbd::transmit(connection, &device, revoked);
             stopped.run_until_cancelled(served).await.unwrap_or(Ok(()))
         });
@@ -99,7 +102,10 @@ impl CopyTask {
     }
 
     /// Fences `epoch`, and opens a reader of the last point of that epoch.
-    async fn freeze_last_point(&mut self, epoch: Epoch) -> Result<Arc<SnapshotReader>, CopyError> {
+    async fn snapshot_last_point(
+        &mut self,
+        epoch: Epoch,
+    ) -> Result<Arc<SnapshotReader>, CopyError> {
         self.raise(Event::Connected(epoch.next())).await;
         let is_fenced = self.machine.ownership().accepts_stream(epoch.next());
         if !is_fenced || self.copy.stopped.is_cancelled() || !is_current(&self.copy) {
@@ -116,24 +122,25 @@ impl CopyTask {
 /// On the owner's host: fills a copy that the record wants rebuilt, and asks for the disk.
 pub(super) async fn rebuild_if_asked(copy: &LocalCopy) {
     const WORK: &str = "rebuild it from the standby";
-    let mut news = copy.record_cache.subscribe();
+    let mut records = copy.record_cache.subscribe();
     let mut backoff = Backoff::up_to(Duration::from_secs(1));
     loop {
-        news.mark_unchanged();
+        records.mark_unchanged();
         let record = copy
             .record_cache
             .record()
             .filter(|record| record.is_rebuilding(copy.id()) && !copy.may_own());
         let source = record.and_then(|record| Some((record.in_sync()?.clone(), record.epoch)));
         let Some((standby, epoch)) = source else {
-            news.changed()
+            records
+                .changed()
                 .await
                 .expect("the copy keeps its record cache alive");
             continue;
         };
         // The point is stored last. Once it is, a swap may be under way, and nothing may change.
-        let is_whole = copy.volume.replica().point().is_some();
-        let fetched = if is_whole {
+        let is_complete = copy.volume.replica().point().is_some();
+        let fetched = if is_complete {
             Ok(())
         } else {
             fetch(copy, &standby, epoch).await
@@ -150,19 +157,19 @@ pub(super) async fn rebuild_if_asked(copy: &LocalCopy) {
 }
 
 async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result<(), RebuildError> {
-    let greeting = copy.greeting(
+    let hello = copy.hello(
         standby,
         PeerRequest::Fetch {
             from: copy.id(),
             epoch,
         },
     );
-    let (connection, answer) = dial(&copy.context, standby, &greeting).await?;
+    let (connection, response) = dial(&copy.context, standby, &hello).await?;
     let PeerResponse::Fetch {
         point,
         size_bytes,
         history,
-    } = answer
+    } = response
     else {
         return Err(RebuildError::UnexpectedResponse);
     };
@@ -173,20 +180,20 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result
     let client = Client::over(connection);
     let volume = &copy.volume;
     // Drops what an earlier try brought.
-    on(volume, |volume| volume.replica().reset_to_last_point()).await?;
-    on(volume, move |volume| volume.admit_owner(history)).await??;
+    on_blocking_thread(volume, |volume| volume.replica().reset_to_last_point()).await?;
+    on_blocking_thread(volume, move |volume| volume.admit_owner(history)).await??;
     let erase = WriteOp::Zero {
         offset: 0,
         length: size_bytes,
     };
-    on(volume, move |volume| volume.replica().apply(erase)).await?;
+    on_blocking_thread(volume, move |volume| volume.replica().apply(erase)).await?;
     let mut offset = 0;
     while offset < size_bytes {
         let request = Request::Extents {
             offset,
             length: (size_bytes - offset).min(EXTENTS_SPAN_BYTES),
         };
-        let Reply::Extents(extents) = ask(&client, request).await? else {
+        let Reply::Extents(extents) = execute(&client, request).await? else {
             return Err(RebuildError::UnexpectedResponse);
         };
         let start = offset;
@@ -208,17 +215,17 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result
             .map(|piece| read(&client, piece))
             .buffered(PIECES_IN_FLIGHT);
         // One write at a time, so that none is still under way when an error ends this try.
-        while let Some(edits) = reads.try_next().await? {
-            on(volume, |volume| {
-                edits
+        while let Some(writes) = reads.try_next().await? {
+            on_blocking_thread(volume, |volume| {
+                writes
                     .into_iter()
-                    .try_for_each(|edit| volume.replica().apply(edit))
+                    .try_for_each(|write| volume.replica().apply(write))
             })
             .await?;
         }
     }
     crash::point("rebuilt-before-point");
-    on(volume, move |volume| {
+    on_blocking_thread(volume, move |volume| {
         volume.replica().seal_point(point, true)
     })
     .await?;
@@ -234,17 +241,17 @@ async fn read(client: &Client, bytes: ByteRange) -> Result<Vec<WriteOp>, Rebuild
             .try_into()
             .expect("a piece is at most PIECE_BYTES long"),
     };
-    let Reply::Data(data) = ask(client, request).await? else {
+    let Reply::Data(data) = execute(client, request).await? else {
         return Err(RebuildError::UnexpectedResponse);
     };
     Ok(WriteOp::sparse(offset, &data).collect())
 }
 
-async fn ask(client: &Client, request: Request) -> Result<Reply, RebuildError> {
+async fn execute(client: &Client, request: Request) -> Result<Reply, RebuildError> {
     Ok(timeout(REPLY_TIMEOUT, client.execute(request)).await??)
 }
 
-async fn on<T: Send + 'static>(
+async fn on_blocking_thread<T: Send + 'static>(
     volume: &Arc<Volume>,
     work: impl FnOnce(&Volume) -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {

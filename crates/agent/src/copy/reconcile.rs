@@ -50,7 +50,7 @@ impl CopyTask {
         self.record = Some(Arc::clone(record));
         self.raise(Event::RecordReceived(DiskRecord::clone(record)))
             .await;
-        self.copy.align_notes(cached_record).await;
+        self.copy.reconcile_notes(cached_record).await;
 
         // A record from before this copy won the disk would have it drop the standbys it inherited.
         let is_owner = record.owner.copy == self.copy.id()

@@ -11,7 +11,7 @@ use super::handle::{LocalCopy, LocalRole, OutgoingMove};
 use crate::meter::Meter;
 
 /// How long a completed move's final tally is repeated for, so that it outlasts a change of leader.
-const TALLY_KEPT: Duration = Duration::from_secs(60);
+const FINAL_STATS_RETENTION: Duration = Duration::from_secs(60);
 const MAP_SLICES: u64 = 128;
 
 /// One copy's rates, from report to report.
@@ -28,13 +28,13 @@ impl LocalCopy {
     pub(crate) fn report(&self, report: &mut Report, meters: &mut Meters, now: Instant) {
         let volume = &self.volume;
         let identity = self.volume.identity();
-        let memory = volume.epochs();
+        let epochs = volume.epochs();
         let status = self.status.borrow().clone();
-        let state = match memory.validity {
+        let state = match epochs.validity {
             Validity::Stale => CopyState::Stale,
             Validity::Quarantined => CopyState::Quarantined,
             Validity::Live if volume.gate().is_open() => CopyState::Serving,
-            Validity::Live if self.may_own() || memory.won > Epoch::UNINITIALIZED => {
+            Validity::Live if self.may_own() || epochs.won > Epoch::UNINITIALIZED => {
                 CopyState::Closed
             }
             Validity::Live => CopyState::Replica,
@@ -45,7 +45,7 @@ impl LocalCopy {
         let point = volume
             .replica()
             .point()
-            .filter(|_| memory.won == Epoch::UNINITIALIZED);
+            .filter(|_| epochs.won == Epoch::UNINITIALIZED);
         report.copies.push(CopyReport {
             disk: identity.disk,
             name: identity.name.clone(),
@@ -53,7 +53,7 @@ impl LocalCopy {
             size_bytes: volume.size_bytes(),
             imported_path: Some(identity.image.clone()).filter(|path| path.is_absolute()),
             state,
-            epochs: memory,
+            epochs,
             durable: volume.durable_position(),
             open_id: volume.open_id(),
             allocated_bytes: volume.image().allocated_bytes(),
@@ -76,7 +76,7 @@ impl LocalCopy {
             last_heard: self
                 .record_cache
                 .owner_epoch()
-                .filter(|heard| heard.epoch != memory.won),
+                .filter(|heard| heard.epoch != epochs.won),
             ahead_of_owner: status.ahead_of_owner,
             waiting: self.current_wait(),
             error: volume
@@ -85,7 +85,7 @@ impl LocalCopy {
                 .map(str::to_owned)
                 .or(fault)
                 .or(status.errors.into_values().next())
-                .or_else(|| self.miscast(memory.validity)),
+                .or_else(|| self.stale_role_error(epochs.validity)),
         });
 
         let held_micros =
@@ -102,7 +102,7 @@ impl LocalCopy {
         let record = self
             .record_cache
             .record()
-            .filter(|_| memory.validity == Validity::Live);
+            .filter(|_| epochs.validity == Validity::Live);
         let standbys = record.iter().flat_map(|record| record.standby_locations());
         report
             .standbys
@@ -126,11 +126,11 @@ impl LocalCopy {
 
     /// Only a restored record gives a stale copy a part. The leader can't tell that from a handoff
     /// that it has yet to see, but here the news comes before the staleness.
-    fn miscast(&self, standing: Validity) -> Option<String> {
+    fn stale_role_error(&self, validity: Validity) -> Option<String> {
         let record = self
             .record_cache
             .record()
-            .filter(|_| standing == Validity::Stale)?;
+            .filter(|_| validity == Validity::Stale)?;
         let is_live = !matches!(record.role(self.id())?, Role::Retired | Role::Discarded);
         is_live.then(|| "it is stale, and will never serve again".to_owned())
     }
@@ -159,7 +159,9 @@ impl LocalCopy {
             .is_some_and(|job| job.held);
         let mut move_stats = outgoing_move.move_stats(Duration::ZERO);
         let phase = match handed_over {
-            Some((at, _)) if now.saturating_duration_since(*at) > TALLY_KEPT => return None,
+            Some((at, _)) if now.saturating_duration_since(*at) > FINAL_STATS_RETENTION => {
+                return None;
+            }
             Some((_, last)) => {
                 move_stats = *last;
                 Phase::HandedOver
@@ -170,7 +172,7 @@ impl LocalCopy {
             None if status.is_mirroring => Phase::Mirroring,
             None => Phase::Copying,
         };
-        let view = self
+        let peer_tracker = self
             .volume
             .tracker()
             .and_then(|tracker| tracker.peer_tracker(to.copy));
@@ -190,7 +192,9 @@ impl LocalCopy {
             throttled: 0.0,
             is_yielding: stats.is_yielding,
             peer_silent_seconds: now.saturating_duration_since(stats.heard_at).as_secs_f64(),
-            dirty_map: view.map(|view| view.map(MAP_SLICES)).unwrap_or_default(),
+            dirty_map: peer_tracker
+                .map(|peer_tracker| peer_tracker.map(MAP_SLICES))
+                .unwrap_or_default(),
             error: self.stream_error(to.copy, &stats, status).or_else(|| {
                 let reason = last_abort.as_ref()?;
                 Some(format!("the last handoff was given up, because {reason}"))

@@ -130,7 +130,7 @@ async fn inspect(copy: &LocalCopy) -> FailoverEvent {
 pub(super) fn is_current(copy: &LocalCopy) -> bool {
     let Some(CachedRecord {
         record,
-        high_water_marks: Some(witnessed),
+        high_water_marks: Some(high_water_marks),
         ..
     }) = copy.record_cache.cached_record()
     else {
@@ -141,7 +141,7 @@ pub(super) fn is_current(copy: &LocalCopy) -> bool {
         .as_ref()
         .and_then(|standby| standby.in_sync_from);
     let point = copy.volume.replica().point().map(|point| point.position);
-    let is_as_seen = Some(&copy.volume.durable_position()) >= witnessed.get(&copy.id());
+    let is_as_seen = Some(&copy.volume.durable_position()) >= high_water_marks.get(&copy.id());
     // The witness trails by a report, so files that were put back can pass for current.
     let was_replaced = copy.volume.file_evidence() == FileEvidence::Replaced;
     listed.is_some() && point >= listed && is_as_seen && !was_replaced

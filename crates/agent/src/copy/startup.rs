@@ -39,29 +39,32 @@ pub(super) enum Finding {
 /// as the record gives a copy another part, as when the standby is promoted or removed.
 pub(super) async fn check(copy: &LocalCopy, cached_record: &CachedRecord) -> Finding {
     // Only orders name the witnesses, and they follow every change of the record.
-    let Some(witnessed) = &cached_record.high_water_marks else {
+    let Some(high_water_marks) = &cached_record.high_water_marks else {
         return Finding::NeedsNewerOrders;
     };
-    let witnessed = witnessed.get(&copy.id()).copied().unwrap_or_default();
-    if is_behind(copy, witnessed) {
+    let high_water_mark = high_water_marks
+        .get(&copy.id())
+        .copied()
+        .unwrap_or_default();
+    if is_behind(copy, high_water_mark) {
         return Finding::RolledBack;
     }
-    let memory = copy.volume.epochs();
+    let epochs = copy.volume.epochs();
     let evidence = StartEvidence {
         files: copy.volume.file_evidence(),
         was_monitored: cached_record.is_owner_monitored,
         is_registry_vouched_for: cached_record.is_registry_vouched_for,
         // A source stores that it may ask for the next epoch before it drains its gate.
-        may_have_handed_over: memory.asked > memory.won && cached_record.record.epoch == memory.won,
+        may_have_handed_over: epochs.asked > epochs.won && cached_record.record.epoch == epochs.won,
     };
     if evidence.files == FileEvidence::Replaced {
         tracing::warn!("this copy's files have been replaced since it last served");
     }
-    let mut news = copy.record_cache.subscribe();
-    let record_changed = news.wait_for(|newest| {
+    let mut records = copy.record_cache.subscribe();
+    let record_changed = records.wait_for(|newest| {
         newest.as_ref().is_none_or(|newest| {
             newest.generation != cached_record.generation
-                || !has_same_parts(&newest.record, &cached_record.record)
+                || !has_same_roles(&newest.record, &cached_record.record)
         })
     });
     tokio::select! {
@@ -72,7 +75,7 @@ pub(super) async fn check(copy: &LocalCopy, cached_record: &CachedRecord) -> Fin
 
 /// Whether two records agree in all that the check depends on. Other changes must not interrupt a
 /// wait, or its alert would flicker and an operator's order to end it could find none under way.
-fn has_same_parts(one: &DiskRecord, other: &DiskRecord) -> bool {
+fn has_same_roles(one: &DiskRecord, other: &DiskRecord) -> bool {
     one.epoch == other.epoch
         && one.owner == other.owner
         && one.deleted == other.deleted
@@ -128,10 +131,10 @@ async fn ask_position(
     replica: &CopyLocation,
     needs_answer: bool,
 ) -> Option<Position> {
-    let greeting = copy.greeting(replica, PeerRequest::Probe { from: copy.id() });
+    let hello = copy.hello(replica, PeerRequest::Probe { from: copy.id() });
     let mut backoff = Backoff::up_to(RETRY_MAX);
     loop {
-        match dial(&copy.context, replica, &greeting).await {
+        match dial(&copy.context, replica, &hello).await {
             Ok((_, PeerResponse::Probe(position))) => return Some(position),
             Ok((_, answer)) => tracing::debug!(?answer, "a replica did not tell its position"),
             Err(error) => tracing::debug!(%error, "cannot ask a replica for its position"),

@@ -90,7 +90,11 @@ pub(super) struct CopyTask {
 }
 
 /// Starts the task of a copy that has just been opened. Its gate stays closed until it wins an epoch.
-pub(crate) fn start(context: &Arc<Context>, news: &RecordCache, volume: Volume) -> Arc<LocalCopy> {
+pub(crate) fn start(
+    context: &Arc<Context>,
+    record_cache: &RecordCache,
+    volume: Volume,
+) -> Arc<LocalCopy> {
     if volume.epochs().validity != Validity::Live {
         volume.refuse();
     }
@@ -103,7 +107,7 @@ pub(crate) fn start(context: &Arc<Context>, news: &RecordCache, volume: Volume) 
     let (sender, commands) = mpsc::channel(QUEUED_COMMANDS_MAX);
     let copy = Arc::new(LocalCopy {
         context: Arc::clone(context),
-        record_cache: news.clone(),
+        record_cache: record_cache.clone(),
         volume: Arc::new(volume),
         commands: sender,
         status: watch::Sender::default(),
@@ -116,7 +120,7 @@ pub(crate) fn start(context: &Arc<Context>, news: &RecordCache, volume: Volume) 
         copy: Arc::clone(&copy),
         machine: CopyMachine::new(ownership, &Timing::DEFAULT),
         commands,
-        record_cache: news.subscribe(),
+        record_cache: record_cache.subscribe(),
         record: None,
         must_reconcile: true,
         outgoing: Streams::new(&copy),
@@ -160,16 +164,16 @@ impl CopyTask {
         });
         let decisions = async {
             while !copy.stopped.is_cancelled() {
-                self.turn().await;
+                self.run_once().await;
             }
         };
         tokio::join!(side_work, decisions);
 
         copy.volume.gate().close();
         // Dropping the operations first keeps any of them from acting while the streams end.
-        let (intake, outgoing) = self.into_streams();
-        if let Some(intake) = intake {
-            intake.stop().await;
+        let (inbound, outgoing) = self.into_streams();
+        if let Some(inbound) = inbound {
+            inbound.stop().await;
         }
         outgoing.stop_all().await;
         copy.finished.cancel();
@@ -180,7 +184,7 @@ impl CopyTask {
     }
 
     /// Acts on how things stand, and then waits for one more thing to happen and handles it.
-    async fn turn(&mut self) {
+    async fn run_once(&mut self) {
         // A check for a rollback ends by itself when the record changes.
         let may_reconcile = !self.startup.is_running();
         if may_reconcile
@@ -196,8 +200,8 @@ impl CopyTask {
         tokio::select! {
             biased;
             () = self.copy.stopped.cancelled() => return,
-            answer = self.cas.finished() => {
-                if let Some((change, CasOutcome { won, cached_record })) = answer {
+            outcome = self.cas.finished() => {
+                if let Some((change, CasOutcome { won, cached_record })) = outcome {
                     let record = DiskRecord::clone(&cached_record.record);
                     self.copy.record_cache.learn(cached_record);
                     self.raise(Event::CasResult { change, won, record }).await;

@@ -18,7 +18,7 @@ use super::predecessors::Ordered;
 use crate::context::CachedRecord;
 use crate::export::snapshot::SnapshotDevice;
 use crate::host::disk::Disk;
-use crate::host::{Attachment, Host};
+use crate::host::{GuestConnection, Host};
 use crate::peer::access::{has_part, may_open, no_part};
 
 /// How long a guest waits for an agent that is starting, or a copy that is being made.
@@ -32,13 +32,13 @@ pub(crate) struct Exports(pub Arc<Host>);
 #[derive(Debug)]
 pub(crate) struct Export {
     kind: Kind,
-    _attachment: Attachment,
+    _counted: GuestConnection,
 }
 
 #[derive(Debug)]
 enum Kind {
     Own(OwnCopy),
-    Frozen(SnapshotDevice),
+    Snapshot(SnapshotDevice),
     Follow(Box<OwnerProxy>),
 }
 
@@ -89,12 +89,12 @@ impl tidewater_nbd::Exports for Exports {
                 .map_err(|_| starting())??
         };
         let requester = match &kind {
-            Kind::Follow(follower) => follower.requester(),
-            Kind::Own(_) | Kind::Frozen(_) => Requester::Plain,
+            Kind::Follow(proxy) => proxy.requester(),
+            Kind::Own(_) | Kind::Snapshot(_) => Requester::Plain,
         };
         let export = Export {
             kind,
-            _attachment: self.0.attach(&name),
+            _counted: self.0.count_guest(&name),
         };
         Ok(self.0.connections.add(&name, requester, export))
     }
@@ -140,14 +140,14 @@ impl Exports {
                  guest with the name that `tidewater disk attach {name} --host {host}` prints"
             )));
         }
-        let follower = OwnerProxy::new(&self.0, cached_record, requester).relying_on(write_session);
+        let proxy = OwnerProxy::new(&self.0, cached_record, requester).relying_on(write_session);
         match peer {
-            Peer::Authenticated(_, cert_proof) => Ok(follower.vouching(cert_proof.clone())),
+            Peer::Authenticated(_, cert_proof) => Ok(proxy.with_cert_proof(cert_proof.clone())),
             // The owner would refuse it, and the guest would only find out by hanging.
             _ if context.security.is_tls() && !has_part(host, &record) => {
                 Err(Refusal::Forbidden(no_part(host, name)))
             }
-            _ => Ok(follower),
+            _ => Ok(proxy),
         }
     }
 
@@ -227,18 +227,18 @@ impl Exports {
             return Ok(Kind::Own(OwnCopy::new(copy, Requester::Plain)));
         }
 
-        let witnessed = disk
+        let high_water_mark = disk
             .record_cache
             .cached_record()
             .and_then(|cached_record| cached_record.high_water_marks?.get(&id).copied());
-        if Some(copy.volume.durable_position()) < witnessed {
+        if Some(copy.volume.durable_position()) < high_water_mark {
             return Err(Refusal::Unavailable(format!(
-                "the standby of {name} has lost ground, and is catching up"
+                "the standby of {name} has gone back to an older recovery point, and is catching up"
             )));
         }
         let volume = Arc::clone(&copy.volume);
         match unblock(move || volume.replica().open_snapshot(PINNED_BYTES_MAX)).await {
-            Ok(Some(frozen)) => Ok(Kind::Frozen(SnapshotDevice(frozen))),
+            Ok(Some(snapshot)) => Ok(Kind::Snapshot(SnapshotDevice(snapshot))),
             Ok(None) => Err(Refusal::Unavailable(format!(
                 "the standby of {name} has no point yet"
             ))),
@@ -254,7 +254,7 @@ macro_rules! on_any {
     ($export:expr, $device:ident => $call:expr) => {
         match &$export.kind {
             Kind::Own($device) => $call,
-            Kind::Frozen($device) => $call,
+            Kind::Snapshot($device) => $call,
             Kind::Follow($device) => $call,
         }
     };

@@ -28,7 +28,7 @@ use crate::peer::handshake::{PeerHello, PeerRequest, PeerResponse, Session, dial
 use crate::peer::socket_route::overhead;
 
 /// After this long without an answer, the registry is asked whether the owner has changed.
-const DOUBT: Duration = Duration::from_millis(500);
+const OWNER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// After this long without any, the connection is replaced, in case only it is broken.
 const SILENCE_MAX: Duration = Duration::from_secs(8);
 
@@ -42,7 +42,7 @@ pub(super) struct OwnerProxy {
     session: Session,
     attempts: AtomicU64,
     cert_proof: Option<ClientCertProof>,
-    complaint: Once,
+    forbidden_warning: Once,
     route: Mutex<Option<Arc<Route>>>,
     /// Held by the request that is looking for the owner, or asking after it.
     searching: tokio::sync::Mutex<()>,
@@ -82,7 +82,7 @@ async fn abandon_when(revoked: impl Future<Output = ()>, abandoned: Cancellation
     }
 }
 
-fn severed(why: &str) -> Error {
+fn must_disconnect(why: &str) -> Error {
     Error::MustDisconnect(why.into())
 }
 
@@ -104,11 +104,11 @@ impl OwnerProxy {
         let write_session = cached_record.record.write_session();
         let through = host.context.name().clone();
         let incarnation = host.context.incarnation;
-        let news = RecordCache::default();
-        news.learn(cached_record);
+        let record_cache = RecordCache::default();
+        record_cache.learn(cached_record);
         Self {
             host: Arc::clone(host),
-            record_cache: news,
+            record_cache,
             size_bytes,
             write_session,
             session: Session {
@@ -119,7 +119,7 @@ impl OwnerProxy {
             },
             attempts: 0.into(),
             cert_proof: None,
-            complaint: Once::new(),
+            forbidden_warning: Once::new(),
             route: None.into(),
             searching: tokio::sync::Mutex::new(()),
             hung_up: CancellationToken::new(),
@@ -131,7 +131,7 @@ impl OwnerProxy {
     }
 
     /// For a guest that showed a certificate. With that, this host needs no part in the disk.
-    pub(super) fn vouching(self, cert_proof: ClientCertProof) -> Self {
+    pub(super) fn with_cert_proof(self, cert_proof: ClientCertProof) -> Self {
         Self {
             cert_proof: Some(cert_proof),
             ..self
@@ -152,10 +152,10 @@ impl OwnerProxy {
         host: &Arc<Host>,
         cached_record: CachedRecord,
     ) -> WriteSession {
-        let mut scout = Self::new(host, cached_record, Requester::Plain);
-        let known = scout.write_session;
-        scout.write_session.since = Epoch(u64::MAX);
-        scout
+        let mut probe = Self::new(host, cached_record, Requester::Plain);
+        let known = probe.write_session;
+        probe.write_session.since = Epoch(u64::MAX);
+        probe
             .search(None)
             .await
             .map_or(known, |route| WriteSession {
@@ -184,7 +184,7 @@ impl OwnerProxy {
                 self.record_cache.learn(cached_record)
             }
             Err(error) if !error.is_not_found() => {}
-            _ => return Err(severed("the disk has been deleted")),
+            _ => return Err(must_disconnect("the disk has been deleted")),
         }
         Ok(())
     }
@@ -239,7 +239,7 @@ impl OwnerProxy {
             }
         }
         tracing::warn!(disk = %self.record().name, "the owner may have lost unflushed writes; dropping a guest");
-        Err(severed("the owner may have lost unflushed writes"))
+        Err(must_disconnect("the owner may have lost unflushed writes"))
     }
 
     /// A route to the owner that `record` names. There is none until the owner has grown to
@@ -253,17 +253,17 @@ impl OwnerProxy {
             return (copy.volume.size_bytes() >= self.size_bytes)
                 .then_some(Route::Local(copy, since));
         }
-        let wish = PeerRequest::Forward {
+        let request = PeerRequest::Forward {
             session: self.session.clone(),
             attempt: self.attempts.fetch_add(1, Ordering::Relaxed),
             cert_proof: self.cert_proof.clone(),
         };
-        let greeting = PeerHello {
+        let hello = PeerHello {
             disk: record.id,
             copy: owner.copy,
-            request: wish,
+            request,
         };
-        let (connection, no_loss_since) = match dial(context, owner, &greeting).await {
+        let (connection, no_loss_since) = match dial(context, owner, &hello).await {
             Ok((
                 connection,
                 PeerResponse::Forward {
@@ -273,7 +273,7 @@ impl OwnerProxy {
             )) if size_bytes >= self.size_bytes => (connection, no_loss_since),
             // The guest waits. An operator can still let it through, but could not undo an error.
             Err(error) if error.is_forbidden() => {
-                self.complaint
+                self.forbidden_warning
                     .call_once(|| tracing::error!(%error, "a guest is kept waiting"));
                 return None;
             }
@@ -301,7 +301,7 @@ impl OwnerProxy {
 
     async fn until_replaced(&self, owner: CopyId) -> Result<(), Error> {
         loop {
-            sleep(DOUBT).await;
+            sleep(OWNER_CHECK_INTERVAL).await;
             self.refresh().await?;
             if self.record().owner.copy != owner {
                 return Ok(());
@@ -322,21 +322,21 @@ impl OwnerProxy {
                 .fetch_add(bytes, Ordering::Relaxed);
         }
         let sent_at = Instant::now();
-        let mut answer = std::pin::pin!(
+        let mut reply = std::pin::pin!(
             remote
                 .abandoned
                 .run_until_cancelled(remote.client.execute(request.clone()))
         );
-        let answer = loop {
-            if let Ok(answer) = timeout(DOUBT, &mut answer).await {
-                break answer?;
+        let reply = loop {
+            if let Ok(reply) = timeout(OWNER_CHECK_INTERVAL, &mut reply).await {
+                break reply?;
             }
             let silence = sent_at.max(*remote.heard_at.lock()).elapsed();
-            if silence >= DOUBT
+            if silence >= OWNER_CHECK_INTERVAL
                 && let Ok(_asking) = self.searching.try_lock()
             {
                 let is_gone = tokio::select! {
-                    answer = &mut answer => break answer?,
+                    reply = &mut reply => break reply?,
                     refreshed = self.refresh() => refreshed.is_err(),
                 };
                 if is_gone || silence >= SILENCE_MAX || self.record().owner.copy != remote.owner {
@@ -345,7 +345,7 @@ impl OwnerProxy {
             }
         };
         *remote.heard_at.lock() = Instant::now();
-        match answer {
+        match reply {
             Ok(reply) => Some(Ok(reply)),
             Err(ClientError::Disconnected) => None,
             Err(ClientError::Device(error)) => Some(Err(error)),
@@ -363,12 +363,12 @@ impl BlockDevice for OwnerProxy {
     }
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
-        let gone = || severed("the guest has gone");
+        let gone = || must_disconnect("the guest has gone");
         let requester = self.session.requester;
         let mut route = self.route.lock().clone();
         let mut may_have_landed = false;
         let refusal = loop {
-            let answer = match route.as_deref() {
+            let reply = match route.as_deref() {
                 None => None,
                 Some(Route::Local(copy, _)) => {
                     // The record may be larger than the copy, which would not track such a write.
@@ -388,11 +388,11 @@ impl BlockDevice for OwnerProxy {
                     Box::pin(forwarded).await.ok_or_else(gone)?
                 }
             };
-            match answer {
+            match reply {
                 Some(Err(Error::NotOwner)) => {}
                 None | Some(Err(Error::MustDisconnect(_))) => may_have_landed |= route.is_some(),
                 Some(Err(refusal @ (Error::Fenced | Error::ReadOnly))) => break refusal,
-                Some(answer) => return answer,
+                Some(reply) => return reply,
             }
             let searched = self
                 .hung_up

@@ -71,16 +71,12 @@ impl Connections {
         });
         let mut connections = self.0.lock();
         connections.retain(|other| other.strong_count() > 0);
-        let is_possible_owner = |other: &&Weak<Connection>| {
+        let is_predecessor = |other: &&Weak<Connection>| {
             other
                 .upgrade()
                 .is_some_and(|other| other.disk == *disk && other.requester == requester)
         };
-        let older = connections
-            .iter()
-            .filter(is_possible_owner)
-            .cloned()
-            .collect();
+        let older = connections.iter().filter(is_predecessor).cloned().collect();
         connections.push(Arc::downgrade(&connection));
         Ordered {
             device,
@@ -125,7 +121,7 @@ impl<D> Ordered<D> {
             .map(|duplicate| self.watch(Arc::new(duplicate)))
     }
 
-    async fn outwait_predecessors(&self) {
+    async fn wait_for_predecessors(&self) {
         let mut suspects: Vec<_> = self
             .older
             .iter()
@@ -158,8 +154,8 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
         if request.is_write() && !self.may_write.initialized() {
-            let turn = self.may_write.get_or_init(|| self.outwait_predecessors());
-            if Box::pin(self.hung_up.run_until_cancelled(turn))
+            let waited = self.may_write.get_or_init(|| self.wait_for_predecessors());
+            if Box::pin(self.hung_up.run_until_cancelled(waited))
                 .await
                 .is_none()
             {

@@ -18,14 +18,14 @@ impl BlockDevice for SnapshotDevice {
     }
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
-        let frozen = Arc::clone(&self.0);
+        let snapshot = Arc::clone(&self.0);
         unblock(move || match request {
             Request::Read { offset, length } => Ok(Reply::Data(
-                frozen.read(offset..offset + u64::from(length))?.into(),
+                snapshot.read(offset..offset + u64::from(length))?.into(),
             )),
-            Request::Extents { offset, length } => {
-                frozen.extents(offset..offset + length).map(Reply::Extents)
-            }
+            Request::Extents { offset, length } => snapshot
+                .extents(offset..offset + length)
+                .map(Reply::Extents),
             Request::Flush => Ok(Reply::Done),
             Request::Write { .. } | Request::Zero { .. } => Err(Error::ReadOnly),
         })

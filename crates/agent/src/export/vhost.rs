@@ -57,16 +57,16 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
         let wanted = host.attached.lock().clone();
         sockets.retain(|id, _| wanted.contains_key(id));
         let mut states = BTreeMap::new();
-        for (id, news) in wanted {
-            let Some(record) = news.record() else {
+        for (id, record_cache) in wanted {
+            let Some(record) = record_cache.record() else {
                 continue;
             };
             let path = directory.join(format!("{}.{EXTENSION}", record.name));
             let mut state = Ok(path.clone());
             if let Entry::Vacant(place) = sockets.entry(id) {
-                let disk = Arc::new(Followed {
+                let disk = Arc::new(AttachedDisk {
                     host: Arc::clone(&host),
-                    record_cache: news,
+                    record_cache,
                 });
                 let socket_path = path.clone();
                 match unblock(move || open(disk, &socket_path)).await {
@@ -102,9 +102,9 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
 }
 
 /// Starts listening on `path`. It blocks.
-fn open(disk: Arc<Followed>, path: &Path) -> io::Result<Socket> {
+fn open(disk: Arc<AttachedDisk>, path: &Path) -> io::Result<Socket> {
     let name = disk.record().name.clone();
-    let mut returning = path.exists().then(|| disk.host.attach(&name));
+    let mut returning = path.exists().then(|| disk.host.count_guest(&name));
     // A full XFS cannot make even a socket, and a guest must be able to reconnect after a restart.
     let listener = disk.host.context.reserve.spend(0, || {
         fs::DirBuilder::new()
@@ -117,10 +117,10 @@ fn open(disk: Arc<Followed>, path: &Path) -> io::Result<Socket> {
         // One hypervisor at a time, so that no write of one lands over a write of the next.
         loop {
             let accepted = timeout(RETURN_TIMEOUT, accept(&listener)).await;
-            let attending = accepted.map(|socket| attend(socket, Arc::clone(&disk)));
+            let serving = accepted.map(|socket| serve_hypervisor(socket, Arc::clone(&disk)));
             drop(returning.take());
-            if let Ok(attending) = attending
-                && let Err(error) = attending.await
+            if let Ok(serving) = serving
+                && let Err(error) = serving.await
             {
                 tracing::warn!(disk = %disk.record().name, %error, "a hypervisor's connection ended");
             }
@@ -149,11 +149,14 @@ async fn accept(listener: &UnixListener) -> UnixStream {
 }
 
 /// Starts at once, and carries on if the future is dropped.
-fn attend(socket: UnixStream, disk: Arc<Followed>) -> impl Future<Output = io::Result<()>> {
+fn serve_hypervisor(
+    socket: UnixStream,
+    disk: Arc<AttachedDisk>,
+) -> impl Future<Output = io::Result<()>> {
     let (finish, finished) = tokio::sync::oneshot::channel();
     let name = disk.record().name.clone();
     let span = tracing::info_span!("vhost", disk = %name);
-    let attachment = disk.host.attach(&name);
+    let attachment = disk.host.count_guest(&name);
     let spawned = thread::Builder::new()
         .name(format!("vhost {name}"))
         .spawn(move || {
@@ -176,12 +179,12 @@ tracing::debug!(%error, "a hypervisor's connection ended after its disk was deta
 }
 
 /// The disk behind a socket, wherever it is.
-struct Followed {
+struct AttachedDisk {
     host: Arc<Host>,
     record_cache: RecordCache,
 }
 
-impl Followed {
+impl AttachedDisk {
     fn cached_record(&self) -> CachedRecord {
         // The host forgets a disk that is detached, and has other news of it if it is attached again.
         let known = self
@@ -202,7 +205,7 @@ impl Followed {
 
 /// The disk as one hypervisor's connection uses it.
 struct Hypervisor {
-    disk: Arc<Followed>,
+    disk: Arc<AttachedDisk>,
     socket: Arc<OwnedFd>,
 }
 
@@ -241,13 +244,13 @@ impl tidewater_vhost::Disk for Hypervisor {
                 .unwrap_or(number);
         }
         let requester = Requester::Attached(number);
-        let follower = OwnerProxy::new(&self.disk.host, self.disk.cached_record(), requester)
+        let proxy = OwnerProxy::new(&self.disk.host, self.disk.cached_record(), requester)
             .relying_on(write_session);
         let device = self
             .disk
             .host
             .connections
-            .add(&self.disk.record().name, requester, follower);
+            .add(&self.disk.record().name, requester, proxy);
         device.watch(Arc::clone(&self.socket));
         device
     }

@@ -173,13 +173,13 @@ impl CopyStore {
         copy: CopyId,
         source: &Volume,
     ) -> Result<Volume, StoreError> {
-        let frozen = if source.epochs().won == Epoch::UNINITIALIZED {
+        let snapshot = if source.epochs().won == Epoch::UNINITIALIZED {
             source.replica().open_snapshot(u64::MAX)?
         } else {
             None
         };
         // The image of a copy without a point is read as it is, so nothing may be writing to it.
-        if frozen.is_none() && !source.gate().is_refusing() {
+        if snapshot.is_none() && !source.gate().is_refusing() {
             return Err(StoreError::NoRecoveryPoint);
         }
         // A kept copy may have the only instance of some flushed writes, so it is always offered.
@@ -193,20 +193,20 @@ impl CopyStore {
         let size_bytes = source.size_bytes().min(record.size_bytes);
         let mut offset = 0;
         while offset < size_bytes {
-            let extents = match &frozen {
-                Some(frozen) => frozen.extents(offset..size_bytes)?,
+            let extents = match &snapshot {
+                Some(snapshot) => snapshot.extents(offset..size_bytes)?,
                 None => source.extents(offset..size_bytes)?,
             };
             for extent in extents {
                 let bytes = offset..offset + extent.length;
                 offset = bytes.end;
                 for piece in pieces(bytes, RECOVERY_PIECE_BYTES).take_while(|_| !extent.hole) {
-                    let data = match &frozen {
-                        Some(frozen) => frozen.read(piece.clone())?,
+                    let data = match &snapshot {
+                        Some(snapshot) => snapshot.read(piece.clone())?,
                         None => source.image().read(piece.clone())?,
                     };
-                    for edit in WriteOp::sparse(piece.start, &data.into()) {
-                        image.write_at(&[edit.payload()], edit.bytes().start)?;
+                    for write in WriteOp::sparse(piece.start, &data.into()) {
+                        image.write_at(&[write.payload()], write.bytes().start)?;
                     }
                 }
             }

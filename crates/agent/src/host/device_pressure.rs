@@ -25,10 +25,10 @@ const EWMA_WINDOW_SECONDS: f64 = 0.7;
 const SLOW_EWMA_WINDOW_SECONDS: f64 = 300.0;
 /// By then copying is as slow as it gets, so what the guest still lacks has another cause, such as
 /// the tracking of its own writes. It is then to keep only `CONCESSION` of what it has.
-const HOPELESS_SECONDS: f64 = 2.0;
-const CONCESSION: f64 = 0.8;
+const SUSTAINED_PRESSURE_SECONDS: f64 = 2.0;
+const REDUCED_TARGET_SHARE: f64 = 0.8;
 /// That cause may pass, so a concession lapses. Each lasts twice as long as the last.
-const FIRST_CONCESSION_SECONDS: f64 = 4.0;
+const FIRST_REDUCTION_SECONDS: f64 = 4.0;
 
 /// The rates are in requests a second.
 #[derive(Debug, Default)]
@@ -39,8 +39,8 @@ struct Guest {
     /// In seconds at its usual rate.
     deficit: f64,
     /// How much longer it has lately been strained than not.
-    strained_seconds: f64,
-    concession: ReducedTarget,
+    pressure_seconds: f64,
+    reduced_target: ReducedTarget,
 }
 
 #[derive(Debug, Default)]
@@ -50,7 +50,7 @@ struct ReducedTarget {
     seconds_left: f64,
 }
 
-pub(crate) async fn keep_watching(host: Arc<Host>) {
+pub(crate) async fn monitor(host: Arc<Host>) {
     let mut guests = HashMap::new();
     let mut looked_at = Instant::now();
     loop {
@@ -86,35 +86,35 @@ impl Guest {
         let follow =
             |mean: f64, ewma_window: f64| mean + (rate - mean) * (seconds / ewma_window).min(1.0);
         self.recent = follow(self.recent, EWMA_WINDOW_SECONDS);
-        self.concession.seconds_left -= seconds;
+        self.reduced_target.seconds_left -= seconds;
         if !is_copying {
-            self.concession = ReducedTarget::default();
+            self.reduced_target = ReducedTarget::default();
         }
         if !(is_waiting && is_copying) {
             self.usual = follow(self.usual, EWMA_WINDOW_SECONDS);
             self.deficit = 0.0;
-            self.strained_seconds = (self.strained_seconds - seconds).max(0.0);
+            self.pressure_seconds = (self.pressure_seconds - seconds).max(0.0);
             return false;
         }
         self.usual = follow(self.usual, SLOW_EWMA_WINDOW_SECONDS);
-        let due = if self.concession.seconds_left > 0.0 {
-            self.concession.rate
+        let due = if self.reduced_target.seconds_left > 0.0 {
+            self.reduced_target.rate
         } else {
             self.usual
         };
         let lost = seconds * (KEPT_MIN - rate / due.max(1.0));
         self.deficit = (self.deficit + lost).clamp(0.0, 2.0 * DEFICIT_MAX);
         let is_under_pressure = lost > 0.0 && self.deficit > DEFICIT_MAX;
-        self.strained_seconds =
-            (self.strained_seconds + if is_under_pressure { seconds } else { -seconds }).max(0.0);
-        if self.strained_seconds >= HOPELESS_SECONDS {
-            let seconds = (2.0 * self.concession.seconds).max(FIRST_CONCESSION_SECONDS);
-            self.concession = ReducedTarget {
-                rate: self.recent * CONCESSION,
+        self.pressure_seconds =
+            (self.pressure_seconds + if is_under_pressure { seconds } else { -seconds }).max(0.0);
+        if self.pressure_seconds >= SUSTAINED_PRESSURE_SECONDS {
+            let seconds = (2.0 * self.reduced_target.seconds).max(FIRST_REDUCTION_SECONDS);
+            self.reduced_target = ReducedTarget {
+                rate: self.recent * REDUCED_TARGET_SHARE,
                 seconds,
                 seconds_left: seconds,
             };
-            self.strained_seconds = 0.0;
+            self.pressure_seconds = 0.0;
         }
         is_under_pressure
     }
@@ -126,7 +126,7 @@ mod tests {
 
     /// The last verdict of each phase, which has so many periods, with so many requests and
     /// milliseconds of waiting in each, with or without copying.
-    fn verdicts<const N: usize>(phases: [(u32, u64, u64, bool); N]) -> [bool; N] {
+    fn pressure_after<const N: usize>(phases: [(u32, u64, u64, bool); N]) -> [bool; N] {
         let mut guest = Guest::default();
         phases.map(|(periods, requests, waited, is_copying)| {
             (0..periods).fold(false, |_, _| {
@@ -148,25 +148,28 @@ mod tests {
     const USUAL: (u32, u64, u64, bool) = (100, 100, 30, false);
 
     #[test]
-    fn a_guest_is_strained_once_waiting_costs_it_requests() {
+    fn a_guest_is_under_pressure_once_waiting_costs_it_requests() {
         assert_eq!(
-            verdicts([USUAL, (100, 100, 90, true), (5, 80, 95, true)]),
+            pressure_after([USUAL, (100, 100, 90, true), (5, 80, 95, true)]),
             [false, false, true]
         );
     }
 
     #[test]
-    fn a_slow_moment_that_a_guest_makes_up_for_is_no_strain() {
+    fn a_slow_moment_that_a_guest_makes_up_for_is_no_pressure() {
         let slow = (1, 50, 100, true);
         let quick = (1, 150, 100, true);
-        assert_eq!(verdicts([USUAL, slow, quick, slow, quick]), [false; 5]);
+        assert_eq!(
+            pressure_after([USUAL, slow, quick, slow, quick]),
+            [false; 5]
+        );
     }
 
     #[test]
-    fn a_guest_that_has_less_to_do_or_slowed_before_the_copying_is_not_strained() {
-        assert_eq!(verdicts([USUAL, (5, 10, 10, true)]), [false; 2]);
+    fn a_guest_that_has_less_to_do_or_slowed_before_the_copying_is_not_under_pressure() {
+        assert_eq!(pressure_after([USUAL, (5, 10, 10, true)]), [false; 2]);
         assert_eq!(
-            verdicts([USUAL, (100, 50, 95, false), (5, 50, 95, true)]),
+            pressure_after([USUAL, (100, 50, 95, false), (5, 50, 95, true)]),
             [false; 3]
         );
     }
@@ -179,13 +182,13 @@ mod tests {
             (15, 60, 95, true),
             (5, 10, 100, true),
         ];
-        assert_eq!(verdicts(phases), [false, true, false, true]);
+        assert_eq!(pressure_after(phases), [false, true, false, true]);
     }
 
     #[test]
-    fn a_concession_lapses_and_the_next_lasts_longer() {
+    fn a_reduced_target_lapses_and_the_next_lasts_longer() {
         let slow = |periods| (periods, 60, 95, true);
         let phases = [USUAL, slow(50), slow(25), slow(70), slow(35)];
-        assert_eq!(verdicts(phases), [false, false, true, false, true]);
+        assert_eq!(pressure_after(phases), [false, false, true, false, true]);
     }
 }

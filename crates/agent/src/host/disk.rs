@@ -58,12 +58,12 @@ impl Disk {
 
     /// Waits for a copy that the record names to be opened or made. `None` if that failed.
     pub(crate) async fn await_copy(&self, id: CopyId) -> Option<Arc<LocalCopy>> {
-        let is_settled = |copies: &BTreeMap<_, _>| {
+        let is_resolved = |copies: &BTreeMap<_, _>| {
             copies.contains_key(&id) || self.missing.lock().contains_key(&id)
         };
         self.copies
             .subscribe()
-            .wait_for(is_settled)
+            .wait_for(is_resolved)
             .await
             .ok()?
             .get(&id)
@@ -106,13 +106,13 @@ impl Disk {
 
     /// Opens the copies `found` at start-up, and from then on follows the record.
     pub(crate) async fn run(self: Arc<Self>, found: Vec<CopyId>, find: Finder) {
-        let mut news = self.record_cache.subscribe();
+        let mut records = self.record_cache.subscribe();
         let mut releasing = BTreeSet::new();
         let mut busy = self.busy.lock().await;
         for id in found {
-            let shelf = self.shelf();
-            let _turn = self.context.start_permits.acquire().await;
-            match unblock(move || shelf.open(id)).await {
+            let store = self.store();
+            let _permit = self.context.start_permits.acquire().await;
+            match unblock(move || store.open(id)).await {
                 Ok(Some(volume)) => self.adopt(volume),
                 Ok(None) => {}
                 Err(error) => tracing::error!(copy = %id, %error, "cannot open a copy"),
@@ -120,9 +120,9 @@ impl Disk {
         }
         self.opened.cancel();
         loop {
-            news.mark_unchanged();
+            records.mark_unchanged();
             if self.deleted.is_cancelled() {
-                return self.sweep().await;
+                return self.delete_all_copies().await;
             }
             if let Some(record) = self.record_cache.record() {
                 self.reconcile(&record, &find, &mut releasing).await;
@@ -130,7 +130,7 @@ impl Disk {
             drop(busy);
             let is_retrying = self.lacks_a_needed_copy();
             tokio::select! {
-                _ = news.changed() => {}
+                _ = records.changed() => {}
                 () = self.attention.notified() => {}
                 () = self.deleted.cancelled() => {}
                 () = tokio::time::sleep(RETRY_INTERVAL), if is_retrying => {}
@@ -179,10 +179,10 @@ impl Disk {
             match self.provide(record, id, role, find).await {
                 Ok(volume) => self.adopt(volume),
                 Err(error) => {
-                    let is_news = !self.missing.lock().contains_key(&id);
-                    if is_news && role == Role::Retired {
+                    let is_new = !self.missing.lock().contains_key(&id);
+                    if is_new && role == Role::Retired {
                         tracing::debug!(disk = %record.name, copy = %id, %error, "no old copy");
-                    } else if is_news {
+                    } else if is_new {
                         tracing::error!(disk = %record.name, copy = %id, ?role, %error, "no copy");
                     }
                     self.missing.lock().insert(id, error);
@@ -206,17 +206,17 @@ impl Disk {
         role: Role,
         find: &Finder,
     ) -> Result<Volume, StoreError> {
-        let shelf = self.shelf();
+        let store = self.store();
         let record = Arc::clone(record);
         let is_replica = matches!(role, Role::Incoming | Role::Standby);
-        let opener = shelf.clone();
+        let opener = store.clone();
         match unblock(move || opener.open(id)).await {
             Ok(Some(volume)) => return Ok(volume),
             // The owner sends a replica everything again. The image stays until it does, because the
             // owner may be lost too.
             Err(error) if is_replica && error.kind() == io::ErrorKind::InvalidData => {
                 tracing::error!(disk = %record.name, %error, "starting a damaged replica over");
-                return Ok(unblock(move || shelf.start_over(&record, id)).await?);
+                return Ok(unblock(move || store.start_over(&record, id)).await?);
             }
             Err(error) => return Err(error.into()),
             Ok(None) => {}
@@ -227,12 +227,12 @@ impl Disk {
                 .into_iter()
                 .filter(|(_, role)| *role == Role::Discarded);
             let Some(seed) = seeds.filter_map(|(seed, _)| self.copy(seed)).next_back() else {
-                return Ok(unblock(move || shelf.create_empty(&record, id)).await?);
+                return Ok(unblock(move || store.create_empty(&record, id)).await?);
             };
             if record.imported_path(seed.id()).is_some() {
                 // That image is its operator's, and is only read.
                 let image = seed.volume.identity().image.clone();
-                return Ok(unblock(move || shelf.create_from_import(&record, id, &image)).await?);
+                return Ok(unblock(move || store.create_from_import(&record, id, &image)).await?);
             }
             let is_sound = self.close(seed.id()).await;
             let standby_seed = seed
@@ -240,7 +240,7 @@ impl Disk {
                 .filter(|_| is_sound && role == Role::Standby);
             let seed = seed.id();
             return Ok(
-                unblock(move || shelf.create_from_seed(&record, id, seed, standby_seed)).await?,
+                unblock(move || store.create_from_seed(&record, id, seed, standby_seed)).await?,
             );
         }
         if record.epoch > Epoch::UNINITIALIZED {
@@ -252,7 +252,7 @@ impl Disk {
             None
         };
         unblock(move || match (&record.origin, source) {
-            (Origin::Zeroes, _) => Ok(shelf.create_empty(&record, id)?),
+            (Origin::Zeroes, _) => Ok(store.create_empty(&record, id)?),
             (
                 Origin::Import {
                     path,
@@ -260,8 +260,8 @@ impl Disk {
                     ..
                 },
                 _,
-            ) => shelf.import(&record, id, path, *is_declared_raw),
-            (Origin::Recovery { .. }, Some(source)) => shelf.recover(&record, id, &source.volume),
+            ) => store.import(&record, id, path, *is_declared_raw),
+            (Origin::Recovery { .. }, Some(source)) => store.recover(&record, id, &source.volume),
             (Origin::Recovery { .. }, None) => Err(StoreError::SourceGone),
         })
         .await
@@ -270,8 +270,8 @@ impl Disk {
     /// Deletes a copy that has its tombstone. Says whether the registry is being told so.
     async fn discard(&self, record: &DiskRecord, id: CopyId) -> bool {
         self.close(id).await;
-        let shelf = self.shelf();
-        if let Err(error) = unblock(move || shelf.delete(id)).await {
+        let store = self.store();
+        if let Err(error) = unblock(move || store.delete(id)).await {
             tracing::error!(disk = %record.name, copy = %id, %error, "cannot delete a copy");
             self.missing.lock().insert(id, StoreError::Delete(error));
             return false;
@@ -281,20 +281,20 @@ impl Disk {
         tokio::spawn(async move {
             let release = Change::Release { copy: id };
             context
-                .swap(disk, release, Vec::new(), RecordMark::default(), false)
+                .compare_and_swap(disk, release, Vec::new(), RecordMark::default(), false)
                 .await
         });
         true
     }
 
     /// Deletes what a rollback has brought back. What can't be is found again at the next start.
-    async fn sweep(&self) {
+    async fn delete_all_copies(&self) {
         self.missing.lock().clear();
         let ids: Vec<_> = self.copies.borrow().keys().copied().collect();
         for id in ids {
             self.close(id).await;
-            let shelf = self.shelf();
-            match unblock(move || shelf.delete(id)).await {
+            let store = self.store();
+            match unblock(move || store.delete(id)).await {
                 Ok(()) => tracing::info!(copy = %id, "deleted a copy that had outlived its disk"),
                 Err(error) => tracing::error!(copy = %id, %error, "cannot delete a copy"),
             }
@@ -326,7 +326,7 @@ impl Disk {
             .is_ok()
     }
 
-    fn shelf(&self) -> CopyStore {
+    fn store(&self) -> CopyStore {
         CopyStore(Arc::clone(&self.context))
     }
 }

@@ -42,7 +42,7 @@ pub(crate) struct Host {
 
 /// Counts one guest's connection for as long as it is held.
 #[derive(Debug)]
-pub(crate) struct Attachment {
+pub(crate) struct GuestConnection {
     pub host: Arc<Host>,
     pub disk: DiskName,
 }
@@ -63,7 +63,7 @@ impl Host {
     }
 
     /// The disk's keeper. If there is none yet, one starts by opening the copies `found`.
-    pub(crate) fn keep(self: &Arc<Self>, id: DiskId, found: Vec<CopyId>) -> Arc<Disk> {
+    pub(crate) fn ensure_disk(self: &Arc<Self>, id: DiskId, found: Vec<CopyId>) -> Arc<Disk> {
         let mut disks = self.disks.lock();
         let (disk, _) = disks.entry(id).or_insert_with(|| {
             let disk = Arc::new(Disk::new(&self.context));
@@ -124,10 +124,10 @@ impl Host {
         waited.expect("the host keeps the sender alive");
     }
 
-    pub(crate) fn attach(self: &Arc<Self>, disk: &DiskName) -> Attachment {
+    pub(crate) fn count_guest(self: &Arc<Self>, disk: &DiskName) -> GuestConnection {
         *self.guests.lock().entry(disk.clone()).or_default() += 1;
         self.context.report_due.notify_one();
-        Attachment {
+        GuestConnection {
             host: Arc::clone(self),
             disk: disk.clone(),
         }
@@ -154,7 +154,7 @@ impl Host {
     }
 }
 
-impl Drop for Attachment {
+impl Drop for GuestConnection {
     fn drop(&mut self) {
         let mut guests = self.host.guests.lock();
         *guests

@@ -51,31 +51,31 @@ impl PeerAuthorizer {
         connection: Connection,
     ) -> io::Result<Option<(Connection, Grant)>> {
         let mut connection = self.host.context.security.accept(connection).await?;
-        let greeting = read_hello(&mut connection).await?;
-        match self.judge(&greeting, connection.peer()).await {
+        let hello = read_hello(&mut connection).await?;
+        match self.authorize(&hello, connection.peer()).await {
             Ok(grant) => Ok(Some((connection, grant))),
-            Err(verdict) => send_response(&mut connection, &verdict)
+            Err(response) => send_response(&mut connection, &response)
                 .await
                 .map(|()| None),
         }
     }
 
-    async fn judge(
+    async fn authorize(
         &self,
-        greeting: &PeerHello,
+        hello: &PeerHello,
         peer: Option<&Identity>,
     ) -> Result<Grant, PeerResponse> {
         if let Some(peer) = peer.filter(|peer| peer.role != tidewater_transport::Role::Host) {
             return Err(PeerResponse::Forbidden(format!("{peer} is not a host")));
         }
-        let found = timeout(COPY_TIMEOUT, self.find(greeting)).await;
+        let found = timeout(COPY_TIMEOUT, self.find(hello)).await;
         let (disk, copy) = found
             .map_err(|_elapsed| PeerResponse::Refused("this host has no such copy".into()))??;
         // A handshake may come before the first orders, which bring the revocations.
         if let Some(peer) = peer.filter(|peer| self.host.context.security.is_revoked(peer)) {
             return Err(PeerResponse::Forbidden(format!("{peer} has been revoked")));
         }
-        let (from, epoch) = match greeting.request {
+        let (from, epoch) = match hello.request {
             PeerRequest::Forward {
                 ref session,
                 attempt,
@@ -100,7 +100,7 @@ impl PeerAuthorizer {
                 });
             }
             PeerRequest::Fetch { from, epoch } => {
-                let is_due = |record: &DiskRecord| {
+                let is_requested = |record: &DiskRecord| {
                     is_owner(peer, record.owner.copy, record)
                         && record.is_rebuilding(from)
                         && record.epoch == epoch
@@ -108,10 +108,10 @@ impl PeerAuthorizer {
                             .in_sync()
                             .is_some_and(|standby| standby.copy == copy.id())
                 };
-                let record = self.record(&disk, is_due).await?;
+                let record = self.record(&disk, is_requested).await?;
                 let refusal =
                     PeerResponse::Forbidden("the record asks for no such rebuilding".into());
-                return is_due(&record)
+                return is_requested(&record)
                     .then_some(Grant::Fetch { copy, epoch })
                     .ok_or(refusal);
             }
@@ -122,7 +122,7 @@ impl PeerAuthorizer {
         let record = self.record(&disk, is_known).await?;
         let is_owner = is_owner(peer, from, &record);
         let is_replica = matches!(record.role(copy.id()), Some(Role::Incoming | Role::Standby));
-        match greeting.request {
+        match hello.request {
             _ if !is_owner && record.epoch > epoch => Err(PeerResponse::Fenced),
             _ if !is_owner => Err(PeerResponse::Forbidden(
                 "only the disk's owner may ask that".into(),
@@ -143,15 +143,12 @@ impl PeerAuthorizer {
         }
     }
 
-    async fn find(
-        &self,
-        greeting: &PeerHello,
-    ) -> Result<(Arc<Disk>, Arc<LocalCopy>), PeerResponse> {
+    async fn find(&self, hello: &PeerHello) -> Result<(Arc<Disk>, Arc<LocalCopy>), PeerResponse> {
         let mut orders = self.host.has_orders.subscribe();
         let disk = loop {
             match self
                 .host
-                .disk(greeting.disk)
+                .disk(hello.disk)
                 .filter(|disk| disk.record_cache.record().is_some())
             {
                 Some(disk) => break disk,
@@ -161,9 +158,9 @@ impl PeerAuthorizer {
                     .expect("the host keeps the sender alive"),
             }
         };
-        let copy = disk.await_copy(greeting.copy).await;
-        let copy = copy.ok_or_else(|| PeerResponse::Refused(disk.why_missing(greeting.copy)))?;
-        match greeting.request {
+        let copy = disk.await_copy(hello.copy).await;
+        let copy = copy.ok_or_else(|| PeerResponse::Refused(disk.why_missing(hello.copy)))?;
+        match hello.request {
             PeerRequest::Forward { .. } => {
                 // The session checks the outcome. Only the wait for it is needed here.
                 copy.ownership().await;
@@ -202,7 +199,9 @@ impl PeerAuthorizer {
         let refusal = no_part(host, &record.name);
         Err(PeerResponse::Forbidden(match guest {
             Some(Ok(guest)) => format!("{guest} may not open this disk, and {refusal}"),
-            Some(Err(error)) => format!("the guest is not believed ({error}), and {refusal}"),
+            Some(Err(error)) => format!(
+                "the proof of the guest's certificate is not valid ({error}), and {refusal}"
+            ),
             None => refusal,
         }))
     }

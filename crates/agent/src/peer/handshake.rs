@@ -129,13 +129,13 @@ impl DialError {
 pub(crate) async fn dial(
     context: &Context,
     to: &CopyLocation,
-    greeting: &PeerHello,
+    hello: &PeerHello,
 ) -> Result<(Connection, PeerResponse), DialError> {
     let host = &to.host;
     let address = context
         .address_of(host)
         .ok_or_else(|| DialError::NoAddress(host.clone()))?;
-    let dialled = tokio::time::timeout(TIMEOUT, connect(context, host, &address, greeting)).await;
+    let dialled = tokio::time::timeout(TIMEOUT, connect(context, host, &address, hello)).await;
     let result = dialled.unwrap_or_else(|elapsed| Err(HandshakeError::Io(elapsed.into())));
     result.map_err(|cause| DialError::Handshake {
         host: host.clone(),
@@ -148,32 +148,30 @@ async fn connect(
     context: &Context,
     host: &HostName,
     address: &str,
-    greeting: &PeerHello,
+    hello: &PeerHello,
 ) -> Result<(Connection, PeerResponse), HandshakeError> {
     let security = &context.security;
-    let mut connection = match greeting.request {
+    let mut connection = match hello.request {
         PeerRequest::Mirror { .. } => security.connect_for_bulk(address, host.as_str()).await?,
         _ => security.connect(address, host.as_str()).await?,
     };
     // Closing resets the connection, so that bytes which are still unsent cannot arrive later.
     SockRef::from(&connection).set_linger(Some(Duration::ZERO))?;
     let shorten = |reason: String| reason.chars().take(REASON_CHARS_MAX).collect();
-    match send_hello(&mut connection, greeting).await? {
+    match send_hello(&mut connection, hello).await? {
         PeerResponse::Refused(reason) => Err(HandshakeError::Refused(shorten(reason))),
         PeerResponse::Forbidden(reason) => Err(HandshakeError::Forbidden(shorten(reason))),
-        answer => Ok((connection, answer)),
+        response => Ok((connection, response)),
     }
 }
 
 /// The caller's side.
 pub async fn send_hello(
     connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    greeting: &PeerHello,
+    hello: &PeerHello,
 ) -> io::Result<PeerResponse> {
     exchange_versions(connection).await?;
-    FrameWriter::new(&mut *connection)
-        .write(greeting, &[])
-        .await?;
+    FrameWriter::new(&mut *connection).write(hello, &[]).await?;
     Ok(FrameReader::new(connection, BYTES_MAX).read().await?.0)
 }
 
@@ -185,8 +183,8 @@ pub async fn read_hello(
     Ok(FrameReader::new(connection, BYTES_MAX).read().await?.0)
 }
 
-pub async fn send_response(connection: &mut Connection, answer: &PeerResponse) -> io::Result<()> {
-    tokio::time::timeout(TIMEOUT, FrameWriter::new(connection).write(answer, &[]))
+pub async fn send_response(connection: &mut Connection, response: &PeerResponse) -> io::Result<()> {
+    tokio::time::timeout(TIMEOUT, FrameWriter::new(connection).write(response, &[]))
         .await?
         .map(drop)
 }

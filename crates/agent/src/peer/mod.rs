@@ -18,17 +18,17 @@ use crate::copy;
 use crate::host::Host;
 use crate::peer::handshake::TIMEOUT;
 
-const GREETINGS_MAX: usize = 512;
+const HANDSHAKES_MAX: usize = 512;
 
 pub(crate) async fn serve(listener: Listener, host: Arc<Host>) {
     let sessions = Arc::new(Sessions::new(Arc::clone(&host)));
-    let doorman = PeerAuthorizer { host };
-    let lobby = HandshakeLimiter::new(GREETINGS_MAX, TIMEOUT);
+    let authorizer = PeerAuthorizer { host };
+    let limiter = HandshakeLimiter::new(HANDSHAKES_MAX, TIMEOUT);
     loop {
         let connection = listener.accept().await;
         let sessions = Arc::clone(&sessions);
         // Whoever has no right to anything never leaves the lobby.
-        let admitted = lobby.admit(connection.origin(), doorman.clone().admit(connection));
+        let admitted = limiter.admit(connection.origin(), authorizer.clone().admit(connection));
         tokio::spawn(async move {
             let served = match admitted.await {
                 Ok(Some((connection, grant))) => serve_grant(connection, grant, &sessions).await,

@@ -43,11 +43,11 @@ struct Attempt {
     number: u64,
     stop: CancellationToken,
     /// Held by the attempt whose requests are running.
-    turn: Arc<tokio::sync::Mutex<()>>,
+    running: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Whether two sessions come through one host, to one copy.
-fn is_alike(one: &Key, other: &Key) -> bool {
+fn has_same_peer_and_copy(one: &Key, other: &Key) -> bool {
     one.copy == other.copy && one.session.through == other.session.through
 }
 
@@ -82,11 +82,11 @@ impl Sessions {
                 return send_response(&mut connection, &refusal).await;
             }
         };
-        let Some(Attempt { stop, turn, .. }) = self.supersede(&key, number) else {
+        let Some(Attempt { stop, running, .. }) = self.supersede(&key, number) else {
             let refusal = PeerResponse::Refused("too late, or too many sessions".into());
             return send_response(&mut connection, &refusal).await;
         };
-        let Some(turn) = stop.run_until_cancelled(turn.lock()).await else {
+        let Some(running) = stop.run_until_cancelled(running.lock()).await else {
             return Ok(());
         };
         let pacer = Pacer::new(&copy.context, &key.session.through, overhead(&connection));
@@ -120,7 +120,7 @@ impl Sessions {
             tidewater_nbd::transmit(connection, &device, stop).await
         })
         .await;
-        drop(turn);
+        drop(running);
         self.forget(&key, number);
         served?
     }
@@ -128,7 +128,8 @@ impl Sessions {
     /// What a dead agent forwarded may still be waiting here, while its guest is back already.
     async fn end_other_incarnations(&self, key: &Key) {
         let is_other = |other: &Key| {
-            is_alike(key, other) && other.session.incarnation != key.session.incarnation
+            has_same_peer_and_copy(key, other)
+                && other.session.incarnation != key.session.incarnation
         };
         let others: Vec<_> = (self.attempts.lock().iter())
             .filter(|(other, _)| is_other(other))
@@ -136,7 +137,7 @@ impl Sessions {
             .collect();
         others.iter().for_each(|(_, attempt)| attempt.stop.cancel());
         for (other, attempt) in others {
-            drop(attempt.turn.lock().await);
+            drop(attempt.running.lock().await);
             self.forget(&other, attempt.number);
         }
     }
@@ -153,14 +154,17 @@ impl Sessions {
 
     fn supersede(&self, key: &Key, number: u64) -> Option<Attempt> {
         let mut sessions = self.attempts.lock();
-        let turn = match sessions.get(key) {
+        let running = match sessions.get(key) {
             Some(newest) if newest.number >= number => return None,
             Some(older) => {
                 older.stop.cancel();
-                Arc::clone(&older.turn)
+                Arc::clone(&older.running)
             }
             None if sessions.len() >= SESSIONS_MAX => return None,
-            None if sessions.keys().filter(|other| is_alike(key, other)).count()
+            None if sessions
+                .keys()
+                .filter(|other| has_same_peer_and_copy(key, other))
+                .count()
                 >= SESSIONS_PER_PEER_MAX =>
             {
                 return None;
@@ -170,7 +174,7 @@ impl Sessions {
         let attempt = Attempt {
             number,
             stop: CancellationToken::new(),
-            turn,
+            running,
         };
         sessions.insert(key.clone(), attempt.clone());
         Some(attempt)

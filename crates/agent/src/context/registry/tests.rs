@@ -11,7 +11,7 @@ use super::*;
 use crate::config::Config;
 
 /// Gives the next request `answer`.
-fn respond(controller: &TcpListener, answer: &CasResponse) {
+fn respond(controller: &TcpListener, response: &CasResponse) {
     let mut connection = BufReader::new(controller.accept().unwrap().0);
     let head = connection
         .by_ref()
@@ -22,7 +22,7 @@ fn respond(controller: &TcpListener, answer: &CasResponse) {
         head.filter_map(|line| line.strip_prefix("content-length: ")?.parse::<usize>().ok());
     let mut request = vec![0; lengths.sum()];
     connection.read_exact(&mut request).unwrap();
-    let body = serde_json::to_string(answer).unwrap();
+    let body = serde_json::to_string(response).unwrap();
     let head = format!(
         "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}",
         body.len()
@@ -31,7 +31,7 @@ fn respond(controller: &TcpListener, answer: &CasResponse) {
 }
 
 #[tokio::test]
-async fn a_verdict_of_the_lost_registry_is_void_once_the_restored_one_has_taken_a_report() {
+async fn a_result_from_the_lost_registry_is_void_once_the_restored_one_has_taken_a_report() {
     let controller = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = controller.local_addr().unwrap();
     let flags = format!("agent --name=ash --rack=a --data=none --listen={address} --nbd={address}");
@@ -79,7 +79,7 @@ async fn a_verdict_of_the_lost_registry_is_void_once_the_restored_one_has_taken_
         from: Epoch(1),
     };
     let outcome = context
-        .swap(DiskId::nil(), change, Vec::new(), Default::default(), true)
+        .compare_and_swap(DiskId::nil(), change, Vec::new(), Default::default(), true)
         .await
         .unwrap();
     assert!(!outcome.won);
