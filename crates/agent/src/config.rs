@@ -1,4 +1,4 @@
-//! What an agent is started with.
+//! The agent's command-line flags. The doc comments on the fields are the help text.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use tidewater_api::units::{parse_rate, parse_size};
 use tidewater_ownership::HostName;
 
+/// The settings of one agent.
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "agent")]
 pub struct Config {

@@ -1,7 +1,22 @@
-//! One host. It wires volumes, exports and mirrors together, and follows the registry.
+//! The agent: the daemon that runs on each host, stores copies of disks, and serves them to guests.
 //!
-//! Decisions and bookkeeping share one thread. Each guest's connection and each stream has a
-//! thread of its own, so a slow disk or peer delays nobody else.
+//! The controller's registry holds one record for each disk, which names the copy that owns the disk
+//! and the copies that replicate it. The agent makes its host match those records. [`run`] is the
+//! entry point.
+//!
+//! | module | what it does |
+//! | --- | --- |
+//! | `control` | receives the controller's orders, and sends it reports |
+//! | `host` | creates, opens and deletes this host's copies, and watches its space and its device |
+//! | `copy` | runs one task for each open copy, which does the I/O for every change of ownership |
+//! | `peer` | connects to other agents, and authorizes the connections that they make |
+//! | `export` | serves disks to guests over NBD and vhost-user, and forwards to a remote owner |
+//! | `context` | holds what all of those share, including the registry client and the record cache |
+//!
+//! Decisions and bookkeeping share one thread, the main runtime. Each guest's connection and each
+//! replication stream has a thread of its own, so a slow disk or peer delays nobody else.
+
+#![warn(missing_docs)]
 
 mod config;
 mod context;

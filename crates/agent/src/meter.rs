@@ -1,17 +1,21 @@
-//! Turns a counter into a rate.
+//! Turns a rising counter into a rate.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+/// The period that a rate is averaged over. It is the longest interval between two reports.
 const WINDOW: Duration = Duration::from_secs(1);
 
+/// The recent samples of one counter.
 #[derive(Debug, Default)]
 pub(crate) struct Meter {
     samples: VecDeque<(Instant, u64)>,
 }
 
 impl Meter {
-    /// How fast `count` has risen, each second, over about the last second.
+    /// Records `count`, and returns how much it has risen per second over about the last
+    /// [`WINDOW`]. The period is taken to be at least 0.1 s, so that two close samples do not give
+    /// a huge rate.
     pub(crate) fn rate(&mut self, count: u64, now: Instant) -> u64 {
         self.samples.push_back((now, count));
         while self

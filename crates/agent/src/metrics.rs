@@ -1,4 +1,6 @@
-//! Serves `--metrics`. Nothing is counted for it, and nothing runs between scrapes.
+//! Serves Prometheus metrics at the address of `--metrics`.
+//!
+//! Each scrape is rendered from a fresh report, so the metrics cost nothing between scrapes.
 
 use std::convert::Infallible;
 use std::io;
@@ -18,10 +20,13 @@ use tidewater_volume::Volume;
 use crate::control::report::Reporter;
 use crate::host::Host;
 
+/// How many scrapes may run at once. This and the next two limits are judgements that bound what a
+/// hostile client can cost.
 const SCRAPES_MAX: usize = 16;
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(10);
 const REQUEST_BYTES_MAX: usize = 16 << 10;
 
+/// Answers scrapes for as long as the agent runs.
 pub(crate) async fn serve(listener: Listener, host: Arc<Host>, registration: Registration) {
     let limiter = HandshakeLimiter::new(SCRAPES_MAX, SCRAPE_TIMEOUT);
     loop {

@@ -1,4 +1,4 @@
-//! Starting and stopping. A start that fails has changed nothing.
+//! Starts the agent's services, and stops them. A start that fails leaves every copy as it was.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -29,32 +29,54 @@ use crate::{copy, metrics, peer};
 /// Names the host that a data directory belongs to, and the newest registry that it has seen.
 const HOST_FILE: &str = "host";
 
+/// Why the agent could not start. Each message tells the operator what to do.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(
         "cannot listen on {address} for {flag}: {cause}; stop whatever uses it, or choose another"
     )]
+    /// An address or a socket path could not be bound.
     Listen {
+        /// The flag that named the address.
         flag: &'static str,
+        /// The address or path.
         address: String,
+        /// Why it could not be bound.
         cause: io::Error,
     },
+    /// Another process holds the lock on this data directory.
     #[error("another agent is using {}; stop it, or give each agent its own --data", .0.display())]
     Locked(PathBuf),
+    /// The data directory was made by an agent with another `--name`.
     #[error("{} belongs to host {owner}; use that --name, or another --data", path.display())]
-    OtherHost { path: PathBuf, owner: HostName },
+    OtherHost {
+        /// The data directory.
+        path: PathBuf,
+        /// The host that the directory belongs to.
+        owner: HostName,
+    },
+    /// The data directory could not be created, read or written.
     #[error("cannot use {} for --data: {cause}", path.display())]
-    Data { path: PathBuf, cause: io::Error },
+    Data {
+        /// The data directory.
+        path: PathBuf,
+        /// What failed.
+        cause: io::Error,
+    },
     #[error(
         "--tls must hold this host's certificate; make one with `tidewater tls issue CA_DIR --role host --name {0}`"
     )]
+    /// The certificate under `--tls` is not a host certificate for this name.
     Certificate(HostName),
+    /// The controller rejected the agent's first report.
     #[error("the cluster turned this agent away: {0}")]
     Refused(ClientError),
 }
 
-/// Runs an agent until `shutdown` ends, then makes its disks durable. It suits a runtime with a
-/// single thread.
+/// Runs an agent until `shutdown` completes, and then makes its copies durable.
+///
+/// `controllers` lists the controllers' addresses. The runtime that this is called on becomes the
+/// agent's main runtime, and needs only one thread.
 pub async fn run(
     mut config: Config,
     controllers: Vec<String>,
@@ -72,7 +94,8 @@ pub async fn run(
         path: path.clone(),
         cause,
     };
-    // Before the ports, since a second agent with the same arguments should be told of this.
+    // The lock is taken before the ports are bound. A second agent with the same arguments is then
+    // told that the directory is in use, which is more helpful than that a port is.
     let early_lock = path.is_dir().then(|| lock(&path)).transpose()?;
     let (peer_listener, peer_address) = listen("--listen", config.listen).await?;
     let (nbd_listener, nbd_address) = listen("--nbd", config.nbd).await?;
@@ -158,7 +181,8 @@ pub async fn run(
     services.spawn(revocations.keep_stored(&host.context.config.data));
     services.spawn(orders::follow(Arc::clone(&host), revocations));
     let reporting = async {
-        // A report is taken to list every copy, which matters to a registry that was restored.
+        // A restored registry assumes that a report lists every copy on the host, so the first
+        // report waits until all of them have been opened.
         for disk in opening {
             disk.opened.cancelled().await;
         }
@@ -223,6 +247,7 @@ fn listen_nbd_socket(path: &Path, reserve: &Reserve) -> Result<UnixListener, Err
         })
 }
 
+/// The contents of [`HOST_FILE`].
 type HostFile = (HostName, RegistryMark);
 
 fn open_host_file(config: &Config) -> io::Result<(Slot<HostFile>, HostFile)> {
@@ -231,7 +256,8 @@ fn open_host_file(config: &Config) -> io::Result<(Slot<HostFile>, HostFile)> {
     match Slot::open(&directory, name) {
         Ok(Some(found)) => return Ok(found),
         Ok(None) => {}
-        // Each copy's own epoch guards against an older registry too.
+        // Losing the stored mark is tolerable, because each copy's epochs also reveal an older
+        // registry.
         Err(error) if error.kind() == io::ErrorKind::InvalidData => {
             tracing::error!(%error, "starting the host file over")
         }
@@ -239,7 +265,7 @@ fn open_host_file(config: &Config) -> io::Result<(Slot<HostFile>, HostFile)> {
     }
     let fresh = (config.name.clone(), RegistryMark::default());
     let slot = Slot::create(&directory, name, &fresh)?;
-    // The data directory may be new too.
+    // The data directory may be new too, so its own name must be made durable.
     for parent in config.data.ancestors().skip(1) {
         if let Err(error) = fs::File::open(parent).and_then(|directory| directory.sync_all()) {
             tracing::debug!(path = %parent.display(), %error, "cannot sync a parent of --data");
@@ -248,7 +274,9 @@ fn open_host_file(config: &Config) -> io::Result<(Slot<HostFile>, HostFile)> {
     Ok((slot, fresh))
 }
 
-/// Stores each newer mark in the background. Losing the last only hides a very recent backup.
+/// Returns a function that stores each newer registry mark in the background. If the last mark is
+/// lost in a crash, the only cost is that this host cannot detect a restore of a very recent
+/// backup.
 fn mark_writer(
     slot: Slot<HostFile>,
     name: HostName,
@@ -273,6 +301,7 @@ fn mark_writer(
     }
 }
 
+/// Describes this host to the controller. A wildcard address is replaced by the machine's name.
 fn register(config: &Config, peer: SocketAddr, nbd: SocketAddr) -> Registration {
     let machine = rustix::system::uname()
         .nodename()

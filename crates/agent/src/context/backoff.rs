@@ -1,8 +1,8 @@
-//! Trying again.
+//! Exponential backoff with jitter, for loops that retry.
 
 use std::time::Duration;
 
-/// Pauses between tries, longer each time.
+/// The pauses between the tries of one loop. They begin at 10 ms, and double up to a limit.
 #[derive(Debug)]
 pub(crate) struct Backoff {
     next: Duration,

@@ -1,4 +1,4 @@
-//! The budgets that this host's streams share: its own uplink, and its part of its rack's.
+//! The rate limits that all of this host's outgoing traffic shares.
 
 use std::sync::Arc;
 
@@ -7,10 +7,12 @@ use tidewater_api::agent::RackGrant;
 use tidewater_mirror::PriorityTokenBucket;
 use tidewater_ownership::HostName;
 
+/// One token bucket for the host's uplink, and one for its share of its rack's uplink.
 #[derive(Debug)]
 pub(crate) struct Links {
     uplink: Arc<PriorityTokenBucket>,
     rack: Arc<PriorityTokenBucket>,
+    /// The peers that are in other racks. Only traffic to them is charged to the rack's bucket.
     other_racks: Mutex<Vec<HostName>>,
 }
 
@@ -23,12 +25,14 @@ impl Links {
         }
     }
 
+    /// Applies the share of the rack's uplink that the controller grants. `None` removes the limit.
     pub(crate) fn set_rack_grant(&self, grant: Option<RackGrant>) {
         self.rack
             .set_rate(grant.as_ref().map(|grant| grant.bytes_per_second));
         *self.other_racks.lock() = grant.map(|grant| grant.other_racks).unwrap_or_default();
     }
 
+    /// Returns the buckets that traffic to `host` must be charged to.
     pub(super) fn toward(&self, host: &HostName) -> Vec<Arc<PriorityTokenBucket>> {
         let rack = self.other_racks.lock().contains(host).then_some(&self.rack);
         [&self.uplink].into_iter().chain(rack).cloned().collect()

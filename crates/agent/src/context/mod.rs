@@ -1,4 +1,4 @@
-//! What every part of the agent shares.
+//! The state that every part of the agent shares, and the agent's client for the registry.
 
 mod backoff;
 mod links;
@@ -26,34 +26,40 @@ use tokio::sync::{Notify, Semaphore};
 use crate::config::Config;
 use crate::peer::forwarding::Forwarding;
 
+/// How many copies may be opening, or storing their first epoch, at once. The number is a
+/// judgement.
 const STARTS_AT_ONCE: usize = 3;
 
+/// The agent's configuration and its host-wide resources. There is one, and any thread may use it.
 #[derive(Debug)]
 pub(crate) struct Context {
     pub config: Config,
     pub security: Security,
     pub client: Client,
-    /// Random, for each start of the agent.
+    /// A random number that identifies this run of the agent.
     pub incarnation: u64,
-    /// The thread that makes decisions.
+    /// The main runtime, on whose thread all decisions are made.
     pub runtime: Handle,
-    /// Something has changed that the controller should hear of at once.
+    /// Notify this when something has changed that the controller should be told at once.
     pub report_due: Notify,
-    /// When a controller last took a report.
+    /// When a controller last accepted a report.
     pub reported_at: Mutex<Option<Instant>>,
-    /// The generation of the registry that took it.
+    /// The generation of the registry that last accepted a report. Each restore begins a new
+    /// generation.
     pub reports_to: Mutex<u64>,
     /// The newest state of the registry that this host has seen.
     pub seen: Mutex<RegistryMark>,
-    /// A turn to open or claim a copy. Without turns, a start takes a thread for every disk.
+    /// Limits how many copies start at once. Without it, an agent's start needs a thread for every
+    /// disk.
     pub start_permits: Semaphore,
     pub links: Links,
     pub forwarding: Forwarding,
     /// The space that is set aside under `--data`.
     pub reserve: Arc<Reserve>,
-    /// What holds the images.
+    /// Slows bulk copying while guests are waiting for the device that holds the images.
     pub device: Arc<DeviceThrottle>,
-    /// Swaps that are not urgent go one at a time, or a fleet that starts would swamp the registry.
+    /// Lets one compare-and-swap that is not urgent run at a time, so that a fleet which is
+    /// starting does not overload the registry.
     cas_permit: tokio::sync::Mutex<()>,
     addresses: Mutex<HashMap<HostName, String>>,
 }
@@ -95,7 +101,7 @@ impl Context {
         self.links.toward(host)
     }
 
-    /// Runs `work` on the deciding thread, to its end even if the caller goes away.
+    /// Runs `work` on the main runtime. The work runs to its end even if the caller is cancelled.
     pub(crate) async fn decide<T: Send + 'static>(
         &self,
         work: impl Future<Output = T> + Send + 'static,

@@ -1,4 +1,4 @@
-//! What this host has heard of a disk's record.
+//! Keeps the newest version of a disk's record that this host has received.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,29 +7,39 @@ use parking_lot::Mutex;
 use tidewater_ownership::{CopyId, DiskRecord, OwnerEpoch, Position};
 use tokio::sync::watch;
 
-/// A disk's record, as last heard of.
+/// A disk's record, with what the controller said about it.
 #[derive(Clone, Debug)]
 pub(crate) struct CachedRecord {
+    /// The generation of the registry that the record came from. Each restore begins a new
+    /// generation.
     pub generation: u64,
     pub record: Arc<DiskRecord>,
-    /// Where this host's copies have been seen. Only orders tell that.
+    /// The furthest position at which each of this host's copies has been seen. A copy that is
+    /// behind its mark has been rolled back. Only records that came in orders have these marks.
     pub high_water_marks: Option<BTreeMap<CopyId, Position>>,
-    /// Whether the owner's copy is in [`tidewater_api::agent::Orders::monitored`].
+    /// Whether the leader has been receiving the owner's reports with no gap, so that the owner's
+    /// high-water mark is as recent as it could be.
     pub is_owner_monitored: bool,
-    /// Whether the owner's copy is in [`tidewater_api::agent::Orders::seen_this_term`].
+    /// Whether the leader has seen the owner serve in its present term, and so would know if the
+    /// registry had gone back since.
     pub is_registry_vouched_for: bool,
 }
 
-/// News of one disk comes by several ways, in any order. This keeps the newest.
+/// The newest known record of one disk. Clones share the same state.
+///
+/// Records arrive in any order: in orders, in the registry's responses, and from the other end of a
+/// handoff. The cache never goes back to an older record within one generation of the registry.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct RecordCache {
     newest: watch::Sender<Option<CachedRecord>>,
-    /// That of the highest epoch. It outlasts a restored registry's older records, to correct them.
+    /// The owner at the highest epoch that was ever seen. It survives the older records of a
+    /// restored registry, so that this host's reports can correct them.
     owner_epoch: Arc<Mutex<Option<OwnerEpoch>>>,
 }
 
 impl CachedRecord {
-    /// The epoch counts for a record that was worked out from a verdict, whose version may be low.
+    /// Orders records from old to new. The epoch comes before the version, because a record that
+    /// was derived from a handoff's result may have a low version.
     fn recency(&self) -> impl Ord + use<> {
         (
             self.generation,
@@ -41,6 +51,7 @@ impl CachedRecord {
 }
 
 impl RecordCache {
+    /// Caches the record and wakes the subscribers, unless a newer record is known.
     pub(crate) fn learn(&self, cached_record: CachedRecord) {
         let heard = cached_record.record.owner_epoch();
         let mut owner_epoch = self.owner_epoch.lock();
@@ -59,7 +70,7 @@ impl RecordCache {
         });
     }
 
-    /// A record that did not come from a controller.
+    /// Caches a record that came from a handoff and not from a controller.
     pub(crate) fn update_from_peer(&self, record: DiskRecord) {
         if let Some(known) = self
             .cached_record()

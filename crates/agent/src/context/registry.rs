@@ -1,4 +1,4 @@
-//! Asking the registry, through any controller, and keeping what its answers tell.
+//! Reads and changes disk records through any controller.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,13 +10,18 @@ use tidewater_ownership::{Change, DiskId, DiskName, HostName};
 
 use super::{Backoff, CachedRecord, Context};
 
-/// After a controller has taken a report.
+/// How long the agent counts as in touch after a report was accepted. It is two report intervals.
 const IN_TOUCH_FOR: Duration = Duration::from_secs(2);
+/// The longest pause between two tries. It is a judgement, kept short because a guest may be
+/// paused.
 const CAS_RETRY_PAUSE_MAX: Duration = Duration::from_millis(400);
 
+/// The result of a compare-and-swap.
 #[derive(Debug)]
 pub(crate) struct CasOutcome {
+    /// Whether the registry made the change.
     pub won: bool,
+    /// The disk's record afterwards.
     pub cached_record: CachedRecord,
 }
 
@@ -25,6 +30,8 @@ impl Context {
         self.addresses.lock().get(host).cloned()
     }
 
+    /// Remembers the registry's state and the peers' addresses that came with a controller's
+    /// response.
     pub(crate) fn record_mark_and_peers(
         &self,
         mark: RegistryMark,
@@ -35,13 +42,14 @@ impl Context {
         self.addresses.lock().extend(peers);
     }
 
+    /// Returns whether a controller has accepted a report recently.
     pub(crate) fn is_in_touch(&self) -> bool {
         self.reported_at
             .lock()
             .is_some_and(|at| at.elapsed() < IN_TOUCH_FOR)
     }
 
-    /// Reads a disk's record as it is now. Any thread may ask.
+    /// Reads a disk's current record from the registry. Any thread may call this.
     pub(crate) async fn locate(
         self: &Arc<Self>,
         disk: &DiskName,
@@ -52,7 +60,11 @@ impl Context {
             .await
     }
 
-    /// Asks until there is a verdict. `None` if the disk's record is gone.
+    /// Asks the registry for `change`, and retries until it gives a result. Returns `None` if the
+    /// disk's record is gone.
+    ///
+    /// `possible_owners` and `noted` let a restored registry check that no other copy has won the
+    /// disk. A request is urgent if a guest is waiting for it.
     pub(crate) async fn compare_and_swap(
         &self,
         disk: DiskId,
@@ -80,7 +92,8 @@ impl Context {
             let response = self.client.compare_and_swap(self.name(), &request).await;
             drop(permit);
             match response {
-                // A restored registry may have been told that this was not won, and give it to another.
+                // This result comes from a registry that has since been replaced. The restored one
+                // may have been told that the epoch was not won, and may give it to another copy.
                 Ok(response) if response.located.mark.generation < *self.reports_to.lock() => {}
                 Ok(response) => {
                     return Some(CasOutcome {

@@ -34,7 +34,7 @@ impl LagBounds {
         }
     }
 
-    /// The bounds as they stand at `now`.
+    /// Returns the bounds, aged to `now`.
     pub(crate) fn at(&self, now: Instant) -> BTreeMap<CopyId, LagBound> {
         let aged = self.0.iter().map(|(copy, (bound, since))| {
             let seconds = bound.seconds + now.saturating_duration_since(*since).as_secs_f64();

@@ -1,4 +1,8 @@
-//! Asks the controller for this host's orders, and hands them out.
+//! Fetches this host's orders from the controller, and applies them.
+//!
+//! The orders hold the record of every disk that the host has a part in. Each request is a long
+//! poll, which the controller answers when the orders differ from those that the request's token
+//! names.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -11,8 +15,10 @@ use crate::context::{Backoff, CachedRecord};
 use crate::control::revocations::Revocations;
 use crate::host::Host;
 
+/// The longest pause between two failed requests. It is the same as the interval between reports.
 const RETRY_MAX: Duration = Duration::from_secs(1);
 
+/// Applies each new version of the orders, for as long as the agent runs.
 pub(crate) async fn follow(host: Arc<Host>, revocations: Revocations) {
     let context = &host.context;
     let mut token = None;
@@ -34,6 +40,7 @@ pub(crate) async fn follow(host: Arc<Host>, revocations: Revocations) {
     }
 }
 
+/// Passes each record to its disk's cache, and starts the new host tasks. It waits for neither.
 fn apply_orders(host: &Arc<Host>, orders: Orders) {
     let Orders {
         mark,

@@ -1,4 +1,7 @@
-//! The host's heartbeat.
+//! Sends the controller periodic reports, which are also the host's heartbeat.
+//!
+//! A report describes every copy, move and standby on the host. To spare the leader, most reports
+//! leave out the copies that have not changed; `journal/scale.md` has the measurements.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -22,31 +25,38 @@ use crate::host::disk::Disk;
 use crate::host::reserve::Space;
 use crate::meter::Meter;
 
+/// The time between the reports of a host with no moves and no standbys to report on.
 const INTERVAL: Duration = Duration::from_secs(1);
-/// While there are standbys, whose lag includes the age of the last report.
+/// The interval while all standbys are idle. A standby's lag includes the age of the last report.
 const QUIET_INTERVAL: Duration = Duration::from_millis(500);
-/// While there is a move's or a standby's progress to tell of.
+/// The interval while a move or a standby is making progress.
 const BUSY_INTERVAL: Duration = Duration::from_millis(250);
-/// The leader may have ignored a copy, if it heard of that before it had the copy's record.
+/// One report in this many lists every copy, because the leader ignores a copy that is reported
+/// before it has the disk's record. The number is a judgement.
 const REPORTS_PER_FULL_REPORT: u64 = 32;
+/// The shortest time between two reports, however many events ask for one. It is a judgement.
 const INTERVAL_MIN: Duration = Duration::from_millis(10);
-/// A report doesn't wait longer than this for a slow disk.
+/// How long a report waits for the copies to store their positions. It is a judgement, kept well
+/// below [`BUSY_INTERVAL`] so that a slow disk cannot make the host look silent.
 const SEQUENCE_BUMP_TIMEOUT: Duration = Duration::from_millis(50);
 
+/// Builds reports, and keeps what must be carried from one report to the next.
 pub(crate) struct Reporter {
     host: Arc<Host>,
     registration: Registration,
     number: u64,
+    /// The leader's timestamp on the last receipt, and when that receipt arrived.
     receipt: Option<(MonotonicTimestamp, Instant)>,
-    /// The copies in the last report, unless the leader may lack that.
+    /// The copies as they were in the last report. It is `None` if the leader may not have that
+    /// report.
     last_sent: Option<HashMap<CopyId, CopyReport>>,
     meters: HashMap<CopyId, Meters>,
     forwarded: Meter,
     lag_bounds: LagBounds,
 }
 
-/// Reports for ever, unless the cluster turns this agent away before it has taken a report.
-/// `store_seen` is told of each newer state of the registry.
+/// Reports for as long as the agent runs. It returns only if the cluster rejects the agent before
+/// it has accepted any report. `store_seen` is called with the newest known state of the registry.
 pub(crate) async fn keep_reporting(
     host: Arc<Host>,
     registration: Registration,
@@ -95,7 +105,8 @@ pub(crate) async fn keep_reporting(
             }
             Err(_) => {}
         }
-        // Asking an overloaded leader more often would keep it so.
+        // Retrying at once, or in unison with other hosts, would keep an overloaded leader
+        // overloaded.
         let interval = if is_failing {
             BUSY_INTERVAL.mul_f64(1.0 + 2.0 * fastrand::f64())
         } else {
@@ -133,7 +144,8 @@ fn interval(report: &Report) -> Duration {
     }
 }
 
-/// Advances the position of each copy that has been written, so that a rollback would show.
+/// Stores a higher position in each copy that has been written to. The controller keeps the
+/// reported position as a high-water mark, and so can tell if the copy is later rolled back.
 async fn bump_durable_sequences(host: Arc<Host>) {
     let mut copies = host.copies();
     copies.retain(|copy| copy.volume.needs_sequence_bump());
@@ -160,8 +172,8 @@ impl Reporter {
         }
     }
 
-    /// Leaves out the copies that the leader knows as they are, and returns them all. A report is
-    /// whole if a copy has come or gone.
+    /// Removes from `report` the copies that have not changed since the last one, and returns all
+    /// the copies. Nothing is removed if a copy has come or gone, or if a full report is due.
     fn omit_unchanged(&mut self, report: &mut Report) -> HashMap<CopyId, CopyReport> {
         let copies: HashMap<_, _> = report
             .copies
@@ -184,7 +196,7 @@ impl Reporter {
         copies
     }
 
-    /// Rates are those since the last call.
+    /// Builds a full report of the host as it is now. Its rates are measured against earlier calls.
     pub(crate) fn measure(&mut self) -> Report {
         let host = &self.host;
         let context = &self.host.context;
@@ -244,6 +256,7 @@ impl Reporter {
     }
 }
 
+/// Reports the copies of `disk` that should be on this host and could not be opened or made.
 fn missing(disk: &Disk) -> Vec<CopyReport> {
     let Some(record) = disk.record_cache.record() else {
         return Vec::new();

@@ -12,7 +12,8 @@ use tidewater_volume::unblock;
 use super::handle::LocalCopy;
 use crate::context::{Backoff, CasOutcome};
 
-/// The longest pause between two tries. A guest's write is waiting meanwhile.
+/// The longest pause between two tries. It is a judgement, kept short because a guest's write
+/// waits.
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 
 /// Keeps the gate enforcing the attachments in the disk's record, for as long as the copy is open.

@@ -1,4 +1,5 @@
-//! Carries out the actions of the ownership state machine.
+//! Carries out the actions of the ownership state machine: it stores epochs, opens and closes the
+//! gate, and starts compare-and-swaps in the registry.
 
 use std::io;
 use std::sync::Arc;
@@ -12,7 +13,8 @@ use super::handle::LocalRole;
 use super::task::CopyTask;
 use crate::context::Backoff;
 
-/// The longest pause between two tries of a write that the copy cannot do without.
+/// The longest pause between two tries of a write that the copy cannot do without. It is a
+/// judgement.
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 
 impl CopyTask {
@@ -37,7 +39,7 @@ impl CopyTask {
         }
     }
 
-    /// Stores `memory`. If that raises the fence, it first ends any stream of a lower epoch and
+    /// Stores `epochs`. If that raises the fence, it first ends any stream of a lower epoch and
     /// makes all that the stream brought durable.
     async fn persist(&mut self, epochs: DurableEpochs) {
         let is_fencing = epochs.fence > self.copy.volume.epochs().fence;
@@ -61,6 +63,7 @@ impl CopyTask {
         .await;
     }
 
+    /// Starts to serve guests at `epoch`, which the copy has won and stored.
     async fn open(&mut self, epoch: Epoch, no_loss_since: Epoch) {
         crash::point("owner-before-open");
         let copy = Arc::clone(&self.copy);
@@ -90,6 +93,7 @@ impl CopyTask {
         copy.context.report_due.notify_one();
     }
 
+    /// Stops serving for good, because the copy is stale or quarantined, and ends its streams.
     async fn refuse(&mut self) {
         // The note comes first, because a copy can be recovered from as soon as it refuses guests.
         let is_overtaken = self.machine.ownership().epochs().validity == Validity::Stale
@@ -147,7 +151,7 @@ impl CopyTask {
                 .context
                 .compare_and_swap(disk, change.clone(), possible_owners, noted, is_urgent)
                 .await?;
-            // The source hears the result at once. It need not wait until this copy has stored it.
+            // The source is sent the result at once. It need not wait until this copy has stored it.
             if let Some(reply) = cutover_reply {
                 crash::point("destination-after-swap");
                 reply
@@ -165,8 +169,9 @@ impl CopyTask {
         work: impl Fn(&Volume) -> io::Result<()> + Clone + Send + 'static,
     ) {
         let copy = &self.copy;
-        // Copies that are starting take turns, so that a host does not need a thread for each. A
-        // handoff never waits for a turn: its source has opened, and its destination has a stream.
+        // Copies that are starting share a few permits, so that a host does not need a thread for
+        // each. A handoff never waits for one: its source has opened, and its destination has a
+        // stream.
         let is_starting = !copy.has_opened() && self.inbound.is_none();
         let mut backoff = Backoff::up_to(RETRY_PAUSE_MAX);
         loop {

@@ -57,16 +57,16 @@ pub(super) struct CopyStatus {
     pub waiting: Option<PeerWait>,
 }
 
-/// What a replica has had from its owner's streams.
+/// What a replica has received from its owner's streams.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Received {
     /// When the last frame came. It is `None` unless a stream is open.
     pub last_frame_at: Option<Instant>,
-    /// How far the sender's count of bytes sent has arrived.
+    /// The sender's count of bytes sent, as of the last frame that arrived.
     pub bytes: u64,
 }
 
-/// How a copy stands to its disk's guests.
+/// The copy's role as far as this host knows, which decides what its guests are told.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum LocalRole {
     /// The copy has seen no record since it was opened.
@@ -116,11 +116,12 @@ impl LocalCopy {
         self.status.borrow().local_role
     }
 
+    /// Returns whether the copy has opened its gate as the owner since this agent opened the copy.
     pub(crate) fn has_opened(&self) -> bool {
         matches!(self.local_role(), LocalRole::Owner { .. })
     }
 
-    /// Returns whether the copy has yet to learn, since it was opened, what part it has.
+    /// Returns whether the copy has yet to learn its role since it was opened.
     pub(crate) fn is_undecided(&self) -> bool {
         self.local_role() == LocalRole::Unknown && !self.volume.gate().is_refusing()
     }
@@ -133,7 +134,7 @@ impl LocalCopy {
         )
     }
 
-    /// Waits until the copy's tenure is one that `is_wanted`.
+    /// Waits until `is_wanted` accepts the copy's local role.
     pub(crate) async fn await_local_role(&self, is_wanted: impl Fn(LocalRole) -> bool) {
         let mut status = self.status.subscribe();
         let found = status.wait_for(|status| is_wanted(status.local_role)).await;
@@ -159,6 +160,7 @@ impl LocalCopy {
         self.standby_seed.get(self.volume.epochs().won)
     }
 
+    /// Returns the mirror to the replica `peer`, if this owner replicates to it.
     pub(super) fn mirror(&self, peer: CopyId) -> Option<Arc<Mirror>> {
         self.status
             .borrow()
@@ -201,6 +203,7 @@ impl LocalCopy {
             .send_if_modified(|status| status.errors.remove(work).is_some());
     }
 
+    /// Builds the hello with which this copy makes `request` of the copy `to`.
     pub(super) fn hello(&self, to: &CopyLocation, request: PeerRequest) -> PeerHello {
         PeerHello {
             disk: self.volume.identity().disk,

@@ -1,7 +1,9 @@
-//! Runs the operations of a handoff's source, and reports how the move stands.
+//! Runs the operations of a handoff's source, and reports the state of the move.
 //!
-//! The order of the steps, their timeouts and the retries are decided by
-//! [`tidewater_ownership::CopyMachine`].
+//! A handoff passes a disk to a replica that has caught up. The source has the destination prepare,
+//! throttles the guest, closes and drains its gate, and sends the cutover message. The destination
+//! then asks the registry for the next epoch. The order of the steps, their timeouts and the
+//! retries are decided by [`tidewater_ownership::CopyMachine`].
 
 use std::any::Any;
 use std::sync::Arc;
@@ -18,10 +20,10 @@ use super::handle::{LocalCopy, OutgoingMove};
 use super::task::CopyTask;
 use crate::context::sleep_with_jitter;
 
-/// Holds the guest's writes back until it is dropped.
+/// Keeps the final throttle on the guest's writes until it is dropped.
 pub(super) type ThrottleGuard = Box<dyn Any + Send>;
 
-/// How an operation ended. Only a throttling that succeeded has a guard.
+/// How an operation ended. Only a final throttle that succeeded has a guard.
 pub(super) type HandoffResult = (HandoffEvent, Option<ThrottleGuard>);
 
 impl CopyTask {
@@ -68,7 +70,9 @@ impl CopyTask {
             .send_modify(|status| status.outgoing_move = outgoing_move);
     }
 
-    /// Returns the baseline of the record's move, and notes it if a restart could not work it out.
+    /// Returns the baseline of the record's move, from which the move's count of bytes is derived.
+    /// The baseline is stored in the copy's notes if it could not be worked out again after a
+    /// restart.
     async fn reconcile_baseline(&mut self, record: &DiskRecord) -> Option<MoveBaseline> {
         let job = record.moving.as_ref()?;
         let known = self
@@ -135,7 +139,8 @@ impl CopyTask {
             }
             outgoing_move.last_abort = result.err();
         });
-        // Whoever waits for the move is held back until the controller has its final figures.
+        // A client that waits for the move gets no answer until the controller has the final
+        // statistics.
         self.copy.context.report_due.notify_one();
     }
 
@@ -205,6 +210,7 @@ fn command_failed(error: CommandError) -> HandoffAbort {
     HandoffAbort::StreamEnded
 }
 
+/// Checks that a controller can be reached, and has the destination get ready for the cutover.
 async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort> {
     let located = copy.context.locate(&copy.volume.identity().name).await;
     copy.record_cache
@@ -213,6 +219,7 @@ async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort>
     mirror.prepare(attempt.from).await.map_err(command_failed)
 }
 
+/// Waits for the requests that are inside the closed gate, and applies the staged writes.
 async fn drain(copy: &LocalCopy) -> Result<(), HandoffAbort> {
     copy.volume.gate().drained().await;
     let volume = Arc::clone(&copy.volume);
@@ -222,6 +229,7 @@ async fn drain(copy: &LocalCopy) -> Result<(), HandoffAbort> {
     Ok(())
 }
 
+/// Sends the cutover message, and waits for the record that the destination answers with.
 async fn cut_over(copy: &Arc<LocalCopy>, attempt: Attempt) -> Result<HandoffEvent, HandoffAbort> {
     let outgoing_move = outgoing_move(copy, attempt)?;
     let record = copy.record_cache.record().ok_or(HandoffAbort::Superseded)?;

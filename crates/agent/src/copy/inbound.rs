@@ -1,4 +1,5 @@
-//! A replica's side of a stream: who may write to it, and its part in a handoff.
+//! A replica's end of a replication stream: which owner may write to the replica, and the replica's
+//! part in a handoff.
 
 use std::io;
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use super::handle::{LocalCopy, Received};
 use super::task::{Command, CopyTask};
 use crate::peer::handshake::{PeerResponse, send_response};
 
-/// The one peer's connection that is writing to this replica, or reading its point.
+/// The one peer connection that is writing to this replica, or reading its recovery point.
 #[derive(Debug)]
 pub(super) struct InboundStream {
     /// A fence above this epoch ends the connection.
@@ -102,7 +103,7 @@ pub(crate) async fn take_stream(
 }
 
 impl CopyTask {
-    /// Obeys [`Command::TakeStream`].
+    /// Carries out [`Command::TakeStream`].
     pub(super) async fn take_stream(
         &mut self,
         registry_epoch: Epoch,
@@ -110,8 +111,9 @@ impl CopyTask {
         history: RestartHistory,
         connection: Box<Connection>,
     ) -> Result<(), Refused> {
-        // The sender is believed only as far as the registry has been seen to go. Otherwise it could
-        // raise the fence for good, or keep its stream through a fence that is meant for it.
+        // The sender's epoch is trusted only up to the one that the registry is known to have
+        // reached. Otherwise the sender could raise the fence for good, or keep its stream through
+        // a fence that is meant for it.
         let proven = epoch.min(registry_epoch);
         self.raise(Event::Connected(proven)).await;
         if !self.machine.ownership().accepts_stream(epoch) || self.copy.stopped.is_cancelled() {

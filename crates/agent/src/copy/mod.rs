@@ -14,7 +14,7 @@
 //! | [`outbound`] | keeps a stream running from an owner to each replica |
 //! | [`inbound`] | takes an owner's stream on a replica, and the cutover at its end |
 //! | [`startup`] | checks that an owner was not rolled back, before it may claim an epoch |
-//! | [`rebuild`] | makes an owner's lost copy anew from its standby |
+//! | [`rebuild`] | rebuilds an owner's lost copy from its standby |
 //! | [`attachments`] | stores and enforces which guest may write |
 
 mod attachments;

@@ -1,8 +1,8 @@
 //! Keeps the notes from which a restored registry learns who else may own the disk.
 //!
-//! A replica can take the disk only from an owner that has streamed to it. So an owner notes each
-//! replica durably before it sends the first byte, and forgets it only when the registry says that
-//! it is a replica no longer.
+//! The notes are a small file in the copy's directory. A replica can take the disk only from an
+//! owner that has streamed to it. So an owner notes each replica durably before it sends the first
+//! byte, and forgets the replica only when the registry no longer lists it.
 
 use std::io;
 use std::sync::Arc;
@@ -34,12 +34,14 @@ impl LocalCopy {
         .await
     }
 
-    /// Forgets the replicas that `cached_record` rules out, and remembers if it keeps this copy. A replica
-    /// notes its predecessors. After a failure the old notes stay, and the next briefing tries again.
+    /// Brings the notes into line with a new record. An owner forgets the replicas that the record
+    /// rules out, a replica notes the owners before it, and any copy notes that it is being kept.
+    /// After a failure the old notes stay, and the next record leads to another try.
     pub(super) async fn reconcile_notes(&self, cached_record: &CachedRecord) {
         let record = Arc::clone(&cached_record.record);
         let kept = record.keep_reason(self.id());
-        // Only orders prove that a restored registry has read these notes. Only they have witnesses.
+        // Only orders prove that a restored registry has read these notes, and only a record that
+        // came in orders has high-water marks.
         let is_conclusive = cached_record.high_water_marks.is_some()
             && self.has_opened()
             && record.owner.copy == self.id()
@@ -71,7 +73,7 @@ impl LocalCopy {
             return Vec::new();
         }
         let mut replicas = self.volume.notes().get().replicas;
-        // An open gate means that no handoff is undecided. That leaves a seizure, which only the
+        // An open gate means that no handoff is undecided. That leaves a failover, which only the
         // sync standby that guests wait for can make.
         if self.volume.gate().is_open() {
             let sync_standby = self.volume.sync_acks().standby();
@@ -106,11 +108,13 @@ impl LocalCopy {
         !notes.replicas.is_empty() && notes.generation != cached_record.generation
     }
 
-    /// Notes durably that this copy's image may match no point of the disk.
+    /// Notes durably that this copy's image may match no state that the disk was ever in.
     pub(super) async fn note_overtaken(&self) -> io::Result<()> {
         self.update_notes(|notes| notes.was_overtaken = true).await
     }
 
+    /// Applies `change` to the notes, and stores them if they changed. `change` may be called
+    /// twice.
     pub(super) async fn update_notes(
         &self,
         change: impl Fn(&mut Notes) + Send + 'static,

@@ -20,7 +20,7 @@ use crate::context::Backoff;
 use crate::peer::handshake::{PeerRequest, PeerResponse, dial};
 use crate::peer::socket_route::SocketRoute;
 
-/// The longest pause between two tries to connect to a replica.
+/// The longest pause between two tries to connect to a replica. It is a judgement.
 const RETRY_MAX: Duration = Duration::from_millis(700);
 
 /// The streams from an owner to its replicas.
@@ -176,7 +176,8 @@ impl Streams {
             Purpose::Move
         };
         let mirror = Arc::new(Mirror::new(&copy.volume, to.copy, purpose));
-        // After a crash the ledger's count can be lower than it was when the move began.
+        // After a crash, the count in the resume state can be lower than it was when the move
+        // began.
         let baseline = copy.volume.notes().get().move_baseline;
         if let Some(baseline) = baseline.filter(|baseline| baseline.peer == to.copy) {
             mirror.count_from(baseline.mirror_bytes);
@@ -278,6 +279,7 @@ impl Sender {
         }
     }
 
+    /// Connects to the replica, and runs one stream on a thread of its own until that stream ends.
     async fn send(&self) -> Result<(), Error> {
         let Self { copy, to, .. } = self;
         let epoch = copy.volume.epochs().won;

@@ -1,8 +1,9 @@
-//! Both ends of making an owner's lost copy anew, from a standby that is listed as in sync.
+//! Rebuilds an owner's lost copy from a standby that is listed as in sync. Both ends are here.
 //!
-//! It is a seizure with the data brought over first. The standby fences the epoch, so that its point
-//! is the last of that epoch, and the new copy asks for the next. A promotion asks for the same
-//! epoch, so at most one of them wins.
+//! A rebuild is a failover for which the data is fetched first. The standby fences the current
+//! epoch, so that its recovery point is the last of that epoch. The new copy reads that point over
+//! NBD, and asks the registry for the next epoch. A promotion of the standby asks for the same
+//! epoch, so at most one of the two wins.
 
 use std::io;
 use std::sync::Arc;
@@ -26,9 +27,14 @@ use crate::context::Backoff;
 use crate::export::snapshot::SnapshotDevice;
 use crate::peer::handshake::{DialError, PeerRequest, PeerResponse, dial, send_response};
 
+/// The size of one read from the standby. The constants of a rebuild are judgements, and were not
+/// tuned.
 const PIECE_BYTES: u64 = 1 << 20;
+/// How much of the disk one request for extents covers.
 const EXTENTS_SPAN_BYTES: u64 = 1 << 30;
+/// How many reads are outstanding at once, which bounds a rebuild's memory at 16 MiB.
 const PIECES_IN_FLIGHT: usize = 16;
+/// How long the standby has to reply to one request before the attempt starts over.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Why one attempt to rebuild the owner's copy failed.
@@ -50,7 +56,8 @@ enum RebuildError {
     Io(#[from] io::Error),
 }
 
-/// On a standby: fences `epoch`, and serves the point that has every write acknowledged in it.
+/// On a standby: fences `epoch`, and serves the recovery point that has every write acknowledged in
+/// it.
 pub(crate) async fn lend_point(
     copy: Arc<LocalCopy>,
     epoch: Epoch,
@@ -66,8 +73,8 @@ pub(crate) async fn lend_point(
 }
 
 impl CopyTask {
-    /// Obeys [`Command::LendPoint`]. The reader takes the place of a stream, so there is one at
-    /// most, and the next owner ends it.
+    /// Carries out [`Command::LendPoint`]. The reader takes the place of the inbound stream, so
+    /// there is at most one, and the next owner ends it.
     pub(super) async fn lend_point(
         &mut self,
         epoch: Epoch,
@@ -138,7 +145,8 @@ pub(super) async fn rebuild_if_asked(copy: &LocalCopy) {
                 .expect("the copy keeps its record cache alive");
             continue;
         };
-        // The point is stored last. Once it is, a swap may be under way, and nothing may change.
+        // The recovery point is stored last. From then on a compare-and-swap may be under way, so
+        // the image must not change.
         let is_complete = copy.volume.replica().point().is_some();
         let fetched = if is_complete {
             Ok(())
@@ -156,6 +164,7 @@ pub(super) async fn rebuild_if_asked(copy: &LocalCopy) {
     }
 }
 
+/// Copies the standby's recovery point into this copy, skipping holes, and seals it durably.
 async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result<(), RebuildError> {
     let hello = copy.hello(
         standby,
@@ -179,7 +188,7 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result
     tracing::info!(from = %standby.host, "rebuilding the owner's copy");
     let client = Client::over(connection);
     let volume = &copy.volume;
-    // Drops what an earlier try brought.
+    // This erases what an earlier attempt fetched.
     on_blocking_thread(volume, |volume| volume.replica().reset_to_last_point()).await?;
     on_blocking_thread(volume, move |volume| volume.admit_owner(history)).await??;
     let erase = WriteOp::Zero {

@@ -10,7 +10,7 @@ use super::startup::{self, Finding};
 use super::task::CopyTask;
 use crate::context::CachedRecord;
 
-/// How long a copy that could not grow waits before it tries again.
+/// How long a copy that could not grow waits before it tries again. It is a judgement.
 const GROWTH_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl CopyTask {
@@ -45,6 +45,7 @@ impl CopyTask {
         self.follow(cached_record).await;
     }
 
+    /// Shows the record to the state machine, and then matches an owner's streams to the record.
     async fn follow(&mut self, cached_record: &CachedRecord) {
         let record = &cached_record.record;
         self.record = Some(Arc::clone(record));

@@ -1,4 +1,4 @@
-//! What a copy has to report.
+//! Describes a copy, its outgoing move and its standbys for the host's report.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -10,11 +10,13 @@ use tidewater_ownership::{CopyId, Epoch, FileEvidence, Role, Validity};
 use super::handle::{LocalCopy, LocalRole, OutgoingMove};
 use crate::meter::Meter;
 
-/// How long a completed move's final tally is repeated for, so that it outlasts a change of leader.
+/// How long a completed move's statistics stay in the reports. It is a judgement, meant to outlast
+/// a change of leader.
 const FINAL_STATS_RETENTION: Duration = Duration::from_secs(60);
+/// How many slices a move's map of dirty blocks has. The map is only displayed.
 const MAP_SLICES: u64 = 128;
 
-/// One copy's rates, from report to report.
+/// The meters from which one copy's rates are computed, kept from report to report.
 #[derive(Debug, Default)]
 pub(crate) struct Meters {
     writes: Meter,
@@ -25,6 +27,7 @@ pub(crate) struct Meters {
 }
 
 impl LocalCopy {
+    /// Adds this copy to `report`, with its outgoing move and its standbys.
     pub(crate) fn report(&self, report: &mut Report, meters: &mut Meters, now: Instant) {
         let volume = &self.volume;
         let identity = self.volume.identity();
@@ -110,7 +113,7 @@ impl LocalCopy {
         meters.sent.retain(|peer, _| self.mirror(*peer).is_some());
     }
 
-    /// Whether it is at either end of a bulk copy.
+    /// Returns whether this copy is sending or receiving a bulk copy.
     pub(crate) fn is_copying(&self) -> bool {
         let is_filling = self.received.borrow().last_frame_at.is_some()
             && self.volume.replica().point().is_none();
@@ -124,8 +127,9 @@ impl LocalCopy {
                 .any(|outgoing| has_blocks_to_copy(*outgoing.mirror.status().borrow()))
     }
 
-    /// Only a restored record gives a stale copy a part. The leader can't tell that from a handoff
-    /// that it has yet to see, but here the news comes before the staleness.
+    /// Returns an error if the record gives this stale copy an active role, which only a restored
+    /// record does. The leader cannot tell that from a handoff that it has yet to see. This host
+    /// can, because it caches the new record before the copy becomes stale.
     fn stale_role_error(&self, validity: Validity) -> Option<String> {
         let record = self
             .record_cache
@@ -232,7 +236,7 @@ impl LocalCopy {
         })
     }
 
-    /// Why the last stream ended, until a later one has got somewhere.
+    /// Returns why the last stream to `peer` ended, unless a later stream has had a reply from it.
     fn stream_error(&self, peer: CopyId, stats: &MirrorStats, status: Status) -> Option<String> {
         let (failed_at, error) = self.status.borrow().outgoing.get(&peer)?.error.clone()?;
         let has_recovered = status.is_connected && stats.heard_at > failed_at;

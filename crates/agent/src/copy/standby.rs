@@ -17,7 +17,8 @@ use super::handle::LocalCopy;
 use super::task::CopyTask;
 use crate::context::CachedRecord;
 
-/// How often a standby that is to be promoted looks at whether its owner has gone silent.
+/// How often a standby that is to be promoted checks whether its owner is silent. It is a
+/// judgement.
 const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 impl CopyTask {
@@ -109,6 +110,7 @@ async fn await_silence(copy: &LocalCopy, silence: Duration) {
     }
 }
 
+/// Drops any backlogs from an abandoned cutover, and checks whether this standby may take the disk.
 async fn inspect(copy: &LocalCopy) -> FailoverEvent {
     const WORK: &str = "get ready to take the disk";
     let volume = Arc::clone(&copy.volume);
@@ -142,7 +144,7 @@ pub(super) fn is_current(copy: &LocalCopy) -> bool {
         .and_then(|standby| standby.in_sync_from);
     let point = copy.volume.replica().point().map(|point| point.position);
     let is_as_seen = Some(&copy.volume.durable_position()) >= high_water_marks.get(&copy.id());
-    // The witness trails by a report, so files that were put back can pass for current.
+    // The high-water mark is one report behind, so files that were put back can pass for current.
     let was_replaced = copy.volume.file_evidence() == FileEvidence::Replaced;
     listed.is_some() && point >= listed && is_as_seen && !was_replaced
 }

@@ -1,7 +1,8 @@
 //! Checks that a starting owner was not rolled back, before it may claim an epoch.
 //!
-//! The owner compares its position with the one that the controller has witnessed, and asks each
-//! replica for its own. [`StartEvidence`] decides how long it waits for a replica that is silent.
+//! The owner compares its position with its high-water mark, which is the furthest position that
+//! the controller has seen it at. It also asks each replica for that replica's position.
+//! [`StartEvidence`] decides how long it waits for a replica that is silent.
 
 use std::time::Duration;
 
@@ -35,10 +36,10 @@ pub(super) enum Finding {
     NeedsNewerOrders,
 }
 
-/// Checks the copy that `cached_record` names as the owner. This can take any time, but it ends as soon
-/// as the record gives a copy another part, as when the standby is promoted or removed.
+/// Checks the copy that `cached_record` names as the owner. This can take any time, but it ends as
+/// soon as the record gives a copy another role, as when the standby is promoted or removed.
 pub(super) async fn check(copy: &LocalCopy, cached_record: &CachedRecord) -> Finding {
-    // Only orders name the witnesses, and they follow every change of the record.
+    // Only orders carry high-water marks, and new orders follow every change of the record.
     let Some(high_water_marks) = &cached_record.high_water_marks else {
         return Finding::NeedsNewerOrders;
     };
@@ -154,6 +155,7 @@ fn is_behind(copy: &LocalCopy, seen: Position) -> bool {
     position < seen
 }
 
+/// Explains to the operator which hosts the owner waits for, and why.
 fn describe(silent: &[&CopyLocation], evidence: StartEvidence) -> OwnerWait {
     let reason = match (evidence.files, evidence.was_monitored) {
         (FileEvidence::Replaced, _) => {

@@ -24,9 +24,10 @@ use super::startup::Finding;
 use super::{attachments, rebuild, standby};
 use crate::context::{CachedRecord, CasOutcome, Context, RecordCache};
 
-/// How long a stopping copy waits for its guests' requests.
+/// How long a stopping copy waits for its guests' requests. It is a judgement.
 const STOP_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
-/// Each sender waits for its reply, and a copy has only a few streams, so this is seldom reached.
+/// The length of the queue of commands. Each sender waits for its reply, and a copy has only a few
+/// streams, so the queue is seldom full.
 const QUEUED_COMMANDS_MAX: usize = 8;
 
 /// What other tasks and threads may ask of a copy's task.
@@ -47,7 +48,7 @@ pub(super) enum Command {
         connection: Box<Connection>,
         reply: oneshot::Sender<Result<(), Refused>>,
     },
-    /// Fence `epoch`, and serve this standby's point to a copy that is being rebuilt.
+    /// Fence `epoch`, and serve this standby's recovery point to a copy that is being rebuilt.
     LendPoint {
         epoch: Epoch,
         connection: Box<Connection>,
@@ -81,7 +82,7 @@ pub(super) struct CopyTask {
     /// Where to send the result of the compare-and-swap that a cutover is about to start.
     pub cutover_reply: Option<oneshot::Sender<DiskRecord>>,
     pub handoff: Operation<HandoffResult>,
-    /// Holds the guest back from the end of the handoff's throttling until the drain takes it over.
+    /// Keeps the final throttle in force from the end of that step until the drain takes it over.
     pub throttle: Option<ThrottleGuard>,
     pub enrollment: Operation<EnrollmentEvent>,
     pub failover: Operation<FailoverEvent>,
@@ -289,6 +290,8 @@ impl CopyTask {
         self.apply(effects, None).await;
     }
 
+    /// Shows the machine the current record and streams, from which it may start a handoff or a
+    /// failover.
     async fn observe(&mut self) {
         let Some(record) = &self.record else { return };
         let effects = self.machine.observe(&Situation {
@@ -323,7 +326,7 @@ impl CopyTask {
         }
     }
 
-    /// Publishes a new tenure. A copy that has opened its gate keeps the tenure of an owner.
+    /// Publishes a new local role. A copy that has opened its gate keeps the role of an owner.
     pub(super) fn set_local_role(&mut self, local_role: LocalRole) {
         let is_final = self.copy.has_opened() && !matches!(local_role, LocalRole::Owner { .. });
         if !is_final && self.copy.local_role() != local_role {

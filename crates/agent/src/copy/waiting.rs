@@ -33,8 +33,8 @@ impl Drop for EndWaitOnDrop<'_> {
 impl LocalCopy {
     /// Runs `until`, and reports `shown` to the controller for as long as that takes.
     ///
-    /// An operator's word ends only this wait. A later wait, which may have another reason, needs
-    /// a word of its own.
+    /// An operator's command ends only this wait. A later wait may have another reason, so it must
+    /// be overruled separately.
     pub(crate) async fn wait_for_peers<T>(
         &self,
         shown: OwnerWait,
@@ -62,7 +62,7 @@ impl LocalCopy {
             .map(|wait| wait.shown.clone())
     }
 
-    /// Ends the wait that is under way, on an operator's word. Returns whether there was one.
+    /// Ends the wait that is under way, as an operator has ordered. Returns whether there was one.
     pub(crate) fn overrule_wait(&self) -> bool {
         let Some(wait) = self.status.borrow().waiting.clone() else {
             return false;

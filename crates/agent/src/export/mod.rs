@@ -1,4 +1,8 @@
-//! What guests connect to: a host's own copy, or the disk wherever it is.
+//! Serves disks to guests, over NBD and over vhost-user-blk.
+//!
+//! An export is one of three block devices. [`OwnCopy`] is this host's copy, and stops working when
+//! the disk moves. [`owner_proxy::OwnerProxy`] passes each request to the current owner, on
+//! whichever host that is. [`snapshot::SnapshotDevice`] is a read-only recovery point of a standby.
 
 mod names;
 mod nbd;

@@ -8,10 +8,11 @@ use tidewater_ownership::{AttachmentNumber, DiskName, WriteSession};
 /// Begins the name of every export that follows its disk to the current owner.
 pub(super) const FOLLOW: &str = "follow/";
 
-/// An export's name: `DISK`, `follow/DISK`, or `follow/DISK@CONTINUITY/ATTACHMENT`.
+/// A parsed export name: `DISK`, `follow/DISK`, or `follow/DISK@WRITE_SESSION/ATTACHMENT`.
 #[derive(Debug)]
 pub(super) struct ExportName {
     pub disk: DiskName,
+    /// Whether requests follow the disk to its current owner.
     pub follows: bool,
     /// The export is refused if acknowledged writes may have been lost since this began.
     pub write_session: Option<WriteSession>,

@@ -1,4 +1,4 @@
-//! Which export a name means, and who may open it.
+//! Resolves the name of an NBD export to a device, and decides who may open it.
 
 use std::io;
 use std::os::fd::BorrowedFd;
@@ -21,14 +21,18 @@ use crate::host::disk::Disk;
 use crate::host::{GuestConnection, Host};
 use crate::peer::access::{has_part, may_open, no_part};
 
-/// How long a guest waits for an agent that is starting, or a copy that is being made.
+/// How long a guest waits for an agent that is starting, or a copy that is being made. It is a
+/// judgement.
 const TIMEOUT: Duration = Duration::from_secs(4);
-/// A frozen reader is disconnected once this much has been set aside for it.
+/// A snapshot reader is disconnected once the standby holds back this much newer data for it. The
+/// limit is a judgement.
 const PINNED_BYTES_MAX: u64 = 4 << 30;
 
+/// The exports that this host offers to the NBD server.
 #[derive(Debug)]
 pub(crate) struct Exports(pub Arc<Host>);
 
+/// The device behind one NBD connection.
 #[derive(Debug)]
 pub(crate) struct Export {
     kind: Kind,
@@ -113,7 +117,9 @@ impl Exports {
         self.0.records().find(|(_, record)| record.name == *name)
     }
 
-    /// A client that reconnects by itself names the `write_session` that its guest relies on.
+    /// Opens a proxy to the disk's owner. A client that reconnects by itself names the
+    /// `write_session` that its guest relies on, and is refused if writes of that session may have
+    /// been lost.
     async fn follow(
         &self,
         name: &DiskName,
@@ -177,6 +183,8 @@ impl Exports {
         }
     }
 
+    /// Returns the disk's record. The cached one is used if this host is serving the disk, or if no
+    /// controller can be reached.
     async fn locate(&self, name: &DiskName) -> Result<CachedRecord, Refusal> {
         let known = self.find(name);
         let is_serving = |(disk, record): &(Arc<Disk>, Arc<DiskRecord>)| {
@@ -200,6 +208,7 @@ impl Exports {
         }
     }
 
+    /// Opens this host's own copy. A standby is opened as a read-only snapshot.
     async fn open_own(&self, name: &DiskName) -> Result<Kind, Refusal> {
         let host = self.0.context.name();
         let absent = || {

@@ -1,4 +1,4 @@
-//! This host's own copy, as one connection sees it. It never forwards.
+//! This host's own copy as a block device for one connection. It never forwards a request.
 
 use std::sync::Arc;
 
@@ -8,7 +8,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::copy::LocalCopy;
 
-/// It is bound to the copy, so once that is stale it refuses for good, even if the disk comes back.
+/// A device that is bound to one copy. Once that copy is stale, the device refuses every request
+/// for good, even if the disk later returns to this host.
 #[derive(Debug)]
 pub(crate) struct OwnCopy {
     copy: Arc<LocalCopy>,

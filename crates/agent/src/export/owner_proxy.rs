@@ -1,9 +1,10 @@
-//! The disk, wherever it is: passes one connection's requests to the current owner.
+//! Passes one connection's requests to the disk's current owner, on this host or on another.
 //!
-//! A request that the owner refuses, or doesn't answer, is tried again on a new route. Two things
-//! make that safe. Its first try can't land later: a former owner's gate refuses for good, and the
-//! same owner ends the session's last attempt before it serves the next. And the connection is
-//! dropped if the owner may have lost acknowledged writes, so no flush succeeds as if it hadn't.
+//! A request that the owner refuses or does not answer is tried again on a new route. Two rules
+//! make that safe. First, the earlier try cannot land later: a former owner's gate refuses for
+//! good, and an unchanged owner ends the session's previous connection before it serves the next.
+//! Second, the guest is disconnected if the owner may have lost acknowledged writes, so no flush
+//! hides that loss.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Once};
@@ -27,28 +28,38 @@ use crate::peer::forwarding::Pacer;
 use crate::peer::handshake::{PeerHello, PeerRequest, PeerResponse, Session, dial};
 use crate::peer::socket_route::overhead;
 
-/// After this long without an answer, the registry is asked whether the owner has changed.
+/// After this long without a reply, the registry is asked whether the owner has changed. It is a
+/// judgement.
 const OWNER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// After this long without any, the connection is replaced, in case only it is broken.
+/// After this long without any reply, the connection to the owner is replaced, in case only the
+/// connection is broken. An owner delays a paced read for at most half of this.
 const SILENCE_MAX: Duration = Duration::from_secs(8);
 
+/// A block device that follows a disk from owner to owner, for one guest's connection.
+///
+/// All requests share one route. The first request to find it broken searches for the next, and the
+/// others wait for that search.
 #[derive(Debug)]
 pub(super) struct OwnerProxy {
     host: Arc<Host>,
     record_cache: RecordCache,
     size_bytes: u64,
-    /// As it was when the guest connected, unless it has been here before.
+    /// The period without lost writes that the guest relies on. It is the one that was current when
+    /// the guest connected, unless a reconnecting guest named an earlier one.
     write_session: WriteSession,
     session: Session,
+    /// Numbers this session's connections to owners, so that an owner can tell which is the newest.
     attempts: AtomicU64,
     cert_proof: Option<ClientCertProof>,
+    /// Logs only the first time that an owner forbids this session.
     forbidden_warning: Once,
     route: Mutex<Option<Arc<Route>>>,
-    /// Held by the request that is looking for the owner, or asking after it.
+    /// Held by the request that is looking for the owner, or asking the registry about it.
     searching: tokio::sync::Mutex<()>,
     hung_up: CancellationToken,
 }
 
+/// A way to reach the owner, with the epoch since which that owner has lost no writes.
 #[derive(Debug)]
 enum Route {
     Local(Arc<LocalCopy>, Epoch),
@@ -56,13 +67,15 @@ enum Route {
 }
 
 impl Route {
-    /// As the owner said when the route was made.
+    /// Returns the epoch since which no writes were lost, as the owner gave it when the route was
+    /// made.
     fn no_loss_since(&self) -> Epoch {
         let (Self::Local(_, since) | Self::Remote(_, since)) = self;
         *since
     }
 }
 
+/// An NBD connection to an owner on another host.
 #[derive(Debug)]
 struct Remote {
     owner: CopyId,
@@ -86,7 +99,7 @@ fn must_disconnect(why: &str) -> Error {
     Error::MustDisconnect(why.into())
 }
 
-/// The attachment of a guest on `host` that was started before attachments had numbers.
+/// Returns the attachment of a guest on `host` that was started before attachments had numbers.
 pub(super) fn unnumbered_attachment(
     record: &DiskRecord,
     host: &HostName,
@@ -130,7 +143,8 @@ impl OwnerProxy {
         self.session.requester
     }
 
-    /// For a guest that showed a certificate. With that, this host needs no part in the disk.
+    /// Adds proof that the guest showed a valid certificate. The owner then accepts its requests
+    /// even if this host has no part in the disk.
     pub(super) fn with_cert_proof(self, cert_proof: ClientCertProof) -> Self {
         Self {
             cert_proof: Some(cert_proof),
@@ -138,7 +152,8 @@ impl OwnerProxy {
         }
     }
 
-    /// For a guest that may have been acknowledged writes on an earlier connection.
+    /// Sets the write session, for a guest whose writes may have been acknowledged on an earlier
+    /// connection.
     pub(super) fn relying_on(self, write_session: WriteSession) -> Self {
         Self {
             write_session,
@@ -146,8 +161,9 @@ impl OwnerProxy {
         }
     }
 
-    /// Waits for the owner to serve. One that is starting may have yet to admit a loss, and a guest
-    /// that has written nothing should not suffer for it.
+    /// Waits until the owner serves, and returns the current write session. An owner that is
+    /// starting may be about to admit a loss of writes, and that should not disconnect a guest
+    /// which has written nothing.
     pub(super) async fn await_write_session(
         host: &Arc<Host>,
         cached_record: CachedRecord,
@@ -164,7 +180,7 @@ impl OwnerProxy {
             })
     }
 
-    /// The newest record that this connection or this host has heard of.
+    /// Returns the newest record that this connection or this host has received.
     fn record(&self) -> Arc<DiskRecord> {
         let known = || self.record_cache.record().expect("known from the start");
         if let Some(cached_record) = self
@@ -177,6 +193,8 @@ impl OwnerProxy {
         known()
     }
 
+    /// Reads the record from the registry, if a controller can be reached. Fails only if the disk
+    /// has been deleted.
     async fn refresh(&self) -> Result<(), Error> {
         let record = self.record();
         match self.host.context.locate(&record.name).await {
@@ -200,7 +218,8 @@ impl OwnerProxy {
         attachments.has_issued(number) && here.is_none_or(|attachment| attachment.number != number)
     }
 
-    /// A route other than `failed`.
+    /// Returns a route other than `failed`, and waits as long as it takes to find one. Fails if the
+    /// guest has been fenced, the disk has been deleted, or the owner may have lost writes.
     async fn search(&self, failed: Option<&Arc<Route>>) -> Result<Arc<Route>, Error> {
         let _searching = self.searching.lock().await;
         let current = self.route.lock().clone();
@@ -242,8 +261,8 @@ impl OwnerProxy {
         Err(must_disconnect("the owner may have lost unflushed writes"))
     }
 
-    /// A route to the owner that `record` names. There is none until the owner has grown to
-    /// the size that the guest was told.
+    /// Tries to make a route to the owner that `record` names. There is none until the owner has
+    /// grown to the size that the guest was told.
     async fn connect(&self, record: &DiskRecord) -> Option<Route> {
         let context = &self.host.context;
         let owner = &record.owner;
@@ -299,6 +318,7 @@ impl OwnerProxy {
         Some(Route::Remote(remote, no_loss_since))
     }
 
+    /// Waits until the registry names an owner other than `owner`.
     async fn until_replaced(&self, owner: CopyId) -> Result<(), Error> {
         loop {
             sleep(OWNER_CHECK_INTERVAL).await;
@@ -309,7 +329,7 @@ impl OwnerProxy {
         }
     }
 
-    /// `None` if the request must be tried elsewhere.
+    /// Sends a request to a remote owner. Returns `None` if it must be tried again on a new route.
     async fn forward(&self, remote: &Remote, request: &Request) -> Option<Result<Reply, Error>> {
         if let Request::Write { data, .. } = request {
             let bytes = data.len() as u64;

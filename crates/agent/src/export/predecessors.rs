@@ -33,7 +33,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 #[derive(Debug, Default)]
 pub(crate) struct Connections(Mutex<Vec<Weak<Connection>>>);
 
-/// What later connections can see of one. It is dropped once its last request has ended.
+/// The state of one connection that later connections can see. It is dropped once its last request
+/// has ended.
 #[derive(Debug)]
 struct Connection {
     disk: DiskName,

@@ -1,10 +1,11 @@
-//! One point of a standby, as a read-only device.
+//! One recovery point of a standby, as a read-only block device.
 
 use std::sync::Arc;
 
 use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_volume::{SnapshotReader, unblock};
 
+/// A device that keeps showing the same recovery point while the standby receives newer ones.
 #[derive(Debug)]
 pub(crate) struct SnapshotDevice(pub Arc<SnapshotReader>);
 

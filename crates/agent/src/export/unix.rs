@@ -1,4 +1,4 @@
-//! Listening on a path.
+//! Listens on a Unix socket's path.
 
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::os::unix::net::UnixStream;
@@ -7,7 +7,8 @@ use std::{fs, io};
 
 use tokio::net::UnixListener;
 
-/// Takes the place of a socket that nobody listens on. Only its user and group may connect.
+/// Binds `path`, replacing a socket file that nobody listens on. Only the agent's user and group
+/// may connect.
 pub(crate) fn listen_unix(path: &Path) -> io::Result<UnixListener> {
     let is_socket = fs::symlink_metadata(path).is_ok_and(|file| file.file_type().is_socket());
     if is_socket && UnixStream::connect(path).is_err() {

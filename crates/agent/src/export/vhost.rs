@@ -26,12 +26,14 @@ use crate::context::{CachedRecord, RecordCache};
 use crate::host::Host;
 
 const EXTENSION: &str = "sock";
+/// The pause after a socket could not be made, or a connection accepted. It is a judgement.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// After a restart, a guest counts as attached for this long while it may be on its way back.
 /// QEMU's NBD client tries at least every 16 s.
 const RETURN_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// Dropping it closes the listener. The file stays, as a sign that a guest may return.
+/// One disk's listening socket. Dropping it closes the listener. The file stays, which tells the
+/// agent's next run that a guest may return.
 struct Socket {
     disk: DiskName,
     listening: AbortHandle,
@@ -43,7 +45,7 @@ impl Drop for Socket {
     }
 }
 
-/// Keeps the sockets as the orders say.
+/// Keeps one socket open for each disk that the orders attach to this host.
 pub(crate) async fn keep_sockets(host: Arc<Host>) {
     let config = &host.context.config;
     let mut orders = host.has_orders.subscribe();
@@ -148,7 +150,8 @@ async fn accept(listener: &UnixListener) -> UnixStream {
     }
 }
 
-/// Starts at once, and carries on if the future is dropped.
+/// Serves one hypervisor on a thread of its own. The thread starts at once, and carries on if the
+/// returned future is dropped.
 fn serve_hypervisor(
     socket: UnixStream,
     disk: Arc<AttachedDisk>,
@@ -178,7 +181,7 @@ tracing::debug!(%error, "a hypervisor's connection ended after its disk was deta
     }
 }
 
-/// The disk behind a socket, wherever it is.
+/// The disk behind a socket, on whichever host its owner is.
 struct AttachedDisk {
     host: Arc<Host>,
     record_cache: RecordCache,
@@ -186,7 +189,7 @@ struct AttachedDisk {
 
 impl AttachedDisk {
     fn cached_record(&self) -> CachedRecord {
-        // The host forgets a disk that is detached, and has other news of it if it is attached again.
+        // The host forgets a disk that is detached, and makes a new cache if it is attached again.
         let known = self
             .record_cache
             .cached_record()
@@ -220,9 +223,10 @@ impl tidewater_vhost::Disk for Hypervisor {
         self.disk.record().size_bytes
     }
 
-    /// The stamp holds the guest's continuity, and above the disk's 32 bits its attachment's number.
-    /// The hypervisor keeps the stamp until the guest reboots. So a fenced guest stays fenced when
-    /// its hypervisor reconnects, even if the disk has been attached to this host again.
+    /// The id's first word is the epoch of the guest's write session. Its second holds the disk's
+    /// part of that session in the low 32 bits, and the attachment's number above them. The
+    /// hypervisor keeps the id until the guest reboots. So a fenced guest stays fenced when its
+    /// hypervisor reconnects, even if the disk has been attached to this host again.
     async fn current_write_session(&self) -> WriteSessionId {
         let WriteSession { since, disk } =
             OwnerProxy::await_write_session(&self.disk.host, self.disk.cached_record()).await;

@@ -1,4 +1,4 @@
-//! Makes, opens and deletes the directories of copies. Everything here blocks.
+//! Makes, opens and deletes the directories of copies. Every function here blocks.
 
 use std::io::{Seek, SeekFrom};
 use std::os::unix::fs::DirBuilderExt;
@@ -15,6 +15,7 @@ use tidewater_volume::{Identity, Volume, WriteOp, pieces};
 use crate::context::Context;
 use crate::host::import::{ImportError, ImportPolicy};
 
+/// How much is read at a time when a disk is recovered from another copy. It was not tuned.
 const RECOVERY_PIECE_BYTES: u64 = 1 << 20;
 
 /// The copies' directories under one `--data`.
@@ -58,11 +59,12 @@ fn sync_directory(path: &Path) -> io::Result<()> {
 }
 
 impl CopyStore {
+    /// Returns the directory under `data` that holds one directory for each copy.
     pub(crate) fn root(data: &Path) -> PathBuf {
         copy_directory(data, CopyId(0)).with_file_name("")
     }
 
-    /// The copies that say what they are. The rest wait until a record names them.
+    /// Lists the copies whose identity can be read. Any other is left until a record names it.
     pub(crate) fn list(&self) -> io::Result<Vec<Identity>> {
         let mut identities = Vec::new();
         for entry in fs::read_dir(Self::root(&self.0.config.data))? {
@@ -78,6 +80,7 @@ impl CopyStore {
         Ok(identities)
     }
 
+    /// Opens a copy. Returns `None` if it does not exist, or its creation never finished.
     pub(crate) fn open(&self, copy: CopyId) -> io::Result<Option<Volume>> {
         Volume::open(self.with_reserve(LocalDirectory(self.path(copy))))
     }
@@ -86,7 +89,7 @@ impl CopyStore {
         self.create(self.clear(copy)?, record, copy)
     }
 
-    /// An empty replica that may take matching blocks from the imported image at `image`.
+    /// Makes an empty replica that may take matching blocks from the imported image at `image`.
     pub(crate) fn create_from_import(
         &self,
         record: &DiskRecord,
@@ -100,8 +103,9 @@ impl CopyStore {
         Ok(volume)
     }
 
-    /// A replica that starts from the image of `seed`, a copy that is closed and discarded.
-    /// The sender compares by hash, unless `standby_seed` says what the image is.
+    /// Makes a replica that takes over the image of `seed`, a copy that is closed and discarded.
+    /// The sender compares the image by hash, unless `standby_seed` says which recovery point it
+    /// equals.
     pub(crate) fn create_from_seed(
         &self,
         record: &DiskRecord,
@@ -166,7 +170,8 @@ impl CopyStore {
         Ok(Volume::create(directory, &identity, image.size_bytes)?)
     }
 
-    /// A new disk with the bytes of `source`: a standby's point, or a former owner's image.
+    /// Makes a new disk with the bytes of `source`: a standby's recovery point, or a former owner's
+    /// image.
     pub(crate) fn recover(
         &self,
         record: &DiskRecord,
@@ -214,7 +219,8 @@ impl CopyStore {
         Ok(self.create(directory, record, copy)?)
     }
 
-    /// Changes nothing: a file system refuses to seek further than its files can grow.
+    /// Checks that the image could grow to `size_bytes`, and changes nothing. A file system refuses
+    /// to seek further than its files can grow.
     pub(crate) fn check_fit(&self, identity: &Identity, size_bytes: u64) -> Result<(), StoreError> {
         let mut image = fs::File::open(self.path(identity.copy).join(&identity.image))?;
         image
@@ -223,7 +229,8 @@ impl CopyStore {
         Ok(())
     }
 
-    /// An imported image is not in the directory, so it stays.
+    /// Deletes a copy's directory, if it exists. An imported image is not in the directory, so it
+    /// stays.
     pub(crate) fn delete(&self, copy: CopyId) -> io::Result<()> {
         match fs::remove_dir_all(self.path(copy)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
@@ -246,7 +253,7 @@ impl CopyStore {
         Volume::create(self.with_reserve(directory), &identity, record.size_bytes)
     }
 
-    /// An empty directory, so that a new disk never shows an old one's bytes.
+    /// Makes an empty directory for the copy, so that a new disk never shows an old one's bytes.
     fn clear(&self, copy: CopyId) -> io::Result<LocalDirectory> {
         self.delete(copy)?;
         fs::DirBuilder::new().mode(0o700).create(self.path(copy))?;

@@ -1,8 +1,10 @@
-//! Tells when copying makes this host's guests wait for the device.
+//! Detects device pressure, which means that bulk copying is making guests wait for the device.
 //!
-//! Latency alone would say so all the time, and throughput alone whenever a guest has less to do.
-//! A guest is strained when it both spends its time waiting and gets less done than it used to.
-//! One whose writes pile up in the cache feels nothing yet, but would soon stall.
+//! Latency alone would signal it all the time, and throughput alone whenever a guest has less to
+//! do. So a guest is under pressure when it both spends its time waiting and completes fewer
+//! requests than it used to. An overdue background sync also counts, because a guest whose writes
+//! pile up in the page cache would soon stall. `journal/device.md` has the runs that these rules
+//! and constants came from.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -12,37 +14,45 @@ use tidewater_volume::Activity;
 
 use crate::host::Host;
 
+/// How often the guests are sampled while any of them is active.
 const PERIOD: Duration = Duration::from_millis(100);
+/// How often they are sampled while all are idle.
 const IDLE_PERIOD: Duration = Duration::from_secs(1);
 /// A guest that waits for less than this share of its time is not held up by the device.
 const WAITING_MIN: f64 = 0.5;
-/// The share of its usual requests that a guest is to keep.
+/// The target: the share of its usual request rate that a guest should keep.
 const KEPT_MIN: f64 = 0.97;
-/// A guest may fall this many seconds' work behind that, so that one slow moment costs no time.
+/// A guest may fall this many seconds of work behind its target, so that one slow moment does not
+/// slow the copying.
 const DEFICIT_MAX: f64 = 0.06;
-/// How long it takes a change to count as usual. While copying may be the cause, it takes long.
+/// The window of the moving average that gives a guest's usual rate.
 const EWMA_WINDOW_SECONDS: f64 = 0.7;
+/// The window while copying may be what slows the guest, so that the slowed rate does not become
+/// usual.
 const SLOW_EWMA_WINDOW_SECONDS: f64 = 300.0;
-/// By then copying is as slow as it gets, so what the guest still lacks has another cause, such as
-/// the tracking of its own writes. It is then to keep only `CONCESSION` of what it has.
+/// After this much pressure, copying is as slow as it gets. The guest's remaining loss must have
+/// another cause, such as the tracking of its own writes, so its target is reduced.
 const SUSTAINED_PRESSURE_SECONDS: f64 = 2.0;
+/// The reduced target, as a share of the guest's recent rate.
 const REDUCED_TARGET_SHARE: f64 = 0.8;
-/// That cause may pass, so a concession lapses. Each lasts twice as long as the last.
+/// How long the first reduced target lasts, since its cause may pass. Each later one lasts twice as
+/// long.
 const FIRST_REDUCTION_SECONDS: f64 = 4.0;
 
-/// The rates are in requests a second.
+/// The recent history of one copy's guests. Rates are in requests per second.
 #[derive(Debug, Default)]
 struct Guest {
     last: Activity,
     recent: f64,
     usual: f64,
-    /// In seconds at its usual rate.
+    /// How far the guest is behind its target, in seconds of work.
     deficit: f64,
-    /// How much longer it has lately been strained than not.
+    /// How much longer the guest has lately been under pressure than not.
     pressure_seconds: f64,
     reduced_target: ReducedTarget,
 }
 
+/// A lower rate that stands in for the guest's usual one until `seconds_left` runs out.
 #[derive(Debug, Default)]
 struct ReducedTarget {
     rate: f64,
@@ -50,6 +60,7 @@ struct ReducedTarget {
     seconds_left: f64,
 }
 
+/// Samples every copy for as long as the agent runs, and tells the device throttle the result.
 pub(crate) async fn monitor(host: Arc<Host>) {
     let mut guests = HashMap::new();
     let mut looked_at = Instant::now();
@@ -77,7 +88,7 @@ pub(crate) async fn monitor(host: Arc<Host>) {
 }
 
 impl Guest {
-    /// Says whether it was strained in the `period` that ends with `activity`.
+    /// Returns whether the guest was under pressure in the `period` that ends with `activity`.
     fn observe(&mut self, activity: Activity, period: Duration, is_copying: bool) -> bool {
         let last = std::mem::replace(&mut self.last, activity);
         let seconds = period.as_secs_f64();
@@ -124,8 +135,9 @@ impl Guest {
 mod tests {
     use super::*;
 
-    /// The last verdict of each phase, which has so many periods, with so many requests and
-    /// milliseconds of waiting in each, with or without copying.
+    /// Returns whether the guest is under pressure at the end of each phase. A phase gives its
+    /// number of periods, the requests and the milliseconds of waiting in each period, and whether
+    /// a copy is running.
     fn pressure_after<const N: usize>(phases: [(u32, u64, u64, bool); N]) -> [bool; N] {
         let mut guest = Guest::default();
         phases.map(|(periods, requests, waited, is_copying)| {

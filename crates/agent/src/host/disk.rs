@@ -1,4 +1,4 @@
-//! Keeps this host's copies of one disk as its record says they should be.
+//! Creates, opens and deletes this host's copies of one disk, to match the disk's record.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -16,19 +16,25 @@ use crate::context::{Context, RecordCache};
 use crate::copy::{self, LocalCopy};
 use crate::host::copy_store::{CopyStore, StoreError};
 
+/// The pause before another try at a copy that could not be opened or made. It is a judgement.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Finds any copy on this host.
 pub(crate) type Finder = Arc<dyn Fn(CopyId) -> Option<Arc<LocalCopy>> + Send + Sync>;
 
+/// One disk's copies on this host. There can be several, such as a stale copy and an incoming one.
+///
+/// One task, [`Disk::run`], makes every change to the set of copies. It deletes a copy only when
+/// the registry has discarded that copy or deleted the disk. Ownership is left to each copy's own
+/// task.
 #[derive(Debug)]
 pub(crate) struct Disk {
     context: Arc<Context>,
     pub record_cache: RecordCache,
     pub copies: watch::Sender<BTreeMap<CopyId, Arc<LocalCopy>>>,
-    /// The copies that should be here and aren't, and why.
+    /// The copies that should be here and could not be opened, made or deleted, with the reason.
     pub missing: Mutex<BTreeMap<CopyId, StoreError>>,
-    /// A copy needs looking at.
+    /// Notified when a copy's storage has failed, so that the copy is opened again.
     pub attention: Notify,
     /// Held while the copies are being changed.
     busy: tokio::sync::Mutex<()>,
@@ -56,7 +62,7 @@ impl Disk {
         self.copies.borrow().get(&id).cloned()
     }
 
-    /// Waits for a copy that the record names to be opened or made. `None` if that failed.
+    /// Waits for a copy that the record names to be opened or made. Returns `None` if that failed.
     pub(crate) async fn await_copy(&self, id: CopyId) -> Option<Arc<LocalCopy>> {
         let is_resolved = |copies: &BTreeMap<_, _>| {
             copies.contains_key(&id) || self.missing.lock().contains_key(&id)
@@ -70,6 +76,7 @@ impl Disk {
             .cloned()
     }
 
+    /// Returns why the copy is missing, or an empty string if it is not known to be.
     pub(crate) fn why_missing(&self, id: CopyId) -> String {
         self.missing
             .lock()
@@ -78,8 +85,9 @@ impl Disk {
             .unwrap_or_default()
     }
 
-    /// The parts that `record` gives this host. A copy that has owned the disk without the record's
-    /// knowledge counts as retired even if it is discarded, so it is neither deleted nor a seed.
+    /// Returns the roles that `record` gives this host's copies. A copy that has owned the disk
+    /// without the record's knowledge counts as retired even if it is discarded, so it is neither
+    /// deleted nor reused.
     pub(crate) fn roles(&self, record: &DiskRecord) -> Vec<(CopyId, Role)> {
         let here = record
             .copies()
@@ -139,7 +147,8 @@ impl Disk {
         }
     }
 
-    /// A retired copy may never have been made, and nothing waits for one.
+    /// Returns whether a missing copy is worth another try. A retired copy is not, because it may
+    /// never have been made and nothing waits for it.
     fn lacks_a_needed_copy(&self) -> bool {
         let Some(record) = self.record_cache.record() else {
             return false;
@@ -150,6 +159,9 @@ impl Disk {
             .any(|id| record.role(*id) != Some(Role::Retired))
     }
 
+    /// Opens or makes each copy that `record` wants here, and deletes each that it discards.
+    /// `releasing` holds the deleted copies that the registry is being asked to drop from the
+    /// record.
     async fn reconcile(
         &self,
         record: &Arc<DiskRecord>,
@@ -162,7 +174,8 @@ impl Disk {
                 .iter()
                 .any(|(copy, role)| copy == id && *role != Role::Discarded)
         });
-        // The live come first, since they may take over the bytes of the discarded.
+        // Wanted copies are made first, because a new replica may take over a discarded copy's
+        // image.
         for &(id, role) in roles.iter().filter(|(_, role)| *role != Role::Discarded) {
             if self
                 .copy(id)
@@ -199,6 +212,9 @@ impl Disk {
         releasing.retain(|id| record.role(*id) == Some(Role::Discarded));
     }
 
+    /// Opens the copy `id`, or makes it if it does not exist. A new replica starts from the image
+    /// of a discarded copy if there is one. An owner is made only while its disk is uninitialized,
+    /// so that a lost copy is never replaced by an empty one.
     async fn provide(
         &self,
         record: &Arc<DiskRecord>,
@@ -267,7 +283,8 @@ impl Disk {
         .await
     }
 
-    /// Deletes a copy that has its tombstone. Says whether the registry is being told so.
+    /// Deletes a discarded copy, and starts to tell the registry. Returns whether the copy was
+    /// deleted.
     async fn discard(&self, record: &DiskRecord, id: CopyId) -> bool {
         self.close(id).await;
         let store = self.store();
@@ -287,7 +304,8 @@ impl Disk {
         true
     }
 
-    /// Deletes what a rollback has brought back. What can't be is found again at the next start.
+    /// Deletes the copies of a deleted disk, which a rollback of the data directory has brought
+    /// back. A copy that cannot be deleted is found again at the agent's next start.
     async fn delete_all_copies(&self) {
         self.missing.lock().clear();
         let ids: Vec<_> = self.copies.borrow().keys().copied().collect();
@@ -301,6 +319,7 @@ impl Disk {
         }
     }
 
+    /// Starts the task of a copy that has just been opened or made.
     fn adopt(&self, volume: Volume) {
         let copy = copy::start(&self.context, &self.record_cache, volume);
         self.missing.lock().remove(&copy.id());
@@ -309,7 +328,7 @@ impl Disk {
         });
     }
 
-    /// Says whether the copy's image was left durable.
+    /// Stops a copy for good. Returns whether its image was left durable.
     async fn close(&self, id: CopyId) -> bool {
         let Some(copy) = self.copy(id) else {
             return false;

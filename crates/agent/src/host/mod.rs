@@ -1,4 +1,8 @@
-//! The disks that this host has a part in, and the guests attached to it.
+//! This host's disks and storage.
+//!
+//! [`Host`] holds one [`Disk`] for each disk that the host has a part in, and each of those keeps
+//! its copies in line with the disk's record. [`copy_store`] does the file operations. [`reserve`]
+//! and [`device_pressure`] watch the file system and the device that all the copies share.
 
 pub(crate) mod copy_store;
 pub(crate) mod device_pressure;
@@ -22,21 +26,27 @@ use crate::copy::LocalCopy;
 use crate::export::Connections;
 use crate::host::disk::Disk;
 
+/// The disks on this host, and the guests that are connected to it. There is one for each agent.
+///
+/// The orders change it, and the reports describe it. Any thread may read it.
 #[derive(Debug)]
 pub(crate) struct Host {
     pub context: Arc<Context>,
     disks: Mutex<HashMap<DiskId, (Arc<Disk>, AbortHandle)>>,
-    /// Whether any orders have come since the start. It is sent anew with all orders.
+    /// Whether any orders have come since the agent started. Subscribers are woken by all new
+    /// orders.
     pub has_orders: watch::Sender<bool>,
     guests: Mutex<BTreeMap<DiskName, u32>>,
     /// Orders each new guest's writes after those of the dead guests before it.
     pub connections: Connections,
     /// The disks that the last orders attach to this host.
     pub attached: Mutex<HashMap<DiskId, RecordCache>>,
-    /// Their sockets, or why there is none.
+    /// The vhost-user socket of each attached disk, or the message that reports why there is none.
     pub sockets: Mutex<BTreeMap<DiskName, Result<PathBuf, String>>>,
+    /// The bytes that guests on this host have written to owners on other hosts.
     pub forwarded_bytes: AtomicU64,
-    /// The errands in the orders, and the results of those that have ended.
+    /// The host tasks in the orders, and the results of those that have ended, as they are
+    /// reported.
     pub host_tasks: Mutex<BTreeMap<u64, Option<Result<Verified, String>>>>,
 }
 
@@ -62,7 +72,8 @@ impl Host {
         })
     }
 
-    /// The disk's keeper. If there is none yet, one starts by opening the copies `found`.
+    /// Returns the disk. If it is new here, this starts its task, which first opens the copies
+    /// `found`.
     pub(crate) fn ensure_disk(self: &Arc<Self>, id: DiskId, found: Vec<CopyId>) -> Arc<Disk> {
         let mut disks = self.disks.lock();
         let (disk, _) = disks.entry(id).or_insert_with(|| {
@@ -100,7 +111,7 @@ impl Host {
             .collect()
     }
 
-    /// The disks that have not been deleted, as far as this host has heard.
+    /// Returns each disk with its cached record, leaving out those that are known to be deleted.
     pub(crate) fn records(&self) -> impl Iterator<Item = (Arc<Disk>, Arc<DiskRecord>)> {
         let known = self
             .disks()
@@ -118,12 +129,14 @@ impl Host {
         self.disks().iter().find_map(|disk| disk.copy(id))
     }
 
+    /// Waits until the agent has received orders at least once.
     pub(crate) async fn await_first_orders(&self) {
         let mut orders = self.has_orders.subscribe();
         let waited = orders.wait_for(|has_orders| *has_orders).await;
         waited.expect("the host keeps the sender alive");
     }
 
+    /// Counts a guest's connection to `disk` in the reports, until the result is dropped.
     pub(crate) fn count_guest(self: &Arc<Self>, disk: &DiskName) -> GuestConnection {
         *self.guests.lock().entry(disk.clone()).or_default() += 1;
         self.context.report_due.notify_one();
@@ -133,7 +146,7 @@ impl Host {
         }
     }
 
-    /// The live attachments to this host, as far as it has heard.
+    /// Returns the live attachments to this host, according to the cached records.
     pub(crate) fn attachment_numbers(&self) -> BTreeMap<DiskName, AttachmentNumber> {
         let number = |record: Arc<DiskRecord>| {
             Some((

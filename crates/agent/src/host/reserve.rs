@@ -1,4 +1,5 @@
-//! Decides how much space the host sets aside for the day that its file system fills up.
+//! Sizes the reserve: the space that the host sets aside so that its disks can still be served and
+//! moved away after the file system has filled up.
 
 use std::io;
 use std::path::Path;
@@ -17,7 +18,7 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const LOG_BYTES: u64 = 4 << 20;
 /// Two disks move at a time, and a host may own them before its reserve is next resized.
 const BASE_BYTES: u64 = 2 * LOG_BYTES;
-/// A host stages at most 128 MiB of writes, and half of the reserve may be pledged to them.
+/// A host stages at most 128 MiB of writes, and their reservations may take half of the reserve.
 const STAGING_BYTES_MAX: u64 = 256 << 20;
 
 /// The size and the free space of a file system, as `df` counts them.

@@ -1,26 +1,29 @@
-//! Who may do what with a disk. An identity is `None` under `--insecure`, and on a Unix socket.
+//! The rules for who may use a disk. An identity is `None` under `--insecure` and on a Unix socket,
+//! and passes every check of identity.
 
 use tidewater_ownership::{CopyId, DiskName, DiskRecord};
 use tidewater_transport::{Identity, Role};
 
-/// A guest's certificate opens its own disk, and an operator's opens any.
+/// Returns whether `client` may open `disk`. A guest's certificate opens its own disk, and an
+/// operator's opens any.
 pub(crate) fn may_open(client: Option<&Identity>, disk: &DiskName) -> bool {
     client
         .is_none_or(|client| client.role == Role::Operator || client.is(Role::Guest, disk.as_str()))
 }
 
-/// Whether `peer` is the host that `record` gives the copy `from`, as the disk's owner.
+/// Returns whether `record` names the copy `from` as the owner, and `peer` as that copy's host.
 pub(crate) fn is_owner(peer: Option<&Identity>, from: CopyId, record: &DiskRecord) -> bool {
     let host = record.owner.host.as_str();
     record.owner.copy == from && peer.is_none_or(|peer| peer.is(Role::Host, host))
 }
 
-/// Whether `host` may pass requests to the owner on its own word, with no guest to vouch for.
+/// Returns whether `record` names `host`. Such a host may forward requests to the owner without
+/// proof of a guest's certificate.
 pub(crate) fn has_part(host: &str, record: &DiskRecord) -> bool {
     record.hosts().any(|named| named.as_str() == host)
 }
 
-/// Why a host that has no part was refused.
+/// Returns the message that refuses a host which the disk's record does not name.
 pub(crate) fn no_part(host: &str, disk: &DiskName) -> String {
     format!(
         "{host} has no part in {disk}. Connect over TCP with the disk's certificate, or run \

@@ -1,4 +1,4 @@
-//! Holds a peer's greeting against the disk's record.
+//! Checks a peer's hello against the disk's record, and decides what the peer may do.
 
 use std::io;
 use std::sync::Arc;
@@ -16,36 +16,39 @@ use crate::peer::handshake::{
     PeerHello, PeerRequest, PeerResponse, Session, read_hello, send_response,
 };
 
-/// How long a peer waits for a copy that this host may be about to hear of, or to open.
+/// How long a peer waits for a copy that this host may be about to learn of, or to open. It is
+/// shorter than the handshake's timeout, so that the peer is told the reason for a refusal.
 const COPY_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Runs the accepting side of the handshake.
 #[derive(Clone)]
 pub(super) struct PeerAuthorizer {
     pub host: Arc<Host>,
 }
 
-/// What a peer has been found to have a right to.
+/// What an authorized peer may do with its connection.
 pub(super) enum Grant {
+    /// Replicate to this host's copy, as the disk's owner.
     Stream {
         copy: Arc<LocalCopy>,
         record: Arc<DiskRecord>,
         epoch: Epoch,
         history: RestartHistory,
     },
+    /// Send a guest's requests to this host's copy.
     Forward {
         copy: Arc<LocalCopy>,
         session: Session,
         attempt: u64,
         guest: Option<Identity>,
     },
-    Fetch {
-        copy: Arc<LocalCopy>,
-        epoch: Epoch,
-    },
+    /// Read this standby's recovery point, to rebuild the owner.
+    Fetch { copy: Arc<LocalCopy>, epoch: Epoch },
 }
 
 impl PeerAuthorizer {
-    /// `None` if an answer was all that the peer gets.
+    /// Reads and checks the peer's hello. Returns `None` if the peer has been sent a final
+    /// response, which is a refusal or the answer to a probe.
     pub(super) async fn admit(
         self,
         connection: Connection,
@@ -60,6 +63,7 @@ impl PeerAuthorizer {
         }
     }
 
+    /// Returns what the peer may do, or else the final response to send to it.
     async fn authorize(
         &self,
         hello: &PeerHello,
@@ -143,6 +147,8 @@ impl PeerAuthorizer {
         }
     }
 
+    /// Finds the copy that `hello` names, and waits until its role is known well enough for the
+    /// request.
     async fn find(&self, hello: &PeerHello) -> Result<(Arc<Disk>, Arc<LocalCopy>), PeerResponse> {
         let mut orders = self.host.has_orders.subscribe();
         let disk = loop {
@@ -176,7 +182,8 @@ impl PeerAuthorizer {
         Ok((disk, copy))
     }
 
-    /// Returns the guest that the forwarding host vouches for, if its voucher is valid.
+    /// Checks that the peer may forward requests for this disk. Returns the guest's identity, if
+    /// the peer has a valid proof of the guest's certificate.
     async fn check_forwarder(
         &self,
         disk: &Disk,
@@ -235,7 +242,8 @@ impl PeerAuthorizer {
         }
     }
 
-    /// The disk's record. Unless it `suffices`, the registry is asked for a newer one first.
+    /// Returns the disk's record. If `suffices` rejects the cached one, the registry is asked for a
+    /// newer one first.
     async fn record(
         &self,
         disk: &Disk,

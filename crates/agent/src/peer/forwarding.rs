@@ -1,8 +1,9 @@
-//! Paces what this host sends for guests whose disks are elsewhere, or whose disks are here while
-//! they are not: their writes in the first case, and the data of their reads in the second.
+//! Applies the host's rate limits to forwarded guest traffic: to writes on the guest's host, and to
+//! the data of reads on the owner's host.
 //!
-//! A request pays for its bytes a slice at a time, and is sent once all are paid for. The links
-//! therefore never owe more than a slice for it, and other disks' guests do not wait for it.
+//! A request is charged to the token buckets one slice at a time, and is sent once all of it has
+//! been paid for. A bucket therefore never goes more than one slice into debt for a large request,
+//! and other disks' guests do not wait behind that request.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -46,7 +47,7 @@ impl Forwarding {
         Arc::clone(traffic)
     }
 
-    /// The bytes a second that are wanted toward each host to which a connection is open.
+    /// Returns the bytes per second that are wanted toward each host to which a connection is open.
     pub(crate) fn demand(&self, now: Instant) -> BTreeMap<HostName, u64> {
         let mut hosts = self.0.lock();
         hosts.retain(|_, (traffic, _)| Arc::strong_count(traffic) > 1);
@@ -84,7 +85,7 @@ impl Drop for Waiting<'_> {
     }
 }
 
-/// One forwarded connection's dealings with the links toward its peer.
+/// Charges one forwarded connection's traffic to the token buckets on the way to its peer.
 #[derive(Debug)]
 pub(crate) struct Pacer {
     context: Arc<Context>,
@@ -96,6 +97,7 @@ pub(crate) struct Pacer {
     path: tokio::sync::Mutex<Path>,
 }
 
+/// The token buckets toward the peer, and when they were looked up.
 #[derive(Debug)]
 struct Path {
     links: Vec<Arc<PriorityTokenBucket>>,
@@ -124,7 +126,7 @@ impl Pacer {
         self.pay(bytes, Duration::MAX).await;
     }
 
-    /// Gives up on the rest once it has been paying for `delay_max`.
+    /// Waits until `bytes` have been charged. It gives up on the rest after `delay_max`.
     async fn pay(&self, mut bytes: u64, delay_max: Duration) {
         let mut path = self.path.lock().await;
         let started = Instant::now();

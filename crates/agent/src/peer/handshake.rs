@@ -1,4 +1,9 @@
-//! How a connection between agents begins.
+//! The handshake with which every connection between two agents begins.
+//!
+//! After TLS, both sides exchange protocol versions. The caller sends one [`PeerHello`], and the
+//! other agent sends one [`PeerResponse`]. The connection then carries a replication stream or NBD,
+//! as the request says. These types are encoded by position, so the order of their fields and
+//! variants is part of the protocol.
 
 use std::io;
 use std::time::Duration;
@@ -16,69 +21,102 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::context::Context;
 
-/// From dialling to the answer. Whoever answers takes less, even if it has to wait for something.
+/// The time allowed from dialling to the response. The accepting agent's own waits are shorter.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
-/// Room for a voucher with a long chain.
+/// The largest hello or response. It leaves room for a certificate proof with a long chain.
 const BYTES_MAX: usize = 64 << 10;
 /// A peer's reason for a refusal is cut to this length, because it ends up in logs and reports.
 const REASON_CHARS_MAX: usize = 500;
 
+/// The caller's first message.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerHello {
+    /// The disk that the request is about.
     pub disk: DiskId,
-    /// The copy that is wanted.
+    /// The copy on the accepting host that the request is for.
     pub copy: CopyId,
+    /// What the caller wants to do with that copy.
     pub request: PeerRequest,
 }
 
+/// What a caller wants from a copy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerRequest {
-    /// An owner's stream follows, unless its `history` shows that it lacks what the replica holds.
+    /// An owner wants to stream its writes to its replica.
     Mirror {
+        /// The owner's copy.
         from: CopyId,
+        /// The epoch that the owner has won.
         epoch: Epoch,
+        /// The owner's restarts, which show whether it lacks writes that the replica holds.
         history: RestartHistory,
     },
-    /// A guest's requests follow, as NBD. They start once the session's earlier attempts have ended.
-    /// A host that has no part in the disk needs the guest's voucher.
+    /// A host wants to send a guest's requests to the owner, as NBD. They are served only after the
+    /// session's earlier attempts have ended.
     Forward {
+        /// The guest's connection that the requests come from.
         session: Session,
+        /// A number that rises with each connection that the session makes.
         attempt: u64,
+        /// Proof of the guest's certificate. A host with no part in the disk needs it.
         cert_proof: Option<ClientCertProof>,
     },
-    /// An owner that is starting asks where its replica has got to.
-    Probe { from: CopyId },
-    /// A copy that is being rebuilt has the standby fence `epoch`, and reads its point, as NBD.
-    Fetch { from: CopyId, epoch: Epoch },
+    /// An owner that is starting asks for its replica's position.
+    Probe {
+        /// The owner's copy.
+        from: CopyId,
+    },
+    /// A copy that is being rebuilt wants the standby to fence an epoch, and to serve its recovery
+    /// point as NBD.
+    Fetch {
+        /// The copy that is being rebuilt.
+        from: CopyId,
+        /// The epoch to fence.
+        epoch: Epoch,
+    },
 }
 
 /// One guest's connection to the host that forwards for it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Session {
+    /// The forwarding host.
     pub through: HostName,
-    /// Of that host's agent. A guest outlives it, and sends its requests again through the next.
+    /// Identifies the run of that host's agent. A guest can outlive one run, and sends its requests
+    /// again through the next.
     pub incarnation: u64,
+    /// A random number that tells this connection from the host's others.
     pub id: u64,
     /// The attachment that the guest connected through, if any. It must be one to `through`.
     pub requester: Requester,
 }
 
+/// The accepting agent's response to a [`PeerHello`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerResponse {
+    /// The replica accepts the stream.
     Mirror,
+    /// The owner accepts the guest's requests.
     Forward {
+        /// The epoch since which no acknowledged write can have been lost.
         no_loss_since: Epoch,
+        /// The size of the owner's copy.
         size_bytes: u64,
     },
+    /// The furthest position of the disk that the replica knows of.
     Probe(Position),
-    /// The epoch is too old.
+    /// The caller's epoch is older than one that the accepting host knows of.
     Fenced,
+    /// The request cannot be served now, for the given reason. Asking again may help.
     Refused(String),
     /// The registry gives the caller no such right, so asking again is unlikely to help.
     Forbidden(String),
+    /// The standby has fenced the epoch, and serves its recovery point.
     Fetch {
+        /// The recovery point that is served.
         point: RecoveryPoint,
+        /// The size of the disk at that point.
         size_bytes: u64,
+        /// The disk's restarts, which the rebuilt copy carries on from.
         history: RestartHistory,
     },
     /// The replica takes no stream from this owner, since it holds writes that the owner lacks.
@@ -165,7 +203,7 @@ async fn connect(
     }
 }
 
-/// The caller's side.
+/// Runs the caller's side of the handshake, and returns the peer's response.
 pub async fn send_hello(
     connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
     hello: &PeerHello,
@@ -175,7 +213,7 @@ pub async fn send_hello(
     Ok(FrameReader::new(connection, BYTES_MAX).read().await?.0)
 }
 
-/// The side of whoever is called.
+/// Runs the first half of the accepting side of the handshake, and returns the caller's hello.
 pub async fn read_hello(
     connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> io::Result<PeerHello> {
@@ -183,6 +221,7 @@ pub async fn read_hello(
     Ok(FrameReader::new(connection, BYTES_MAX).read().await?.0)
 }
 
+/// Completes the accepting side of the handshake.
 pub async fn send_response(connection: &mut Connection, response: &PeerResponse) -> io::Result<()> {
     tokio::time::timeout(TIMEOUT, FrameWriter::new(connection).write(response, &[]))
         .await?

@@ -1,4 +1,8 @@
-//! Answers other agents, for the parts that the registry gives them.
+//! Connections between agents.
+//!
+//! Each connection begins with the [`handshake`]. The accepting agent checks the request against
+//! the disk's record in [`authorize`], and then hands the connection to a copy or to [`sessions`].
+//! A peer may do only what the registry's record gives it a right to.
 
 pub(crate) mod access;
 mod authorize;
@@ -18,8 +22,11 @@ use crate::copy;
 use crate::host::Host;
 use crate::peer::handshake::TIMEOUT;
 
+/// How many handshakes may be under way at once. It is a judgement that bounds what strangers can
+/// cost.
 const HANDSHAKES_MAX: usize = 512;
 
+/// Accepts other agents' connections for as long as this agent runs.
 pub(crate) async fn serve(listener: Listener, host: Arc<Host>) {
     let sessions = Arc::new(Sessions::new(Arc::clone(&host)));
     let authorizer = PeerAuthorizer { host };
@@ -27,7 +34,7 @@ pub(crate) async fn serve(listener: Listener, host: Arc<Host>) {
     loop {
         let connection = listener.accept().await;
         let sessions = Arc::clone(&sessions);
-        // Whoever has no right to anything never leaves the lobby.
+        // A peer keeps its handshake permit until it has been authorized.
         let admitted = limiter.admit(connection.origin(), authorizer.clone().admit(connection));
         tokio::spawn(async move {
             let served = match admitted.await {

@@ -21,8 +21,11 @@ use crate::peer::forwarding::{PacedReads, Pacer};
 use crate::peer::handshake::{PeerResponse, Session, send_response};
 use crate::peer::socket_route::overhead;
 
+/// The most sessions that other hosts may have open here. It equals the NBD server's limit on
+/// connections.
 const SESSIONS_MAX: usize = 2048;
-/// For each host and copy, so that no peer takes the places of the others.
+/// The limit for each forwarding host and copy, so that one peer cannot use up the others'
+/// sessions.
 const SESSIONS_PER_PEER_MAX: usize = 2 * tidewater_nbd::CONNECTIONS_PER_EXPORT_MAX;
 
 /// The sessions that other hosts have open to this one.
@@ -31,6 +34,7 @@ pub(super) struct Sessions {
     attempts: Mutex<HashMap<Key, Attempt>>,
 }
 
+/// Identifies one session to one copy.
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Key {
     copy: CopyId,
@@ -59,6 +63,8 @@ impl Sessions {
         }
     }
 
+    /// Serves attempt `number` of `session` until the connection ends, or a later attempt replaces
+    /// it.
     pub(super) async fn forward(
         &self,
         mut connection: Connection,
@@ -125,7 +131,8 @@ impl Sessions {
         served?
     }
 
-    /// What a dead agent forwarded may still be waiting here, while its guest is back already.
+    /// Ends the sessions of the forwarding agent's other runs, and waits for their requests. What a
+    /// dead agent forwarded may still be queued here when its guest has already reconnected.
     async fn end_other_incarnations(&self, key: &Key) {
         let is_other = |other: &Key| {
             has_same_peer_and_copy(key, other)
@@ -142,6 +149,7 @@ impl Sessions {
         }
     }
 
+    /// Forgets the session, unless a later attempt than `number` has begun.
     fn forget(&self, key: &Key, number: u64) {
         let mut sessions = self.attempts.lock();
         if sessions
@@ -152,6 +160,8 @@ impl Sessions {
         }
     }
 
+    /// Makes `number` the session's newest attempt, and tells the previous one to stop. Returns
+    /// `None` if a later attempt has begun already, or if there are too many sessions.
     fn supersede(&self, key: &Key, number: u64) -> Option<Attempt> {
         let mut sessions = self.attempts.lock();
         let running = match sessions.get(key) {

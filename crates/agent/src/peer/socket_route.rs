@@ -1,4 +1,4 @@
-//! What the kernel can tell a stream about the network under it.
+//! Tells a replication stream what the kernel knows about its TCP connection.
 
 use std::os::fd::{AsFd, OwnedFd};
 
@@ -6,15 +6,17 @@ use socket2::SockRef;
 use tidewater_mirror::{Route, SocketCounters};
 use tidewater_transport::{Connection, TcpSendCounters};
 
-/// Ethernet, IP and TCP, with timestamps.
+/// The headers of one segment: Ethernet, IP, and TCP with timestamps.
 const HEADER_BYTES: f64 = 66.0;
-/// A link is kept this far short of full, so that no queue builds up.
+/// The share of a link that is left unused, so that no queue builds up.
 const SLACK: f64 = 0.003;
 
+/// The [`Route`] of a stream that runs over a real socket.
 #[derive(Debug)]
 pub(crate) struct SocketRoute {
     overhead: f64,
-    /// Kept only while the link's rate has to be found.
+    /// A duplicate of the socket. It is kept only if the link's rate has to be estimated from its
+    /// counters.
     socket: Option<OwnedFd>,
 }
 
